@@ -21,29 +21,29 @@ bench: programs
 
 # Plants real bugs in a scratch copy of the source, and shows that the checker catches each one.
 mutants:
-	mutants/run.sh
+	testing/mutants/run.sh
 
 # The independent review's fault test: about seven minutes for each seed in SEED. See docs/audit.md.
 audit: tools node_modules/.package-lock.json
 	cargo build --release -p veilpay-cli
-	npm run build -w sdk -w audit
-	failed=0; for seed in $(SEED); do node audit/dist/main.js $$seed || failed=1; done; exit $$failed
+	npm run build -w sdk -w testing/audit
+	failed=0; for seed in $(SEED); do node testing/audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
 # Firms and workers on the command line while nodes fail: two runs of about seven minutes for each seed in SEED.
 payroll-under-faults: programs tools
 	failed=0; for seed in $(SEED); do for run in "" --further; do \
-		VEILPAY_BIN=$(CURDIR)/bin/veilpay payroll-under-faults/main.py $$seed $$run || failed=1; done; done; exit $$failed
+		VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/payroll-under-faults/main.py $$seed $$run || failed=1; done; done; exit $$failed
 
 # Takes from the ledger's disks whatever was not synced, first with one node and then with three.
 powercut: programs
-	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay powercut/powercut.py power --nodes $$nodes || exit 1; done
+	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py power --nodes $$nodes || exit 1; done
 
 test: lint test-contracts test-alerts test-record test-rust test-web
 
 lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
-	mutants/run.sh --check
+	testing/mutants/run.sh --check
 
 test-contracts: tools
 	contracts/check.sh
@@ -53,8 +53,8 @@ test-alerts:
 
 # The checker of payroll under faults, on two records that it once misread. The second also shows `show-not-final`.
 test-record:
-	gzip -dc payroll-under-faults/misread.json.gz | payroll-under-faults/main.py /dev/stdin
-	gzip -dc payroll-under-faults/misblamed.json.gz | payroll-under-faults/main.py /dev/stdin | grep '^kept *absent'
+	gzip -dc testing/payroll-under-faults/misread.json.gz | testing/payroll-under-faults/main.py /dev/stdin
+	gzip -dc testing/payroll-under-faults/misblamed.json.gz | testing/payroll-under-faults/main.py /dev/stdin | grep '^kept *absent'
 
 # Many tests start a network of their own, so either runner is told how many to run at once.
 test-rust: tools

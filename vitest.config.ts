@@ -5,7 +5,7 @@ import { defineConfig } from 'vitest/config'
 export default defineConfig(({ mode }) => ({
   test: {
     // The mode is `test`, unless `npm run measure` or `npm run pictures` gives its own.
-    include: [`{audit,sdk,web}/test/*.${mode}.ts`],
+    include: [`{testing/audit,sdk,apps/web}/test/*.${mode}.ts`],
     testTimeout: 300_000,
     hookTimeout: 300_000,
     expect: { poll: { timeout: 120_000, interval: 100 } },

@@ -9,244 +9,244 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 
 | Bug | What happened | Promises | State |
 |---|---|---|---|
-| [`lone-log-end`](bug-lone-log-end.md) | A lone ledger whose log has lost its end starts, and replaces final blocks. | B1, B15, L1, L11 | Fixed |
-| [`restore-replays-checkpoints`](bug-restore-replays-checkpoints.md) | After a ledger is restored, a stranger can record a lost block's checkpoint, and every operator halts for good. | B2, O5, O10 | Partly fixed |
-| [`index-gap`](bug-index-gap.md) | A ready node serves an index with a hole, and runs a final transaction twice. | B1, L9, L11, L12 | Fixed |
-| [`torn-journal`](bug-torn-journal.md) | After a power cut, a node refuses to start. | L1, L12 | Fixed |
-| [`store-holes`](bug-store-holes.md) | An operator with a damaged page loses values, says `complete`, and never copies them back. | B15, O6 | Fixed |
-| [`unreadable-row-exits-0`](bug-unreadable-row-exits-0.md) | Any caller can stop an operator that has a damaged page, and it exits with 0. | D1 | Fixed |
-| [`foreign-folder`](bug-foreign-folder.md) | An operator takes another network's folder, and signs that network's roots. | B14 | Fixed |
-| [`up-lost-identity`](bug-up-lost-identity.md) | `up` invents a missing key, and ruins the network file. | D2, D5 | Fixed |
-| [`torn-network-file`](bug-torn-network-file.md) | A failed write during `up` empties the network file. | B15, D5 | Fixed |
-| [`open-quote`](bug-open-quote.md) | One `"` in a file drops every worker after it, and `pay` succeeds. | Y2 | Fixed |
-| [`cr-duplicates`](bug-cr-duplicates.md) | With CR line ends, a worker's second line is lost and reported as done. | Y2 | Fixed |
-| [`two-clerks`](bug-two-clerks.md) | One file, started under two run numbers at once, is paid twice. | Y4 | Fixed |
-| [`paid-twice`](bug-paid-twice.md) | An abandoned or old file is paid again without a question. | Y4, Y6 | Fixed |
-| [`abandoned-monthly-file`](bug-abandoned-monthly-file.md) | The usual monthly file hides the warning about an abandoned run. | Y6 | Fixed |
-| [`only-20-named`](bug-only-20-named.md) | After an abandoned run, the clerk cannot learn who was paid. | Y6 | Fixed |
-| [`year-inside-run`](bug-year-inside-run.md) | The rest of a run is booked in another tax year, or at other rates. | Y10, Y23 | Fixed |
-| [`negative-net`](bug-negative-net.md) | Another client can make a net pay negative, and erase a debt. | Y14, Y15 | Fixed |
-| [`hire-undoes-dismissal`](bug-hire-undoes-dismissal.md) | A repeated `hire` takes back a worker who is dismissed meanwhile. | Y17 | Fixed |
-| [`hire-file-left-open`](bug-hire-file-left-open.md) | The page takes back a worker who is dismissed while a hire file lies open, and says that nothing changed. | Y17 | Fixed |
-| [`referenced-advance-drawn-twice`](bug-referenced-advance-drawn-twice.md) | The page draws again an amount that was drawn with `--reference`. | C18 | Fixed |
-| [`drawn-advance-shown-as-refused`](bug-drawn-advance-shown-as-refused.md) | The page says "refused" for an advance that was drawn. | C18 | Fixed |
-| [`refused-then-run`](bug-refused-then-run.md) | A node refuses a transaction that it holds, and later runs it. | L9, L10 | Fixed |
-| [`stale-figures`](bug-stale-figures.md) | A replica says that it is stale, and the client shows its old figures as the present ones. | B13, C8, Y11 | Fixed |
-| [`dripped-body`](bug-dripped-body.md) | A body sent byte by byte costs any node 4 KB for each byte. | R23 | Fixed |
-| [`caller-memory`](bug-caller-memory.md) | One caller takes a ledger node past 4 GB, in six ways. | L16, R23 | Fixed |
-| [`unread-pongs`](bug-unread-pongs.md) | A WebSocket that pings and never reads fills a node's memory. | R23 | Fixed |
-| [`unread-copies`](bug-unread-copies.md) | Streamed replies that nobody reads are not counted. | R23 | Fixed |
-| [`open-files`](bug-open-files.md) | Idle connections make replicas exit. | B10, L16, D1 | Fixed |
-| [`read-burst`](bug-read-burst.md) | Honest reads on a busy machine cost gigabytes, which are never given back. | R23 | Fixed |
-| [`long-proof-replies`](bug-long-proof-replies.md) | Six bad operators add 2.5 GB to a key node. | B18, R23 | Fixed |
-| [`stranger-loads-blocks`](bug-stranger-loads-blocks.md) | 48 short messages make a key node read one block 48 times at once. | R23 | Fixed |
-| [`block-2-53`](bug-block-2-53.md) | One bad key node keeps every SDK reader out. | R9, C15 | Fixed |
-| [`run-stuck`](bug-run-stuck.md) | A stranger's logs make an interrupted run impossible to finish, for good. | Y2 | Fixed |
-| [`gateway-gas`](bug-gateway-gas.md) | A stranger with no account spends all of a gateway's gas. | R22 | Fixed |
-| [`public-lockout`](bug-public-lockout.md) | Two seconds of anonymous calls lock a public handle for minutes. | R17 | Fixed |
-| [`uncapped-tip`](bug-uncapped-tip.md) | A stranger's transfer makes a sender pay 500,000 times the usual fee. |  | Fixed |
-| [`employer-reads-advance`](bug-employer-reads-advance.md) | An employer can read any single advance. | B16 | Fixed |
-| [`back-button-shows-payslip`](bug-back-button-shows-payslip.md) | The browser's Back button restores a decrypted payslip. | C16 | Fixed |
-| [`tax-grant-in-part`](bug-tax-grant-in-part.md) | `grant-tax` says "refused", and has disclosed most of the file. | C4, Y20 | Fixed |
-| [`late-settlement`](bug-late-settlement.md) | A stranger can settle a request for an advance a year later. | C1 | Fixed |
-| [`kept-list-hash`](bug-kept-list-hash.md) | A kept list has only 176 bits of hash. | B6 | Fixed |
-| [`gateway-times-the-pay`](bug-gateway-times-the-pay.md) | A gateway can tell a very large amount from an ordinary one. | B16 | Fixed |
-| [`treasury-denied`](bug-treasury-denied.md) | An outage, a reorganization or any stranger makes the employer's own books "denied". | B9, C5, C10, Y11 | Fixed |
-| [`stale-denial`](bug-stale-denial.md) | The SDK confirms a gateway's false "denied" against a stale head. | R11, C5 | Fixed |
-| [`sdk-stale-app`](bug-sdk-stale-app.md) | Behind a stale backend, the SDK calls a genuine application false. | L19 | Fixed |
-| [`rehire-locks-terms`](bug-rehire-locks-terms.md) | One worker who returns without credit stops the firm from raising its rates. | C5 | Fixed |
-| [`frozen-credit`](bug-frozen-credit.md) | Any rise of a rate freezes every borrower's credit. | Y15 | Fixed |
-| [`headroom-without-credit`](bug-headroom-without-credit.md) | A worker who cannot draw is told how much can still be drawn. |  | Fixed |
-| [`out-of-gas-as-refusal`](bug-out-of-gas-as-refusal.md) | A dismissal fails with "no reason given" if an advance lands first. | C5, C7 | Fixed |
-| [`settle-gas`](bug-settle-gas.md) | With a larger key committee, an advance runs out of gas. | C7 | Fixed |
-| [`hire-repeat-refused`](bug-hire-repeat-refused.md) | A hire that meets its own repeat exits 4, though it is done. | C1, C5 | Fixed |
-| [`saved-unknown`](bug-saved-unknown.md) | A saved operation is reported as never emitted. | O2 | Fixed |
-| [`status-passes`](bug-status-passes.md) | `status` and `/readyz` say that all is well while nothing new can be answered. | R14, D4, D6 | Fixed |
-| [`status-counts-the-wrong-node`](bug-status-counts-the-wrong-node.md) | `status`, `/readyz` and the alerts count whichever node answers at a URL. | D4, D6, D10 | Fixed |
-| [`status-counts-different-quorums`](bug-status-counts-different-quorums.md) | `status` passes, and no alert fires, when the key nodes that are ready are not those that a gateway reaches. | D4, D10 | Fixed |
-| [`silent-after-a-restore`](bug-silent-after-a-restore.md) | When the ledger has gone back, `status` passes, nodes wait in silence, and the registrar never halts. | D4, D6 | Fixed |
-| [`dashboard-green-without-ledger`](bug-dashboard-green-without-ledger.md) | The network's page is green while no block is sealed. |  | Fixed |
-| [`one-operator-blinds-the-dashboard`](bug-one-operator-blinds-the-dashboard.md) | A lying operator can hide its wrong votes, or blank the network's page. |  | Fixed |
-| [`stall-alert-needs-fast-scrapes`](bug-stall-alert-needs-fast-scrapes.md) | At Prometheus's default interval, the alert for a stopped ledger does not fire. | D10 | Fixed |
-| [`bad-table-exit-code`](bug-bad-table-exit-code.md) | A mistake in a node's configuration exits with 1, not 3. | D1 | Fixed |
-| [`wrong-root`](bug-wrong-root.md) | The checker passes a checkpoint that contradicts every vote. |  | Fixed |
-| [`late-stamp`](bug-late-stamp.md) | A slow replica hides an early share from the checker. |  | Fixed |
-| [`signed-unchecked`](bug-signed-unchecked.md) | The checker passes values that were signed without the right. |  | Fixed |
-| [`no-endorsements`](bug-no-endorsements.md) | With no endorsement on record, the checker's check of votes cannot fail. |  | Fixed |
-| [`damaged-length`](bug-damaged-length.md) | One flipped bit makes the checker drop the rest of a file in silence. |  | Fixed |
-| [`forgotten-want`](bug-forgotten-want.md) | The checker calls a late answer to a cancelled request a leak. |  | Fixed |
-| [`slow-replica`](bug-slow-replica.md) | The checker calls an honest share a leak when replicas are slow. |  | Fixed |
-| [`ungated-flood`](bug-ungated-flood.md) | One anonymous address stops new payslips at a gateway. | B19, R18 | Fixed |
-| [`screening-lock-out`](bug-screening-lock-out.md) | A stranger with free accounts keeps out auditors and old payslips. | R17, R19 | Fixed |
-| [`many-accounts`](bug-many-accounts.md) | One sender with many accounts holds up pay runs. | B10, L16 | Fixed |
-| [`large-blocks-stop-the-pages`](bug-large-blocks-stop-the-pages.md) | A stranger's large transactions make pays on the pages end as "unknown". | L16 | Fixed |
-| [`junk-freezes-reorg`](bug-junk-freezes-reorg.md) | Junk freezes operators for 15 to 29 s in a reorganization. | Q6 | Fixed |
-| [`failover-behind-proxy`](bug-failover-behind-proxy.md) | A dead replica behind a proxy is never left. | C8 | Fixed |
-| [`shut-port`](bug-shut-port.md) | A leader that nobody can reach stays leader. | B10, L4 | Fixed |
-| [`mute-leader-stays`](bug-mute-leader-stays.md) | A leader whose replies are lost or late stays leader. | B10, B13, L4 | Fixed |
-| [`ledger-clock-jump`](bug-ledger-clock-jump.md) | Two seconds of a wrong clock on the ledger stop every read. | B13 | Partly fixed |
-| [`rotten-leader`](bug-rotten-leader.md) | One bad bit at the leader keeps a new replica out for ever, in silence. | L3 | Fixed |
-| [`typo-for-good`](bug-typo-for-good.md) | One mistyped number ends a firm's pay runs or tax years. |  | Fixed |
-| [`proofs-starve`](bug-proofs-starve.md) | Without a quorum, a backlog makes checkpointed values unreadable. | O9 | Fixed |
-| [`slow-copy`](bug-slow-copy.md) | One slow liar holds a restarted operator for 45 to 86 s. | B18, O7 | Fixed |
-| [`payslip-replay`](bug-payslip-replay.md) | A bad gateway puts old payslips ahead of new ones. | R18 | Fixed |
-| [`costly-lines`](bug-costly-lines.md) | Two bad gateways cost the Rust client 6 to 16 s for each payslip. | R11 | Fixed |
-| [`junk-before-salaries`](bug-junk-before-salaries.md) | When no peer has the past, old junk goes ahead of every later salary. | Q6 | Fixed |
-| [`liar-sets-pace`](bug-liar-sets-pace.md) | A liar with the only copy sets the pace. | O4 | Fixed |
-| [`second-failure`](bug-second-failure.md) | A leader that freezes while a replica copies stops blocks for 16 s. | L4 | Fixed |
-| [`full-disk`](bug-full-disk.md) | A lone node exits on a full disk, or ignores SIGTERM. | L5, L15, D1 | Fixed |
-| [`osaka-gas-cap`](bug-osaka-gas-cap.md) | By default, 60 workers cannot be hired under Ethereum's present cap on gas. | D11 | Fixed |
-| [`interrupted-sample`](bug-interrupted-sample.md) | After a badly timed Ctrl-C, `up --sample` fails from then on. | C1 | Fixed |
-| [`up-forgets-its-shape`](bug-up-forgets-its-shape.md) | A plain `up` after `down` fails with replicas, or adds gateways without gas. | D5 | Fixed |
-| [`absent-key-node`](bug-absent-key-node.md) | One key node that stays away at set-up keeps the key from being made. |  | Open |
-| [`asked-again`](bug-asked-again.md) | The checker let one outcome stand for every time that a public value was asked for. |  | Fixed |
-| [`audit-forges-on-readers-thread`](bug-audit-forges-on-readers-thread.md) | The audit's lying key nodes held up the readers who were to name them. |  | Fixed |
-| [`block-size-rounds-down`](bug-block-size-rounds-down.md) | Strangers had three times their budget of old blocks read. |  | Fixed |
-| [`buried-vote`](bug-buried-vote.md) | An operator could vote wrongly and leave no evidence. |  | Partly fixed |
-| [`call-memory`](bug-call-memory.md) | One free `eth_call` of six bytes took 560 MB. |  | Fixed |
-| [`checkpoints-over-cap`](bug-checkpoints-over-cap.md) | With 35 operators or more, a backlog of checkpoints passed Ethereum's cap on gas. |  | Fixed |
-| [`checks-outlive-timeout`](bug-checks-outlive-timeout.md) | A silent wallet held a read for ever, whatever its time-out. |  | Fixed |
-| [`claim-loses-its-place`](bug-claim-loses-its-place.md) | A stranger at a worker's address kept its advance from being signed. |  | Fixed |
-| [`codeless-check`](bug-codeless-check.md) | The SDK handed on false signatures when it asked a backend from before the deployment. |  | Fixed |
-| [`copies-ahead`](bug-copies-ahead.md) | Copies of one payslip's call stood ahead of everyone else's answers. |  | Fixed |
-| [`correction-unannounced`](bug-correction-unannounced.md) | The page offered to pay a corrected file as a new run, and did not say that its workers had been paid. |  | Fixed |
-| [`crowded-out-members`](bug-crowded-out-members.md) | Strangers' idle connections at the followers stopped blocks. |  | Fixed |
-| [`cut-off-lingers`](bug-cut-off-lingers.md) | WebSockets that were cut off kept their room, and one address shut everyone out of a ledger node. |  | Fixed |
-| [`damaged-finalized-mark`](bug-damaged-finalized-mark.md) | One flipped bit on a key node's disk raises a false alarm at every start. |  | Fixed |
-| [`dearest-batch`](bug-dearest-batch.md) | A pay batch could need more gas than the command line gave it. |  | Fixed |
-| [`denial-reverses-the-queue`](bug-denial-reverses-the-queue.md) | In a backlog, one denied read made the SDK open the oldest reads last, and they timed out. |  | Fixed |
-| [`deploy-never-ends`](bug-deploy-never-ends.md) | `veilpay deploy` waited for ever, and `fund` and `quota` gave the wrong exit codes. |  | Fixed |
-| [`deployed-nothing`](bug-deployed-nothing.md) | After a reorganization, `veilpay deploy` said "Deployed" and had created no contract. |  | Fixed |
-| [`deposit-during-a-run`](bug-deposit-during-a-run.md) | While a run was unfinished, a new deposit was taken for the repeat of an old one. |  | Fixed |
-| [`dismissal-shows-advances`](bug-dismissal-shows-advances.md) | An employer could read a worker's advances for a ten-thousandth of their sum. |  | Fixed |
-| [`done-in-a-dropped-block`](bug-done-in-a-dropped-block.md) | A command said "that was done" of a block that a reorganization had dropped. |  | Fixed |
-| [`down-after-done`](bug-down-after-done.md) | `abandon`, `dismiss`, `revoke` and `create` could exit 4 or 6 after taking effect. |  | Fixed |
-| [`ends-with-code-1`](bug-ends-with-code-1.md) | A node could end by itself with code 1, where D1 allows only 3 and 7. |  | Partly fixed |
-| [`excused-unresolved`](bug-excused-unresolved.md) | Too few key nodes or gateways excused handles that were never accepted. |  | Fixed |
-| [`few-peers-read-all`](bug-few-peers-read-all.md) | An operator that few peers answered read the whole ledger before it voted. |  | Fixed |
-| [`foreign-file-paid-again`](bug-foreign-file-paid-again.md) | A file that a wallet with random signatures had paid was paid again unasked. |  | Fixed |
-| [`fork-hides-a-grant`](bug-fork-hides-a-grant.md) | A backend on an abandoned fork made a client call an allowed reader denied. |  | Fixed |
-| [`free-sponsors`](bug-free-sponsors.md) | Where anyone's work is covered, a stranger can hold up payslips. |  | Open |
-| [`gate-hog`](bug-gate-hog.md) | One address could fill a gateway's gate, and delay or keep out every read but payslips. |  | Fixed |
-| [`health-charged-to-seat`](bug-health-charged-to-seat.md) | A stranger's calls on a shared connection counted as a member's. |  | Fixed |
-| [`idle-ledger-stalls-a-search`](bug-idle-ledger-stalls-a-search.md) | While a ledger makes no block, a read that must search for its lists waited, and a true denial still does. |  | Partly fixed |
-| [`insiders-debt`](bug-insiders-debt.md) | One tenant's reads kept out other tenants' during a backlog. |  | Fixed |
-| [`junk-operands-first`](bug-junk-operands-first.md) | A returning operator fetched the operands of junk before a salary. |  | Fixed |
-| [`late-address`](bug-late-address.md) | A request that started over waited behind the flood of whoever had brought it first. |  | Fixed |
-| [`cut-off-operators-misjudge-handles`](bug-cut-off-operators-misjudge-handles.md) | With operators cut off from the ledger, a dropped operation was `accepted`, and a saved one `unknown`. | B13, L19 | Fixed |
-| [`ledger-exit-codes`](bug-ledger-exit-codes.md) | A ledger node ended with 1 on a bad configuration, and on finding that its final blocks were wrong. | D1, L13 | Fixed |
-| [`ledger-failure-blames-gateway`](bug-ledger-failure-blames-gateway.md) | The SDK named an honest gateway as a liar whenever the ledger failed a call. |  | Fixed |
-| [`left-out-bonus-unchecked`](bug-left-out-bonus-unchecked.md) | The rest of a run was "done", and nobody heard of a bonus that had counted as zero. |  | Fixed |
-| [`liars-spoil-batches`](bug-liars-spoil-batches.md) | Four lying key nodes made every read cost four times the work. |  | Fixed |
-| [`long-chain-places`](bug-long-chain-places.md) | One sponsor could keep every other's long sum serial. |  | Fixed |
-| [`long-replies-to-gateways`](bug-long-replies-to-gateways.md) | A bad node could make a gateway hold 32 MB for each look-up or claim. |  | Fixed |
-| [`long-searches`](bug-long-searches.md) | One connection's searches kept every other caller's waiting past its time-out. |  | Fixed |
-| [`long-timeout-fires`](bug-long-timeout-fires.md) | A very long time-out ended a read at once. |  | Fixed |
-| [`look-up-hog`](bug-look-up-hog.md) | One caller could take all of a gateway's look-ups of handles. |  | Fixed |
-| [`lost-raft-files`](bug-lost-raft-files.md) | A replica did not start without one of its consensus files, and three without any replaced final blocks. |  | Fixed |
-| [`lost-seats`](bug-lost-seats.md) | A key node's seat cannot be replaced, and after five are lost nothing can be opened. |  | Open |
-| [`new-pay-taken-for-a-rest`](bug-new-pay-taken-for-a-rest.md) | A clerk who asked for new pay was told "done" by a run that paid an old period. |  | Fixed |
-| [`newcomer-hides-a-rest`](bug-newcomer-hides-a-rest.md) | A tax year ended although a worker was still owed pay for it. |  | Fixed |
-| [`no-room-ends-raw-receipts`](bug-no-room-ends-raw-receipts.md) | After one overload of the ledger, a node never asked for raw receipts again. |  | Fixed |
-| [`old-blocks-push-out-marks`](bug-old-blocks-push-out-marks.md) | A bad gateway made a key node forget new payslips. |  | Fixed |
-| [`old-twin-taken-for-done`](bug-old-twin-taken-for-done.md) | Behind a stale backend, a sender called a transaction final that it had never landed. |  | Fixed |
-| [`oldest-stream-takes-all`](bug-oldest-stream-takes-all.md) | One stranger's stream kept every later one from being served. |  | Fixed |
-| [`other-periods-run`](bug-other-periods-run.md) | A clerk was told "done" by a run that had paid the same file for another period. |  | Fixed |
-| [`own-app-disowned`](bug-own-app-disowned.md) | `deployApp` succeeded, and then called its own app not genuine. |  | Fixed |
-| [`page-stuck-behind-logs`](bug-page-stuck-behind-logs.md) | After a stranger's logs, an open employer's page never showed another change. |  | Fixed |
-| [`page-reads-not-repeated`](bug-page-reads-not-repeated.md) | A stale backend made the review of a pay file fail, and could hide a rejected amount. | D11 | Fixed |
-| [`page-stays-at-a-damaged-replica`](bug-page-stays-at-a-damaged-replica.md) | A page that began at a replica with a damaged block never asked the others. | C8, C15 | Fixed |
-| [`paid-on-each-call`](bug-paid-on-each-call.md) | A stranger who hung up and called again had one request paid for again and again. |  | Fixed |
-| [`parked-refill`](bug-parked-refill.md) | A sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips. |  | Partly fixed |
-| [`poor-gateway-lockout`](bug-poor-gateway-lockout.md) | Once strangers had spent their tenth, a reader without a quota never got its turn. | Q1, R17 | Fixed |
-| [`promoted-payslip`](bug-promoted-payslip.md) | A payslip that was paid for late waited behind all other requests. |  | Fixed |
-| [`pruned-dealings`](bug-pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
-| [`rehired-before-final`](bug-rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |
-| [`rejected-on-a-gateways-word`](bug-rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
-| [`replays-at-an-operator`](bug-replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Open |
-| [`resumed-hire-forgets-its-first-batch`](bug-resumed-hire-forgets-its-first-batch.md) | A resumed hire ended well although a reorganization had dropped its first batch. | C18 | Fixed |
-| [`rest-of-another-run`](bug-rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
-| [`restart-in-a-rush`](bug-restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
-| [`running-copy`](bug-running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |
-| [`same-address-flood`](bug-same-address-flood.md) | A flood of calls slows the payslips of readers at its own address. |  | Open |
-| [`same-address-lockout`](bug-same-address-lockout.md) | An attacker who fills a node shuts out the callers at its own address. |  | Partly fixed |
-| [`search-outlives-timeout`](bug-search-outlives-timeout.md) | A read that searched for its lists did not end at its time-out. |  | Fixed |
-| [`shared-buffer-credit`](bug-shared-buffer-credit.md) | A stranger with two addresses could push a node's account past its ceiling. |  | Fixed |
-| [`shared-nats`](bug-shared-nats.md) | Two operators on one NATS server voted on each other's results. |  | Fixed |
-| [`short-of-gas`](bug-short-of-gas.md) | An operator that could afford some checkpoints recorded none. |  | Fixed |
-| [`silent-standstill`](bug-silent-standstill.md) | Replicas that needed a person logged no error. |  | Fixed |
-| [`skipped-bonus-unchecked`](bug-skipped-bonus-unchecked.md) | `pay` said "done before, as the file says" of a bonus that counted as zero. |  | Fixed |
-| [`slow-ledger-start`](bug-slow-ledger-start.md) | A key node whose ledger answers slowly keeps starting over, and never gets its key. |  | Fixed |
-| [`sponsorship-cancelled`](bug-sponsorship-cancelled.md) | `sponsorApp` returned normally when its transaction was cancelled. |  | Fixed |
-| [`stale-backend-disowns`](bug-stale-backend-disowns.md) | One call to a stale backend made a client say that a network, a key, an app or a quota was not there. |  | Fixed |
-| [`stale-backend-hides-a-stall`](bug-stale-backend-hides-a-stall.md) | Behind a stale backend, a lost transaction was never sent again. |  | Fixed |
-| [`stale-backend-refuses`](bug-stale-backend-refuses.md) | Behind a stale backend, a deposit that was done exited 4, and a funded account had no gas. |  | Fixed |
-| [`stale-proposal-stall`](bug-stale-proposal-stall.md) | A replica on an old copy applied a block that was never committed, and never became ready again. |  | Fixed |
-| [`stale-views`](bug-stale-views.md) | A busy WebSocket kept old blocks in a ledger node's memory, at no charge. |  | Fixed |
-| [`statement-replay`](bug-statement-replay.md) | A bad gateway's replays kept an employer from reading its statements. |  | Fixed |
-| [`stranger-backlog`](bug-stranger-backlog.md) | Key nodes answered a stranger's old requests too slowly for the audit to pass. |  | Fixed |
-| [`stuffed-block-hides-a-grant`](bug-stuffed-block-hides-a-grant.md) | With viem's plain `http`, a stranger's logs kept a reader from finding its own list. |  | Fixed |
-| [`stuffed-block-hides-an-old-grant`](bug-stuffed-block-hides-an-old-grant.md) | A stranger's logs kept a reader from finding any list that was granted before them. |  | Fixed |
-| [`subscriber-keeps-blocks`](bug-subscriber-keeps-blocks.md) | Subscribers that read slowly kept gigabytes of old blocks, at no charge. |  | Fixed |
-| [`taken-before-final`](bug-taken-before-final.md) | The page said "You have already taken 1 advance" of one that a reorganization could still drop. |  | Fixed |
-| [`third-batch-proof`](bug-third-batch-proof.md) | A handle that only its third batch had recorded could not be proved. |  | Fixed |
-| [`tip-held-low`](bug-tip-held-low.md) | On a ledger that wanted a tip above 10 gwei, no transaction ever landed. |  | Fixed |
-| [`too-few-want-a-payslip`](bug-too-few-want-a-payslip.md) | After an operator's restart, a payslip could wait for the whole rush. |  | Fixed |
-| [`two-authorities`](bug-two-authorities.md) | A node with a `ca` in its file did not start if `--ca` or `VEILPAY_CA` was set too. |  | Fixed |
-| [`unaffordable-tip`](bug-unaffordable-tip.md) | A stranger who raised the suggested tip stopped accounts that had little money. |  | Fixed |
-| [`uncharged-searches`](bug-uncharged-searches.md) | Each running search held up to 1.7 GiB that no account counted. |  | Fixed |
-| [`wallet-time-counts`](bug-wallet-time-counts.md) | A reader who was slow to sign a second time was told that the read had timed out. |  | Fixed |
-| [`wants-without-turns`](bug-wants-without-turns.md) | Operators heard of one firm's read only after all of another's backlog. |  | Fixed |
-| [`witness-drops-operators`](bug-witness-drops-operators.md) | One slow reply made the witness give up on an operator. |  | Fixed |
-| [`worn-connections`](bug-worn-connections.md) | Honest HTTP/2 callers filled a node by staying connected. |  | Fixed |
-| [`last-rejection-hides-others`](bug-last-rejection-hides-others.md) | A run was finished, and the page never named a bonus that had counted as zero. |  | Fixed |
-| [`partial-totals-unmarked`](bug-partial-totals-unmarked.md) | The page showed and exported the totals of a part of a run as that run's totals. |  | Fixed |
-| [`pay-file-left-open`](bug-pay-file-left-open.md) | The page paid a salary of zero, and said "final", if that salary was rejected while the file lay open. |  | Fixed |
-| [`proof-timed-as-inclusion`](bug-proof-timed-as-inclusion.md) | The benchmark counted a worker's proof of cover as the ledger's delay. |  | Fixed |
-| [`rejected-before-final`](bug-rejected-before-final.md) | The page told an employer to make up for a bonus whose batch could still be dropped. |  | Fixed |
-| [`stale-reply-unmarked`](bug-stale-reply-unmarked.md) | A replica that caught up during a call gave what it had read before as the present state. |  | Fixed |
-| [`unread-searches`](bug-unread-searches.md) | 16 searches that were never read took a ledger past 2 GiB. |  | Fixed |
-| [`abandoned-rest-hides-a-pay`](bug-abandoned-rest-hides-a-pay.md) | Once a rest was abandoned too, a worker who had had it under another name was paid it again. | Y6 | Fixed |
-| [`new-pay-booked-as-a-rest`](bug-new-pay-booked-as-a-rest.md) | After a period was abandoned twice, what a clerk called new pay used up a worker's rest. |  | Fixed |
-| [`salary-rejected-meanwhile`](bug-salary-rejected-meanwhile.md) | A salary that was rejected between a run's check and its pay was paid as $0 for ever. | Y24 | Fixed |
-| [`anvil-unknown-block-is-a-refusal`](bug-anvil-unknown-block-is-a-refusal.md) | A stale backend made commands exit with "refused", even for a deposit that was done. |  | Fixed |
-| [`created-firm-without-its-sponsor`](bug-created-firm-without-its-sponsor.md) | `payroll create` said "done", and the firm never got its employer's quota. |  | Fixed |
-| [`poor-funder-is-unknown`](bug-poor-funder-is-unknown.md) | `fund` with too little money said "outcome unknown", for ever. |  | Fixed |
-| [`registrar-undoes-a-set-quota`](bug-registrar-undoes-a-set-quota.md) | Anyone's request could replace a quota that had just been set by hand. |  | Fixed |
-| [`revoke-over-the-gas-cap`](bug-revoke-over-the-gas-cap.md) | Under Ethereum's cap on gas, a firm of 200 could never revoke a tax authority's access. |  | Fixed |
-| [`stale-backend-refuses-a-funded-account`](bug-stale-backend-refuses-a-funded-account.md) | A backend that had not seen an account's gas money got its transaction refused. |  | Fixed |
-| [`dropped-correction-counts-as-checked`](bug-dropped-correction-counts-as-checked.md) | After a reorganization, every later run paid a rejected salary as $0 and said "done". |  | Fixed |
-| [`salary-in-lost-history`](bug-salary-in-lost-history.md) | A rejected salary that was paid before is paid as $0 again if the ledger cannot show its input. | Y24 | Fixed |
-| [`dropped-abandonment-counts-as-checked`](bug-dropped-abandonment-counts-as-checked.md) | After a dropped abandonment, every later run paid a rejected salary as $0 and said "done". | Y24 | Fixed |
-| [`checker-blames-a-killed-rival-file`](bug-checker-blames-a-killed-rival-file.md) | The payroll's fault test could call a right pay wrong. |  | Fixed |
-| [`nats-paths`](bug-nats-paths.md) | An operator looked for its NATS files in the working folder, and restarted itself for ever without them. |  | Fixed |
-| [`up-discards-settings`](bug-up-discards-settings.md) | `down` and `up` erased edits to `node.toml`, and forgot the network's pace. | D5 | Fixed |
-| [`worker-that-delivers-nothing`](bug-worker-that-delivers-nothing.md) | An operator whose workers only sent heartbeats passed for one that computes. | D4, D6, D10 | Fixed |
-| [`restore-resends-lost-transactions`](bug-restore-resends-lost-transactions.md) | After a ledger is restored, a lost grant can be brought back without its revocation. |  | Open |
-| [`pages-give-up-before-finality`](bug-pages-give-up-before-finality.md) | Where finality takes over two minutes, the pages could never open totals or take a first advance. |  | Fixed |
-| [`usual-advance-outlives-the-state`](bug-usual-advance-outlives-the-state.md) | On a slow link, a worker could not draw an amount that they had often drawn before. |  | Fixed |
-| [`earlier-error-hides-rejected-bonuses`](bug-earlier-error-hides-rejected-bonuses.md) | An earlier error on the pay card hid the rejected bonuses that abandoning a run names. |  | Fixed |
-| [`all-withheld-blames-a-change`](bug-all-withheld-blames-a-change.md) | Where all pay is withheld, `advance 0` blamed a change of terms. |  | Fixed |
-| [`grant-denied-to-employer`](bug-grant-denied-to-employer.md) | `grant-auditor` and `grant-tax` told the employer that it may not read its own sums. | C5 | Fixed |
-| [`held-up-opposite`](bug-held-up-opposite.md) | A held-up `dismiss` or `hire --rehire` undid a later command that had said "done". | C1, Y16 | Fixed |
-| [`negative-headroom-named`](bug-negative-headroom-named.md) | A refused advance named a negative amount that could be drawn. |  | Fixed |
-| [`quota-before-final`](bug-quota-before-final.md) | `quota request` exited 0 before the quota was final. | C2 | Fixed |
-| [`rest-promised-in-vain`](bug-rest-promised-in-vain.md) | A stopped `pay` promised that the same command does the rest, and it did not. |  | Fixed |
-| [`status-believes-a-stale-head`](bug-status-believes-a-stale-head.md) | One stale backend made `veilpay status` call a healthy network down. |  | Fixed |
-| [`large-pay-file-outlives-final-state`](bug-large-pay-file-outlives-final-state.md) | On a slow link, the page could not review a pay for 500 workers. |  | Fixed |
-| [`rehire-done-over-a-dismissal`](bug-rehire-done-over-a-dismissal.md) | `hire --rehire` said "done before" of a worker whom a held-up dismissal had just removed. |  | Fixed |
-| [`status-outwaits-a-short-rollback`](bug-status-outwaits-a-short-rollback.md) | `veilpay status` waited until a ledger that had gone back was as high again, and passed. |  | Fixed |
-| [`tls-replicas-keep-dead-connections`](bug-tls-replicas-keep-dead-connections.md) | Over TLS, connections that went silent stopped the ledger for good. | L4 | Fixed |
-| [`rate-limit-counts-as-lost-history`](bug-rate-limit-counts-as-lost-history.md) | Two refused reads let a rejected salary be paid as $0 with a "done". |  | Fixed |
-| [`status-forgets-ahead-after-one-error`](bug-status-forgets-ahead-after-one-error.md) | One failed read decided what `veilpay status` said. |  | Fixed |
-| [`status-takes-stale-for-sealing`](bug-status-takes-stale-for-sealing.md) | Behind a stale backend, `veilpay status` passed a ledger that sealed nothing. |  | Fixed |
-| [`salary-check-repeats-whole-block`](bug-salary-check-repeats-whole-block.md) | One stale backend stopped payday, or let a rejected salary through. |  | Fixed |
-| [`page-review-never-ends-on-a-thin-link`](bug-page-review-never-ends-on-a-thin-link.md) | On a very slow link, the page never finished reviewing a large file. |  | Fixed |
-| [`reload-hides-an-abandoned-runs-bonus`](bug-reload-hides-an-abandoned-runs-bonus.md) | After a reload, the page never named the rejected bonus of an abandoned run. |  | Fixed |
-| [`status-trips-a-rate-limit`](bug-status-trips-a-rate-limit.md) | `veilpay status` used up a provider's allowance, and called the ledger down. |  | Fixed |
-| [`replaced-salary-in-lost-logs`](bug-replaced-salary-in-lost-logs.md) | A past pay of $0 is not named once its salary is replaced and its logs are pruned. |  | Open |
-| [`checker-blames-a-pay-that-sent-nothing`](bug-checker-blames-a-pay-that-sent-nothing.md) | The payroll's fault test laid a killed command's payments to a later one. |  | Fixed |
-| [`show-not-final`](bug-show-not-final.md) | `payroll show` counts payments that a reorganization may yet drop. |  | Open |
+| [`lone-log-end`](bugs/lone-log-end.md) | A lone ledger whose log has lost its end starts, and replaces final blocks. | B1, B15, L1, L11 | Fixed |
+| [`restore-replays-checkpoints`](bugs/restore-replays-checkpoints.md) | After a ledger is restored, a stranger can record a lost block's checkpoint, and every operator halts for good. | B2, O5, O10 | Partly fixed |
+| [`index-gap`](bugs/index-gap.md) | A ready node serves an index with a hole, and runs a final transaction twice. | B1, L9, L11, L12 | Fixed |
+| [`torn-journal`](bugs/torn-journal.md) | After a power cut, a node refuses to start. | L1, L12 | Fixed |
+| [`store-holes`](bugs/store-holes.md) | An operator with a damaged page loses values, says `complete`, and never copies them back. | B15, O6 | Fixed |
+| [`unreadable-row-exits-0`](bugs/unreadable-row-exits-0.md) | Any caller can stop an operator that has a damaged page, and it exits with 0. | D1 | Fixed |
+| [`foreign-folder`](bugs/foreign-folder.md) | An operator takes another network's folder, and signs that network's roots. | B14 | Fixed |
+| [`up-lost-identity`](bugs/up-lost-identity.md) | `up` invents a missing key, and ruins the network file. | D2, D5 | Fixed |
+| [`torn-network-file`](bugs/torn-network-file.md) | A failed write during `up` empties the network file. | B15, D5 | Fixed |
+| [`open-quote`](bugs/open-quote.md) | One `"` in a file drops every worker after it, and `pay` succeeds. | Y2 | Fixed |
+| [`cr-duplicates`](bugs/cr-duplicates.md) | With CR line ends, a worker's second line is lost and reported as done. | Y2 | Fixed |
+| [`two-clerks`](bugs/two-clerks.md) | One file, started under two run numbers at once, is paid twice. | Y4 | Fixed |
+| [`paid-twice`](bugs/paid-twice.md) | An abandoned or old file is paid again without a question. | Y4, Y6 | Fixed |
+| [`abandoned-monthly-file`](bugs/abandoned-monthly-file.md) | The usual monthly file hides the warning about an abandoned run. | Y6 | Fixed |
+| [`only-20-named`](bugs/only-20-named.md) | After an abandoned run, the clerk cannot learn who was paid. | Y6 | Fixed |
+| [`year-inside-run`](bugs/year-inside-run.md) | The rest of a run is booked in another tax year, or at other rates. | Y10, Y23 | Fixed |
+| [`negative-net`](bugs/negative-net.md) | Another client can make a net pay negative, and erase a debt. | Y14, Y15 | Fixed |
+| [`hire-undoes-dismissal`](bugs/hire-undoes-dismissal.md) | A repeated `hire` takes back a worker who is dismissed meanwhile. | Y17 | Fixed |
+| [`hire-file-left-open`](bugs/hire-file-left-open.md) | The page takes back a worker who is dismissed while a hire file lies open, and says that nothing changed. | Y17 | Fixed |
+| [`referenced-advance-drawn-twice`](bugs/referenced-advance-drawn-twice.md) | The page draws again an amount that was drawn with `--reference`. | C18 | Fixed |
+| [`drawn-advance-shown-as-refused`](bugs/drawn-advance-shown-as-refused.md) | The page says "refused" for an advance that was drawn. | C18 | Fixed |
+| [`refused-then-run`](bugs/refused-then-run.md) | A node refuses a transaction that it holds, and later runs it. | L9, L10 | Fixed |
+| [`stale-figures`](bugs/stale-figures.md) | A replica says that it is stale, and the client shows its old figures as the present ones. | B13, C8, Y11 | Fixed |
+| [`dripped-body`](bugs/dripped-body.md) | A body sent byte by byte costs any node 4 KB for each byte. | R23 | Fixed |
+| [`caller-memory`](bugs/caller-memory.md) | One caller takes a ledger node past 4 GB, in six ways. | L16, R23 | Fixed |
+| [`unread-pongs`](bugs/unread-pongs.md) | A WebSocket that pings and never reads fills a node's memory. | R23 | Fixed |
+| [`unread-copies`](bugs/unread-copies.md) | Streamed replies that nobody reads are not counted. | R23 | Fixed |
+| [`open-files`](bugs/open-files.md) | Idle connections make replicas exit. | B10, L16, D1 | Fixed |
+| [`read-burst`](bugs/read-burst.md) | Honest reads on a busy machine cost gigabytes, which are never given back. | R23 | Fixed |
+| [`long-proof-replies`](bugs/long-proof-replies.md) | Six bad operators add 2.5 GB to a key node. | B18, R23 | Fixed |
+| [`stranger-loads-blocks`](bugs/stranger-loads-blocks.md) | 48 short messages make a key node read one block 48 times at once. | R23 | Fixed |
+| [`block-2-53`](bugs/block-2-53.md) | One bad key node keeps every SDK reader out. | R9, C15 | Fixed |
+| [`run-stuck`](bugs/run-stuck.md) | A stranger's logs make an interrupted run impossible to finish, for good. | Y2 | Fixed |
+| [`gateway-gas`](bugs/gateway-gas.md) | A stranger with no account spends all of a gateway's gas. | R22 | Fixed |
+| [`public-lockout`](bugs/public-lockout.md) | Two seconds of anonymous calls lock a public handle for minutes. | R17 | Fixed |
+| [`uncapped-tip`](bugs/uncapped-tip.md) | A stranger's transfer makes a sender pay 500,000 times the usual fee. |  | Fixed |
+| [`employer-reads-advance`](bugs/employer-reads-advance.md) | An employer can read any single advance. | B16 | Fixed |
+| [`back-button-shows-payslip`](bugs/back-button-shows-payslip.md) | The browser's Back button restores a decrypted payslip. | C16 | Fixed |
+| [`tax-grant-in-part`](bugs/tax-grant-in-part.md) | `grant-tax` says "refused", and has disclosed most of the file. | C4, Y20 | Fixed |
+| [`late-settlement`](bugs/late-settlement.md) | A stranger can settle a request for an advance a year later. | C1 | Fixed |
+| [`kept-list-hash`](bugs/kept-list-hash.md) | A kept list has only 176 bits of hash. | B6 | Fixed |
+| [`gateway-times-the-pay`](bugs/gateway-times-the-pay.md) | A gateway can tell a very large amount from an ordinary one. | B16 | Fixed |
+| [`treasury-denied`](bugs/treasury-denied.md) | An outage, a reorganization or any stranger makes the employer's own books "denied". | B9, C5, C10, Y11 | Fixed |
+| [`stale-denial`](bugs/stale-denial.md) | The SDK confirms a gateway's false "denied" against a stale head. | R11, C5 | Fixed |
+| [`sdk-stale-app`](bugs/sdk-stale-app.md) | Behind a stale backend, the SDK calls a genuine application false. | L19 | Fixed |
+| [`rehire-locks-terms`](bugs/rehire-locks-terms.md) | One worker who returns without credit stops the firm from raising its rates. | C5 | Fixed |
+| [`frozen-credit`](bugs/frozen-credit.md) | Any rise of a rate freezes every borrower's credit. | Y15 | Fixed |
+| [`headroom-without-credit`](bugs/headroom-without-credit.md) | A worker who cannot draw is told how much can still be drawn. |  | Fixed |
+| [`out-of-gas-as-refusal`](bugs/out-of-gas-as-refusal.md) | A dismissal fails with "no reason given" if an advance lands first. | C5, C7 | Fixed |
+| [`settle-gas`](bugs/settle-gas.md) | With a larger key committee, an advance runs out of gas. | C7 | Fixed |
+| [`hire-repeat-refused`](bugs/hire-repeat-refused.md) | A hire that meets its own repeat exits 4, though it is done. | C1, C5 | Fixed |
+| [`saved-unknown`](bugs/saved-unknown.md) | A saved operation is reported as never emitted. | O2 | Fixed |
+| [`status-passes`](bugs/status-passes.md) | `status` and `/readyz` say that all is well while nothing new can be answered. | R14, D4, D6 | Fixed |
+| [`status-counts-the-wrong-node`](bugs/status-counts-the-wrong-node.md) | `status`, `/readyz` and the alerts count whichever node answers at a URL. | D4, D6, D10 | Fixed |
+| [`status-counts-different-quorums`](bugs/status-counts-different-quorums.md) | `status` passes, and no alert fires, when the key nodes that are ready are not those that a gateway reaches. | D4, D10 | Fixed |
+| [`silent-after-a-restore`](bugs/silent-after-a-restore.md) | When the ledger has gone back, `status` passes, nodes wait in silence, and the registrar never halts. | D4, D6 | Fixed |
+| [`dashboard-green-without-ledger`](bugs/dashboard-green-without-ledger.md) | The network's page is green while no block is sealed. |  | Fixed |
+| [`one-operator-blinds-the-dashboard`](bugs/one-operator-blinds-the-dashboard.md) | A lying operator can hide its wrong votes, or blank the network's page. |  | Fixed |
+| [`stall-alert-needs-fast-scrapes`](bugs/stall-alert-needs-fast-scrapes.md) | At Prometheus's default interval, the alert for a stopped ledger does not fire. | D10 | Fixed |
+| [`bad-table-exit-code`](bugs/bad-table-exit-code.md) | A mistake in a node's configuration exits with 1, not 3. | D1 | Fixed |
+| [`wrong-root`](bugs/wrong-root.md) | The checker passes a checkpoint that contradicts every vote. |  | Fixed |
+| [`late-stamp`](bugs/late-stamp.md) | A slow replica hides an early share from the checker. |  | Fixed |
+| [`signed-unchecked`](bugs/signed-unchecked.md) | The checker passes values that were signed without the right. |  | Fixed |
+| [`no-endorsements`](bugs/no-endorsements.md) | With no endorsement on record, the checker's check of votes cannot fail. |  | Fixed |
+| [`damaged-length`](bugs/damaged-length.md) | One flipped bit makes the checker drop the rest of a file in silence. |  | Fixed |
+| [`forgotten-want`](bugs/forgotten-want.md) | The checker calls a late answer to a cancelled request a leak. |  | Fixed |
+| [`slow-replica`](bugs/slow-replica.md) | The checker calls an honest share a leak when replicas are slow. |  | Fixed |
+| [`ungated-flood`](bugs/ungated-flood.md) | One anonymous address stops new payslips at a gateway. | B19, R18 | Fixed |
+| [`screening-lock-out`](bugs/screening-lock-out.md) | A stranger with free accounts keeps out auditors and old payslips. | R17, R19 | Fixed |
+| [`many-accounts`](bugs/many-accounts.md) | One sender with many accounts holds up pay runs. | B10, L16 | Fixed |
+| [`large-blocks-stop-the-pages`](bugs/large-blocks-stop-the-pages.md) | A stranger's large transactions make pays on the pages end as "unknown". | L16 | Fixed |
+| [`junk-freezes-reorg`](bugs/junk-freezes-reorg.md) | Junk freezes operators for 15 to 29 s in a reorganization. | Q6 | Fixed |
+| [`failover-behind-proxy`](bugs/failover-behind-proxy.md) | A dead replica behind a proxy is never left. | C8 | Fixed |
+| [`shut-port`](bugs/shut-port.md) | A leader that nobody can reach stays leader. | B10, L4 | Fixed |
+| [`mute-leader-stays`](bugs/mute-leader-stays.md) | A leader whose replies are lost or late stays leader. | B10, B13, L4 | Fixed |
+| [`ledger-clock-jump`](bugs/ledger-clock-jump.md) | Two seconds of a wrong clock on the ledger stop every read. | B13 | Partly fixed |
+| [`rotten-leader`](bugs/rotten-leader.md) | One bad bit at the leader keeps a new replica out for ever, in silence. | L3 | Fixed |
+| [`typo-for-good`](bugs/typo-for-good.md) | One mistyped number ends a firm's pay runs or tax years. |  | Fixed |
+| [`proofs-starve`](bugs/proofs-starve.md) | Without a quorum, a backlog makes checkpointed values unreadable. | O9 | Fixed |
+| [`slow-copy`](bugs/slow-copy.md) | One slow liar holds a restarted operator for 45 to 86 s. | B18, O7 | Fixed |
+| [`payslip-replay`](bugs/payslip-replay.md) | A bad gateway puts old payslips ahead of new ones. | R18 | Fixed |
+| [`costly-lines`](bugs/costly-lines.md) | Two bad gateways cost the Rust client 6 to 16 s for each payslip. | R11 | Fixed |
+| [`junk-before-salaries`](bugs/junk-before-salaries.md) | When no peer has the past, old junk goes ahead of every later salary. | Q6 | Fixed |
+| [`liar-sets-pace`](bugs/liar-sets-pace.md) | A liar with the only copy sets the pace. | O4 | Fixed |
+| [`second-failure`](bugs/second-failure.md) | A leader that freezes while a replica copies stops blocks for 16 s. | L4 | Fixed |
+| [`full-disk`](bugs/full-disk.md) | A lone node exits on a full disk, or ignores SIGTERM. | L5, L15, D1 | Fixed |
+| [`osaka-gas-cap`](bugs/osaka-gas-cap.md) | By default, 60 workers cannot be hired under Ethereum's present cap on gas. | D11 | Fixed |
+| [`interrupted-sample`](bugs/interrupted-sample.md) | After a badly timed Ctrl-C, `up --sample` fails from then on. | C1 | Fixed |
+| [`up-forgets-its-shape`](bugs/up-forgets-its-shape.md) | A plain `up` after `down` fails with replicas, or adds gateways without gas. | D5 | Fixed |
+| [`absent-key-node`](bugs/absent-key-node.md) | One key node that stays away at set-up keeps the key from being made. |  | Open |
+| [`asked-again`](bugs/asked-again.md) | The checker let one outcome stand for every time that a public value was asked for. |  | Fixed |
+| [`audit-forges-on-readers-thread`](bugs/audit-forges-on-readers-thread.md) | The audit's lying key nodes held up the readers who were to name them. |  | Fixed |
+| [`block-size-rounds-down`](bugs/block-size-rounds-down.md) | Strangers had three times their budget of old blocks read. |  | Fixed |
+| [`buried-vote`](bugs/buried-vote.md) | An operator could vote wrongly and leave no evidence. |  | Partly fixed |
+| [`call-memory`](bugs/call-memory.md) | One free `eth_call` of six bytes took 560 MB. |  | Fixed |
+| [`checkpoints-over-cap`](bugs/checkpoints-over-cap.md) | With 35 operators or more, a backlog of checkpoints passed Ethereum's cap on gas. |  | Fixed |
+| [`checks-outlive-timeout`](bugs/checks-outlive-timeout.md) | A silent wallet held a read for ever, whatever its time-out. |  | Fixed |
+| [`claim-loses-its-place`](bugs/claim-loses-its-place.md) | A stranger at a worker's address kept its advance from being signed. |  | Fixed |
+| [`codeless-check`](bugs/codeless-check.md) | The SDK handed on false signatures when it asked a backend from before the deployment. |  | Fixed |
+| [`copies-ahead`](bugs/copies-ahead.md) | Copies of one payslip's call stood ahead of everyone else's answers. |  | Fixed |
+| [`correction-unannounced`](bugs/correction-unannounced.md) | The page offered to pay a corrected file as a new run, and did not say that its workers had been paid. |  | Fixed |
+| [`crowded-out-members`](bugs/crowded-out-members.md) | Strangers' idle connections at the followers stopped blocks. |  | Fixed |
+| [`cut-off-lingers`](bugs/cut-off-lingers.md) | WebSockets that were cut off kept their room, and one address shut everyone out of a ledger node. |  | Fixed |
+| [`damaged-finalized-mark`](bugs/damaged-finalized-mark.md) | One flipped bit on a key node's disk raises a false alarm at every start. |  | Fixed |
+| [`dearest-batch`](bugs/dearest-batch.md) | A pay batch could need more gas than the command line gave it. |  | Fixed |
+| [`denial-reverses-the-queue`](bugs/denial-reverses-the-queue.md) | In a backlog, one denied read made the SDK open the oldest reads last, and they timed out. |  | Fixed |
+| [`deploy-never-ends`](bugs/deploy-never-ends.md) | `veilpay deploy` waited for ever, and `fund` and `quota` gave the wrong exit codes. |  | Fixed |
+| [`deployed-nothing`](bugs/deployed-nothing.md) | After a reorganization, `veilpay deploy` said "Deployed" and had created no contract. |  | Fixed |
+| [`deposit-during-a-run`](bugs/deposit-during-a-run.md) | While a run was unfinished, a new deposit was taken for the repeat of an old one. |  | Fixed |
+| [`dismissal-shows-advances`](bugs/dismissal-shows-advances.md) | An employer could read a worker's advances for a ten-thousandth of their sum. |  | Fixed |
+| [`done-in-a-dropped-block`](bugs/done-in-a-dropped-block.md) | A command said "that was done" of a block that a reorganization had dropped. |  | Fixed |
+| [`down-after-done`](bugs/down-after-done.md) | `abandon`, `dismiss`, `revoke` and `create` could exit 4 or 6 after taking effect. |  | Fixed |
+| [`ends-with-code-1`](bugs/ends-with-code-1.md) | A node could end by itself with code 1, where D1 allows only 3 and 7. |  | Partly fixed |
+| [`excused-unresolved`](bugs/excused-unresolved.md) | Too few key nodes or gateways excused handles that were never accepted. |  | Fixed |
+| [`few-peers-read-all`](bugs/few-peers-read-all.md) | An operator that few peers answered read the whole ledger before it voted. |  | Fixed |
+| [`foreign-file-paid-again`](bugs/foreign-file-paid-again.md) | A file that a wallet with random signatures had paid was paid again unasked. |  | Fixed |
+| [`fork-hides-a-grant`](bugs/fork-hides-a-grant.md) | A backend on an abandoned fork made a client call an allowed reader denied. |  | Fixed |
+| [`free-sponsors`](bugs/free-sponsors.md) | Where anyone's work is covered, a stranger can hold up payslips. |  | Open |
+| [`gate-hog`](bugs/gate-hog.md) | One address could fill a gateway's gate, and delay or keep out every read but payslips. |  | Fixed |
+| [`health-charged-to-seat`](bugs/health-charged-to-seat.md) | A stranger's calls on a shared connection counted as a member's. |  | Fixed |
+| [`idle-ledger-stalls-a-search`](bugs/idle-ledger-stalls-a-search.md) | While a ledger makes no block, a read that must search for its lists waited, and a true denial still does. |  | Partly fixed |
+| [`insiders-debt`](bugs/insiders-debt.md) | One tenant's reads kept out other tenants' during a backlog. |  | Fixed |
+| [`junk-operands-first`](bugs/junk-operands-first.md) | A returning operator fetched the operands of junk before a salary. |  | Fixed |
+| [`late-address`](bugs/late-address.md) | A request that started over waited behind the flood of whoever had brought it first. |  | Fixed |
+| [`cut-off-operators-misjudge-handles`](bugs/cut-off-operators-misjudge-handles.md) | With operators cut off from the ledger, a dropped operation was `accepted`, and a saved one `unknown`. | B13, L19 | Fixed |
+| [`ledger-exit-codes`](bugs/ledger-exit-codes.md) | A ledger node ended with 1 on a bad configuration, and on finding that its final blocks were wrong. | D1, L13 | Fixed |
+| [`ledger-failure-blames-gateway`](bugs/ledger-failure-blames-gateway.md) | The SDK named an honest gateway as a liar whenever the ledger failed a call. |  | Fixed |
+| [`left-out-bonus-unchecked`](bugs/left-out-bonus-unchecked.md) | The rest of a run was "done", and nobody heard of a bonus that had counted as zero. |  | Fixed |
+| [`liars-spoil-batches`](bugs/liars-spoil-batches.md) | Four lying key nodes made every read cost four times the work. |  | Fixed |
+| [`long-chain-places`](bugs/long-chain-places.md) | One sponsor could keep every other's long sum serial. |  | Fixed |
+| [`long-replies-to-gateways`](bugs/long-replies-to-gateways.md) | A bad node could make a gateway hold 32 MB for each look-up or claim. |  | Fixed |
+| [`long-searches`](bugs/long-searches.md) | One connection's searches kept every other caller's waiting past its time-out. |  | Fixed |
+| [`long-timeout-fires`](bugs/long-timeout-fires.md) | A very long time-out ended a read at once. |  | Fixed |
+| [`look-up-hog`](bugs/look-up-hog.md) | One caller could take all of a gateway's look-ups of handles. |  | Fixed |
+| [`lost-raft-files`](bugs/lost-raft-files.md) | A replica did not start without one of its consensus files, and three without any replaced final blocks. |  | Fixed |
+| [`lost-seats`](bugs/lost-seats.md) | A key node's seat cannot be replaced, and after five are lost nothing can be opened. |  | Open |
+| [`new-pay-taken-for-a-rest`](bugs/new-pay-taken-for-a-rest.md) | A clerk who asked for new pay was told "done" by a run that paid an old period. |  | Fixed |
+| [`newcomer-hides-a-rest`](bugs/newcomer-hides-a-rest.md) | A tax year ended although a worker was still owed pay for it. |  | Fixed |
+| [`no-room-ends-raw-receipts`](bugs/no-room-ends-raw-receipts.md) | After one overload of the ledger, a node never asked for raw receipts again. |  | Fixed |
+| [`old-blocks-push-out-marks`](bugs/old-blocks-push-out-marks.md) | A bad gateway made a key node forget new payslips. |  | Fixed |
+| [`old-twin-taken-for-done`](bugs/old-twin-taken-for-done.md) | Behind a stale backend, a sender called a transaction final that it had never landed. |  | Fixed |
+| [`oldest-stream-takes-all`](bugs/oldest-stream-takes-all.md) | One stranger's stream kept every later one from being served. |  | Fixed |
+| [`other-periods-run`](bugs/other-periods-run.md) | A clerk was told "done" by a run that had paid the same file for another period. |  | Fixed |
+| [`own-app-disowned`](bugs/own-app-disowned.md) | `deployApp` succeeded, and then called its own app not genuine. |  | Fixed |
+| [`page-stuck-behind-logs`](bugs/page-stuck-behind-logs.md) | After a stranger's logs, an open employer's page never showed another change. |  | Fixed |
+| [`page-reads-not-repeated`](bugs/page-reads-not-repeated.md) | A stale backend made the review of a pay file fail, and could hide a rejected amount. | D11 | Fixed |
+| [`page-stays-at-a-damaged-replica`](bugs/page-stays-at-a-damaged-replica.md) | A page that began at a replica with a damaged block never asked the others. | C8, C15 | Fixed |
+| [`paid-on-each-call`](bugs/paid-on-each-call.md) | A stranger who hung up and called again had one request paid for again and again. |  | Fixed |
+| [`parked-refill`](bugs/parked-refill.md) | A sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips. |  | Partly fixed |
+| [`poor-gateway-lockout`](bugs/poor-gateway-lockout.md) | Once strangers had spent their tenth, a reader without a quota never got its turn. | Q1, R17 | Fixed |
+| [`promoted-payslip`](bugs/promoted-payslip.md) | A payslip that was paid for late waited behind all other requests. |  | Fixed |
+| [`pruned-dealings`](bugs/pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
+| [`rehired-before-final`](bugs/rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |
+| [`rejected-on-a-gateways-word`](bugs/rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
+| [`replays-at-an-operator`](bugs/replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Open |
+| [`resumed-hire-forgets-its-first-batch`](bugs/resumed-hire-forgets-its-first-batch.md) | A resumed hire ended well although a reorganization had dropped its first batch. | C18 | Fixed |
+| [`rest-of-another-run`](bugs/rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
+| [`restart-in-a-rush`](bugs/restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
+| [`running-copy`](bugs/running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |
+| [`same-address-flood`](bugs/same-address-flood.md) | A flood of calls slows the payslips of readers at its own address. |  | Open |
+| [`same-address-lockout`](bugs/same-address-lockout.md) | An attacker who fills a node shuts out the callers at its own address. |  | Partly fixed |
+| [`search-outlives-timeout`](bugs/search-outlives-timeout.md) | A read that searched for its lists did not end at its time-out. |  | Fixed |
+| [`shared-buffer-credit`](bugs/shared-buffer-credit.md) | A stranger with two addresses could push a node's account past its ceiling. |  | Fixed |
+| [`shared-nats`](bugs/shared-nats.md) | Two operators on one NATS server voted on each other's results. |  | Fixed |
+| [`short-of-gas`](bugs/short-of-gas.md) | An operator that could afford some checkpoints recorded none. |  | Fixed |
+| [`silent-standstill`](bugs/silent-standstill.md) | Replicas that needed a person logged no error. |  | Fixed |
+| [`skipped-bonus-unchecked`](bugs/skipped-bonus-unchecked.md) | `pay` said "done before, as the file says" of a bonus that counted as zero. |  | Fixed |
+| [`slow-ledger-start`](bugs/slow-ledger-start.md) | A key node whose ledger answers slowly keeps starting over, and never gets its key. |  | Fixed |
+| [`sponsorship-cancelled`](bugs/sponsorship-cancelled.md) | `sponsorApp` returned normally when its transaction was cancelled. |  | Fixed |
+| [`stale-backend-disowns`](bugs/stale-backend-disowns.md) | One call to a stale backend made a client say that a network, a key, an app or a quota was not there. |  | Fixed |
+| [`stale-backend-hides-a-stall`](bugs/stale-backend-hides-a-stall.md) | Behind a stale backend, a lost transaction was never sent again. |  | Fixed |
+| [`stale-backend-refuses`](bugs/stale-backend-refuses.md) | Behind a stale backend, a deposit that was done exited 4, and a funded account had no gas. |  | Fixed |
+| [`stale-proposal-stall`](bugs/stale-proposal-stall.md) | A replica on an old copy applied a block that was never committed, and never became ready again. |  | Fixed |
+| [`stale-views`](bugs/stale-views.md) | A busy WebSocket kept old blocks in a ledger node's memory, at no charge. |  | Fixed |
+| [`statement-replay`](bugs/statement-replay.md) | A bad gateway's replays kept an employer from reading its statements. |  | Fixed |
+| [`stranger-backlog`](bugs/stranger-backlog.md) | Key nodes answered a stranger's old requests too slowly for the audit to pass. |  | Fixed |
+| [`stuffed-block-hides-a-grant`](bugs/stuffed-block-hides-a-grant.md) | With viem's plain `http`, a stranger's logs kept a reader from finding its own list. |  | Fixed |
+| [`stuffed-block-hides-an-old-grant`](bugs/stuffed-block-hides-an-old-grant.md) | A stranger's logs kept a reader from finding any list that was granted before them. |  | Fixed |
+| [`subscriber-keeps-blocks`](bugs/subscriber-keeps-blocks.md) | Subscribers that read slowly kept gigabytes of old blocks, at no charge. |  | Fixed |
+| [`taken-before-final`](bugs/taken-before-final.md) | The page said "You have already taken 1 advance" of one that a reorganization could still drop. |  | Fixed |
+| [`third-batch-proof`](bugs/third-batch-proof.md) | A handle that only its third batch had recorded could not be proved. |  | Fixed |
+| [`tip-held-low`](bugs/tip-held-low.md) | On a ledger that wanted a tip above 10 gwei, no transaction ever landed. |  | Fixed |
+| [`too-few-want-a-payslip`](bugs/too-few-want-a-payslip.md) | After an operator's restart, a payslip could wait for the whole rush. |  | Fixed |
+| [`two-authorities`](bugs/two-authorities.md) | A node with a `ca` in its file did not start if `--ca` or `VEILPAY_CA` was set too. |  | Fixed |
+| [`unaffordable-tip`](bugs/unaffordable-tip.md) | A stranger who raised the suggested tip stopped accounts that had little money. |  | Fixed |
+| [`uncharged-searches`](bugs/uncharged-searches.md) | Each running search held up to 1.7 GiB that no account counted. |  | Fixed |
+| [`wallet-time-counts`](bugs/wallet-time-counts.md) | A reader who was slow to sign a second time was told that the read had timed out. |  | Fixed |
+| [`wants-without-turns`](bugs/wants-without-turns.md) | Operators heard of one firm's read only after all of another's backlog. |  | Fixed |
+| [`witness-drops-operators`](bugs/witness-drops-operators.md) | One slow reply made the witness give up on an operator. |  | Fixed |
+| [`worn-connections`](bugs/worn-connections.md) | Honest HTTP/2 callers filled a node by staying connected. |  | Fixed |
+| [`last-rejection-hides-others`](bugs/last-rejection-hides-others.md) | A run was finished, and the page never named a bonus that had counted as zero. |  | Fixed |
+| [`partial-totals-unmarked`](bugs/partial-totals-unmarked.md) | The page showed and exported the totals of a part of a run as that run's totals. |  | Fixed |
+| [`pay-file-left-open`](bugs/pay-file-left-open.md) | The page paid a salary of zero, and said "final", if that salary was rejected while the file lay open. |  | Fixed |
+| [`proof-timed-as-inclusion`](bugs/proof-timed-as-inclusion.md) | The benchmark counted a worker's proof of cover as the ledger's delay. |  | Fixed |
+| [`rejected-before-final`](bugs/rejected-before-final.md) | The page told an employer to make up for a bonus whose batch could still be dropped. |  | Fixed |
+| [`stale-reply-unmarked`](bugs/stale-reply-unmarked.md) | A replica that caught up during a call gave what it had read before as the present state. |  | Fixed |
+| [`unread-searches`](bugs/unread-searches.md) | 16 searches that were never read took a ledger past 2 GiB. |  | Fixed |
+| [`abandoned-rest-hides-a-pay`](bugs/abandoned-rest-hides-a-pay.md) | Once a rest was abandoned too, a worker who had had it under another name was paid it again. | Y6 | Fixed |
+| [`new-pay-booked-as-a-rest`](bugs/new-pay-booked-as-a-rest.md) | After a period was abandoned twice, what a clerk called new pay used up a worker's rest. |  | Fixed |
+| [`salary-rejected-meanwhile`](bugs/salary-rejected-meanwhile.md) | A salary that was rejected between a run's check and its pay was paid as $0 for ever. | Y24 | Fixed |
+| [`anvil-unknown-block-is-a-refusal`](bugs/anvil-unknown-block-is-a-refusal.md) | A stale backend made commands exit with "refused", even for a deposit that was done. |  | Fixed |
+| [`created-firm-without-its-sponsor`](bugs/created-firm-without-its-sponsor.md) | `payroll create` said "done", and the firm never got its employer's quota. |  | Fixed |
+| [`poor-funder-is-unknown`](bugs/poor-funder-is-unknown.md) | `fund` with too little money said "outcome unknown", for ever. |  | Fixed |
+| [`registrar-undoes-a-set-quota`](bugs/registrar-undoes-a-set-quota.md) | Anyone's request could replace a quota that had just been set by hand. |  | Fixed |
+| [`revoke-over-the-gas-cap`](bugs/revoke-over-the-gas-cap.md) | Under Ethereum's cap on gas, a firm of 200 could never revoke a tax authority's access. |  | Fixed |
+| [`stale-backend-refuses-a-funded-account`](bugs/stale-backend-refuses-a-funded-account.md) | A backend that had not seen an account's gas money got its transaction refused. |  | Fixed |
+| [`dropped-correction-counts-as-checked`](bugs/dropped-correction-counts-as-checked.md) | After a reorganization, every later run paid a rejected salary as $0 and said "done". |  | Fixed |
+| [`salary-in-lost-history`](bugs/salary-in-lost-history.md) | A rejected salary that was paid before is paid as $0 again if the ledger cannot show its input. | Y24 | Fixed |
+| [`dropped-abandonment-counts-as-checked`](bugs/dropped-abandonment-counts-as-checked.md) | After a dropped abandonment, every later run paid a rejected salary as $0 and said "done". | Y24 | Fixed |
+| [`checker-blames-a-killed-rival-file`](bugs/checker-blames-a-killed-rival-file.md) | The payroll's fault test could call a right pay wrong. |  | Fixed |
+| [`nats-paths`](bugs/nats-paths.md) | An operator looked for its NATS files in the working folder, and restarted itself for ever without them. |  | Fixed |
+| [`up-discards-settings`](bugs/up-discards-settings.md) | `down` and `up` erased edits to `node.toml`, and forgot the network's pace. | D5 | Fixed |
+| [`worker-that-delivers-nothing`](bugs/worker-that-delivers-nothing.md) | An operator whose workers only sent heartbeats passed for one that computes. | D4, D6, D10 | Fixed |
+| [`restore-resends-lost-transactions`](bugs/restore-resends-lost-transactions.md) | After a ledger is restored, a lost grant can be brought back without its revocation. |  | Open |
+| [`pages-give-up-before-finality`](bugs/pages-give-up-before-finality.md) | Where finality takes over two minutes, the pages could never open totals or take a first advance. |  | Fixed |
+| [`usual-advance-outlives-the-state`](bugs/usual-advance-outlives-the-state.md) | On a slow link, a worker could not draw an amount that they had often drawn before. |  | Fixed |
+| [`earlier-error-hides-rejected-bonuses`](bugs/earlier-error-hides-rejected-bonuses.md) | An earlier error on the pay card hid the rejected bonuses that abandoning a run names. |  | Fixed |
+| [`all-withheld-blames-a-change`](bugs/all-withheld-blames-a-change.md) | Where all pay is withheld, `advance 0` blamed a change of terms. |  | Fixed |
+| [`grant-denied-to-employer`](bugs/grant-denied-to-employer.md) | `grant-auditor` and `grant-tax` told the employer that it may not read its own sums. | C5 | Fixed |
+| [`held-up-opposite`](bugs/held-up-opposite.md) | A held-up `dismiss` or `hire --rehire` undid a later command that had said "done". | C1, Y16 | Fixed |
+| [`negative-headroom-named`](bugs/negative-headroom-named.md) | A refused advance named a negative amount that could be drawn. |  | Fixed |
+| [`quota-before-final`](bugs/quota-before-final.md) | `quota request` exited 0 before the quota was final. | C2 | Fixed |
+| [`rest-promised-in-vain`](bugs/rest-promised-in-vain.md) | A stopped `pay` promised that the same command does the rest, and it did not. |  | Fixed |
+| [`status-believes-a-stale-head`](bugs/status-believes-a-stale-head.md) | One stale backend made `veilpay status` call a healthy network down. |  | Fixed |
+| [`large-pay-file-outlives-final-state`](bugs/large-pay-file-outlives-final-state.md) | On a slow link, the page could not review a pay for 500 workers. |  | Fixed |
+| [`rehire-done-over-a-dismissal`](bugs/rehire-done-over-a-dismissal.md) | `hire --rehire` said "done before" of a worker whom a held-up dismissal had just removed. |  | Fixed |
+| [`status-outwaits-a-short-rollback`](bugs/status-outwaits-a-short-rollback.md) | `veilpay status` waited until a ledger that had gone back was as high again, and passed. |  | Fixed |
+| [`tls-replicas-keep-dead-connections`](bugs/tls-replicas-keep-dead-connections.md) | Over TLS, connections that went silent stopped the ledger for good. | L4 | Fixed |
+| [`rate-limit-counts-as-lost-history`](bugs/rate-limit-counts-as-lost-history.md) | Two refused reads let a rejected salary be paid as $0 with a "done". |  | Fixed |
+| [`status-forgets-ahead-after-one-error`](bugs/status-forgets-ahead-after-one-error.md) | One failed read decided what `veilpay status` said. |  | Fixed |
+| [`status-takes-stale-for-sealing`](bugs/status-takes-stale-for-sealing.md) | Behind a stale backend, `veilpay status` passed a ledger that sealed nothing. |  | Fixed |
+| [`salary-check-repeats-whole-block`](bugs/salary-check-repeats-whole-block.md) | One stale backend stopped payday, or let a rejected salary through. |  | Fixed |
+| [`page-review-never-ends-on-a-thin-link`](bugs/page-review-never-ends-on-a-thin-link.md) | On a very slow link, the page never finished reviewing a large file. |  | Fixed |
+| [`reload-hides-an-abandoned-runs-bonus`](bugs/reload-hides-an-abandoned-runs-bonus.md) | After a reload, the page never named the rejected bonus of an abandoned run. |  | Fixed |
+| [`status-trips-a-rate-limit`](bugs/status-trips-a-rate-limit.md) | `veilpay status` used up a provider's allowance, and called the ledger down. |  | Fixed |
+| [`replaced-salary-in-lost-logs`](bugs/replaced-salary-in-lost-logs.md) | A past pay of $0 is not named once its salary is replaced and its logs are pruned. |  | Open |
+| [`checker-blames-a-pay-that-sent-nothing`](bugs/checker-blames-a-pay-that-sent-nothing.md) | The payroll's fault test laid a killed command's payments to a later one. |  | Fixed |
+| [`show-not-final`](bugs/show-not-final.md) | `payroll show` counts payments that a reorganization may yet drop. |  | Open |
 
 ## Reads
 

@@ -80,4 +80,4 @@ We first blamed the gateway's lock, then the operators' processors, then their b
   One that was wiped after the rush, at 9.6 million operations, was at the head within the first few seconds, and took 1.2 GB.
 - Wants for operators have no window. When a key node has used up its share, its fetches wait behind megabytes of wants.
 - While operators are at different places in a backlog, key nodes keep asking them for proofs that cannot exist yet. That takes a fifth of an operator's core.
-- A bad gateway can still make a key node read old blocks, and so push out its marks. (Since [fixed](bug-old-blocks-push-out-marks.md).)
+- A bad gateway can still make a key node read old blocks, and so push out its marks. (Since [fixed](bugs/old-blocks-push-out-marks.md).)

@@ -44,7 +44,7 @@ The price is that a read queues once more for a thread, which was not measured e
 2. **A gateway can time what follows a decoding.** A read that an application starts once it has a value comes later for a larger one. So does the hang-up of
    another read whose verification waits for the thread that is decoding. [cipher.md](../docs/cipher.md) states both.
 3. A stream's debt to another class is paid only from what that class's own stream leaves. By the code, an insider can keep that debt full through a backlog, and an honest
-   read that the two nodes class differently is then shed and asked for again until the backlog ends. This was not run. (It has since been run, and [fixed](bug-insiders-debt.md).)
+   read that the two nodes class differently is then shed and asked for again until the backlog ends. This was not run. (It has since been run, and [fixed](bugs/insiders-debt.md).)
 
 ## What held
 

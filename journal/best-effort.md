@@ -77,7 +77,7 @@ So 2% is not free when payslips alone fill the slots: it costs 0.8 s there. With
 ## Limits
 
 - A sponsor with Q core-seconds can delay others by about Q / slots, if it refills by at most one core-second each second. [The attacks](attacks.md#new-attacks-on-the-defences) say why.
-- Covered work still lives in memory, and an operator stops reading blocks at about 8 million operations. It counts them as 3.6 GB, and they take [up to 4.6](bug-parked-refill.md). Only a registrar that gives
+- Covered work still lives in memory, and an operator stops reading blocks at about 8 million operations. It counts them as 3.6 GB, and they take [up to 4.6](bugs/parked-refill.md). Only a registrar that gives
   out far more than operators can do, or a network with no registrar, gets there.
 - Turns are by contract, and contracts are cheap. Someone with thousands of them can slow other work without quota, and nothing else.
 - While a best-effort handle waits on disk, an operator says that it does not know it.

@@ -55,7 +55,7 @@ and all 29 doctored records caught. Its verdict names `81a361b`, the checkout of
 
 ## What was tried, and held
 
-On 13 running key nodes, as a gateway and as a stranger ([direct.rs](../crates/adversary/tests/faults/direct.rs)): another reader's list; the reader's name with another signature; a held request with another signature;
+On 13 running key nodes, as a gateway and as a stranger ([direct.rs](../testing/adversary/tests/faults/direct.rs)): another reader's list; the reader's name with another signature; a held request with another signature;
 the reader's signature with another sealing key; an expired request; an empty one; a revocable grant passed off as a list; the id of a held direct request on the call for ledger requests, and in a claim; handles that were never made;
 32 repeats of a handle with 32 invented lists; and a sealing key of low order.
 

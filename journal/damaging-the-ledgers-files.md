@@ -1,6 +1,6 @@
 # Damaging the ledger's files at random
 
-`powercut/damage.py` stops a node under load, damages its files, starts it, and compares every final block, every receipt, and six slots of every early transaction with what it gave before.
+`testing/powercut/damage.py` stops a node under load, damages its files, starts it, and compares every final block, every receipt, and six slots of every early transaction with what it gave before.
 The damage is a zeroed page, a flipped bit, a lost or zeroed tail, or a lost file. Runs with one file a round covered `blocks.log`, `blocks.end`, `raft/state`, the entries in `raft/`, and the index's
 journal, lock, version, manifests and tables. A seed fixes the choices, but not the timing, so it does not fix the files' contents either.
 
@@ -33,7 +33,7 @@ as it was. And one error for an old block ended the comparison of the newest one
 The script replaced the play `flip` of `powercut.py`. It makes the same flips and runs the same audit, and `flip` allowed any exit and any error, so the judge is stricter. But its load is lighter once
 the first tables exist, so it seldom meets an index with several journals; `schedules.py index-gap-copy` and `index-gap-cut` do.
 
-The script harms one replica at a time. Harming several found [a fork](bug-lost-raft-files.md).
+The script harms one replica at a time. Harming several found [a fork](bugs/lost-raft-files.md).
 
 ## Faults at the moment of a sync
 

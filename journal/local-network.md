@@ -2,7 +2,7 @@
 
 2027-01-04
 
-`veilpay up`, the demo, the end-to-end tests and the benchmark all start networks through `crates/localnet`,
+`veilpay up`, the demo, the end-to-end tests and the benchmark all start networks through `devnet/localnet`,
 often several at once, and all of them get killed now and then.
 
 ## No process outlives its parent

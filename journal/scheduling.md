@@ -92,7 +92,7 @@ The last is 5% better here. But a crowd of tiny accounts could then lower the me
 ## Abuse
 
 A tenant's size is the work it has sent, so requests cannot buy the lane. Many tiny accounts can fill the lane, but it
-earns only half of the slots' time. Both are tests in `crates/scheduler/tests/engine/order.rs`.
+earns only half of the slots' time. Both are tests in `nodes/scheduler/tests/engine/order.rs`.
 
 ## Jobs
 

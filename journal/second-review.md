@@ -262,12 +262,12 @@ and those up to `5a875cd` in their assertions and their load.
 | Change | Verdict |
 |---|---|
 | `squall.toml`, `gauntlet.toml` and their tests | Faults and assertions were only added. No limit, time, load or seed changed. Nodes now reach the same ledger node through the balancer. |
-| `crates/adversary/tests`, `crates/lab/tests` | New tests, a shared set-up, and more load with exact counts. |
-| The checker and `audit/` | Blocks became batches, and each check kept its condition. |
+| `testing/adversary/tests`, `testing/lab/tests` | New tests, a shared set-up, and more load with exact counts. |
+| The checker and `testing/audit/` | Blocks became batches, and each check kept its condition. |
 | The simulator | The stale backend draws from a generator of its own, and a reload can now fail, which is harder. Best-effort work then changed the load, so the same 300 seeds play other histories. Every invariant and hazard count remains, now for both tiers. |
 | `--again` and `--rehire` in `repeats.rs`, `employer.rs` and `local.rs` | Those lines mean to pay a file again or take a worker back, and the figures that they assert are unchanged. `files.rs` tests the refusals without the flags. |
 | `a_refused_transaction_uses_no_nonce` | It expects a narrower error. A refusal by the ledger itself has a new test in `recovering.rs`. |
-| `mutants/eight-shares.patch` | **It no longer applied**, which stopped `make mutants` before its first mutant. It now plants the same bug again. |
+| `testing/mutants/eight-shares.patch` | **It no longer applied**, which stopped `make mutants` before its first mutant. It now plants the same bug again. |
 
 This review changed one expectation itself. In `a_repeated_command_says_that_it_is_done_and_changes_nothing`, a restart that is repeated after a pay must now be refused,
 where it had to succeed. The treasury that the test asserts is the same.
@@ -283,18 +283,18 @@ where it had to succeed. The treasury that the test asserts is the same.
 | The gateway's tests | The gas budget's bound had grown from 11 seconds' worth to 12, and is **restored** to 11 and one request. Three tests of allowances had gone, and are **restored**: a busy reader is never limited, fresh accounts share a public handle's allowance, and replays do not use up their reader's. |
 | The client's tests | They lost only a setting that is gone. Hedging has tests in place of those for leaving a gateway. |
 | The page's test that an employer's read is on record | The promise changed, since a direct read leaves no record. Its successor asserts exactly who is on record, and the tax authority's test remains. |
-| `crates/adversary/tests`, `crates/lab/tests`, `squall.toml` | Faults and assertions were only added, and no limit, time or seed changed. Six firms are now short of quota. `gauntlet.toml` is unchanged. |
-| `audit/` | A release must now name the block that allows it, `not allowed` counts as a disavowal, and five forgeries test the new rule. |
+| `testing/adversary/tests`, `testing/lab/tests`, `squall.toml` | Faults and assertions were only added, and no limit, time or seed changed. Six firms are now short of quota. `gauntlet.toml` is unchanged. |
+| `testing/audit/` | A release must now name the block that allows it, `not allowed` counts as a disavowal, and five forgeries test the new rule. |
 | The simulator | New load changes what each seed plays. Every invariant and hazard count remains, and a release must name its block. |
 
 **Two later changes** were read by somebody who wrote neither. The weaker places have since been restored, but for the one in which the promise shrank ([why](replicas-that-half-fail.md#one-test-that-must-not-come-back)). The rows say how they stood.
 
 | Change | Verdict |
 |---|---|
-| No gas for payslip requests, in `crates/lab/tests/elsewhere.rs` | Right, and stricter on the system: exactly zero, and a new floor for pay transactions. **Weaker on the meter:** no test now shows that it finds a request's gas on the ledger, so one that always said zero would pass. |
+| No gas for payslip requests, in `testing/lab/tests/elsewhere.rs` | Right, and stricter on the system: exactly zero, and a new floor for pay transactions. **Weaker on the meter:** no test now shows that it finds a request's gas on the ledger, so one that always said zero would pass. |
 | Raft for mirrors (`33444ac`): `replicas.rs` | All seven tests have successors. Five are as strict or stricter, and the storm of lost disks keeps its 18 rounds and its seed. The next two rows are the others. |
 | A replica that is wiped during a reorganization | **Weaker.** The old test held the fork unwritten, and asserted silence and then an equal finalized height. The new one races three times, accepts a greater height, and ignores refusals, so it passed even if no reorganization happened. Since `ec05263` it again requires a reorganization and an equal height, though it still races; nobody else has checked that change. |
 | Two replicas are enough for finality | **The promise shrank.** With two down, restarting one used to bring finality back, and the test now asserts that it does not. [The journal](replicating-the-ledger.md) says why. The bound on the head is tighter. |
 | Noise for the mirrors' routes, in `malformed.rs` | **Narrower.** The noise now stops at the check of the secret, so it no longer reaches a decoder. |
 | The record of when shares leave (`front/finality.rs`) | **Weaker by one block** just after a replica stops answering: the highest finalized block is then taken to be one more than any replica said. |
-| `squall.toml`, `gauntlet.toml`, `crates/adversary/tests`, `crates/chain/tests` | No limit, time, load or seed changed, and tests were only added. A fault on the ledger now hits a leader that is replaced, so these storms stop blocks only for an election. `outages.rs` still stops a lone ledger. |
+| `squall.toml`, `gauntlet.toml`, `testing/adversary/tests`, `crates/chain/tests` | No limit, time, load or seed changed, and tests were only added. A fault on the ledger now hits a leader that is replaced, so these storms stop blocks only for an election. `outages.rs` still stops a lone ledger. |

@@ -18,7 +18,7 @@ import {vm} from "./support/Test.sol";
 contract GasTest is Firm {
     uint256 private constant FIRST_PAYMENT_GAS = 443_000;
     uint256 private constant LATER_PAYMENT_GAS = 253_000;
-    /// @dev What `crates/payroll/src/contract.rs` allows each, beside 700,000 for the batch.
+    /// @dev What `apps/payroll/src/contract.rs` allows each, beside 700,000 for the batch.
     uint256 private constant CLIENTS_PAYMENT_GAS = 695_000;
     /// @dev That of a real input of four limbs.
     uint256 private constant INPUT_BYTES = 992;
@@ -84,7 +84,7 @@ contract GasTest is Firm {
         _assertClose(bestEffort, _used("a constant, covered"), 0, 3_000);
     }
 
-    /// @dev `crates/payroll/src/contract.rs` sets these limits.
+    /// @dev `apps/payroll/src/contract.rs` sets these limits.
     function test_theOtherCallsOfAPayrollFitTheClientsLimits() public {
         _setQuota(address(this), AMPLE_MS, 0);
         Staff.Hire[] memory hires = new Staff.Hire[](20);
@@ -201,7 +201,7 @@ contract GasTest is Firm {
         vm.assertLe(used, estimate * 5 / 4);
     }
 
-    /// @dev `gas_of` in `crates/gateway/src/desk/limits.rs` is this sum. Each handle is from another
+    /// @dev `gas_of` in `nodes/gateway/src/desk/limits.rs` is this sum. Each handle is from another
     /// sponsored contract, and is last in a list of its own or has a revocable grant.
     function testFuzz_aRequestFitsTheGatewaysLimit(uint8 count, uint8 listed) public {
         (count, listed) = (count % 32 + 1, listed % 33);

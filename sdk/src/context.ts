@@ -19,7 +19,7 @@ export type VeilConfig = {
   // Off by default. Gain: reads go to an endpoint that the application chooses, and not through the
   // wallet. Not measured. Why off: the client that is extended can usually read the ledger. Turn
   // on: when that is a wallet whose endpoint is slow, or not trusted. No journal entry covers the
-  // option; journal/bug-search-outlives-timeout.md has a wallet that never answered.
+  // option; journal/bugs/search-outlives-timeout.md has a wallet that never answered.
   /** Where to read the ledger, if not through the client that is being extended. */
   ledger?: Client
   // Off by default. Gain: with a `workerEngine`, the cryptography leaves the page's thread. Once

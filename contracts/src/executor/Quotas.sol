@@ -71,9 +71,9 @@ abstract contract Quotas {
     }
 
     // Quotas are off unless a registrar is named. Gain: a stranger's work is best effort and waits
-    // behind payslips; `Committee` in crates/localnet has the figures. Why off: somebody has to say
+    // behind payslips; `Committee` in devnet/localnet has the figures. Why off: somebody has to say
     // who is an employer. Turn on: for any network that strangers can reach. It cannot be added
-    // later. See journal/best-effort.md and journal/bug-free-sponsors.md.
+    // later. See journal/best-effort.md and journal/bugs/free-sponsors.md.
     constructor(address registrar_, Checkpoints checkpoints_) {
         registrar = registrar_;
         checkpoints = checkpoints_;

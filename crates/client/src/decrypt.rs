@@ -114,7 +114,7 @@ impl Decrypt {
     // Off by default. Gain: a true denial needs no search of the whole ledger. That search took 11 ms for
     // 2,000 empty blocks on loopback, which works out at 3 s for a week's ledger. Why off: only the
     // application knows its lists, and one that is left out gets the read denied. Turn on: whenever it knows
-    // them all, or that there are none. See journal/bug-treasury-denied.md.
+    // them all, or that there are none. See journal/bugs/treasury-denied.md.
     /// Names lists that the reader was granted for ever. Those that the request does not need are left out.
     /// Unless this is called, a request that is denied looks for its lists on the ledger, and is made again with
     /// them, under another id. It is then denied only once the whole ledger has been searched, which may take long.
@@ -137,7 +137,7 @@ impl Decrypt {
     // Off by default. Gain: the reader sees each limb. Not measured. Why off: folding took a reader's work
     // for a statement from 9,730 to 7,170 us, and a key node's from 2,290 to 1,680, when it went further than
     // it now does. Turn on: to make carries. See journal/one-proof.md and
-    // journal/bug-gateway-times-the-pay.md.
+    // journal/bugs/gateway-times-the-pay.md.
     /// Has every limb decrypted by itself, which [`Client::encrypt_carries`] needs. It costs more.
     pub fn unfolded(mut self) -> Self {
         self.edit().fold = Fold::None;
@@ -148,7 +148,7 @@ impl Decrypt {
     // the whole search took the SDK 251 s for a treasury near the largest bound, where stopping at the value
     // took 34 s. Why off: whoever times the reader can tell a value that is larger than this. Turn on: for a
     // value that is public, or is known to lie far within its bound. See
-    // journal/bug-gateway-times-the-pay.md.
+    // journal/bugs/gateway-times-the-pay.md.
     /// Says how large a limb is expected to be, if that is far below its handle's bound, as after `Veil.normalize`.
     /// Decoding is then quicker. A larger limb still opens, but whoever times the reader learns that it is larger.
     pub fn expecting(self, magnitude: u64) -> Self {

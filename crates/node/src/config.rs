@@ -30,13 +30,13 @@ pub struct NodeConfig {
     pub io_threads: Option<usize>,
     // Off by default. Gain: TLS to nodes whose certificates come from a private authority. Not measured. Why
     // off: each authority that is trusted can vouch for any host. Turn on: when the network has an authority
-    // of its own. See journal/bug-two-authorities.md.
+    // of its own. See journal/bugs/two-authorities.md.
     /// PEM certificates of authorities to trust beside the system's.
     pub ca: Option<PathBuf>,
     // Off by default. Gain: nobody on the path can read a node's credential, which is good for an hour at
     // that peer. Its cost in time was not measured. Why off: it needs a certificate, and a proxy may end TLS
     // instead. Turn on: whenever calls leave the machine and no proxy does that. See row 30 of
-    // journal/admitted-and-suspected.md, and journal/bug-caller-memory.md for memory under attack with TLS.
+    // journal/admitted-and-suspected.md, and journal/bugs/caller-memory.md for memory under attack with TLS.
     /// Serve HTTPS instead of HTTP.
     pub tls: Option<TlsFiles>,
     #[serde(default)]

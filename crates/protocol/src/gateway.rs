@@ -1,4 +1,4 @@
-//! What clients and gateways say to each other, as JSON. `crates/gateway/openapi.json` describes the same.
+//! What clients and gateways say to each other, as JSON. `nodes/gateway/openapi.json` describes the same.
 //!
 //! A gateway is not trusted. Stages and errors are hints; shares, signatures and proofs can be checked.
 

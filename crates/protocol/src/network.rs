@@ -22,16 +22,16 @@ pub struct Network {
     pub deployed_at: u64,
     pub operator_quorum: usize,
     pub key_threshold: usize,
-    // Off by default. Gain: quotas keep a stranger's work behind payslips; `Committee` in crates/localnet has
+    // Off by default. Gain: quotas keep a stranger's work behind payslips; `Committee` in devnet/localnet has
     // the figures. Why off: somebody has to say who is an employer. Turn on: in the committee's file, for any
     // network that strangers can reach. This field only repeats what was deployed. See journal/best-effort.md
-    // and journal/bug-free-sponsors.md.
+    // and journal/bugs/free-sponsors.md.
     /// The account that gives out quotas. With none, every program is covered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registrar: Option<Address>,
     // Off by default. Gain: sponsors get a quota by asking, with no person involved. Not measured. Why off:
     // so does any stranger, who can then hold up payslips. Turn on: only for trials and private networks. See
-    // journal/bug-free-sponsors.md.
+    // journal/bugs/free-sponsors.md.
     /// Where it can be asked for a quota, if it grants on request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registrar_url: Option<String>,

@@ -35,7 +35,7 @@ export type DecryptParameters = WaitOptions & {
   // Off by default. Gain: a true denial needs no search of the whole ledger. That search took 11 ms
   // for 2,000 empty blocks on loopback, which works out at 3 s for a week's ledger. Why off: only
   // the application knows its lists, and one that is left out gets the read denied. Turn on:
-  // whenever it knows them all, or that there are none. See journal/bug-treasury-denied.md.
+  // whenever it knows them all, or that there are none. See journal/bugs/treasury-denied.md.
   /**
    * Lists that the reader was granted for ever. Those that are not needed are left out. Unless this
    * is given, a request that is denied looks for its lists on the ledger, and the reader signs it again
@@ -46,7 +46,7 @@ export type DecryptParameters = WaitOptions & {
   // itself; the whole search took the SDK 251 s for a treasury near the largest bound, where
   // stopping at the value took 34 s. Why off: whoever times the reader can tell a value that is
   // larger than this. Turn on: for a value that is public, or is known to lie far within its bound.
-  // See journal/bug-gateway-times-the-pay.md.
+  // See journal/bugs/gateway-times-the-pay.md.
   /**
    * How large a limb is expected to be, if that is far below its handle's bound, as after `Veil.normalize`.
    * Decoding is then quicker. A larger limb still opens, but whoever times the reader learns that it is larger.

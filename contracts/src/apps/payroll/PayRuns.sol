@@ -48,13 +48,13 @@ abstract contract PayRuns is Advances {
         // The clients leave it off by default. Gain: nobody is paid twice for the name, even from a
         // corrected file. Not measured. Why off: the name is public, and every later period then
         // needs one. Turn on: from the first run of a firm that pays by the calendar. See
-        // journal/bug-paid-twice.md.
+        // journal/bugs/paid-twice.md.
         /// @dev A name that is in use overrides `period`, and a new one is given to it. May be 0.
         bytes32 periodName;
         // The clients leave it off by default. Gain: a period can be finished after the year or the
         // rates have changed. Not measured. Why off: its rest would be booked in another year, or
         // at other rates, unnoticed. Turn on: when the employer accepts the present ones for it.
-        // See journal/bug-year-inside-run.md.
+        // See journal/bugs/year-inside-run.md.
         /// @dev The period may be one that began in another tax year, or under other rates.
         bool despiteChange;
     }

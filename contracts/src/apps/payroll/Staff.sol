@@ -124,7 +124,7 @@ abstract contract Staff {
 
     // The clients leave `rehireUpTo` off by default. Gain: dismissed workers can be taken back. Not
     // measured. Why off: an old file would undo a dismissal. Turn on: when they really return. See
-    // journal/bug-hire-undoes-dismissal.md.
+    // journal/bugs/hire-undoes-dismissal.md.
     /// @notice Hires workers. One who comes back keeps the balance of before.
     /// @dev A debt must be closed first. A dismissal shows it to the employer, who could otherwise
     /// read every advance at no cost, by dismissing and hiring in one block.

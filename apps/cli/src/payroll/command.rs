@@ -1,0 +1,308 @@
+//! The command line of `veilpay payroll`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand, value_parser};
+use veilpay_payroll::{
+    Cents, Firm, PeriodName, Rate,
+    contract::{DEFAULT_BATCH, MAX_BATCH, Rates},
+};
+use veilpay_protocol::Address;
+
+use super::{AtFirm, Party, ReferenceArg};
+use crate::exit::Exit;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a firm, with you as its employer and the sponsor of its quota. If it exists, it is shown
+    Create {
+        /// The tax year to start in
+        #[arg(long, value_parser = value_parser!(u16).range(1..))]
+        year: u16,
+        #[command(flatten)]
+        rates: RateArgs,
+        #[command(flatten)]
+        reference: ReferenceArg,
+        #[command(flatten)]
+        party: Party,
+    },
+    /// Show what is public about a firm: its rates, year and latest run
+    Show {
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Add a deposit to the encrypted treasury. If interrupted, run it again: it is added once
+    Fund {
+        /// Such as 250000.00
+        #[arg(value_name = "DOLLARS")]
+        amount: Cents,
+        // Off by default. Gain: the treasury's bound starts afresh. By arithmetic it lasts 150 million
+        // payments, and an auditor's copy is sure for only 19 million. The SDK decoded a treasury in 2.8 s
+        // after 130,000 payments, and in 251 s after 150 million. Why off: it discards the present balance.
+        // Turn on: at least once in every 19 million payments. See journal/admitted-and-suspected.md and
+        // journal/bugs/gateway-times-the-pay.md.
+        /// Make this the whole treasury, instead of adding to it
+        #[arg(long)]
+        restart: bool,
+        #[command(flatten)]
+        reference: ReferenceArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open the treasury as it stands now
+    Treasury {
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Hire the workers of a CSV file. If interrupted, run it again
+    Hire {
+        /// With the columns address, salary and optionally limit, in dollars for each run
+        file: PathBuf,
+        // Off by default. Gain: a file can take back dismissed workers. Not measured. Why off: an old file
+        // would undo a dismissal. Turn on: when they really return. See journal/bugs/hire-undoes-dismissal.md.
+        /// Take back workers of the file who were dismissed
+        #[arg(long)]
+        rehire: bool,
+        #[command(flatten)]
+        quota: QuotaArg,
+        #[command(flatten)]
+        batch: BatchArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Pay the workers of a CSV file. If interrupted, run it again: nobody is paid twice in a run, or for a period
+    Pay {
+        /// With the columns address and bonus, in dollars. An empty bonus is zero
+        file: PathBuf,
+        /// The number of this pay run. The same number and file resume it. A new number with another file pays
+        /// everyone a whole salary anew, even if that file only corrects an earlier one
+        #[arg(long, value_parser = value_parser!(u32).range(1..))]
+        run: u32,
+        // Off by default. Gain: the contract refuses to pay anyone twice for the name, even from a corrected
+        // file. Not measured. Why off: the name is public, and a firm that has given one must name every
+        // later period. Turn on: from the first run of a firm that pays by the calendar. See
+        // journal/bugs/paid-twice.md.
+        /// What the run pays for, such as 2027-01. The name is public. Nobody is paid twice for a period, so a
+        /// correction needs a name of its own. A firm that has named one period must name each new one [default: a
+        /// new period, unless an abandoned run has left one open]
+        #[arg(long, value_name = "NAME")]
+        period: Option<PeriodName>,
+        // Off by default. Gain: the same file pays just those whom an abandoned run left unpaid. Not
+        // measured. Why off: it leaves workers out, and only the clerk knows whether a rest or new pay is
+        // meant. Turn on: to finish a period after `abandon`. See journal/bugs/only-20-named.md and
+        // journal/bugs/paid-twice.md.
+        /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
+        #[arg(long)]
+        rest: bool,
+        // Off by default. Gain: the rest is paid for the right one of several open periods. Not measured. Why
+        // off: while runs of only one period were abandoned, `--rest` is enough. Turn on: once runs of two
+        // were. See journal/bugs/rest-of-another-run.md.
+        /// Like `--rest`, for the period of this abandoned run. Needed once runs of two periods were abandoned
+        #[arg(long, value_name = "RUN", conflicts_with = "period")]
+        rest_of: Option<u32>,
+        // Off by default. Gain: one file can serve for every period. Not measured. Why off: an old file that
+        // is given by mistake would pay everyone twice. Turn on: when the same file really is new pay. See
+        // journal/bugs/paid-twice.md and journal/bugs/abandoned-monthly-file.md.
+        /// Pay this file although an earlier run may have paid it for another period. All other checks stay
+        #[arg(long)]
+        again: bool,
+        // Off by default. Gain: new pay can follow an abandoned run. Not measured. Why off: those whom that
+        // run paid might be paid twice for its period. Turn on: for that one run, after checking whom it
+        // paid. See journal/bugs/abandoned-monthly-file.md and journal/bugs/paid-twice.md.
+        /// This is new pay, also for those whose last pay was in this abandoned run. With `--rest`: what the others
+        /// were paid since was not its rest
+        #[arg(long, value_name = "RUN")]
+        despite_run: Vec<u32>,
+        // Off by default. Gain: a period can be finished after the year or the rates have changed. Not
+        // measured. Why off: its rest would be booked in another year, or at other rates, unnoticed. Turn on:
+        // when the employer accepts the present ones for it. See journal/bugs/year-inside-run.md.
+        /// Pay for a period that began in an earlier tax year or under other rates. The present ones apply
+        #[arg(long)]
+        despite_change: bool,
+        #[command(flatten)]
+        quota: QuotaArg,
+        #[command(flatten)]
+        batch: BatchArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open a run's totals, as the employer or an auditor
+    Totals {
+        /// The pay run [default: the latest]
+        #[arg(long)]
+        run: Option<u32>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open a worker's taxes for a year, as a tax authority
+    Taxes {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        year: YearArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open what a dismissed worker owes in advances, and the treasury that it was charged to
+    Debt {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    #[command(flatten)]
+    Change(Change),
+}
+
+/// Commands that make one change and have nothing to show but that it is final.
+#[derive(Subcommand)]
+pub enum Change {
+    /// End an unfinished run for good, so that another can begin. Whoever it paid stays paid
+    Abandon {
+        /// The pay run
+        #[arg(long)]
+        run: u32,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Change a worker's salary. A debt that one pay no longer covers is spread over several
+    Salary(TermArgs),
+    /// Change a worker's credit limit, to at most the net salary
+    Limit(TermArgs),
+    /// End a worker's pay and credit. Advances that are still owed are charged to the treasury in full, and any
+    /// instalments on them go back to the worker
+    Dismiss {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// End a dismissed worker's debt, as it must be before a new hire. If it was handed back, `fund` that too
+    CloseDebt {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Change the withholding rates
+    Rates {
+        #[command(flatten)]
+        rates: RateArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Start a new tax year, in which every year to date begins at zero
+    Year {
+        /// The one after the current one
+        year: u16,
+        // Off by default. Gain: the year can end although an abandoned run may have left somebody unpaid. Not
+        // measured. Why off: a year cannot be taken back. Turn on: once `pay --rest-of` with that run's file
+        // shows that nobody is owed, or the rest is not to be paid in this year. See
+        // journal/bugs/year-inside-run.md and journal/bugs/newcomer-hides-a-rest.md.
+        /// Nothing that this abandoned run left unpaid is to be paid in the year that ends
+        #[arg(long, value_name = "RUN")]
+        despite_run: Vec<u32>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Let an auditor read a run's totals
+    GrantAuditor {
+        /// The auditor's address
+        auditor: Address,
+        /// The pay run
+        #[arg(long)]
+        run: u32,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Let a tax authority read workers' gross pay and taxes for a year, as they now stand
+    GrantTax {
+        /// The authority's address
+        authority: Address,
+        /// A CSV file of the workers, with the column address
+        file: PathBuf,
+        #[command(flatten)]
+        year: YearArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Withdraw all that an auditor or a tax authority was granted, and void any grant that is on its way
+    Revoke {
+        /// Their address
+        reader: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+}
+
+#[derive(Args)]
+pub struct TermArgs {
+    /// The worker's address
+    pub worker: Address,
+    /// Such as 4200.00
+    #[arg(value_name = "DOLLARS")]
+    pub amount: Cents,
+    #[command(flatten)]
+    pub at: AtFirm,
+}
+
+#[derive(Args)]
+pub struct YearArg {
+    /// The tax year [default: the firm's current one]
+    #[arg(long)]
+    year: Option<u16>,
+}
+
+impl YearArg {
+    pub async fn at(self, firm: &Firm) -> Result<u16> {
+        match self.year {
+            Some(year) => Ok(year),
+            None => Ok(firm.summary().await?.year),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct QuotaArg {
+    // Off by default. Gain: the clerk learns beforehand whether the work would be best effort. Not measured.
+    // Why off: with it, nobody is hired or paid. Turn on: before a large file. No journal entry covers the
+    // flag; journal/best-effort.md explains quotas.
+    /// Only say whether the firm's quota covers the file, and send nothing
+    #[arg(long)]
+    pub check_quota: bool,
+}
+
+#[derive(Args)]
+pub struct BatchArg {
+    /// Workers in one transaction. The default fits Ethereum's cap on a transaction's gas
+    #[arg(long, default_value_t = DEFAULT_BATCH as u8, value_parser = value_parser!(u8).range(1..=MAX_BATCH as i64))]
+    pub batch: u8,
+}
+
+#[derive(Args)]
+pub struct RateArgs {
+    /// Federal tax, such as 22
+    #[arg(long, value_name = "PERCENT")]
+    federal: Rate,
+    /// State tax, such as 5
+    #[arg(long, value_name = "PERCENT")]
+    state: Rate,
+    /// Social security, such as 6.2
+    #[arg(long, value_name = "PERCENT")]
+    social: Rate,
+    /// Retirement savings, such as 4
+    #[arg(long, value_name = "PERCENT")]
+    retirement: Rate,
+}
+
+impl RateArgs {
+    pub fn check(self) -> Result<Rates> {
+        let [federal, state, social, retirement] =
+            [self.federal, self.state, self.social, self.retirement].map(|rate| rate.0);
+        if federal + state + social + retirement > Rate::WHOLE.0 {
+            return Err(Exit::BadInput.because("the rates add up to more than 100%"));
+        }
+        Ok(Rates { federal, state, social, retirement })
+    }
+}

@@ -1,0 +1,116 @@
+//! How a node is configured.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use alloy_primitives::Address;
+use clap::{Parser, value_parser};
+use reqwest::Url;
+
+const DEFAULT_BLOCK_MS: u64 = 1_000;
+const DEFAULT_BUFFERED_MB: u32 = 1_024;
+const DEFAULT_CHAIN_ID: u64 = 31_337;
+const DEFAULT_FINALITY_DEPTH: u64 = 6;
+const DEFAULT_MIN_FREE_MB: u64 = 256;
+
+/// Run a ledger node: alone, or as one of three replicas.
+#[derive(Clone, Debug, Parser)]
+pub struct Args {
+    /// Folder for the block log and its index.
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+
+    /// Where to serve JSON-RPC, over HTTP and WebSocket.
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8545")]
+    pub listen: SocketAddr,
+
+    // Off by default. Gain: nobody on the path can read or change calls, or see the replicas' secret. Its
+    // cost in time was not measured. Why off: it needs a certificate. Turn on: whenever calls leave the
+    // machine and no proxy ends TLS. See journal/bugs/caller-memory.md for memory under attack with TLS.
+    /// Serve over TLS, with this PEM certificate chain.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+
+    /// The certificate's PEM private key.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+
+    /// Time between blocks.
+    #[arg(long, default_value_t = DEFAULT_BLOCK_MS, value_parser = value_parser!(u64).range(1..=3_600_000))]
+    pub block_ms: u64,
+
+    /// The chain id that transactions must be signed for.
+    #[arg(long, default_value_t = DEFAULT_CHAIN_ID)]
+    pub chain_id: u64,
+
+    /// JSON file of initial accounts: {"alloc": {"0x..": {"balance", "nonce", "code", "storage"}}}.
+    #[arg(long, value_name = "FILE")]
+    pub genesis: Option<PathBuf>,
+
+    /// Accounts that start with a billion ether each.
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',')]
+    pub fund: Vec<Address>,
+
+    /// Block n is final once this many blocks follow it.
+    #[arg(long, default_value_t = DEFAULT_FINALITY_DEPTH, value_parser = value_parser!(u64).range(1..=64))]
+    pub finality_depth: u64,
+
+    // Off by default. Gain: a test can force a reorganization. At payday's rate, the order to replay six
+    // blocks took 0.2 to 0.8 s. Why off: whoever reaches the port can replace the blocks that are not final.
+    // Turn on: only in fault tests and benchmarks. See journal/many-machines.md.
+    /// Serve `ledger_reorg` on this loopback address. For fault tests only.
+    #[arg(long, value_name = "ADDR")]
+    pub control: Option<SocketAddr>,
+
+    // Off by default. Gain: the ledger survives the loss of a node. With three replicas, `failures-at-peak`
+    // had a payslip p99 of 8.62 s (results/round-2.md), where it had been 30 s before the ledger had them
+    // (single runs, of different code). Why off: it takes three nodes and a shared secret, and a block is
+    // shown only once it is committed. Turn on: from the first block of any ledger that payday depends on,
+    // since a lone node's chain cannot be given replicas later. See journal/replicating-the-ledger.md.
+    /// Be one of these replicas. All must have the same list, and the same genesis options.
+    #[arg(long, value_name = "URL,URL,URL", value_delimiter = ',', requires_all = ["seat", "secret_file"])]
+    pub replicas: Vec<Url>,
+
+    /// Which of the replicas this is, counting from 0.
+    #[arg(long, requires = "replicas")]
+    pub seat: Option<u64>,
+
+    /// A file with a secret that only the replicas know. Whoever has it can write blocks.
+    #[arg(long, value_name = "FILE", requires = "replicas")]
+    pub secret_file: Option<PathBuf>,
+
+    /// Write nothing while the disk has less room than this. A lone node pauses, and a replica exits.
+    #[arg(long, default_value_t = DEFAULT_MIN_FREE_MB)]
+    pub min_free_mb: u64,
+
+    /// The memory of callers' connections, requests and unsent replies. Beyond it, new requests get status 503.
+    #[arg(long, default_value_t = DEFAULT_BUFFERED_MB, value_parser = value_parser!(u32).range(1..))]
+    pub buffered_mb: u32,
+}
+
+impl Args {
+    pub(crate) fn min_free_bytes(&self) -> u64 {
+        self.min_free_mb.saturating_mul(1 << 20)
+    }
+
+    /// A lone node on a free loopback port, with every default.
+    pub fn local(data: impl Into<PathBuf>) -> Self {
+        Self {
+            data: data.into(),
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            tls_certificate: None,
+            tls_key: None,
+            block_ms: DEFAULT_BLOCK_MS,
+            chain_id: DEFAULT_CHAIN_ID,
+            genesis: None,
+            fund: Vec::new(),
+            finality_depth: DEFAULT_FINALITY_DEPTH,
+            control: None,
+            replicas: Vec::new(),
+            seat: None,
+            secret_file: None,
+            min_free_mb: DEFAULT_MIN_FREE_MB,
+            buffered_mb: DEFAULT_BUFFERED_MB,
+        }
+    }
+}

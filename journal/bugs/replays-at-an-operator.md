@@ -1,0 +1,52 @@
+# replays-at-an-operator: a bad gateway can have served payslips computed ahead of new ones at an operator that returns
+**State:** open
+
+**Found by.** An independent review of the fix of [too-few-want-a-payslip](too-few-want-a-payslip.md).
+
+**How it showed.** In the simulator, with the real scheduler, key nodes and gateway, 100 payslips were served during a rush, and had no checkpoint yet. Then an operator that the quorum needed was wiped, and a new payslip was paid.
+With no replays it computed none of the 100 before the new one was served. When a bad gateway brought their requests again, it first computed all 100, on each of four seeds. No answer was wrong.
+That breaks promises R18 and O7. It matters only while six other operators are out or bad, so that every payslip needs this one's vote.
+
+**Cause.** A key node cannot tell a replay from a reader who asks again, and an operator takes any marked value that five key nodes want for a payslip, in the ledger's order. A gateway puts [old payslips behind new ones](payslip-replay.md), but a bad one goes to the key nodes itself.
+There are two ways. On its covered stream, a request comes to a pool that has its own ciphertexts, and so asks for votes again. On its stream of payslips, [the want stands at operators](too-few-want-a-payslip.md) until it is cancelled.
+The first way is the older one: with standing wants switched off, it still put all 100 first, and the second none. On a best-effort stream replays put none first.
+
+By reading, no count bounds it, since a priority never falls, and the gateway can cancel and go on to the next. It reaches every payslip that the operator lacks, that has no checkpoint, and whose request the gateway has seen and has not expired.
+So new payslips can wait for as long as those take to compute again, which is minutes in a long rush. Small firms' payslips have their lane. An operator that only lags should be open to the same, which was not played.
+
+**Fix.** None. Two were built and measured, and neither was kept. Each passed simulator seeds 7,500,000 to 7,500,299 and the twelve cases of [too-few-want-a-payslip](too-few-want-a-payslip.md). Each also made readers who really wait after an outage wait about twice as long.
+
+*At the key node.* A pool took ciphertexts that another class had accepted, and each operator was told of only so many standing wants a second. This is the wait in seconds, in the simulator, with 300 payslips, on four seeds. The operator computes ten a second.
+
+| | No fix | 4 a second | 20 a second |
+|---|---|---|---|
+| A new payslip, with no replays | 8 | 8 | 8 |
+| With replays on the covered stream | 28 to 30 | 8 | 8 |
+| With replays on the stream of payslips | 28 to 30 | 8 | 28 to 30 |
+| The last of 300 readers who really lack the operator's vote, with no replays | 36 to 38 | 76 | 36 to 38 |
+
+The budget helps only if it is below what the operator can compute, which a key node does not know. It then slows real readers, even while the operator has nothing more urgent to do.
+Sharing ciphertexts had no such cost, but alone it only sends the gateway to its other stream. Requests that the gateway puts on the ledger would pass both.
+
+*At the operator.* Payslips of the blocks from before its return had a priority of their own, and shared the slots half and half with newer ones. That holds on every way in. In the simulator the new payslip took 8 s, and the 300 readers no longer than before.
+But half of the slots is too little for a rush. This is the longest wait in seconds, in the engine, when 60 s of old payslips are all demanded and new ones keep coming for five minutes.
+
+| Payslips fill so much of the slots | Old, no fix | Old, with it | New, no fix | New, with it |
+|---|---|---|---|---|
+| 25% | 60 | 60 | 15 | 1 |
+| 50% | 60 | 61 | 30 | 1 |
+| 75% | 61 | 91 | 46 | 31 |
+| 95% | 61 | 115 | 58 | 55 |
+
+In payday's rush they fill [about 85%](../a-quarter-of-payday.md). So where the bug hurts most, new payslips would gain little, and real readers would pay for it after a restart with no bad gateway at all. With a quarter for the old ones, the last row became 229 and 49.
+
+*Why no order of work cures it,* by reasoning. A bad gateway can serve a reader from nine key nodes, and later bring the request to all thirteen. Nine then have the ciphertext, and four lack the operator's vote.
+Key nodes and operators see just the same when one of the nine has lied and the reader is still waiting, which is `too-few-want-a-payslip`. Only the reader knows which it is, so whatever puts the replay back puts that reader back too.
+A cure needs a new protocol: either readers keep signing that they still wait, which breaks R20, or an operator copies what seven peers vouch for and votes on what it has not computed. Neither was built.
+
+**Cost.** None.
+
+**Test.** The simulator's `replayed_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns` is expected to fail. `served_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns` is the same without replays, and passes. Nothing was played on real processes.
+The first counts the replays that have been computed when the new payslip is served, and so also those done while it only waits for finality. It passed with the budget of four. It still failed with the operator's fix, which would need a test of the wait itself.
+
+**Attack.** An independent review found it. There is no fix to attack.

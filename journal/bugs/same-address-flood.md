@@ -1,0 +1,23 @@
+# same-address-flood: a flood of calls slows the payslips of readers at its own address
+**State:** open
+
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](../admitted-and-suspected.md).
+
+**How it showed.** It was admitted in the documents, against "nobody can hold up a payslip" and promise R18. In the test, 200 connections send ten calls each, and a caller at the same address is answered after all 2,000. One at another address waits for a few connections.
+A stranger with many addresses gets as many turns, and so slows readers everywhere. By reading, a long `eth_call` at the ledger likewise waits behind all the looping calls from its own address. No answer is wrong.
+A claim for a public value waits behind that address's other claims too: [38 s behind 10,000](claim-loses-its-place.md).
+When such a flood fills the gate or takes the rate of look-ups, its neighbours are told to come back later, while other addresses are served. That falls short of promise R21.
+
+**Cause.** A gateway cannot know that a call is a payslip's before it has read it, and reading is most of what a flood costs. Before that, the address is all that tells callers apart, so [addresses take turns](ungated-flood.md).
+
+**Fix.** None was built. What comes after the reading was fixed: [the gate](gate-hog.md), [copies of a call](copies-ahead.md), and [a full server](same-address-lockout.md).
+Turns by connection would not help, since a flood can open new ones, and behind a proxy it shares the reader's. A fix needs something that tells callers apart, such as the address that a trusted proxy passes on. That would be a new setting, and no help against many addresses.
+Until then, limit each caller's rate at the proxy.
+
+**Cost.** None.
+
+**Test.** `a_flood_does_not_stand_ahead_of_a_caller_at_its_own_address`, in `crates/node/tests/crowding.rs`, is expected to fail.
+
+**Attack.** An independent review looked for a design, and concluded that no order of service can do it. A flood can make each of its calls from a real payment on the ledger, with a false signature, and send it on a connection of its own.
+It then differs from the reader's call in nothing but whether the signature holds, and a gateway learns that only by reading the call and checking it. So in any order, the reader expects to wait for half of the calls that wait with it.
+Turns by connection, or the shortest call first, would pass the test and stop only a careless flood. Turns by signer come after the cost. What would help is something that a flood cannot copy and that is cheaper to check, which means a new protocol or a trusted proxy.

@@ -1,0 +1,335 @@
+//! Key generation and recovery, with real key nodes, contracts and ledger in this process.
+
+#[allow(dead_code)]
+#[path = "../../../crates/chain/tests/ledgers/proxy.rs"]
+mod proxy;
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use alloy_primitives::hex;
+use alloy_sol_types::SolCall;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
+use veilpay_ledger::{Args, Fate, Ledger};
+use veilpay_localnet::deployment::{Committee, deploy};
+use veilpay_node::{Context, NodeConfig, identity_file, network_file};
+use veilpay_protocol::abi::KeyGeneration::{
+    attemptCall, dealCall, dealingOfCall, dealtAtCall, publicKeysCall,
+};
+use veilpay_protocol::{B256, BlockId, Digest, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
+
+const KEY_NODES: usize = 4;
+const BLOCK: Duration = Duration::from_millis(100);
+const NOWHERE: &str = "http://127.0.0.1:1";
+
+struct Site {
+    dir: TempDir,
+    ledger: Ledger,
+    watcher: Watcher,
+    network: Network,
+}
+
+struct Running {
+    ctx: Context,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+fn identity(index: usize) -> Identity {
+    Identity::from_secret(&[index as u8 + 1; 32]).unwrap()
+}
+
+async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(180), poll).await.expect(what);
+}
+
+impl Site {
+    async fn new() -> Self {
+        let (dir, outsider) = (tempfile::tempdir().unwrap(), identity(KEY_NODES));
+        let fund = (0..=KEY_NODES).map(|index| identity(index).address()).collect();
+        let ledger =
+            Args { block_ms: BLOCK.as_millis() as u64, fund, ..Args::local(dir.path().join("ledger")) };
+        let ledger = veilpay_ledger::start(ledger).await.unwrap();
+        ledger.ready().await.unwrap();
+        let watcher = Watcher::start(Rpc::new(ledger.url()).unwrap()).await.unwrap();
+
+        let key_node = |node: Identity| KeyNodeInfo {
+            address: node.address(),
+            sealing_key: node.sealing_key(),
+            url: NOWHERE.into(),
+        };
+        let committee = Committee {
+            registrar: None,
+            registrar_url: None,
+            operator_quorum: 1,
+            key_threshold: 3,
+            operators: vec![OperatorInfo { address: outsider.address(), url: NOWHERE.into() }],
+            key_nodes: (0..KEY_NODES).map(identity).map(key_node).collect(),
+            gateways: vec![GatewayInfo { address: outsider.address(), url: NOWHERE.into() }],
+        };
+        let deployment = deploy(&Sender::new(&watcher, Arc::new(outsider)), &committee).await.unwrap();
+        let site = Self { network: committee.on(&ledger.url(), deployment), dir, ledger, watcher };
+
+        let network = site.dir.path().join("network.toml");
+        network_file::write(&network, &site.network).unwrap();
+        let config = toml::to_string(&NodeConfig::new(network, ([127, 0, 0, 1], 0).into())).unwrap();
+        for index in 0..KEY_NODES {
+            fs::create_dir_all(site.folder(index).join("data")).unwrap();
+            fs::write(site.folder(index).join("node.toml"), &config).unwrap();
+            identity_file::write(&site.folder(index).join("identity.key"), &identity(index)).unwrap();
+        }
+        site
+    }
+
+    fn folder(&self, index: usize) -> PathBuf {
+        self.dir.path().join(format!("key-{index}"))
+    }
+
+    fn start(&self, index: usize) -> Running {
+        let ctx = Context::load(&self.folder(index).join("node.toml"), "keynode").unwrap();
+        Running { task: tokio::spawn(veilpay_keynode::run(ctx.clone())), ctx }
+    }
+
+    fn start_all(&self) -> Vec<Running> {
+        (0..KEY_NODES).map(|index| self.start(index)).collect()
+    }
+
+    async fn wipe(&self, index: usize, node: Running) {
+        node.ctx.shutdown.cancel();
+        node.task.await.unwrap().unwrap();
+        // Renamed, since a last write may still be on its way.
+        fs::rename(self.folder(index).join("data"), self.folder(index).join("lost")).unwrap();
+    }
+
+    async fn deal_garbage(&self) {
+        let garbage = Tx::call(
+            self.network.contracts.key_generation,
+            &dealCall { attempt: 0, dealing: vec![7; 480].into() },
+        );
+        let cheat = Sender::new(&self.watcher, Arc::new(identity(3)));
+        cheat.send(garbage).await.unwrap().finalized().await.unwrap();
+    }
+
+    async fn dealings(&self) -> usize {
+        let (rpc, contract) = (self.watcher.rpc(), self.network.contracts.key_generation);
+        let blocks = rpc.call(contract, &dealtAtCall { attempt: 0 }, Tag::Latest).await.unwrap();
+        blocks.iter().filter(|&&block| block > 0).count()
+    }
+
+    /// The attempt and its public keys, which are empty unless active and final.
+    async fn outcome(&self) -> (u32, Vec<u8>) {
+        let (rpc, contract) = (self.watcher.rpc(), self.network.contracts.key_generation);
+        let keys = rpc.call(contract, &publicKeysCall {}, Tag::Finalized).await.unwrap();
+        (rpc.call(contract, &attemptCall {}, Tag::Finalized).await.unwrap(), keys.into())
+    }
+}
+
+async fn all_ready(nodes: &[Running]) {
+    eventually("every key node is ready", async || nodes.iter().all(|node| node.ctx.is_ready())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_key_node_can_lose_its_disk_at_once_and_the_key_stays() {
+    let site = Site::new().await;
+    let nodes = site.start_all();
+    all_ready(&nodes).await;
+    let before = site.outcome().await;
+    assert_eq!(before.1.len(), 32 * (1 + KEY_NODES));
+
+    for (index, node) in nodes.into_iter().enumerate() {
+        site.wipe(index, node).await;
+    }
+    all_ready(&site.start_all()).await;
+    assert_eq!(site.outcome().await, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_key_outlives_a_ledger_that_has_pruned_the_blocks_of_its_dealings() {
+    let mut site = Site::new().await;
+    let nodes = site.start_all();
+    all_ready(&nodes).await;
+    for (index, node) in nodes.into_iter().enumerate() {
+        site.wipe(index, node).await;
+    }
+
+    let (rpc, mut pruned) = (site.watcher.rpc().clone(), Vec::new());
+    let (contract, call) =
+        (site.network.contracts.key_generation, dealtAtCall { attempt: site.outcome().await.0 });
+    for number in rpc.call(contract, &call, Tag::Finalized).await.unwrap() {
+        pruned.push(rpc.final_header(number).await.unwrap().hash.to_string());
+    }
+    let pruning = proxy::start(rpc, move |_, params| match pruned.iter().any(|hash| params[0] == *hash) {
+        true => proxy::Handling::Answer(Value::Null),
+        false => proxy::Handling::Forward,
+    });
+    site.network.ledger = pruning.await.url().to_string();
+    network_file::write(&site.dir.path().join("network.toml"), &site.network).unwrap();
+    all_ready(&site.start_all()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_node_gets_to_the_dealings_although_each_call_takes_five_blocks() {
+    let mut site = Site::new().await;
+    let mut nodes = site.start_all();
+    all_ready(&nodes).await;
+    site.wipe(0, nodes.remove(0)).await;
+
+    let dealing_of = hex::encode_prefixed(dealingOfCall::SELECTOR);
+    let (calls, mut heard) = tokio::sync::mpsc::unbounded_channel();
+    let slow = proxy::start(site.watcher.rpc().clone(), move |method, params| {
+        if method == "eth_call" {
+            let _ = calls.send(params[0]["data"].as_str().unwrap().starts_with(&dealing_of));
+            tokio::task::block_in_place(|| std::thread::sleep(5 * BLOCK));
+        }
+        proxy::Handling::Forward
+    });
+    site.network.ledger = slow.await.url().to_string();
+    network_file::write(&site.dir.path().join("network.toml"), &site.network).unwrap();
+    let _node = site.start(0);
+
+    for _ in 0..16 {
+        if heard.recv().await.unwrap() {
+            return;
+        }
+    }
+    panic!("it keeps starting over");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backend_that_is_still_at_a_failed_attempt_raises_no_alarm_over_the_active_key() {
+    let mut site = Site::new().await;
+    site.deal_garbage().await;
+    let rpc = site.watcher.rpc().clone();
+    let old: Value = rpc.request("eth_getBlockByNumber", json!(["finalized", false])).await.unwrap();
+    let mut nodes = site.start_all();
+    all_ready(&nodes).await;
+    site.wipe(0, nodes.remove(0)).await;
+
+    // The stale backend takes over once the node has read the key, and until it has read the attempt.
+    let [keys, attempt] = [publicKeysCall::SELECTOR, attemptCall::SELECTOR].map(hex::encode_prefixed);
+    let is_stale = AtomicBool::new(false);
+    let balancer = proxy::start(rpc, move |_, params| {
+        if params[0]["data"] == keys {
+            is_stale.store(true, SeqCst);
+        } else if params[0]["data"] == attempt {
+            is_stale.store(false, SeqCst);
+            if params[1] == "finalized" || params[1]["blockHash"] == old["hash"] {
+                return proxy::Handling::Answer(json!(B256::ZERO));
+            }
+        } else if params[0] == "finalized" && is_stale.load(SeqCst) {
+            return proxy::Handling::Answer(old.clone());
+        }
+        proxy::Handling::Forward
+    });
+    site.network.ledger = balancer.await.url().to_string();
+    network_file::write(&site.dir.path().join("network.toml"), &site.network).unwrap();
+    let node = site.start(0);
+    eventually("it is ready or halts", async || node.ctx.is_ready() || node.task.is_finished()).await;
+    assert!(!node.task.is_finished(), "{:?}", node.ctx.alarm());
+}
+
+/// The ledger stands still for the node, so it cannot hide a start that is a moment early by catching up.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_node_that_is_two_blocks_from_the_head_does_not_serve_yet() {
+    let mut site = Site::new().await;
+    let mut nodes = site.start_all();
+    all_ready(&nodes).await;
+    site.wipe(0, nodes.remove(0)).await;
+
+    let rpc = site.watcher.rpc().clone();
+    let finalized = rpc.header(Tag::Finalized).await.unwrap().number;
+    let after = move |blocks: u64| json!([format!("{:#x}", finalized + blocks), false]);
+    let withheld: Value = rpc.request("eth_getBlockByNumber", after(3)).await.unwrap();
+    let (polls, mut polled) = tokio::sync::mpsc::unbounded_channel();
+    let is_stuck = AtomicBool::new(false);
+    let still = proxy::start(rpc, move |_, params| match params[0].as_str() {
+        _ if polls.is_closed() => proxy::Handling::Forward,
+        Some("latest") => proxy::Handling::ForwardAs(after(4)),
+        // Finality moves once, so that the node takes in the blocks before the one that is withheld.
+        Some("finalized") if is_stuck.load(SeqCst) => {
+            let _ = polls.send(());
+            proxy::Handling::ForwardAs(after(2))
+        }
+        Some("finalized") => proxy::Handling::ForwardAs(after(0)),
+        _ if params[0] == withheld["hash"] => {
+            is_stuck.store(true, SeqCst);
+            proxy::Handling::Answer(Value::Null)
+        }
+        _ => proxy::Handling::Forward,
+    });
+    site.network.ledger = still.await.url().to_string();
+    network_file::write(&site.dir.path().join("network.toml"), &site.network).unwrap();
+    let node = site.start(0);
+
+    for _ in 0..10 {
+        polled.recv().await.unwrap();
+        assert!(!node.ctx.is_serving(), "it serves too soon");
+    }
+    drop(polled);
+    all_ready(&[node]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bad_dealing_restarts_the_ceremony() {
+    let site = Site::new().await;
+    site.deal_garbage().await;
+    all_ready(&site.start_all()).await;
+    assert!(site.outcome().await.0 > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ceremony_survives_dropped_dealings_and_a_dealer_that_loses_its_disk() {
+    let site = Site::new().await;
+    let mut nodes: Vec<Running> = (0..KEY_NODES - 1).map(|index| site.start(index)).collect();
+    eventually("a dealing is in a block", async || site.dealings().await > 0).await;
+    site.ledger.reorg(6, Fate::Drop, 1).await.unwrap();
+    eventually("three dealings are in blocks", async || site.dealings().await == 3).await;
+    assert!(nodes.iter().all(|node| !node.ctx.is_ready()));
+
+    site.wipe(0, nodes.remove(0)).await;
+    nodes.extend([site.start(0), site.start(KEY_NODES - 1)]);
+    all_ready(&nodes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_halts_if_the_ledger_no_longer_has_the_block_that_it_saw_finalized() {
+    let site = Site::new().await;
+    let seen = BlockId { number: 1, hash: B256::repeat_byte(1) };
+    let file = (seen, Digest::of(&serde_json::to_vec(&seen).unwrap()));
+    fs::write(site.folder(0).join("data/finalized.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+
+    let nodes = site.start_all();
+    eventually("the node stops", async || nodes[0].task.is_finished()).await;
+    assert!(nodes[0].ctx.alarm().unwrap().0.contains("rewrote finalized block 1"));
+    all_ready(&nodes[1..]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_in_the_block_that_a_node_saw_finalized_raises_no_alarm() {
+    let site = Site::new().await;
+    let mut nodes = site.start_all();
+    let (data, mark) = (site.folder(0).join("data"), site.folder(0).join("lost/finalized.json"));
+    eventually("the node notes a final block", async || data.join("finalized.json").exists()).await;
+    site.wipe(0, nodes.remove(0)).await;
+
+    let mut bytes = fs::read(mark).unwrap();
+    let hash = bytes.windows(2).position(|pair| pair == b"0x").unwrap() + 2;
+    *bytes[hash..].iter_mut().find(|byte| byte.is_ascii_digit()).unwrap() ^= 1;
+    fs::create_dir(&data).unwrap();
+    fs::write(data.join("finalized.json"), bytes).unwrap();
+
+    let node = site.start(0);
+    eventually("the node is ready or stops", async || node.ctx.is_ready() || node.task.is_finished()).await;
+    assert!(node.ctx.alarm().is_none(), "it blames the ledger for its own disk");
+    assert!(node.ctx.is_ready());
+}

@@ -1,0 +1,18 @@
+//! Faults on real processes, one at a time. Each test ends by handing its history to the checker.
+//!
+//! They run the `veilpay` binary, which `cargo build -p veilpay-cli` makes.
+
+mod damage;
+mod direct;
+mod disks;
+mod folders;
+mod liars;
+mod nuisances;
+mod outages;
+mod returning;
+mod scene;
+#[path = "../../../../apps/cli/tests/e2e/support/shares.rs"]
+mod shares;
+mod stale;
+mod stale_payroll;
+mod standalone;
