@@ -44,6 +44,7 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
 	testing/mutants/run.sh --check
+	tools/wasm.sh --check
 
 test-contracts: tools
 	contracts/check.sh

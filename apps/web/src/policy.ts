@@ -5,7 +5,8 @@ import { ledgerUrls, type Network } from '@veilpay/sdk'
 /** Built into index.html. It cannot know the network, so `restrictConnections` completes it. */
 export const BUILT_IN_POLICY = [
   "default-src 'none'",
-  "script-src 'self'",
+  // The second lets WebAssembly be compiled. It allows no `eval` of text.
+  "script-src 'self' 'wasm-unsafe-eval'",
   "style-src 'self'",
   "img-src 'self'",
   "font-src 'self'",
