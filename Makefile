@@ -52,9 +52,10 @@ test-contracts: tools
 test-alerts:
 	promtool=$$(tools/promtool.sh) && "$$promtool" test rules deploy/alerts.test.yml
 
-# The checker of payroll under faults, on two records that it once misread. The second also shows `show-not-final`.
+# The checker of payroll under faults, on two records that it once misread. Both hold answers that were not final.
 test-record:
-	gzip -dc testing/payroll-under-faults/misread.json.gz | testing/payroll-under-faults/main.py /dev/stdin
+	gzip -dc testing/payroll-under-faults/misread.json.gz | testing/payroll-under-faults/main.py /dev/stdin | \
+		grep -E '^(BROKEN|Spoiled)' | paste -sd ' ' | grep -x 'BROKEN  right: 3 Spoiled records: [0-9]* caught, 0 missed'
 	gzip -dc testing/payroll-under-faults/misblamed.json.gz | testing/payroll-under-faults/main.py /dev/stdin | grep '^kept *absent'
 
 # Many tests start a network of their own, so either runner is told how many to run at once.

@@ -246,7 +246,9 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`status-trips-a-rate-limit`](bugs/status-trips-a-rate-limit.md) | `veilpay status` used up a provider's allowance, and called the ledger down. |  | Fixed |
 | [`replaced-salary-in-lost-logs`](bugs/replaced-salary-in-lost-logs.md) | A past pay of $0 is not named once its salary is replaced and its logs are pruned. |  | Open |
 | [`checker-blames-a-pay-that-sent-nothing`](bugs/checker-blames-a-pay-that-sent-nothing.md) | The payroll's fault test laid a killed command's payments to a later one. |  | Fixed |
-| [`show-not-final`](bugs/show-not-final.md) | `payroll show` counts payments that a reorganization may yet drop. |  | Open |
+| [`show-not-final`](bugs/show-not-final.md) | `payroll show` counts payments that a reorganization may yet drop. | B13 | Fixed |
+| [`deposit-dropped`](bugs/deposit-dropped.md) | A second equal deposit adds nothing, and exits 0. | Y8, Y11 | Fixed |
+| [`stale-tax-statement`](bugs/stale-tax-statement.md) | A tax authority reads an outdated year, with no date. | Y20 | Fixed |
 
 ## Reads
 

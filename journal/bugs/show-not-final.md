@@ -1,5 +1,6 @@
 # show-not-final: `payroll show` counts payments that a reorganization may yet drop
-**State:** open
+
+**State:** fixed
 
 **Found by.** The check of the promises (payroll under faults, seed 60221).
 
@@ -7,7 +8,8 @@
 
 **Cause.** `Firm::summary` reads the newest block, and its reply does not say so.
 
-**Why it is open.** **A fix is left to try:** `show` should read the final state. The bug was found too late to test that. Other commands take the year from the same function, also for a firm that is not final yet,
-and the fault test watches `show` to cut a run in half, so both need another source.
+**Fix.** `summary` reads the final state. If the newest block has another latest run, it gives that apart, as `not_final`, which is also how the fault test still cuts a run in half. A firm whose creation is not final gets "try again later".
 
-**Test.** `show_tells_of_no_payment_that_may_yet_be_dropped`, in `e2e/repeats.rs`, is expected to fail.
+The checker had let `show` and a worker's headroom be early. With that exemption gone, the kept record of seed 59500 shows the same bug in the headroom: twice a worker was told of credit ($984.20 and $434.14) when the final state had $455.71 and $58.16. The headroom now reads the final state too.
+
+**Test.** `show_tells_of_no_payment_that_may_yet_be_dropped`, in `e2e/repeats.rs`, was expected to fail, and now passes. `make test-record` wants the checker to find exactly the three early answers in that record, and nothing else.

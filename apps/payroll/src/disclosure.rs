@@ -3,10 +3,11 @@
 //! A sum's limbs would give away the salaries and bonuses in it. So the employer opens each sum and sends its
 //! carries, and the outsider is granted a copy whose limbs follow from its value alone.
 
-use alloy_primitives::{Address, B256, Bytes, U256};
-use alloy_sol_types::{SolCall, SolEvent};
+use alloy_primitives::{Address, Bytes, U256};
+use alloy_sol_types::SolCall;
 use futures::future::try_join_all;
-use veilpay_chain::{Tag, Tx};
+use jiff::Timestamp;
+use veilpay_chain::{Header, Tag, Tx};
 use veilpay_client::Error as ClientError;
 use veilpay_protocol::{Handle, Identity, Input, MAX_REQUEST_HANDLES};
 
@@ -115,7 +116,9 @@ impl Firm {
         run: u32,
     ) -> Result<Option<Payroll::AuditorGranted>, Error> {
         let when = Payroll::runDisclosedAtCall { auditor, run };
-        let grants = self.grants::<Payroll::AuditorGranted>(when, U256::from(run).into()).await?;
+        let head = self.rpc().header(Tag::Latest).await?;
+        let Some(block) = self.block_of(when, &head).await? else { return Ok(None) };
+        let grants = self.events::<Payroll::AuditorGranted>(&block, U256::from(run).into()).await?;
         Ok(grants.into_iter().rfind(|grant| grant.auditor == auditor))
     }
 
@@ -123,23 +126,54 @@ impl Firm {
     pub async fn taxes(&self, reader: &Identity, worker: Address, year: u16) -> Result<Taxes, Error> {
         let authority = reader.address();
         let when = Payroll::taxesDisclosedAtCall { authority, worker, year };
-        let grants = self.grants::<Payroll::TaxAuthorityGranted>(when, worker.into_word()).await?;
+        let head = self.rpc().header(Tag::Latest).await?;
+        let block = self.block_of(when, &head).await?.ok_or(Error::NotDisclosed)?;
+        let grants = self.events::<Payroll::TaxAuthorityGranted>(&block, worker.into_word()).await?;
         let grant = grants.into_iter().rfind(|grant| grant.authority == authority && grant.year == year);
         let figures = grant.ok_or(Error::NotDisclosed)?.figures;
         let [gross, federal, state, social] = self.decrypt(reader, figures.map(Handle)).await?.map(Micros);
-        Ok(Taxes { worker, year, gross, federal, state, social })
+        let as_of = i64::try_from(block.timestamp).ok().and_then(|at| Timestamp::from_second(at).ok());
+        let as_of = as_of.unwrap_or(Timestamp::MAX);
+        let outdated_by_run = self.first_run_since(block.number, worker, year).await?;
+        Ok(Taxes { worker, year, as_of, outdated_by_run, gross, federal, state, social })
     }
 
-    /// The grants in the block whose height the contract gives in answer to `when`.
-    async fn grants<E: SolEvent>(
+    /// The first final payment of a year to this worker from a grant's block on. A grant shows sums that were opened,
+    /// and so final, which puts any payment in its own block after it.
+    async fn first_run_since(
+        &self,
+        granted_at: u64,
+        account: Address,
+        year: u16,
+    ) -> Result<Option<u32>, Error> {
+        // In this order, the payment that made the sum is at or before the record's, and both are behind `last`.
+        let [gross_of_year, ..] = self.view_final(Payroll::taxesOfCall { account, year_: year }).await?;
+        let record = self.view_final(Payroll::workerOfCall { account }).await?;
+        let last = self.rpc().header(Tag::Finalized).await?;
+        let (mut block, mut first_run) = (record.paidAt, None);
+        while block >= granted_at {
+            let header = self.rpc().ancestor(&last, block).await?;
+            let payments = self.events::<Payroll::Paid>(&header, account.into_word()).await?;
+            for paid in payments.iter().rev() {
+                // A payment does not name its year. Going back, the year begins with the one that made its sum.
+                if first_run.is_some() || paid.payslip.yearToDate.gross == gross_of_year {
+                    first_run = Some(paid.run);
+                }
+            }
+            block = payments.first().map(|paid| paid.previousPaidAt).filter(|&it| it < block).unwrap_or(0);
+        }
+        Ok(first_run)
+    }
+
+    /// The block whose height the contract gives in answer to `when`.
+    async fn block_of(
         &self,
         when: impl SolCall<Return = U256>,
-        subject: B256,
-    ) -> Result<Vec<E>, Error> {
-        let head = self.rpc().header(Tag::Latest).await?;
+        head: &Header,
+    ) -> Result<Option<Header>, Error> {
         match self.rpc().call(self.address(), &when, head.tag()).await?.saturating_to() {
-            0 => Ok(Vec::new()),
-            block => self.events(&self.rpc().ancestor(&head, block).await?, subject).await,
+            0 => Ok(None),
+            block => Ok(Some(self.rpc().ancestor(head, block).await?)),
         }
     }
 }

@@ -98,7 +98,7 @@ impl Employer {
         &self.firm
     }
 
-    /// Deposits an amount once for each `reference`. With an empty one, only a prompt repeat counts as done.
+    /// Deposits an amount once for each `reference`. With an empty one, an equal amount is refused.
     pub async fn fund(&self, deposit: Cents, reference: &str) -> Result<When, Error> {
         let intent = Intent { action: "deposit", amount: deposit, reference };
         self.change_treasury(intent, |key, cents| Payroll::fundCall { idempotencyKey: key, cents }).await
@@ -284,8 +284,7 @@ impl Employer {
         let when = self.transact_unless(is_done, call(key, cents)).await?;
         if when == When::Before {
             refuse_any(self.firm.rejections_of_deposit(key).await?)?;
-            let paid_at = self.end_of_finished_run().await?;
-            self.firm.refuse_unless_repeat(intent, self.identity.address(), key, paid_at).await?;
+            self.firm.refuse_without_reference(intent, self.identity.address(), key).await?;
         }
         Ok(when)
     }

@@ -99,8 +99,8 @@ pub enum Error {
     #[error("{0}\nRemove these lines, or give `--rehire` to take them back")]
     Dismissed(SheetError),
     #[error(
-        "nothing was sent: an equal {action} of {amount} took effect in block {block}, and a pay or more than an \
-         hour has passed since. If you mean another, give a new --reference"
+        "nothing was sent: an equal {action} of {amount} took effect in block {block}. If you mean that one, it is \
+         done. If you mean another, give a new --reference"
     )]
     DoneLongAgo { action: &'static str, amount: Cents, block: u64 },
     #[error("nothing was sent: a pay could not repay a full advance, so lower these limits first{}", lines(.0))]

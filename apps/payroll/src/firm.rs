@@ -8,10 +8,13 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use veilpay_chain::{Header, Rpc, Sender, Tag, Watcher};
 use veilpay_client::{App, Client, EncryptedInput, Error as ClientError};
-use veilpay_protocol::{Handle, Identity, Input, abi::Executor};
+use veilpay_protocol::{
+    Handle, Identity, Input,
+    abi::{AppRegistry, Executor},
+};
 
 use crate::{
-    Cents, Error, Micros, Rate, Split, Summary, Totals,
+    Cents, Error, LatestRun, Micros, Rate, Split, Summary, Totals,
     contract::{self, Payroll},
     idempotency::Intent,
 };
@@ -50,19 +53,39 @@ impl Firm {
         self.app.creator()
     }
 
+    /// What is public about the firm in the final state, with its latest run in the newest block if that differs.
     pub async fn summary(&self) -> Result<Summary, Error> {
-        let Payroll::ratesReturn { federal, state, social, retirement } =
-            self.view(Payroll::ratesCall {}).await?;
-        let latest_run = self.view(Payroll::latestRunCall {}).await?;
-        let record = self.view(Payroll::runOfCall { run: latest_run }).await?;
+        let at = Tag::Finalized;
+        let (registry, app) = (self.client.network().contracts.app_registry, self.address());
+        if self.rpc().call(registry, &AppRegistry::originOfCall { app }, at).await?.codeHash.is_zero() {
+            return Err(ClientError::NotFinal.into());
+        }
+        let (rates, year, run) = tokio::try_join!(
+            self.view_at(Payroll::ratesCall {}, at),
+            self.view_at(Payroll::yearCall {}, at),
+            self.latest_run_at(at)
+        )?;
+        let newest = self.latest_run_at(Tag::Head).await?;
         Ok(Summary {
             payroll: self.address(),
             employer: self.employer(),
-            federal: Rate(federal),
-            state: Rate(state),
-            social: Rate(social),
-            retirement: Rate(retirement),
-            year: self.view(Payroll::yearCall {}).await?,
+            federal: Rate(rates.federal),
+            state: Rate(rates.state),
+            social: Rate(rates.social),
+            retirement: Rate(rates.retirement),
+            year,
+            latest_run: run.latest_run,
+            paid_in_latest_run: run.paid_in_latest_run,
+            unpaid_in_latest_run: run.unpaid_in_latest_run,
+            is_latest_run_abandoned: run.is_latest_run_abandoned,
+            not_final: (newest != run).then_some(newest),
+        })
+    }
+
+    async fn latest_run_at(&self, tag: Tag) -> Result<LatestRun, Error> {
+        let latest_run = self.view_at(Payroll::latestRunCall {}, tag).await?;
+        let record = self.view_at(Payroll::runOfCall { run: latest_run }, tag).await?;
+        Ok(LatestRun {
             latest_run,
             paid_in_latest_run: record.workersPaid,
             unpaid_in_latest_run: record.unpaid(),
@@ -100,10 +123,15 @@ impl Firm {
             if reader.address() == self.employer() { self.treasury(reader).await.map(Some) } else { Ok(None) }
         };
         let ([amounts @ .., treasury], treasury_now) = tokio::try_join!(self.decrypt(reader, handles), now)?;
+        let paid_by_now = match record.workersPaid > workers_paid {
+            true => self.view_final(Payroll::runOfCall { run }).await?.workersPaid,
+            false => workers_paid,
+        };
         Ok(Totals {
             run,
             workers_paid,
             workers_unpaid: record.size.saturating_sub(workers_paid),
+            workers_paid_since: paid_by_now.saturating_sub(workers_paid),
             amounts: Split::new(amounts),
             treasury: Micros(treasury),
             treasury_now,

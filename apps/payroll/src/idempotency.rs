@@ -53,7 +53,21 @@ impl Intent<'_> {
 }
 
 impl Firm {
-    /// For a key that is used up. Fails if the caller may as well want the amount anew, since "done" would then be
+    /// For a deposit whose key is used up. Only a reference shows that the caller does not mean a second one.
+    pub(crate) async fn refuse_without_reference(
+        &self,
+        intent: Intent<'_>,
+        account: Address,
+        key: B256,
+    ) -> Result<(), Error> {
+        if !intent.reference.is_empty() {
+            return Ok(());
+        }
+        let block = self.view_final(Payroll::doneAtCall { account, idempotencyKey: key }).await?;
+        Err(Error::DoneLongAgo { action: intent.action, amount: intent.amount, block })
+    }
+
+    /// For an advance whose key is used up. Fails if the caller may as well want the amount anew, since "done" would then be
     /// false. `paid_at` is the block of the latest pay that bears on it.
     pub(crate) async fn refuse_unless_repeat(
         &self,
@@ -111,7 +125,7 @@ mod tests {
 
     #[test]
     fn tomorrows_equal_amount_is_not_taken_for_a_repeat_unless_a_reference_says_so() {
-        let intent = |reference| Intent { action: "deposit", amount: Cents(100), reference };
+        let intent = |reference| Intent { action: "advance", amount: Cents(100), reference };
         assert!(intent("").is_repeat(600, false));
         assert!(!intent("").is_repeat(23 * 3_600, false));
         assert!(intent("march").is_repeat(90 * 24 * 3_600, true));

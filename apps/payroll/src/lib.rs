@@ -34,5 +34,5 @@ pub use money::{AmountError, Cents, Micros, Rate};
 pub use payslips::Payslips;
 pub use period::PeriodName;
 pub use rejection::Rejection;
-pub use statement::{Payslip, Split, Summary, Taxes, Totals};
+pub use statement::{LatestRun, Payslip, Split, Summary, Taxes, Totals};
 pub use worker::{Advance, AdvanceStep, Worker};

@@ -6,6 +6,7 @@
 use std::fmt;
 
 use alloy_primitives::Address;
+use jiff::Timestamp;
 use serde::{Serialize, Serializer};
 
 use crate::{Micros, Rate};
@@ -79,6 +80,8 @@ pub struct Totals {
     pub workers_paid: u32,
     /// Those of the run's file whom these totals do not cover.
     pub workers_unpaid: u32,
+    /// Those of them who were paid after an auditor's copy was made.
+    pub workers_paid_since: u32,
     /// Its net includes what was handed out early, as advances.
     #[serde(serialize_with = "Split::serialize_as_total")]
     pub amounts: Split,
@@ -94,13 +97,17 @@ pub struct Totals {
 pub struct Taxes {
     pub worker: Address,
     pub year: u16,
+    /// When the employer granted these figures. They do not follow later pay.
+    pub as_of: Timestamp,
+    /// The first run that paid the worker in this year after that, if any did.
+    pub outdated_by_run: Option<u32>,
     pub gross: Micros,
     pub federal: Micros,
     pub state: Micros,
     pub social: Micros,
 }
 
-/// What is public about a firm.
+/// What is public about a firm, in the final state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Summary {
     pub payroll: Address,
@@ -110,6 +117,18 @@ pub struct Summary {
     pub state: Rate,
     pub social: Rate,
     pub retirement: Rate,
+    pub latest_run: u32,
+    pub paid_in_latest_run: u32,
+    pub unpaid_in_latest_run: u32,
+    pub is_latest_run_abandoned: bool,
+    /// The latest run in the newest block, if that differs. A reorganization may yet undo it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub not_final: Option<LatestRun>,
+}
+
+/// How far a firm's latest run has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct LatestRun {
     pub latest_run: u32,
     pub paid_in_latest_run: u32,
     pub unpaid_in_latest_run: u32,
@@ -164,6 +183,13 @@ impl fmt::Display for Totals {
         write_splits(f, &[self.amounts])?;
         write_row(f, "Treasury after it", [self.treasury])?;
         self.treasury_now.map_or(Ok(()), |now| write_row(f, "Treasury now", [now]))?;
+        if self.workers_paid_since != 0 {
+            writeln!(
+                f,
+                "OUT OF DATE: the run has paid {} more since this copy was granted. Ask the employer for a new grant.",
+                self.workers_paid_since
+            )?;
+        }
         writeln!(f, "The net includes any part of this pay that was handed out early, as an advance.")?;
         note_fractions(f, &[self.amounts])
     }
@@ -177,13 +203,23 @@ impl fmt::Display for Summary {
             f,
             "Withholds   federal {federal}%, state {state}%, social {social}%, retirement {retirement}%"
         )?;
+        let Self { latest_run, paid_in_latest_run, unpaid_in_latest_run, is_latest_run_abandoned, .. } =
+            *self;
+        let run = LatestRun { latest_run, paid_in_latest_run, unpaid_in_latest_run, is_latest_run_abandoned };
+        writeln!(f, "Latest run  {run}")?;
+        self.not_final.map_or(Ok(()), |run| writeln!(f, "Not final   {run}. The ledger may yet drop this."))
+    }
+}
+
+impl fmt::Display for LatestRun {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (run, paid) = (self.latest_run, self.paid_in_latest_run);
         match self.unpaid_in_latest_run {
-            _ if paid == 0 => writeln!(f, "Latest run  none yet"),
-            0 => writeln!(f, "Latest run  {run}, with {paid} paid"),
+            _ if paid == 0 => write!(f, "none yet"),
+            0 => write!(f, "{run}, with {paid} paid"),
             unpaid => {
                 let state = if self.is_latest_run_abandoned { "abandoned" } else { "UNFINISHED" };
-                writeln!(f, "Latest run  {run}, {state}, with {paid} paid and {unpaid} not")
+                write!(f, "{run}, {state}, with {paid} paid and {unpaid} not")
             }
         }
     }
@@ -191,7 +227,13 @@ impl fmt::Display for Summary {
 
 impl fmt::Display for Taxes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{} in {}", self.worker, self.year)?;
+        writeln!(f, "{} in {}, as of {}", self.worker, self.year, self.as_of.strftime("%F %R UTC"))?;
+        if let Some(run) = self.outdated_by_run {
+            writeln!(
+                f,
+                "OUT OF DATE: this leaves out the year's pay from run {run} on. Ask the employer for a new grant."
+            )?;
+        }
         let amounts = [self.gross, self.federal, self.state, self.social];
         LABELS.into_iter().zip(amounts).try_for_each(|(label, amount)| write_row(f, label, [amount]))
     }

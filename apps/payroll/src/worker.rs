@@ -59,7 +59,7 @@ impl Worker {
     /// What can still be drawn. It is negative if the limit was lowered below what is drawn already. Fails with the
     /// reason if nothing can be drawn whatever the limit, as after a dismissal or during instalments.
     pub async fn headroom(&self) -> Result<Micros, Error> {
-        Ok(Micros::from_cents(self.open_credit(Tag::Head).await?.1))
+        Ok(Micros::from_cents(self.open_credit(Tag::Finalized).await?.1))
     }
 
     /// Draws an advance, to be repaid from the next pay. An amount is drawn once for each `reference`. With an

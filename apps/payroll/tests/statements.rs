@@ -18,7 +18,15 @@ fn split(values: [i128; 6]) -> Split {
 }
 
 fn totals(amounts: Split) -> Totals {
-    Totals { run: 1, workers_paid: 1, workers_unpaid: 0, amounts, treasury: Micros(0), treasury_now: None }
+    Totals {
+        run: 1,
+        workers_paid: 1,
+        workers_unpaid: 0,
+        workers_paid_since: 0,
+        amounts,
+        treasury: Micros(0),
+        treasury_now: None,
+    }
 }
 
 /// What a reader takes `-$1,234.5678` for, in micro-dollars.

@@ -27,12 +27,12 @@ pub enum Command {
         #[command(flatten)]
         party: Party,
     },
-    /// Show what is public about a firm: its rates, year and latest run
+    /// Show what is public about a firm: its rates, year and latest run, as far as they are final
     Show {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Add a deposit to the encrypted treasury. If interrupted, run it again: it is added once
+    /// Add a deposit to the encrypted treasury. A second equal one needs a --reference, so a repeat never adds twice
     Fund {
         /// Such as 250000.00
         #[arg(value_name = "DOLLARS")]
@@ -135,7 +135,7 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Open a worker's taxes for a year, as a tax authority
+    /// Open a worker's taxes for a year, as they stood when they were granted to you
     Taxes {
         /// The worker's address
         worker: Address,

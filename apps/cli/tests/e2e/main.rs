@@ -21,6 +21,7 @@ mod long_outage;
 mod long_replies;
 mod malformed;
 mod onlookers;
+mod outdated;
 mod parties;
 mod payday;
 #[allow(dead_code)]

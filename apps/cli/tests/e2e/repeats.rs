@@ -66,7 +66,7 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     .await;
 
     let first = run_on(&office, "lossy.toml", "boss", "payroll fund 100000").await;
-    office.run("boss", "payroll fund 100000").await.succeeded();
+    office.run("boss", "payroll fund 100000").await.failed(3, "--reference");
     office.run("boss", "payroll hire staff.csv").await.succeeded();
     office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "98000.00");
@@ -401,9 +401,7 @@ async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
     office.run("auditor", "payroll totals --run 1").await.failed(4, "access list");
 }
 
-// Known issue: show-not-final
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a payment that is not final was shown")]
 async fn show_tells_of_no_payment_that_may_yet_be_dropped() {
     on_anvil(Options::small(), &[], async |net| {
         let office = Office::on(net).await;
@@ -419,6 +417,7 @@ async fn show_tells_of_no_payment_that_may_yet_be_dropped() {
         }
         let shown = office.run("boss", "payroll show").await.json();
         assert_eq!(shown["paid_in_latest_run"], 0, "a payment that is not final was shown");
+        assert_eq!(shown["not_final"]["paid_in_latest_run"], 1);
     })
     .await;
 }

@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Pays the first `count` lines of a file for a new period, in the run after `latest`, as a program does that then dies.
-async fn begin_run(office: &Office, latest: u32, name: &str, count: usize) {
+pub async fn begin_run(office: &Office, latest: u32, name: &str, count: usize) {
     let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
     let start = Start { checkedRun: latest, period: latest + 1, ..Start::default() };
     begin_run_with(&key, office, start, name, count).await;
@@ -687,11 +687,11 @@ async fn an_unfinished_run_does_not_make_a_deposit_from_before_the_last_pay_a_re
     let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
     boss("fund 5000").await.succeeded();
     boss("pay all.csv --run 1").await.succeeded();
-    boss("fund 6000").await.succeeded();
+    boss("fund 6000 --reference second").await.succeeded();
     begin_run(&office, 1, "all.csv", 1).await;
     boss("fund 5000").await.failed(3, "--reference");
     // A script that funds and then pays can still start over.
-    assert_eq!(boss("fund 6000").await.json()["when"], "before");
+    assert_eq!(boss("fund 6000 --reference second").await.json()["when"], "before");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -332,17 +332,6 @@ impl Employer {
         Ok(found)
     }
 
-    /// The block in which a run last ended, or 0. An unfinished one does not count: a script that funds and then
-    /// pays may be starting over, to finish it.
-    pub(super) async fn end_of_finished_run(&self) -> Result<u64, Error> {
-        let run = self.firm.view_final(Payroll::latestRunCall {}).await?;
-        let mut record = self.firm.view_final(Payroll::runOfCall { run }).await?;
-        if record.is_unfinished() {
-            record = self.firm.view_final(Payroll::runOfCall { run: record.previous }).await?;
-        }
-        Ok(record.paidAt.into())
-    }
-
     pub(super) async fn refuse_unfinished_run(&self) -> Result<(), Error> {
         let run = self.firm.view_final(Payroll::latestRunCall {}).await?;
         refuse_unfinished(run, &self.firm.view_final(Payroll::runOfCall { run }).await?)
