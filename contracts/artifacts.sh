@@ -23,6 +23,11 @@ for source in $sources; do
     done
 done
 
+# Handles, proofs and every existing network depend on the very bytes of these.
+for name in Executor Decryption AppRegistry; do
+    cmp -s {"$fresh",released/b170554}/$name.bin || { echo "$name must stay as it was released" >&2; exit 1; }
+done
+
 if [[ ${1:-} == --check ]]; then
     diff -rq "$fresh" artifacts || { echo "Stale artifacts: run contracts/artifacts.sh" >&2; exit 1; }
 else
