@@ -62,14 +62,15 @@ impl Sample {
     /// however late an interrupted sample is finished.
     pub async fn hire(&self) -> Result<()> {
         let terms = |person: &Person| format!("{},{}", dollars(person.salary), dollars(CREDIT_LIMIT));
-        let rows = sheet::hires(&self.write_sheet("hire.csv", "salary,limit", terms)?)?;
+        let rows = sheet::hires(&self.write_sheet("hire.csv", "salary,limit", terms)?)?.rows;
         tokio::try_join!(self.employer.hire(&rows, |_| ()), self.employer.fund(DEPOSIT, "sample"))?;
         Ok(())
     }
 
     /// Pays everyone from `pay.csv`.
     pub async fn pay(&self, run: u32) -> Result<()> {
-        let rows = sheet::bonuses(&self.write_sheet("pay.csv", "bonus", |person| dollars(person.bonus))?)?;
+        let rows =
+            sheet::bonuses(&self.write_sheet("pay.csv", "bonus", |person| dollars(person.bonus))?)?.rows;
         self.employer.pay(run, &rows, |_| ()).await?;
         Ok(())
     }

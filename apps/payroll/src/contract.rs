@@ -28,8 +28,8 @@ pub use generated::{
     Staff::{Amounts, Hire, Worker as WorkerRecord},
 };
 
-/// The width of salaries, bonuses, limits and draws.
-pub const AMOUNT_LIMBS: u8 = 4;
+pub use veilpay_payroll_rules::AMOUNT_LIMBS;
+
 /// The width of a deposit.
 pub const FUNDING_LIMBS: u8 = 6;
 /// The most workers that one transaction hires or pays.

@@ -78,7 +78,7 @@ fn pay_files_have_the_fingerprints_of_the_vectors() {
             file["chain_id"].as_u64().unwrap(),
             parse(&file["payroll"]),
         );
-        let rows = sheet::bonuses(file["csv"].as_str().unwrap().as_bytes()).unwrap();
+        let rows = sheet::bonuses(file["csv"].as_str().unwrap().as_bytes()).unwrap().rows;
         let made = key.pay_file(file["run"].as_u64().unwrap() as u32, &rows);
         assert_eq!(json!(made.fingerprint), file["fingerprint"], "{}", file["name"]);
     }

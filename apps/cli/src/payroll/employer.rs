@@ -69,7 +69,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             output.result(&Treasury { treasury: at.employer().await?.treasury().await? })
         }
         Command::Hire { file, rehire, quota, batch, at } => {
-            let rows = read(&file, sheet::hires)?;
+            let rows = read(&file, sheet::hires)?.rows;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             if quota.check_quota && !rehire {
                 employer.refuse_rehire(&rows).await?;
@@ -98,7 +98,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             batch,
             at,
         } => {
-            let rows = read(&file, sheet::bonuses)?;
+            let rows = read(&file, sheet::bonuses)?.rows;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             let rest = rest || rest_of.is_some();
             let options =

@@ -104,7 +104,7 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     // It sends the first batch of a run, and dies.
     let text = format!("address,bonus\n{ann},1000\n{bob},1000\n{cy},1000\n");
     let fingerprints = FingerprintKey::new(&key("boss"), client.network().chain_id, payroll);
-    let file = fingerprints.pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap());
+    let file = fingerprints.pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap().rows);
     send("boss", contract::pay_from_file(payroll, 1, file, Start::default(), [(ann, good), (bob, bad)]))
         .await;
     office.write("changed.csv", format!("address,bonus\n{cy},5\n{bob},1000\n"));
@@ -134,7 +134,7 @@ async fn a_half_paid_run_must_be_finished_or_abandoned_and_is_not_paid_twice_una
     let client = Client::connect(office.net.network().clone()).await.unwrap();
     let bonus = client.encrypt(0, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
     let file = FingerprintKey::new(&key, client.network().chain_id, payroll)
-        .pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap());
+        .pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap().rows);
     let batch = contract::pay_from_file(payroll, 1, file, Start::default(), [(ann, bonus)]);
     Sender::new(office.net.watcher(), key).send(batch).await.unwrap().included().await.unwrap();
 
@@ -167,7 +167,7 @@ async fn a_bonus_is_named_that_another_clerk_got_rejected_after_the_run_was_chec
     let client = Client::connect(office.net.network().clone()).await.unwrap();
     let firm = Firm::open(&client, office.net.watcher(), payroll).await.unwrap();
     let employer = Employer::new(firm, key.clone()).unwrap();
-    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap().rows;
     let plan = employer.plan_pay(1, &rows, &PayOptions::default()).await.unwrap();
 
     let worker = rows[0].worker;
@@ -213,7 +213,7 @@ async fn pay_a_bad_bonus(office: &Office, index: usize) -> Address {
     let payroll = office.payroll.parse().unwrap();
     let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
     let client = Client::connect(office.net.network().clone()).await.unwrap();
-    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap().rows;
     let worker = rows[index].worker;
     let bad = client.encrypt(100, AMOUNT_LIMBS, payroll, worker).await.unwrap().bytes;
     let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(1, &rows);
@@ -272,7 +272,7 @@ async fn pay_while_a_salary_is_rejected(office: &Office, is_corrected: bool) -> 
     let (payroll, worker) = (office.payroll.parse().unwrap(), Address::with_last_byte(1));
     let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
     let client = Client::connect(office.net.network().clone()).await.unwrap();
-    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap().rows;
     let send = async |tx| {
         Sender::new(office.net.watcher(), key.clone()).send(tx).await.unwrap().finalized().await.unwrap();
     };
@@ -326,7 +326,7 @@ async fn of_the_salaries_that_are_set_around_a_batch_only_the_one_that_it_paid_c
     let (payroll, [first, second]) = (office.payroll.parse().unwrap(), [1, 2].map(Address::with_last_byte));
     let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
     let client = Client::connect(office.net.network().clone()).await.unwrap();
-    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap().rows;
     let good = client.encrypt(100, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
     let bad = client.encrypt(100, AMOUNT_LIMBS, payroll, first).await.unwrap().bytes;
     let version = client.rpc().call(payroll, &Payroll::termsVersionCall {}, Tag::Latest).await.unwrap();
@@ -370,7 +370,7 @@ async fn pay_a_rejected_salary_unchecked(office: &Office, runs: &[u32]) -> Addre
     let salary = encrypt(worker).await;
     send(Tx::call(payroll, &Payroll::setSalaryCall { checkedVersion: version, account: worker, salary }))
         .await;
-    let rows = sheet::bonuses(format!("address,bonus\n{worker},1\n").as_bytes()).unwrap();
+    let rows = sheet::bonuses(format!("address,bonus\n{worker},1\n").as_bytes()).unwrap().rows;
     for &run in runs {
         let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(run, &rows);
         let start = Start { checkedRun: run - 1, period: run, ..Start::default() };

@@ -35,7 +35,7 @@ pub async fn begin_run(office: &Office, latest: u32, name: &str, count: usize) {
 }
 
 async fn begin_run_with(fingerprints: &Identity, office: &Office, start: Start, name: &str, count: usize) {
-    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join(name)).unwrap()).unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join(name)).unwrap()).unwrap().rows;
     let (payroll, key) = (office.payroll.parse().unwrap(), office.dir.path().join("boss"));
     let key = Arc::new(identity_file::read(&key).unwrap());
     let client = Client::connect(office.net.network().clone()).await.unwrap();
@@ -179,7 +179,7 @@ async fn a_file_is_recognized_however_many_runs_have_followed_it() {
     let key = Arc::new(identity_file::read(&key).unwrap());
     let client = Client::connect(office.net.network().clone()).await.unwrap();
     let fingerprints = FingerprintKey::new(&key, client.network().chain_id, payroll);
-    let rows = sheet::bonuses(format!("address,bonus\n{bob},\n").as_bytes()).unwrap();
+    let rows = sheet::bonuses(format!("address,bonus\n{bob},\n").as_bytes()).unwrap().rows;
     let bonus = client.encrypt(0, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
     let sender = Sender::new(office.net.watcher(), key);
     let pay = async |run| {

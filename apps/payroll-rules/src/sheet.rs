@@ -4,42 +4,51 @@
 //! found by the header, so a file may have others, such as names, which never leave this machine.
 //!
 //! One line is one worker. CSV lets a quoted cell go on over several lines, but then one stray quotation mark
-//! hides every worker after it. The pages read files in the same way, and `vectors/sheets.json` holds both to that.
+//! hides every worker after it. `vectors/sheets.json` has examples.
 
 use std::{collections::HashMap, fmt};
 
 use alloy_primitives::Address;
+use serde::{Deserialize, Serialize};
 
-use crate::{Cents, contract::AMOUNT_LIMBS};
+pub use crate::unused::Column;
+use crate::{AMOUNT_LIMBS, AmountError, Cents, unused::is_label};
+
+/// A file that was read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sheet<T> {
+    pub rows: Vec<Row<T>>,
+    pub unused: Vec<Column>,
+}
 
 /// One worker's line in a file.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row<T> {
     pub line: u64,
     pub worker: Address,
     pub value: T,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// For each run.
     pub salary: Cents,
     pub limit: Option<Cents>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Problem {
     pub line: u64,
     pub reason: String,
 }
 
 /// All that is wrong with a file, in order of line.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 pub struct SheetError(pub Vec<Problem>);
 
 impl SheetError {
     /// Fails unless there are no `rows`, and gives each of them as a problem.
-    pub(crate) fn of_all<T>(rows: &[Row<T>], reason: impl Fn(&Row<T>) -> String) -> Result<(), Self> {
+    pub fn of_all<T>(rows: &[Row<T>], reason: impl Fn(&Row<T>) -> String) -> Result<(), Self> {
         let problems: Vec<_> =
             rows.iter().map(|row| Problem { line: row.line, reason: reason(row) }).collect();
         if problems.is_empty() { Ok(()) } else { Err(Self(problems)) }
@@ -54,7 +63,7 @@ impl fmt::Display for SheetError {
 }
 
 /// Reads the columns `address`, `salary` and, if it is there, `limit`. An empty limit gives no credit.
-pub fn hires(file: &[u8]) -> Result<Vec<Row<Terms>>, SheetError> {
+pub fn hires(file: &[u8]) -> Result<Sheet<Terms>, SheetError> {
     read(file, &["address", "salary"], &["limit"], |cells| {
         let salary = cells.amount("salary")?.ok_or("the salary is missing")?;
         Ok(Terms { salary, limit: cells.amount("limit")? })
@@ -62,13 +71,18 @@ pub fn hires(file: &[u8]) -> Result<Vec<Row<Terms>>, SheetError> {
 }
 
 /// Reads the columns `address` and `bonus`. An empty bonus is zero.
-pub fn bonuses(file: &[u8]) -> Result<Vec<Row<Cents>>, SheetError> {
+pub fn bonuses(file: &[u8]) -> Result<Sheet<Cents>, SheetError> {
     read(file, &["address", "bonus"], &[], |cells| Ok(cells.amount("bonus")?.unwrap_or_default()))
 }
 
 /// Reads the column `address` alone.
 pub fn workers(file: &[u8]) -> Result<Vec<Address>, SheetError> {
-    Ok(read(file, &["address"], &[], |_| Ok(()))?.into_iter().map(|row| row.worker).collect())
+    Ok(read(file, &["address"], &[], |_| Ok(()))?.rows.into_iter().map(|row| row.worker).collect())
+}
+
+/// Reads a cell that holds dollars.
+pub(crate) fn amount(cell: &str) -> Result<Cents, AmountError> {
+    without_currency_format(cell).parse::<Cents>()?.within(AMOUNT_LIMBS)
 }
 
 fn read<T>(
@@ -76,12 +90,13 @@ fn read<T>(
     required: &[&str],
     optional: &[&str],
     parse: impl Fn(&Cells) -> Result<T, String>,
-) -> Result<Vec<Row<T>>, SheetError> {
+) -> Result<Sheet<T>, SheetError> {
     let bad_file = |reason: String| SheetError(vec![Problem { line: 1, reason }]);
     // Names may be in any encoding that leaves ASCII alone.
     let text = String::from_utf8_lossy(file).replace("\r\n", "\n");
     let mut lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']);
     let header = split_cells(lines.next().unwrap_or_default()).map_err(bad_file)?;
+    let header: Vec<_> = header.iter().map(|cell| cell.text).collect();
     for name in required.iter().chain(optional) {
         let count = columns(&header, name).count();
         if count > 1 || (count == 0 && required.contains(name)) {
@@ -89,9 +104,15 @@ fn read<T>(
         }
     }
 
+    let is_used = |name: &&str| required.iter().chain(optional).any(|it| it.eq_ignore_ascii_case(name));
+    let used: Vec<_> = header.iter().map(is_used).collect();
+    let unused = (0..header.len()).filter(|&column| !used[column]);
+    let mut unused: Vec<_> = unused.map(|column| (column, Column::new(column, header[column]))).collect();
+
     let (mut rows, mut problems, mut first_lines) = (Vec::new(), Vec::new(), HashMap::new());
     for (line, text) in (2..).zip(lines).filter(|(_, text)| !text.trim().is_empty()) {
-        let row = Cells::of(text, &header).and_then(|cells| {
+        let row = Cells::of(text, &header, &used).and_then(|cells| {
+            unused.iter_mut().for_each(|(index, column)| column.note(line, cells.cells[*index].text));
             let worker = cells.worker()?;
             match *first_lines.entry(worker).or_insert(line) {
                 first if first != line => Err(format!("{worker} is already on line {first}")),
@@ -109,11 +130,18 @@ fn read<T>(
     if rows.is_empty() {
         return Err(bad_file("there is a header but no worker".into()));
     }
-    Ok(rows)
+    Ok(Sheet { rows, unused: unused.into_iter().map(|(_, column)| column).collect() })
+}
+
+#[derive(Clone, Copy)]
+struct Cell<'a> {
+    /// As it stands between the commas.
+    raw: &'a str,
+    text: &'a str,
 }
 
 /// A cell is either quoted whole, with the quotation marks inside it doubled, or has none.
-fn split_cells(line: &str) -> Result<Vec<&str>, String> {
+fn split_cells(line: &str) -> Result<Vec<Cell<'_>>, String> {
     // An editor may show any of these as the end of a line.
     if line.contains(|it: char| (it.is_control() && it != '\t') || matches!(it, '\u{2028}' | '\u{2029}')) {
         return Err("it holds a control character".into());
@@ -125,8 +153,10 @@ fn split_cells(line: &str) -> Result<Vec<&str>, String> {
     });
     cells
         .map(|cell| match cell.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-            Some(inner) if !inner.replace("\"\"", "").contains('"') => Ok(inner.trim()),
-            None if !cell.contains('"') => Ok(cell.trim()),
+            Some(inner) if !inner.replace("\"\"", "").contains('"') => {
+                Ok(Cell { raw: cell, text: inner.trim() })
+            }
+            None if !cell.contains('"') => Ok(Cell { raw: cell, text: cell.trim() }),
             _ => Err("a quotation mark is left open, or misplaced".into()),
         })
         .collect()
@@ -149,21 +179,22 @@ fn without_currency_format(text: &str) -> String {
 
 struct Cells<'a> {
     header: &'a [&'a str],
-    cells: Vec<&'a str>,
+    used: &'a [bool],
+    cells: Vec<Cell<'a>>,
 }
 
 impl<'a> Cells<'a> {
-    fn of(line: &'a str, header: &'a [&'a str]) -> Result<Self, String> {
+    fn of(line: &'a str, header: &'a [&'a str], used: &'a [bool]) -> Result<Self, String> {
         let cells = split_cells(line)?;
         // An unquoted `1,500.00` would otherwise be read as one dollar.
         if cells.len() != header.len() {
             return Err(format!("it has {} cells, and the header has {}", cells.len(), header.len()));
         }
-        Ok(Self { header, cells })
+        Ok(Self { header, used, cells })
     }
 
     fn text(&self, name: &str) -> &str {
-        columns(self.header, name).next().map_or("", |column| self.cells[column])
+        columns(self.header, name).next().map_or("", |column| self.cells[column].text)
     }
 
     fn worker(&self) -> Result<Address, String> {
@@ -183,8 +214,34 @@ impl<'a> Cells<'a> {
         if text.is_empty() {
             return Ok(None);
         }
-        let amount =
-            without_currency_format(text).parse().and_then(|cents: Cents| cents.within(AMOUNT_LIMBS));
-        amount.map(Some).map_err(|error| format!("the {name} {error}"))
+        if let Some(tail) = columns(self.header, name).find_map(|column| self.severed_tail(column)) {
+            return Err(format!(
+                "the {name} may be {text},{tail}, cut in two at its comma. Write it without the comma, or write \
+                 {text}.00 if that is meant"
+            ));
+        }
+        amount(text).map(Some).map_err(|error| format!("the {name} {error}"))
+    }
+
+    /// The next cell, if it may be the end of this amount. A line that leaves its last cell out has the right number
+    /// of cells even with an unquoted `1,250.50` or `12,50`.
+    fn severed_tail(&self, column: usize) -> Option<&str> {
+        let (head, tail) = (self.cells[column].raw.trim_start(), self.cells.get(column + 1)?.raw.trim_end());
+        let head = head.strip_prefix('$').unwrap_or(head);
+        let (group, cents) = tail.split_once('.').map_or((tail, None), |(group, cents)| (group, Some(cents)));
+        let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+        let is_thousands = head.len() <= 3 && !head.starts_with('0') && group.len() == 3;
+        let is_decimals = group.len() <= 2 && cents.is_none();
+        let joins = is_digits(head)
+            && is_digits(group)
+            && cents.is_none_or(is_digits)
+            && (is_thousands || is_decimals);
+        // A limit of 500 after a salary of 900 is in its place, and so is department 205.
+        let next = self.header[column + 1];
+        let is_in_place = match self.used[column + 1] || next.eq_ignore_ascii_case("salary") {
+            true => group == "0" || !group.starts_with('0'),
+            false => group == "0" || (is_label(next) && cents.is_none() && group != "000"),
+        };
+        (joins && !is_in_place).then_some(tail)
     }
 }

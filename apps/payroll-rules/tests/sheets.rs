@@ -3,7 +3,7 @@
 use alloy_primitives::Address;
 use proptest::prelude::*;
 use serde::Deserialize;
-use veilpay_payroll::{
+use veilpay_payroll_rules::{
     Cents,
     sheet::{Row, SheetError, Terms, bonuses, hires},
 };
@@ -29,8 +29,8 @@ fn read(kind: &str, file: &[u8]) -> Result<Vec<Read>, SheetError> {
     };
     let of_pay = |Row { line, worker, value: Cents(bonus) }| (line, worker, vec![bonus]);
     Ok(match kind {
-        "hire" => hires(file)?.into_iter().map(of_hire).collect(),
-        _ => bonuses(file)?.into_iter().map(of_pay).collect(),
+        "hire" => hires(file)?.rows.into_iter().map(of_hire).collect(),
+        _ => bonuses(file)?.rows.into_iter().map(of_pay).collect(),
     })
 }
 
@@ -59,6 +59,34 @@ fn a_name_need_not_be_in_utf_8() {
     assert_eq!(read("pay", &file), Ok(vec![(2, Address::with_last_byte(1), vec![100])]));
 }
 
+#[test]
+fn an_amount_that_a_comma_cuts_in_two_is_refused_although_the_cells_add_up() {
+    let worker = Address::repeat_byte(1);
+    let read = |kind, header, cells| read(kind, format!("address,{header}\n{worker},{cells}").as_bytes());
+    for (kind, header, cells) in [
+        ("pay", "bonus,note", "1,250.50"),
+        ("pay", "bonus,name", "$1,250"),
+        ("pay", "bonus,note", "1250,50"),
+        ("pay", "bonus,", "1,250"),
+        ("pay", "bonus,dept", "1,250.50"),
+        ("pay", "bonus,dept", "2,000"),
+        ("hire", "salary,limit", "120,000"),
+        ("hire", "salary,limit,note", "4000,1,000.00"),
+    ] {
+        let refusal = read(kind, header, cells).unwrap_err().to_string();
+        assert!(refusal.contains("line 2") && refusal.contains("cut in two"), "{cells}: {refusal}");
+    }
+    for (kind, header, cells, cents) in [
+        ("pay", "bonus,note", "1.00,250.50", vec![100]),
+        ("pay", "bonus,note", "\"1,250.50\",", vec![125_050]),
+        ("pay", "bonus,dept", "100,205", vec![10_000]),
+        ("hire", "salary,limit", "900,500.00", vec![90_000, 50_000]),
+        ("hire", "salary,limit", "900,0", vec![90_000, 0]),
+    ] {
+        assert_eq!(read(kind, header, cells), Ok(vec![(2, worker, cents)]));
+    }
+}
+
 proptest! {
     #[test]
     fn arbitrary_files_never_panic(bytes: Vec<u8>, text in "[0-9x,.$\"\r\n]{0,80}") {
@@ -70,8 +98,8 @@ proptest! {
     fn a_file_that_is_taken_has_a_row_for_each_line(notes in prop::collection::vec("[a, \"]{0,3}", 1..4)) {
         let line = |(index, note)| format!("{},1,{note}\n", Address::with_last_byte(index as u8));
         let lines: String = notes.iter().enumerate().map(line).collect();
-        if let Ok(rows) = bonuses(format!("address,bonus,note\n{lines}").as_bytes()) {
-            prop_assert_eq!(rows.len(), notes.len());
+        if let Ok(sheet) = bonuses(format!("address,bonus,note\n{lines}").as_bytes()) {
+            prop_assert_eq!(sheet.rows.len(), notes.len());
         }
     }
 }

@@ -1,8 +1,11 @@
 //! Amounts and rates as people write them, with no floating point anywhere.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, iter::Sum, ops::Add, str::FromStr};
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// The width in bytes of salaries, bonuses, limits and draws.
+pub const AMOUNT_LIMBS: u8 = 4;
 
 const MICROS_PER_CENT: i128 = 10_000;
 const MICROS_PER_DOLLAR: u128 = 1_000_000;
@@ -35,6 +38,20 @@ impl Cents {
             return Err(AmountError::TooLarge { given: self.to_string(), most: most.to_string() });
         }
         Ok(self)
+    }
+}
+
+impl Add for Cents {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+}
+
+impl Sum for Cents {
+    fn sum<I: Iterator<Item = Self>>(amounts: I) -> Self {
+        amounts.fold(Self(0), Add::add)
     }
 }
 
@@ -89,7 +106,8 @@ impl Micros {
         Self(cents * MICROS_PER_CENT)
     }
 
-    pub(crate) fn is_whole_cents(self) -> bool {
+    /// Whether it has no fraction of a cent.
+    pub fn is_whole_cents(self) -> bool {
         self.0 % MICROS_PER_CENT == 0
     }
 
@@ -130,6 +148,30 @@ impl Serialize for Micros {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (sign, dollars, fraction) = self.parts();
         serializer.collect_str(&format_args!("{sign}{dollars}.{fraction}"))
+    }
+}
+
+impl<'de> Deserialize<'de> for Micros {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+        let micros = format!("{whole}{fraction:0<6}")
+            .parse()
+            .ok()
+            .filter(|_| !whole.is_empty() && fraction.len() <= 6);
+        micros.map(Self).ok_or_else(|| de::Error::custom(format!("{text:?} is not an amount of dollars")))
+    }
+}
+
+impl Serialize for Cents {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Micros::from(*self).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Cents {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
     }
 }
 

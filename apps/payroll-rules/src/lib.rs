@@ -1,0 +1,19 @@
+//! Payroll's rules: reading files, amounts and periods, and reviewing a run before anything is sent.
+//!
+//! Nothing here reads a ledger, a clock or a disk. The command line and the employer's page each gather the facts,
+//! and both run these functions on them, the page as WebAssembly. So no message names a flag or a button.
+
+mod history;
+mod money;
+mod period;
+mod review;
+pub mod sheet;
+mod unused;
+
+pub use history::{ChosenPeriod, EarlierPeriod, choose_period, rivals};
+pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};
+pub use period::{Period, PeriodError, PeriodName};
+pub use review::{
+    Employee, Finding, HireFacts, Line, PayFacts, Review, Severity, Summary, Verdict, is_contract,
+    review_hire, review_pay,
+};

@@ -1,0 +1,200 @@
+//! What a review can find, how grave each thing is, and the words for it.
+
+use std::fmt;
+
+use alloy_primitives::Address;
+use serde::Serialize;
+
+use crate::{Cents, Micros, Period, PeriodName};
+
+/// How grave a finding is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Shown, and nothing is asked.
+    Note,
+    /// May be meant, so it needs a yes.
+    Doubt,
+    /// Surely wrong. No yes overrides it.
+    Refusal,
+}
+
+/// A line of the file that a finding is about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Line {
+    pub line: u64,
+    pub worker: Address,
+    /// Completes a sentence that begins with the worker.
+    pub remark: String,
+}
+
+/// One thing that a clerk should know of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Finding {
+    /// Addresses for which nobody has a key.
+    Nobody { lines: Vec<Line> },
+    /// Lines of people who do not work here.
+    NotEmployed { lines: Vec<Line> },
+    /// Workers whom the period that began with `run` paid for some of these days.
+    PaidForTheseDays { run: u32, name: Option<PeriodName>, lines: Vec<Line> },
+    /// The period lies after the firm's tax year.
+    YearNotStarted { period: Period, year: u16 },
+    /// The run costs more than the firm has. The treasury is only books, so a firm may mean to deposit afterwards.
+    TreasuryShort { total: Cents, treasury: Micros },
+    /// A pay file gives salaries that are not the ones that would be paid.
+    OtherSalary { lines: Vec<Line> },
+    /// Lines that would pay nothing, although they have numbers in unused columns.
+    PayInUnusedColumns { lines: Vec<Line> },
+    /// Workers whom the period that began with `run` paid, for days that its name does not give.
+    MaybePaidForTheseDays { run: u32, name: Option<PeriodName>, lines: Vec<Line> },
+    /// The period lies outside the tax year that it would be booked in, as late pay does.
+    OtherTaxYear { period: Period, year: u16 },
+    /// A whole salary would be paid for far more or fewer days than the last one was.
+    UnusualLength { period: Period, previous: Period },
+    /// An unused column holds `count` numbers, of which `cell` on `line` is the first.
+    UnusedNumbers { column: String, count: usize, line: u64, cell: String },
+    /// Staff who are not in the file, and have no pay for these days.
+    StaffLeftOut { workers: Vec<Address> },
+    /// Payments of nothing.
+    ZeroPay { lines: Vec<Line> },
+    /// Amounts far above the worker's salary, or the others' in the file.
+    UnusualAmount { lines: Vec<Line> },
+    /// New workers who will be paid only their bonuses.
+    ZeroSalary { lines: Vec<Line> },
+    /// Unused columns that hold no money.
+    UnusedColumns { columns: Vec<String> },
+}
+
+impl Finding {
+    /// How grave it is.
+    pub fn severity(&self) -> Severity {
+        match self {
+            Self::Nobody { .. }
+            | Self::NotEmployed { .. }
+            | Self::PaidForTheseDays { .. }
+            | Self::YearNotStarted { .. }
+            | Self::OtherSalary { .. }
+            | Self::PayInUnusedColumns { .. } => Severity::Refusal,
+            Self::TreasuryShort { .. }
+            | Self::MaybePaidForTheseDays { .. }
+            | Self::OtherTaxYear { .. }
+            | Self::UnusualLength { .. }
+            | Self::UnusedNumbers { .. }
+            | Self::StaffLeftOut { .. }
+            | Self::ZeroPay { .. }
+            | Self::UnusualAmount { .. } => Severity::Doubt,
+            Self::ZeroSalary { .. } | Self::UnusedColumns { .. } => Severity::Note,
+        }
+    }
+
+    /// A line of text for everyone whom it is about, since each is somebody's money.
+    pub fn details(&self) -> Vec<String> {
+        match self {
+            Self::Nobody { lines }
+            | Self::NotEmployed { lines }
+            | Self::PaidForTheseDays { lines, .. }
+            | Self::OtherSalary { lines }
+            | Self::PayInUnusedColumns { lines }
+            | Self::MaybePaidForTheseDays { lines, .. }
+            | Self::ZeroPay { lines }
+            | Self::UnusualAmount { lines }
+            | Self::ZeroSalary { lines } => lines
+                .iter()
+                .map(|Line { line, worker, remark }| format!("line {line}: {worker} {remark}"))
+                .collect(),
+            Self::StaffLeftOut { workers } => workers.iter().map(Address::to_string).collect(),
+            Self::YearNotStarted { .. }
+            | Self::TreasuryShort { .. }
+            | Self::OtherTaxYear { .. }
+            | Self::UnusualLength { .. }
+            | Self::UnusedNumbers { .. }
+            | Self::UnusedColumns { .. } => Vec::new(),
+        }
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let period_of = |run: &u32, name: &Option<PeriodName>| match name {
+            Some(name) => format!("The period \"{name}\", which run {run} began,"),
+            None => format!("The period that run {run} began"),
+        };
+        match self {
+            Self::Nobody { .. } => {
+                write!(
+                    f,
+                    "Nobody could ever open a payslip for these addresses. Correct or remove their lines."
+                )
+            }
+            Self::NotEmployed { .. } => {
+                write!(f, "Only staff can be paid. These were mistyped, dismissed or never hired.")
+            }
+            Self::PaidForTheseDays { run, name, .. } => write!(
+                f,
+                "{} has paid these workers a salary for some of the same days. Nobody is paid twice for a day, so \
+                 correct the period or remove their lines.",
+                period_of(run, name)
+            ),
+            Self::YearNotStarted { period, year } => write!(
+                f,
+                "The firm is still in tax year {year}, where pay for {period} does not belong. Correct the period, \
+                 or start the new tax year first."
+            ),
+            Self::TreasuryShort { total, treasury } => write!(
+                f,
+                "This pays {total}, and the treasury holds {treasury}. Correct the file, or first deposit the \
+                 missing {}.",
+                Micros(Micros::from(*total).0 - treasury.0)
+            ),
+            Self::OtherSalary { .. } => {
+                write!(f, "A pay file changes no salary. Change these salaries first, or correct the file.")
+            }
+            Self::PayInUnusedColumns { .. } => write!(
+                f,
+                "These workers would get $0.00, since only the salary and the bonus are paid. Put what they have \
+                 earned in the column \"bonus\", or remove their lines."
+            ),
+            Self::MaybePaidForTheseDays { run, name, .. } => write!(
+                f,
+                "{} has paid these workers, and the ledger does not show for which days. If those were the same \
+                 days, this pays them a second salary.",
+                period_of(run, name)
+            ),
+            Self::OtherTaxYear { period, year } => {
+                write!(f, "Pay for {period} will be booked in tax year {year}, for good.")
+            }
+            Self::UnusualLength { period, previous } => write!(
+                f,
+                "This pays a whole salary for {} days. The period before, {previous}, had {}.",
+                period.days(),
+                previous.days()
+            ),
+            Self::UnusedNumbers { column, count, line, cell } => {
+                write!(
+                    f,
+                    "The column {column:?} is not used, so its {cell:?} on line {line} counts for nothing"
+                )?;
+                if *count > 1 {
+                    write!(f, ", nor do {} more of its numbers.", count - 1)
+                } else {
+                    write!(f, ".")
+                }
+            }
+            Self::StaffLeftOut { workers } => write!(
+                f,
+                "Left out: {} of the staff, who are not in the file and have no pay for this period.",
+                workers.len()
+            ),
+            Self::ZeroPay { .. } => {
+                write!(f, "These workers get $0.00, and then count as paid for this period.")
+            }
+            Self::UnusualAmount { .. } => write!(f, "These amounts are unusually large."),
+            Self::ZeroSalary { .. } => write!(f, "These workers will be paid only their bonuses."),
+            Self::UnusedColumns { columns } => {
+                let names: Vec<_> = columns.iter().map(|name| format!("{name:?}")).collect();
+                write!(f, "Columns that are not used: {}.", names.join(", "))
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The review of a file of new workers.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::Address;
+use serde::{Deserialize, Serialize};
+
+use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, median, nobody, unused};
+use crate::sheet::{Row, Sheet, Terms};
+
+/// What the ledger says of the workers in a hire file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HireFacts {
+    /// Those who work here already, and will be skipped.
+    pub employed: Vec<Address>,
+    /// Those whose code [is a contract's](super::is_contract).
+    pub contracts: Vec<Address>,
+}
+
+/// Reviews hiring those of `sheet` who do not work here yet. If there are none, it finds nothing.
+pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
+    let employed: BTreeSet<_> = facts.employed.iter().collect();
+    let new: Vec<_> = sheet.rows.iter().filter(|row| !employed.contains(&row.worker)).collect();
+    let summary = Summary::Hire {
+        workers: new.len(),
+        salaries: new.iter().map(|row| row.value.salary).sum(),
+        limits: new.iter().filter_map(|row| row.value.limit).sum(),
+    };
+    if new.is_empty() {
+        return Review::new(summary, Vec::new());
+    }
+
+    let usual = median(sheet.rows.iter().map(|row| row.value.salary));
+    let large = |&Row { value: Terms { salary, .. }, .. }: &Row<Terms>| {
+        (salary.0 > usual.0 * TIMES_THE_MEDIAN)
+            .then(|| format!("gets {salary} for each period, and the file's median is {usual}"))
+    };
+    let zero = |row: &Row<Terms>| (row.value.salary.0 == 0).then(|| "has a salary of $0.00".into());
+
+    let mut findings = unused(sheet.unused.iter());
+    findings.extend(nobody(&new, &facts.contracts));
+    findings.extend(about(&new, large, |lines| Finding::UnusualAmount { lines }));
+    findings.extend(about(&new, zero, |lines| Finding::ZeroSalary { lines }));
+    Review::new(summary, findings)
+}

@@ -1,0 +1,160 @@
+//! The review of a pay run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::Address;
+use serde::{Deserialize, Serialize};
+
+use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, has_no_key, median, nobody, unused};
+use crate::{
+    Cents, ChosenPeriod, EarlierPeriod, Micros,
+    history::{Overlap, overlaps},
+    sheet::{self, Column, Row, Sheet},
+};
+
+/// A thirteenth month or a quarter's commission passes. A bonus of $150 that lost its decimal point does not.
+const TIMES_THE_SALARY: u64 = 3;
+
+/// Somebody who works for the firm.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Employee {
+    pub worker: Address,
+    /// Needed only for those who are to be paid.
+    pub salary: Option<Cents>,
+}
+
+/// What the ledger says of a firm, with the amounts opened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PayFacts {
+    /// `None` only for a run that goes on with a period that has no name.
+    pub period: Option<ChosenPeriod>,
+    /// The firm's tax year.
+    pub year: u16,
+    pub treasury: Micros,
+    pub staff: Vec<Employee>,
+    /// Those whom this run, or another of the very same period, has paid.
+    pub already_paid: Vec<Address>,
+    pub earlier: Vec<EarlierPeriod>,
+    /// Addresses that are known to be contracts.
+    pub contracts: Vec<Address>,
+}
+
+/// Reviews paying those of `sheet` who are not paid yet. If there are none, it finds nothing.
+pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
+    let &PayFacts { period, year, treasury, .. } = facts;
+    let paid: BTreeSet<_> = facts.already_paid.iter().collect();
+    let due: Vec<_> = sheet.rows.iter().filter(|row| !paid.contains(&row.worker)).collect();
+    let staff: BTreeMap<_, _> = facts.staff.iter().filter_map(|it| Some((it.worker, it.salary?))).collect();
+    let payments = due.iter().filter_map(|&&Row { line, worker, value: bonus }| {
+        Some(Row { line, worker, value: Payment { salary: *staff.get(&worker)?, bonus } })
+    });
+    let payments: Vec<_> = payments.collect();
+
+    let salaries: Cents = payments.iter().map(|row| row.value.salary).sum();
+    let bonuses: Cents = payments.iter().map(|row| row.value.bonus).sum();
+    let total = salaries + bonuses;
+    let summary = Summary::Pay { period, year, workers: payments.len(), salaries, bonuses, total, treasury };
+    if due.is_empty() {
+        return Review::new(summary, Vec::new());
+    }
+
+    let stranger =
+        |row: &Row<Cents>| (!staff.contains_key(&row.worker)).then(|| "does not work for this firm".into());
+    let mut findings = Vec::new();
+    findings.extend(nobody(&due, &facts.contracts));
+    findings.extend(about(&due, stranger, |lines| Finding::NotEmployed { lines }));
+    findings.extend(paid_before(&due, facts));
+    findings.extend(tax_year(facts));
+    findings.extend(length(facts));
+    findings.extend((Micros::from(total) > treasury).then_some(Finding::TreasuryShort { total, treasury }));
+    findings.extend(amounts(&payments.iter().collect::<Vec<_>>(), &sheet.unused));
+    findings.extend(left_out(sheet, facts));
+    Review::new(summary, findings)
+}
+
+#[derive(Clone, Copy)]
+struct Payment {
+    salary: Cents,
+    bonus: Cents,
+}
+
+impl PayFacts {
+    fn overlaps(&self) -> Vec<(&EarlierPeriod, Overlap)> {
+        self.period.map(|period| overlaps(&period, self.year, &self.earlier)).unwrap_or_default()
+    }
+}
+
+fn paid_before(due: &[&Row<Cents>], facts: &PayFacts) -> Vec<Finding> {
+    let finding = |(&EarlierPeriod { run, name, ref paid, .. }, overlap)| {
+        let paid: BTreeSet<_> = paid.iter().collect();
+        let remark = |row: &Row<Cents>| paid.contains(&row.worker).then(|| "was paid for that period".into());
+        about(due, remark, |lines| match overlap {
+            Overlap::Sure => Finding::PaidForTheseDays { run, name, lines },
+            Overlap::Possible => Finding::MaybePaidForTheseDays { run, name, lines },
+        })
+    };
+    facts.overlaps().into_iter().filter_map(finding).collect()
+}
+
+/// A period over New Year belongs to either year.
+fn tax_year(facts: &PayFacts) -> Option<Finding> {
+    let (chosen, year) = (facts.period?, facts.year);
+    let period = chosen.dates?;
+    let years = period.first.year() as u16..=period.last.year() as u16;
+    if *years.start() > year && !chosen.has_begun {
+        return Some(Finding::YearNotStarted { period, year });
+    }
+    (!years.contains(&year)).then_some(Finding::OtherTaxYear { period, year })
+}
+
+/// Months have 28 to 31 days and their halves 13 to 16, so a half more or less is another kind of period.
+fn length(facts: &PayFacts) -> Option<Finding> {
+    let period = facts.period.filter(|period| !period.has_begun)?.dates?;
+    let previous = facts.earlier.iter().max_by_key(|other| other.run)?.dates(facts.year)?;
+    let (short, long) = (period.days().min(previous.days()), period.days().max(previous.days()));
+    (2 * long > 3 * short).then_some(Finding::UnusualLength { period, previous })
+}
+
+fn amounts(payments: &[&Row<Payment>], columns: &[Column]) -> Vec<Finding> {
+    let (salaries, others): (Vec<_>, Vec<_>) = columns.iter().partition(|it| it.is_salary());
+    let other_salary = |row: &Row<Payment>| {
+        let mut given = salaries.iter().filter_map(|column| column.on(row.line));
+        let other = given.find(|cell| sheet::amount(cell) != Ok(row.value.salary))?;
+        Some(format!("has a salary of {}, and the file says {other:?}", row.value.salary))
+    };
+    let dropped = |row: &Row<Payment>| {
+        let cells =
+            others.iter().filter_map(|it| Some(format!("{:?} under {:?}", it.on(row.line)?, it.name)));
+        let cells: Vec<_> = cells.collect();
+        (!cells.is_empty()).then(|| format!("has {}", cells.join(" and ")))
+    };
+    let nothing = |row: &Row<Payment>| dropped(row).is_none().then(|| "has no salary and no bonus".into());
+    let usual = median(payments.iter().map(|row| row.value.salary + row.value.bonus));
+    let large = |&Row { value: Payment { salary, bonus }, .. }: &Row<Payment>| match salary {
+        Cents(0) => (bonus.0 > usual.0 * TIMES_THE_MEDIAN)
+            .then(|| format!("gets {bonus}, and the run's median is {usual}")),
+        _ => (bonus.0 > salary.0 * TIMES_THE_SALARY)
+            .then(|| format!("gets a bonus of {bonus} on a salary of {salary}")),
+    };
+    let zeros: Vec<_> =
+        payments.iter().copied().filter(|it| (it.value.salary + it.value.bonus).0 == 0).collect();
+
+    let mut findings = unused(others.iter().copied());
+    findings.extend(about(payments, other_salary, |lines| Finding::OtherSalary { lines }));
+    findings.extend(about(&zeros, dropped, |lines| Finding::PayInUnusedColumns { lines }));
+    findings.extend(about(&zeros, nothing, |lines| Finding::ZeroPay { lines }));
+    findings.extend(about(payments, large, |lines| Finding::UnusualAmount { lines }));
+    findings
+}
+
+fn left_out(sheet: &Sheet<Cents>, facts: &PayFacts) -> Option<Finding> {
+    let overlaps = facts.overlaps();
+    let paid_otherwise =
+        overlaps.iter().filter(|(_, it)| *it == Overlap::Sure).flat_map(|(other, _)| &other.paid);
+    let in_file = sheet.rows.iter().map(|row| &row.worker);
+    let served: BTreeSet<_> = in_file.chain(&facts.already_paid).chain(paid_otherwise).collect();
+    let staff = facts.staff.iter().map(|employee| employee.worker);
+    let workers: Vec<_> =
+        staff.filter(|it| !served.contains(it) && !has_no_key(it, &facts.contracts)).collect();
+    (!workers.is_empty()).then_some(Finding::StaffLeftOut { workers })
+}
