@@ -25,7 +25,7 @@ mutants:
 
 # The independent review's fault test: about seven minutes for each seed in SEED. See docs/audit.md.
 audit: tools node_modules/.package-lock.json
-	cargo build --release -p veilpay-cli
+	cargo build --locked --release -p veilpay-cli
 	npm run build -w sdk -w testing/audit
 	failed=0; for seed in $(SEED); do node testing/audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
@@ -42,8 +42,10 @@ test: lint test-contracts test-alerts test-record test-rust test-web
 
 lint:
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- -D warnings
+	cargo clippy --locked --workspace --all-targets -- -D warnings
 	testing/mutants/run.sh --check
+	tools/lint-python.sh
+	tools/check_links.py
 	tools/wasm.sh --check
 
 test-contracts: tools
@@ -61,21 +63,21 @@ test-record:
 # Many tests start a network of their own, so either runner is told how many to run at once.
 test-rust: tools
 ifneq ($(shell command -v cargo-nextest),)
-	cargo nextest run --workspace --no-fail-fast
-	cargo test --workspace --doc
+	cargo nextest run --locked --workspace --no-fail-fast
+	cargo test --locked --workspace --doc
 else
-	cargo test --workspace --no-fail-fast -- --test-threads=$$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 ))
+	cargo test --locked --workspace --no-fail-fast -- --test-threads=$$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 ))
 endif
 
 # With the same flags as the Rust tests, so that nothing is compiled twice.
 test-web: tools pages
-	cargo build --workspace --all-targets
+	cargo build --locked --workspace --all-targets
 	tools/chromium.sh
 	npm run check
 	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npm test
 
 programs:
-	cargo build --release --workspace
+	cargo build --locked --release --workspace
 	@mkdir -p bin && ln -sf ../target/release/veilpay ../target/release/veilpay-lab bin/
 
 pages: node_modules/.package-lock.json

@@ -330,3 +330,6 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [The second review](second-review.md) | 2027-01-04 | |
 | [The third review](third-review.md) | 2027-01-05 | |
 | [Damaging the ledger's files at random](damaging-the-ledgers-files.md) | 2027-01-05 | |
+| [The audit of the promises](auditing-the-promises.md) | 2027-01-05 | |
+| [The first review of security](first-review-of-security.md), and [of the code](first-review-of-the-code.md) | 2027-01-04 | |
+| [The checks of the first release](checks-of-the-first-release.md) | 2027-01-06 | |

@@ -142,6 +142,6 @@ The same reviews listed nine groups of tests that had [become weaker](checking-t
 | Nothing held Q3 | `a_reorganization_gives_back_what_a_dropped_transaction_took` (`e2e/quotas.rs`). No fault was planted. It asserts that the transaction took something first. |
 | The audit's `everyClass` passed by chance | Each break of the streams now has a read of each class whose grant is final. The check is unchanged, and catches its doctored records. |
 | The audit timed its own threads when it asked that a liar be named within 6 s | `named` now wants the answers within those 6 s, and a naming for them. It catches two doctored records: no naming, and answers that come too late. |
-| The audit's `final` can fail falsely if two replicas die within 50 ms | Left so, [with the reason](../docs/audit.md#every-run): the record of that case is the same as that of an early answer. |
+| The audit's `final` can fail falsely if two replicas die within 50 ms | Left so, [with the reason](auditing-the-promises.md#every-run): the record of that case is the same as that of an early answer. |
 | Payroll under faults never offered a key node a foreign folder, sent pings to gateways, which take none, and passed if a hazard reached nobody | The first two are mended. The new check `struck` catches a spoiled record in which no hazard lands. |
 | No test held that `keygen` and `deploy` sync their files. | `a_key_that_keygen_has_made_survives_a_power_cut` holds the key's bytes and its name, under the shim of `testing/powercut/`. It caught a draft that is not synced. `a_network_file_that_deploy_has_made_survives_a_power_cut` holds the same for `deploy`. It failed when the shim was made to ignore the syncs of files, and when it was made to ignore those of folders. |

@@ -6,7 +6,7 @@ When reads moved from polls to streams, most of their tests had to change. An in
 between `c5179cf` and `e4ce8a9`, but for those that [the third review](third-review.md) had covered. It asked of each whether its behaviour is held as strictly as before.
 
 **No test of safety is weaker.** Two tests were weaker by accident, and are repaired. Those listed under "Still weaker" hold less because the system now promises less, or because the protocol shows less.
-The audit's one failure was the fault of its check, but [the replacement that was offered is weaker](../docs/audit.md), and was not merged.
+The audit's one failure was the fault of its check, but [the replacement that was offered is weaker](auditing-the-promises.md), and was not merged.
 
 The work was done by reading. No network was started, and the planted bugs were not run again. Only the two repaired tests were run, and the audit's check `final` on its two saved records.
 
@@ -53,7 +53,7 @@ and that shedding still compares flows, so a tenant can hold three shares of mem
 | `it_fetches_an_old_value_at_once…` | A hedge is held back for 5 s at most. `it_fetches_no_old_value_that_slow_key_nodes_give_the_first_gateway_meanwhile` now holds that much. | By design a long wait ends with all three gateways asked. |
 | `a_rate_limit_is_told_apart_and_cannot_put_us_to_sleep`, and its twin in TypeScript | Their successors let one gateway put off its own next call by 30 s, where it was 2. The other gateways are called at once. `rate_limits_cannot_put_us_to_sleep_while_one_gateway_asks_for_none` and its twin now hold that two liars take nothing from the reader's calls to the third in those 2 s. | Readers that came back within 2 s, whatever they were told, caused a collapse. |
 | The prowler | It repeats 16 of its targets in a round with a false block, where it repeated all. Each target's first want stays open, so an early answer is still seen. | All strangers together get credit for 94 wants a second in a class. More repeats would take it from the probe of direct reads, and weaken that. |
-| The audit | It has the two spots that [its page](../docs/audit.md#changes-to-tests) describes. | The protocol no longer shows either. |
+| The audit | It has the two spots that [its page](auditing-the-promises.md#changes-to-tests) describes. | The protocol no longer shows either. |
 
 The SDK's `one that hangs…` was in this table, since a silent gateway was no longer named. It is named again after 10 s, and `one that hangs is named` holds that.
 
@@ -109,7 +109,7 @@ A third independent review read the tests that changed between `c41e68e` and `1d
 | The SDK's `network.test.ts`, `d798669` | As strict. Only the set-up changed. A net rate of 0 always passes the contract's check, which these tests are not about. |
 | The SDK's `collector.test.ts` | It is new, and replaces nothing. It demands exactly 3 verifications, where there were 61. |
 | The SDK's `vectors.test.ts` | As strict since `c41e68e`, and stricter than at `c5179cf`. The same values are compared after a separate call that decodes them. |
-| The audit's intruder, `0d9993f` | As strict. It decodes in a second call, and records the same value and makes the same false claims. The port to streams keeps the two spots that [the audit's page](../docs/audit.md#changes-to-tests) describes. |
+| The audit's intruder, `0d9993f` | As strict. It decodes in a second call, and records the same value and makes the same false claims. The port to streams keeps the two spots that [the audit's page](auditing-the-promises.md#changes-to-tests) describes. |
 | `eight-shares.patch`, `bytes-unchecked.patch` | The same bugs. Only line numbers and lines of context changed, and both apply. |
 | The other tests of the client, the gateway and the key node | All are additions. No assertion changed. |
 
@@ -119,7 +119,7 @@ But the replacement looks only after ten polls. So it no longer holds what its n
 
 The system needs none of that slack. The reviewer wrote a form that wants those 31 after one poll, as the old test did, and all 231 after three. The author of the gateway checked it, and it is in the tree (`f9e1e14`).
 
-The same review repeated [the audit](../docs/audit.md#every-run) once on `1dcb7c2`, with seed 4100 on 16 cores. It passed.
+The same review repeated [the audit](auditing-the-promises.md#every-run) once on `1dcb7c2`, with seed 4100 on 16 cores. It passed.
 
 ## The fourth replacement of `final`
 
@@ -174,7 +174,7 @@ An independent review read these changes. It planted no bug, and did not run the
 
 2027-01-05
 
-An independent review read these changes at `594281d`. It planted no bug, and ran no test but [the audit](../docs/audit.md#every-run).
+An independent review read these changes at `594281d`. It planted no bug, and ran no test but [the audit](auditing-the-promises.md#every-run).
 
 | Change | As strict as what it replaced? |
 |---|---|

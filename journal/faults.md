@@ -41,7 +41,7 @@ that would give one could pass. The prowler asks for them in every benchmark.
 | Requests that came back to a full key node evicted each other for ever. The simulator found it, in 8 of about 5,000 seeds. | `7ec6951` |
 | A fork that was abandoned around an operator's restart kept its rows for good. The simulator had excused operators that restarted. | `0d4e514` |
 | A mirror that restarted during a reorganization could show a lower finalized height than before. A test saw it fall from 28 to 26, on an overloaded machine. | `7765fe7` |
-| The ledger took a zeroed header in the middle of its log for a torn end, and cut off final blocks. Found by the [audit](../docs/audit.md). | `f139b2b` |
+| The ledger took a zeroed header in the middle of its log for a torn end, and cut off final blocks. Found by the [audit](auditing-the-promises.md). | `f139b2b` |
 | A wiped operator could call itself caught up too soon, because blocks that it had just adopted hid the rest. Found by the audit. | `e6950b2` |
 
 None of these came from `storm.toml`. It has one ledger and no damaged disk, and an operator that computes what it could have

@@ -17,7 +17,7 @@ the fixes below: 1.2 million operations and 90,000 requests. No answer was wrong
 - **Seed 34 ended with two unanswered requests.** It has two workers and 52 cheating draws. The benchmark made the cheats
   take turns, so they were still sending in the run's last second; all 13 key nodes had answered. The load was wrong,
   since it must be open loop. Cheats that are still waiting 30 blocks before the end now all go (`8f3623c`, `1087b6a`), which an
-  [independent review](../docs/audit.md) checked. The seed was clean after each.
+  [independent review](auditing-the-promises.md) checked. The seed was clean after each.
 
 ## What each fault costs a payslip
 

@@ -16,7 +16,7 @@ An act's waits begin once the liars' threads have started, as for the operators.
 
 **Cost.** None to the system. The liars should answer sooner, which was not measured.
 
-**Test.** The audit itself. Seed 55001 was [played twice more](../../docs/promises.md#the-latest-check), and kept `named` both times: the first liar was named after 1 s and after 3 s.
+**Test.** The audit itself. Seed 55001 was [played twice more](../checks-of-the-first-release.md#the-latest-check), and kept `named` both times: the first liar was named after 1 s and after 3 s.
 The first of those runs failed `answered`, by [denial-reverses-the-queue](denial-reverses-the-queue.md). In the second, the median read of that act still took 6 to 11 s from its ninth answer, and the audit's main thread was up to 87% busy.
 So forging was not all of that delay, and a busy machine can still starve the audit.
 

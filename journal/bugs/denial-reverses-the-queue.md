@@ -15,7 +15,7 @@ That too turns the order only if the caller was at the front or had begun, and o
 
 **Cost.** In an overload, an old action is now tried at least once in 33 turns, and may time out halfway. On a simulated clock, at 1.05, 1.4 and 3 times the capacity of four threads, reads opened at 94% of that capacity or more.
 
-**Test.** `a read that is denied while one of its jobs waits does not put the oldest last` in `sdk/test/engine.test.ts` fails without the fix. The first case passed when it was [played again](../../docs/promises.md#the-latest-check).
+**Test.** `a read that is denied while one of its jobs waits does not put the oldest last` in `sdk/test/engine.test.ts` fails without the fix. The first case passed when it was [played again](../checks-of-the-first-release.md#the-latest-check).
 
 **Attack.** An independent review broke the first fix, which had only the reason of its own. With a backlog of half a time-out, and reads that came exactly as fast as they were opened, one abort by the application still made the oldest reads time out.
 In order of arrival none does. The review added the two bounds on the reversal, and two tests in `engine.test.ts` that fail without them: `one caller who gives up at the front of a backlog…` and `callers who keep giving up at the back…`.

@@ -38,6 +38,6 @@ A third review attacked the cure of the race, and it held.
 - By reading, the checked run comes from the final state, so no reorganization can give its number to another run, and a stale reading can only refuse. Only the latest run can be unfinished, and an abandoned one is never paid again. No other caller of `startYear` lacks the argument.
 - The ported tests were read, not run again, and are as strict as before. Each call names the latest run, so every expected revert keeps its cause. The race's test keeps its assertion and adds one.
 
-[promises.md](../../docs/promises.md#payroll-under-faults) has the run of `payroll-under-faults` with this cure, on seed 57200, which passed.
+[promises.md](../checks-of-the-first-release.md#payroll-under-faults) has the run of `payroll-under-faults` with this cure, on seed 57200, which passed.
 
 **Commits.** e866d49, 149a691.

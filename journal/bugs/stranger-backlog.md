@@ -16,7 +16,7 @@ A first try gave them six a second in one budget. An older test holds one class 
 **Cost.** Sizes were rounded down, so this fix tripled what strangers could have read in blocks of under 2 MB. That is [block-size-rounds-down](block-size-rounds-down.md), which is fixed.
 
 **Test.** `a_strangers_requests_in_many_small_old_blocks_are_answered_within_the_audits_wait`, in `nodes/keynode/tests/machine/memory.rs`. The review wrote it, and 325 of its 580 requests still waited before the fix.
-The audit's seed 51101 was played once more with the fix, and kept `recovers`. It failed another check: see [the record](../../docs/promises.md#the-latest-check).
+The audit's seed 51101 was played once more with the fix, and kept `recovers`. It failed another check: see [the record](../checks-of-the-first-release.md#the-latest-check).
 
 **Attack.** An independent review only read it. It found one read at a time, no leak of that place, and no change to gateways' budgets, and it pointed out the rounding.
 It also saw, in code older than this fix, that a stranger's oldest stream can take all strangers' reads of old blocks. That was not shown by a run.

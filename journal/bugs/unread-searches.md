@@ -28,7 +28,7 @@ The cost in speed is unmeasured. The stated totals stay, since subscriptions, ra
 `a_long_result_is_made_of_small_pieces_which_join_up_on_every_transport` fails when a result is one buffer. `long_results_have_part_of_the_room_and_take_it_only_from_each_other`, in `crates/node/src/room.rs`, holds who gives way.
 The first two passed 30 of 30 runs on two crowded cores, with the process stopped at random for up to 4 s.
 
-The first case, run again once on a release build with the same seed and hazards, passed. The largest replica held 1,393 MiB. [The record](../../docs/promises.md#payroll-under-faults) has the run, and `--further` has both hazards again.
+The first case, run again once on a release build with the same seed and hazards, passed. The largest replica held 1,393 MiB. [The record](../checks-of-the-first-release.md#payroll-under-faults) has the run, and `--further` has both hazards again.
 
 The attack was also played for 30 s on a lone node with default settings and 130 MB of logs. Before the fix it passed 1,950 MiB within 5 s, and was stopped. After it, on a debug build, it peaked at 1,169 MiB.
 A caller at another address got the whole 260 MB in 0.6 s meanwhile. Replaced tests: none. Three assertions in `room.rs` gained a zero for the new count.

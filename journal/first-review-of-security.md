@@ -3,11 +3,11 @@
 A reviewer who wrote none of the code read the contracts, the cipher, the protocol, the key node, gateway, scheduler and both clients'
 verification, and the parts of the operator and the ledger that face outside, from commit `121fed3` on. Suspicions were then tried with a test, or against
 a network of 4 operators and 4 key nodes on loopback. It is not an outside audit. Figures are single runs of a debug build on a busy machine.
-This is its record, so names and defences are those of that time. Later reviews found [more](../../journal/README.md#bugs), leaks among them.
+This is its record, so names and defences are those of that time. Later reviews found [more](README.md#bugs), leaks among them.
 
 **No way was found to read a value without the right, to make a wrong value pass, or to draw past a credit limit.** Every bug that was found
 concerns availability, and several let a stranger with no account stop a node. What was accepted instead of fixed is in
-[the threat model](../threat-model.md#not-defended).
+[the threat model](../docs/threat-model.md#not-defended).
 
 ## Attacks that worked
 

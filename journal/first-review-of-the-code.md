@@ -3,7 +3,7 @@
 An independent review, from commit `f5822cb` on. It read `nodes/scheduler`, `operator` and `simulator` line by line, with
 much of `protocol` and most of `docs/`. The rest, contracts and TypeScript included, was only searched: for repeated runs of
 lines, unused items and dependencies, dead links, and names in documents that the code lacks.
-This is its record, so names and figures are those of that time. Later reviews found [more](../../journal/README.md#bugs).
+This is its record, so names and figures are those of that time. Later reviews found [more](README.md#bugs).
 
 **The layout shows the design.** No role imports another, `cipher`, `protocol` and `scheduler` do no IO, and the checker
 depends on no other crate. The median source file has 95 lines and the longest 307. Nothing was found that gives a wrong answer,
@@ -16,7 +16,7 @@ leaks or loses data.
 | The scheduler's queues kept an entry for each ready operation that was adopted. An operator that was catching up, or had no workers, grew with history. | `bd6aa1e` | `the_lines_do_not_grow_with_history…` failed before, with 200,000 entries for one operation. |
 | A peer that gave right bytes just inside each time-out stayed the source of adoption, and could keep a restarted operator from catching up. | `9808f31` | `a_peer_that_delivers_no_faster…` fails on the old rule. It tests the rule, and no real process plays this peer. |
 | If every operator lost its disk, and history exceeded the backlog's bound, all would wait for each other for ever. | `dcbcab8`, made meanwhile for another fault | `operators_that_all_lost_their_disks…`, but not with a full backlog. |
-| Rows of a fork that was abandoned around a crash were never reclaimed. | Later, with [drafts](../../journal/operator.md) | `a_fork_that_was_abandoned_around_a_restart…` failed before, and so did the simulator. |
+| Rows of a fork that was abandoned around a crash were never reclaimed. | Later, with [drafts](operator.md) | `a_fork_that_was_abandoned_around_a_restart…` failed before, and so did the simulator. |
 | An operator's `peak_rss_mb` was in MiB. Reports from many machines before the fix are 4.6% low. | `15d54fa` | It now uses the benchmark's parser, which has one. |
 | `make mutants` stopped at once, on a patch that the source had outgrown. | `9e1d142` | All patches apply. `make test` does not check that. |
 
