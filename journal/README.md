@@ -193,6 +193,9 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`tip-held-low`](bugs/tip-held-low.md) | On a ledger that wanted a tip above 10 gwei, no transaction ever landed. |  | Fixed |
 | [`too-few-want-a-payslip`](bugs/too-few-want-a-payslip.md) | After an operator's restart, a payslip could wait for the whole rush. |  | Fixed |
 | [`two-authorities`](bugs/two-authorities.md) | A node with a `ca` in its file did not start if `--ca` or `VEILPAY_CA` was set too. |  | Fixed |
+| [`one-trusted-endpoint`](bugs/one-trusted-endpoint.md) | By default, whoever ran the deployer's ledger endpoint could have had any value opened. | R1, R24 | Fixed |
+| [`secrets-in-the-clear`](bugs/secrets-in-the-clear.md) | By default, credentials and the replicas' secret crossed the network unencrypted. | R25 | Fixed |
+| [`call-at-a-replaced-block`](bugs/call-at-a-replaced-block.md) | A backend on another fork could have answered a key node's access check. | R1, R24 | Fixed |
 | [`unaffordable-tip`](bugs/unaffordable-tip.md) | A stranger who raised the suggested tip stopped accounts that had little money. |  | Fixed |
 | [`uncharged-searches`](bugs/uncharged-searches.md) | Each running search held up to 1.7 GiB that no account counted. |  | Fixed |
 | [`wallet-time-counts`](bugs/wallet-time-counts.md) | A reader who was slow to sign a second time was told that the read had timed out. |  | Fixed |

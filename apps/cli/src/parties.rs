@@ -83,6 +83,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
         let committee: Committee = toml::from_str(&text).with_context(|| format!("cannot use {name}"))?;
         let blank = committee.clone().on(&args.ledger, Deployment::default());
         blank.validate().with_context(|| format!("cannot use {name}"))?;
+        veilpay_node::cleartext::check_committees(&blank).with_context(|| format!("cannot use {name}"))?;
         anyhow::ensure!(!args.out.exists(), "{} exists, and may describe a live network", args.out.display());
         Ok((committee, identity_file::read(&args.key)?))
     };

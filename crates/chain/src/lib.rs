@@ -7,6 +7,7 @@
 //! - [`Sender`] sees an account's transactions through to finality, whatever happens to the ledger meanwhile.
 //! - [`verify_network`] checks that the ledger holds the contracts that a network file promises.
 
+mod access;
 mod finality;
 mod follow;
 mod receipts;

@@ -21,9 +21,10 @@ pub struct NodeConfig {
     /// The data folder. It is created if it is missing.
     pub data: PathBuf,
     pub listen: SocketAddr,
-    // Off by default. Gain: the party need not trust the network file's endpoint, and takes its reads off it.
-    // Not measured. Why off: it needs an endpoint of the party's own. Turn on: whenever the party has one. No
-    // journal entry covers the setting; journal/many-machines.md estimates the load on a shared ledger.
+    // A key node must set it, since its endpoint decides what it releases. For the others it is off by default.
+    // Gain: the network file's endpoint cannot hold the party up, and has less to do. Not measured. Why off: it
+    // needs an endpoint of the party's own. Turn on: whenever the party has one. See
+    // journal/bugs/one-trusted-endpoint.md.
     /// This party's own ledger endpoints, with commas between them, in place of those in the network file.
     pub ledger: Option<String>,
     /// Threads for network IO. Roles run their heavy work on threads of their own.
@@ -33,10 +34,10 @@ pub struct NodeConfig {
     // of its own. See journal/bugs/two-authorities.md.
     /// PEM certificates of authorities to trust beside the system's.
     pub ca: Option<PathBuf>,
-    // Off by default. Gain: nobody on the path can read a node's credential, which is good for an hour at
-    // that peer. Its cost in time was not measured. Why off: it needs a certificate, and a proxy may end TLS
-    // instead. Turn on: whenever calls leave the machine and no proxy does that. See row 30 of
-    // journal/admitted-and-suspected.md, and journal/bugs/caller-memory.md for memory under attack with TLS.
+    // Off by default. Gain: nodes on other machines can call this one, since they send their credentials only
+    // over TLS. Its cost in time was not measured. Why off: it needs a certificate, and a proxy on the same
+    // machine may end TLS instead. Turn on: whenever calls leave the machine and no proxy does that. See
+    // journal/bugs/secrets-in-the-clear.md, and journal/bugs/caller-memory.md for memory under attack with TLS.
     /// Serve HTTPS instead of HTTP.
     pub tls: Option<TlsFiles>,
     #[serde(default)]

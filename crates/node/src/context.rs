@@ -22,8 +22,8 @@ use tokio_util::sync::CancellationToken;
 use veilpay_protocol::{Address, Digest, Identity, Network};
 
 use crate::{
-    NodeConfig, Peer, Server, callee::NodeName, identify_callers, identity_file, network_file, telemetry,
-    tls, whole_file,
+    NodeConfig, Peer, Server, callee::NodeName, cleartext, identify_callers, identity_file, network_file,
+    telemetry, tls, whole_file,
 };
 
 /// Room for the callers of a full pool and a full gate, so that a gateway refuses by tenant before it does by address.
@@ -83,6 +83,7 @@ impl Context {
             tls::trust(ca)?;
         }
         let network = network_file::read(&config.network)?;
+        cleartext::check_committees(&network)?;
         let context = Self {
             ledger_url: config.ledger.clone().unwrap_or_else(|| network.ledger.clone()),
             network: Arc::new(network),

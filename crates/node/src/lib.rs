@@ -9,6 +9,7 @@ mod address_turns;
 mod answer;
 mod callee;
 mod caller;
+pub mod cleartext;
 mod config;
 mod context;
 mod exchange;

@@ -12,7 +12,7 @@ use veilpay_protocol::{
     wire::{self, Call},
 };
 
-use crate::{callee::NodeName, caller::Introduction, http};
+use crate::{callee::NodeName, caller::Introduction, cleartext, http};
 
 /// The longest honest reply has a proof of up to 1,200 bytes for each handle that a call may name.
 const MAX_REPLY_BYTES: usize = wire::MAX_ASK * 1_280;
@@ -90,8 +90,10 @@ impl Peer {
     }
 
     /// Makes every call in the name of `caller`'s seat. `callee` is the peer's address in the network file.
+    /// Where anyone on the path could read the credential, it goes on calling as a stranger.
     pub fn calling_as(self, network: Arc<Network>, caller: Arc<Identity>, callee: Address) -> Self {
-        Self { introduction: Some(Arc::new(Introduction::new(network, caller, callee))), ..self }
+        let is_safe = self.url.parse().is_ok_and(|url| cleartext::check(&url, "a credential").is_ok());
+        Self { introduction: is_safe.then(|| Arc::new(Introduction::new(network, caller, callee))), ..self }
     }
 
     /// For a caller that knows how long an honest reply can be.
@@ -145,5 +147,20 @@ impl Peer {
             return Err(PeerError::Refused { status: status.as_u16(), reason });
         }
         Ok((body, is_named))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_has_a_credential_only_where_nobody_else_can_read_it() {
+        let caller = Arc::new(Identity::generate(&mut rand::thread_rng()));
+        let has_one = |url| {
+            Peer::new(url).calling_as(Arc::default(), caller.clone(), Address::ZERO).credential().is_some()
+        };
+        assert!(has_one("https://example.com") && has_one("http://127.0.0.1:1"));
+        assert!(!has_one("http://example.com") && !has_one("example.com"));
     }
 }

@@ -4,7 +4,7 @@ use std::{
     convert::Infallible,
     net::SocketAddr,
     sync::{
-        Arc,
+        Arc, Once,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -15,6 +15,8 @@ use axum::{
     Router,
     body::Body,
     extract::{ConnectInfo, DefaultBodyLimit},
+    http::{StatusCode, header::AUTHORIZATION},
+    middleware::map_request,
 };
 use futures::FutureExt;
 use hyper::{Request, Version, body::Incoming, service::service_fn};
@@ -36,7 +38,7 @@ use tower_http::timeout::RequestBodyTimeoutLayer;
 use crate::{
     Limits, Meter, TlsFiles,
     address_turns::{AddressTurns, Spawner},
-    exchange,
+    cleartext, exchange,
     meter::{HTTP1_BUFFER_BYTES, Metered},
     process::files_for_callers,
     room::{Hold, Room},
@@ -122,6 +124,8 @@ impl Server {
         }
         let files = Arc::new(Semaphore::new(files));
         let bytes = self.limits.buffered_bytes.unwrap_or(DEFAULT_BUFFERED_BYTES);
+        let is_exposed = self.tls.is_none() && !cleartext::is_private_link(self.address.ip());
+        let router = if is_exposed { router.layer(map_request(refuse_exposed_secret)) } else { router };
         let service = Arc::new(Service {
             router: router
                 .layer(DefaultBodyLimit::max(self.limits.body_bytes))
@@ -157,6 +161,20 @@ impl Server {
         connections.close();
         connections.wait().await;
     }
+}
+
+/// A proxy on another machine may end TLS and pass a secret on without it. That must fail, or nobody would notice.
+async fn refuse_exposed_secret(
+    ConnectInfo(caller): ConnectInfo<SocketAddr>,
+    request: Request<Body>,
+) -> Result<Request<Body>, (StatusCode, &'static str)> {
+    const REASON: &str = "a credential came from another machine without TLS; give this node a certificate";
+    if cleartext::is_private_link(caller.ip()) || !request.headers().contains_key(AUTHORIZATION) {
+        return Ok(request);
+    }
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| tracing::warn!(%caller, "{REASON}"));
+    Err((StatusCode::FORBIDDEN, REASON))
 }
 
 struct Service {
@@ -288,5 +306,20 @@ impl Activity {
                 return;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_server_without_tls_takes_a_credential_only_from_its_own_machine() {
+        let passes = async |caller: &str, header| {
+            let request = Request::builder().header(header, "x").body(Body::empty()).unwrap();
+            refuse_exposed_secret(ConnectInfo(caller.parse().unwrap()), request).await.is_ok()
+        };
+        assert!(passes("127.0.0.1:1", "authorization").await && passes("192.0.2.1:1", "accept").await);
+        assert!(!passes("192.0.2.1:1", "authorization").await);
     }
 }

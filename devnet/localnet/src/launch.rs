@@ -68,7 +68,8 @@ pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Resu
     let file = node.config_file();
     let mut config = config_at(&file, node.listen)?;
     let detour = node.ledger_url.as_ref().or_else(|| node.peer_urls.get(&NodeId::LEDGER));
-    config.ledger = detour.cloned().or(config.ledger);
+    let required = (node.id.role == Role::Key).then(|| network.ledger.clone());
+    config.ledger = detour.cloned().or(config.ledger).or(required);
     if !node.peer_urls.is_empty() {
         config.network = "network.toml".into();
         let own = plan.committee(&node.peer_urls).on(&network.ledger, network.into());
@@ -87,6 +88,19 @@ pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Resu
     settings.extend(node.settings.clone());
     config.roles.insert(role.into(), settings.into());
     config.write(&file)
+}
+
+/// Takes out of the key nodes' files the endpoints that an earlier start put there, since ports can change.
+/// Call it while the network file still names them.
+pub(crate) fn forget_earlier_ledger(plan: &Plan) -> Result<()> {
+    let Some(earlier) = &plan.earlier else { return Ok(()) };
+    for file in plan.nodes_of(Role::Key).map(NodePlan::config_file).filter(|file| file.exists()) {
+        let mut config = NodeConfig::read(&file)?;
+        if config.ledger.take_if(|named| *named == earlier.ledger).is_some() {
+            config.write(&file)?;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn rewrite_pad(operator: &NodePlan, pad: Pad) -> Result<()> {

@@ -57,6 +57,7 @@ impl Localnet {
             format!("the ledger has not made the network's transactions final after {PATIENCE:?}")
         })??;
         let network = committee.on(&plan.ledger_url(), deployment);
+        launch::forget_earlier_ledger(plan)?;
         network_file::write(&plan.network_file(), &network)?;
 
         tracing::info!("starting {} nodes, and waiting for the key", members().count());

@@ -134,9 +134,9 @@ async fn screen(gateway: Arc<Gateway>, screening: Screening) {
 
 async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, RpcError> {
     let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
-    let reads = screening.requests.iter().map(|(_, signed, _)| signed.to_read()).collect();
+    let reads: Vec<_> = screening.requests.iter().map(|(_, signed, _)| signed.to_read()).collect();
     let head = rpc.header(Tag::Latest).await?;
-    let answers = rpc.call(decryption, &Decryption::mayReadCall { reads }, head.tag()).await?;
+    let answers = rpc.may_read(decryption, reads, &head).await?;
     let verdict = |access: Executor::Access| Verdict {
         is_allowed: access.isAllowed,
         is_permanent: access.isPermanent,
@@ -149,14 +149,10 @@ async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, 
     // Looking a request up costs more than the access check, and the direct way has no use for it.
     let (indirect, lookups): (Vec<_>, Vec<_>) = (verdicts.iter_mut().zip(&screening.requests))
         .filter(|(verdict, (.., may_go_directly))| !(*may_go_directly && verdict.is_permanent))
-        .map(|(verdict, &(id, ..))| (verdict, Decryption::requestedAtCall { id }))
+        .map(|(verdict, &(id, ..))| (verdict, id))
         .unzip();
-    if !lookups.is_empty() {
-        for (verdict, block) in
-            indirect.into_iter().zip(rpc.call_each(decryption, &lookups, head.tag()).await?)
-        {
-            verdict.requested_at = (block != 0).then_some(block);
-        }
+    for (verdict, block) in indirect.into_iter().zip(rpc.requested_at(decryption, lookups, &head).await?) {
+        verdict.requested_at = (block != 0).then_some(block);
     }
     Ok(Verdicts { block: head.number, verdicts })
 }

@@ -82,10 +82,8 @@ impl Site {
 
         let network = site.dir.path().join("network.toml");
         network_file::write(&network, &site.network).unwrap();
-        let config = toml::to_string(&NodeConfig::new(network, ([127, 0, 0, 1], 0).into())).unwrap();
         for index in 0..KEY_NODES {
             fs::create_dir_all(site.folder(index).join("data")).unwrap();
-            fs::write(site.folder(index).join("node.toml"), &config).unwrap();
             identity_file::write(&site.folder(index).join("identity.key"), &identity(index)).unwrap();
         }
         site
@@ -96,6 +94,9 @@ impl Site {
     }
 
     fn start(&self, index: usize) -> Running {
+        let config = NodeConfig::new(self.dir.path().join("network.toml"), ([127, 0, 0, 1], 0).into());
+        let config = NodeConfig { ledger: Some(self.network.ledger.clone()), ..config };
+        config.write(&self.folder(index).join("node.toml")).unwrap();
         let ctx = Context::load(&self.folder(index).join("node.toml"), "keynode").unwrap();
         Running { task: tokio::spawn(veilpay_keynode::run(ctx.clone())), ctx }
     }

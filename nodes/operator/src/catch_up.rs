@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::sleep;
-use veilpay_chain::{RpcError, Scope, Tag};
+use veilpay_chain::{RpcError, Tag};
 use veilpay_protocol::{
     BatchId, BlockId, Tier,
     wire::{AskOperands, AskSettled},
@@ -78,7 +78,7 @@ async fn ask_peers(operator: &Operator, survey: &mut StartSurvey) -> u64 {
 
 /// Whether this final block has covered work, and no final checkpoint of it.
 async fn lacks_checkpoint(operator: &Operator, number: u64) -> Result<bool, RpcError> {
-    let block = operator.rpc.final_block(number, operator.ctx.network.contracts, Scope::All).await?;
+    let block = operator.rpc.final_block(number, operator.ctx.network.contracts, operator.scope()).await?;
     let has_work = block.batch(Tier::Covered).next().is_some();
     Ok(has_work && final_roots(operator, &[BatchId::new(number, Tier::Covered)]).await?.is_empty())
 }
@@ -109,7 +109,7 @@ pub async fn read_history(operator: &Operator) -> Infallible {
 }
 
 async fn old_blocks(operator: &Operator, numbers: &[u64]) -> Result<Vec<OldBlock>, RpcError> {
-    let read = |&number| operator.rpc.final_block(number, operator.ctx.network.contracts, Scope::All);
+    let read = |&number| operator.rpc.final_block(number, operator.ctx.network.contracts, operator.scope());
     let blocks = try_join_all(numbers.iter().map(read)).await?;
     let busy = blocks.iter().filter(|block| block.computations().next().is_some());
     let batches =

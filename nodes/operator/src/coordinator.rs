@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
-use veilpay_chain::{Scope, Updates, follow};
+use veilpay_chain::{Updates, follow};
 use veilpay_protocol::{ChainUpdate, Handle, Tier, wire::HandleReport};
 use veilpay_scheduler::{
     CatchUp, CheckedOperands, Computed, Engine, OldBlock, PageSearch, Policy, Recording, Round, SETTLED,
@@ -73,7 +73,7 @@ impl Coordinator {
         Ok(Self {
             engine,
             catch_up: CatchUp::new(operator.index, network.operators.len()),
-            updates: follow(operator.rpc.clone(), network, Scope::All, start),
+            updates: follow(operator.rpc.clone(), network, operator.scope(), start),
             workers: Workers::start(&settings, operator.ctx.identity.address(), &rules).await?,
             rules,
             crew: Crew::default(),

@@ -82,6 +82,11 @@ struct Operator {
 }
 
 impl Operator {
+    /// Operators may share an endpoint, so none takes its word for what a handle means.
+    fn scope(&self) -> veilpay_chain::Scope {
+        veilpay_chain::Scope::Derived { chain_id: self.ctx.network.chain_id }
+    }
+
     /// `None` if the coordinator has stopped.
     async fn ask<T>(&self, command: fn(oneshot::Sender<T>) -> Command) -> Option<T> {
         let (reply, answer) = oneshot::channel();

@@ -46,7 +46,7 @@ pub enum PadMode {
 #[derive(Clone, Debug, Deserialize, clap::Args)]
 #[serde(deny_unknown_fields)]
 pub struct NatsSettings {
-    /// The operator's own NATS server, as nats://HOST:PORT or tls://HOST:PORT
+    /// The operator's own NATS server, as tls://HOST:PORT, or nats://HOST:PORT on this machine
     #[arg(long = "nats", env = "VEILPAY_NATS", value_name = "URL")]
     pub url: String,
     // Off by default. Gain: this, or `credentials_file`, logs in to a server that keeps strangers out. Not

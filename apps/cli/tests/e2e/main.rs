@@ -9,6 +9,7 @@ mod checkpoints;
 mod delays;
 mod direct;
 mod employer;
+mod endpoints;
 mod files;
 mod first_push;
 mod gateways;

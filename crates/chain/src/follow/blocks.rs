@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::{B256, Log};
+use alloy_primitives::{Address, B256, Log};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use veilpay_protocol::{Block, BlockId, Contracts, Event};
+use veilpay_protocol::{Block, BlockId, Contracts, Event, Program};
 
 use super::Linked;
 use crate::rpc::off_thread;
@@ -14,6 +14,10 @@ use crate::{Header, RawLog, Rpc, RpcError};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     All,
+    /// Also derives each result's handle anew, so that a false endpoint cannot give a handle another value.
+    Derived {
+        chain_id: u64,
+    },
     /// Leaves out programs, which are nearly all of a block.
     WithoutPrograms,
 }
@@ -63,6 +67,17 @@ impl GasLimiter {
     }
 }
 
+fn check_handles(block: &Block, chain_id: u64, executor: Address) -> Result<(), RpcError> {
+    let is_derived = |program: &Program| {
+        let mut computations = program.computations.iter();
+        computations.all(|it| it.operation.handle(chain_id, executor, program.app) == Ok(it.result))
+    };
+    match block.programs().all(is_derived) {
+        true => Ok(()),
+        false => Err(RpcError::malformed("a handle does not follow from its operation")),
+    }
+}
+
 impl Rpc {
     /// The network's events in the final block at this height; see [`Self::final_header`].
     pub async fn final_block(
@@ -87,7 +102,7 @@ impl Rpc {
             for receipt in receipts.iter() {
                 for log in receipt?.logs() {
                     let log = log?;
-                    if scope == Scope::All || !Event::is_program(log.topics()) {
+                    if scope != Scope::WithoutPrograms || !Event::is_program(log.topics()) {
                         let event = Event::decode(&contracts, log.address, log.topics(), log.data);
                         events.extend(event.map_err(RpcError::malformed)?);
                     }
@@ -95,7 +110,11 @@ impl Rpc {
             }
             events.shrink_to_fit();
             let Header { number, hash, parent, timestamp, .. } = header;
-            Ok((Block { number, hash, parent, timestamp, events }, receipts.size_bytes()))
+            let block = Block { number, hash, parent, timestamp, events };
+            if let Scope::Derived { chain_id } = scope {
+                check_handles(&block, chain_id, contracts.executor)?;
+            }
+            Ok((block, receipts.size_bytes()))
         })
         .await
     }

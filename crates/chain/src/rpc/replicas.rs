@@ -33,6 +33,9 @@ impl Replicas {
             Url::parse(url).map_err(|error| RpcError::Unreachable(format!("bad URL {url}: {error}")))
         };
         let urls = list.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
+        let mut with_login = urls.iter().filter(|url| !url.username().is_empty() || url.password().is_some());
+        (with_login.try_for_each(|url| veilpay_node::cleartext::check(url, "the ledger's password")))
+            .map_err(|exposed| RpcError::Unreachable(exposed.to_string()))?;
         Ok(Self { current: AtomicUsize::new(rand::random::<usize>() % urls.len()), urls })
     }
 
@@ -81,7 +84,7 @@ impl Rpc {
     }
 
     /// Moves on from the replica if `read` fails, since it may have lost or damaged what the others still have.
-    pub(super) async fn or_leave<T>(
+    pub(crate) async fn or_leave<T>(
         &self,
         read: impl Future<Output = Result<T, RpcError>>,
     ) -> Result<T, RpcError> {

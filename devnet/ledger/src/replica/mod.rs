@@ -115,6 +115,7 @@ pub fn check_options(args: &Args) -> anyhow::Result<Option<(u64, B256)>> {
     ensure!(seat < args.replicas.len() as u64, "the seat is not in the list of replicas");
     for url in &args.replicas {
         ensure!(matches!(url.scheme(), "http" | "https"), "{url} is not an HTTP URL");
+        veilpay_node::cleartext::check(url, "the replicas' secret")?;
     }
     Ok(Some((seat, read_secret(secret)?)))
 }

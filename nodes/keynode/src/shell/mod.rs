@@ -35,11 +35,20 @@ fn own_index(ctx: &Context) -> Result<usize> {
     Ok(index)
 }
 
+/// The endpoint decides what the node releases. The network file's would give its one owner every share.
+fn own_ledger(ctx: &Context) -> Result<Rpc> {
+    let url = ctx.config().ledger.as_ref().context(
+        "a key node needs a ledger endpoint of its own, since it releases whatever that endpoint calls allowed; \
+         add `ledger = \"URL\"` at the top of its node.toml",
+    )?;
+    Ok(Rpc::new(url)?)
+}
+
 /// Runs a key node until shutdown.
 pub async fn run(ctx: Context) -> Result<()> {
     let index = own_index(&ctx).context(BadConfig)?;
     let bounds: Bounds = ctx.settings()?;
-    let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
+    let rpc = own_ledger(&ctx).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
     let disk = Arc::new(Disk::open(&ctx.data_dir, &ctx.network));
     let service = Arc::new(OnceLock::new());
     let front = Front::new(ctx.clone(), index, disk.clone(), service.clone());

@@ -15,7 +15,6 @@ use veilpay_chain::{GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
 use veilpay_node::process::give_way;
 use veilpay_node::{Context, Outbox, Peer, READY_FOR};
 use veilpay_protocol::abi::Checkpoints::rootOfCall;
-use veilpay_protocol::abi::Decryption::{mayReadCall, requestedAtCall};
 use veilpay_protocol::abi::Executor::Access;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::stream::{Shares, WantResults};
@@ -48,6 +47,8 @@ pub struct Service {
     pub checker: WantChecker,
     pub operators: Vec<Peer>,
     rpc: Rpc,
+    /// The block of the last access check, which the next is likely to name too.
+    checked_at: Mutex<Option<Arc<Header>>>,
     loads: PerClass<GasLimiter>,
     disk: Arc<Disk>,
     workers: PerClass<rayon::ThreadPool>,
@@ -81,6 +82,7 @@ impl Service {
             started: Instant::now(),
             ctx,
             rpc,
+            checked_at: Mutex::default(),
             loads: PerClass::new(|_| GasLimiter::new(LOADING_MGAS)),
             disk,
         }
@@ -212,15 +214,14 @@ impl Service {
     }
 
     async fn check_access(&self, check: &AccessCheck) -> Result<Vec<Option<Vec<Grantor>>>, RpcError> {
-        let call = mayReadCall { reads: check.reads() };
-        counter!("veilpay_keynode_access_checks_total").increment(call.reads.len() as u64);
-        // By hash, so that no backend of the endpoint can answer from another block at that height.
-        let (decryption, at) = (self.ctx.network.contracts.decryption, Tag::Hash(check.block.hash));
-        let reply = self.rpc.call(decryption, &call, at).await?;
+        counter!("veilpay_keynode_access_checks_total").increment(check.requests().count() as u64);
+        let decryption = self.ctx.network.contracts.decryption;
+        let at = self.header_of(check.block).await?;
+        let reply = self.rpc.may_read(decryption, check.reads(), &at).await?;
         let mut is_proven: Vec<bool> = reply.iter().map(|access| access.isPermanent).collect();
-        let look_ups: Vec<_> = check.shared().map(|(_, id, _)| requestedAtCall { id }).collect();
+        let look_ups: Vec<_> = check.shared().map(|(_, id, _)| id).collect();
         if !look_ups.is_empty() {
-            let mut taken_in = self.rpc.call_each(decryption, &look_ups, at).await?.into_iter();
+            let mut taken_in = self.rpc.requested_at(decryption, look_ups, &at).await?.into_iter();
             for (place, _, block) in check.shared().filter(|&(place, ..)| place < reply.len()) {
                 // Zero stands for a request that no block holds.
                 is_proven[place] = taken_in.next() == Some(block) && block != 0 && reply[place].isPublic;
@@ -230,6 +231,14 @@ impl Service {
             (access.isAllowed && is_proven).then(|| access.grantors.into_iter().map(Grantor::from).collect())
         };
         Ok(reply.into_iter().zip(is_proven).map(verdict).collect())
+    }
+
+    async fn header_of(&self, block: BlockId) -> Result<Arc<Header>, RpcError> {
+        if let Some(known) = self.checked_at.lock().clone().filter(|known| known.id() == block) {
+            return Ok(known);
+        }
+        let header = Arc::new(self.rpc.header(Tag::Hash(block.hash)).await?);
+        Ok(self.checked_at.lock().insert(header).clone())
     }
 
     async fn load(&self, load: Load) -> Result<(Block, usize), RpcError> {

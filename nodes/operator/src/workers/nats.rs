@@ -6,11 +6,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use async_nats::{Client, ConnectError, ConnectErrorKind, ConnectOptions};
+use async_nats::{Client, ConnectError, ConnectErrorKind, ConnectOptions, ServerAddr};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{self, UnboundedSender};
-use veilpay_node::BadConfig;
+use veilpay_node::{BadConfig, cleartext};
 use veilpay_protocol::{B256, wire};
 use veilpay_scheduler::Job;
 
@@ -64,6 +64,16 @@ async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
         .ping_interval(PING_EVERY)
         .reconnect_delay_callback(|attempts| if attempts > 1 { RECONNECT_AFTER } else { Duration::ZERO })
         .event_callback(|event| async move { tracing::info!(%event, "NATS") });
+    let address: ServerAddr = server.url.parse().with_context(|| format!("bad NATS URL {}", server.url))?;
+    if server.token_file.is_some() || server.credentials_file.is_some() || address.has_user_pass() {
+        cleartext::check(&address.clone().into_inner(), "the NATS login").context(BadConfig)?;
+        // A server names the others of its cluster, and the client would log in there too.
+        options = if address.tls_required() {
+            options.require_tls(true)
+        } else {
+            options.ignore_discovered_servers()
+        };
+    }
     if patient {
         options = options.retry_on_initial_connect();
     }
@@ -83,10 +93,7 @@ async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
         std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         options = options.add_root_certificates(path.clone());
     }
-    options
-        .connect(&server.url)
-        .await
-        .with_context(|| format!("cannot join the NATS server at {}", server.url))
+    options.connect(address).await.with_context(|| format!("cannot join the NATS server at {}", server.url))
 }
 
 /// Hands tasks to remote workers, until the returned sender is dropped.

@@ -1,0 +1,98 @@
+//! Access checks that prove which block answered them.
+//!
+//! Naming a block's hash is not enough. Some clients turn the hash into a height, and answer from whichever block
+//! they have there. So each check runs inside `CallProbe`, which says what block the EVM was given.
+
+use std::sync::LazyLock;
+
+use alloy_primitives::{Address, B256, Bytes, hex};
+use alloy_sol_types::{SolCall, SolValue};
+use futures::future::try_join_all;
+use serde_json::json;
+use veilpay_protocol::RequestId;
+use veilpay_protocol::abi::Decryption::{Read, mayReadCall, requestedAtCall};
+use veilpay_protocol::abi::Executor::Access;
+
+use crate::{Header, Rpc, RpcError, until_found};
+
+static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    hex::decode(include_str!("../../../contracts/artifacts/CallProbe.bin")).expect("the artifact is hex")
+});
+/// A constructor may take 48 KiB with its code (EIP-3860), and return 24 KiB (EIP-170).
+const MAX_INPUT_BYTES: usize = 44 << 10;
+const MAX_OUTPUT_BYTES: usize = 23 << 10;
+const WORD_BYTES: usize = 32;
+/// Each returns an offset, a length and a number.
+const LOOK_UPS_PER_PROBE: usize = MAX_OUTPUT_BYTES / (3 * WORD_BYTES);
+
+impl Rpc {
+    /// What the access list says of each read, at this very block.
+    pub async fn may_read(
+        &self,
+        decryption: Address,
+        reads: impl IntoIterator<Item = Read>,
+        block: &Header,
+    ) -> Result<Vec<Access>, RpcError> {
+        let calls = fitting_calls(reads);
+        let answers = try_join_all(calls.chunks(1).map(|call| self.probe(decryption, call, block))).await?;
+        let answers: Vec<_> = answers.into_iter().flatten().collect();
+        if !answers.iter().map(Vec::len).eq(calls.iter().map(|call| call.reads.len())) {
+            return Err(RpcError::malformed("the answers do not match the reads"));
+        }
+        Ok(answers.concat())
+    }
+
+    /// The block that took each request in, or zero, as of this very block.
+    pub async fn requested_at(
+        &self,
+        decryption: Address,
+        ids: impl IntoIterator<Item = RequestId>,
+        block: &Header,
+    ) -> Result<Vec<u64>, RpcError> {
+        let calls: Vec<_> = ids.into_iter().map(|id| requestedAtCall { id }).collect();
+        let probes = calls.chunks(LOOK_UPS_PER_PROBE).map(|calls| self.probe(decryption, calls, block));
+        Ok(try_join_all(probes).await?.concat())
+    }
+
+    /// An answer from another block counts as none, and the next backend is asked.
+    async fn probe<C: SolCall>(
+        &self,
+        to: Address,
+        calls: &[C],
+        block: &Header,
+    ) -> Result<Vec<C::Return>, RpcError> {
+        let inputs: Vec<Bytes> = calls.iter().map(|call| call.abi_encode().into()).collect();
+        let data = Bytes::from([&PROBE[..], &(to, inputs).abi_encode_params()].concat());
+        let outputs = until_found(|| async {
+            let findings: Bytes = self.request("eth_call", json!([{ "data": data }, block.tag()])).await?;
+            let (number, parent, timestamp, outputs) =
+                <(u64, B256, u64, Vec<Bytes>)>::abi_decode_params(&findings).map_err(RpcError::malformed)?;
+            let is_from_block = (number, parent, timestamp) == (block.number, block.parent, block.timestamp);
+            if is_from_block { Ok(outputs) } else { Err(RpcError::Missing) }
+        });
+        let outputs = self.or_leave(outputs).await?;
+        if outputs.len() != calls.len() {
+            return Err(RpcError::malformed("the results do not match the calls"));
+        }
+        outputs.iter().map(|output| C::abi_decode_returns(output).map_err(RpcError::malformed)).collect()
+    }
+}
+
+/// As few calls as the limits on a constructor allow. The largest read takes 35 KiB, so each fits in one.
+fn fitting_calls(reads: impl IntoIterator<Item = Read>) -> Vec<mayReadCall> {
+    let (mut calls, mut input_bytes, mut output_bytes) = (Vec::<mayReadCall>::new(), 0, 0);
+    for read in reads {
+        // An answer has two offsets, three flags and a length, and two words for each handle's grantor.
+        let (input, output) = (read.abi_encoded_size(), WORD_BYTES * (6 + 2 * read.handles.len()));
+        (input_bytes, output_bytes) = (input_bytes + input, output_bytes + output);
+        match calls.last_mut().filter(|_| input_bytes <= MAX_INPUT_BYTES && output_bytes <= MAX_OUTPUT_BYTES)
+        {
+            Some(call) => call.reads.push(read),
+            None => {
+                (input_bytes, output_bytes) = (input, output);
+                calls.push(mayReadCall { reads: vec![read] });
+            }
+        }
+    }
+    calls
+}
