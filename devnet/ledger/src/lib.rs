@@ -21,6 +21,7 @@ mod launch;
 mod limits;
 mod metrics;
 mod node;
+mod nonce_floor;
 mod pool;
 mod producer;
 mod replica;

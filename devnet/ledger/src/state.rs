@@ -10,6 +10,7 @@ use revm::DatabaseRef;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 use serde::{Deserialize, Serialize};
 
+use crate::nonce_floor;
 use crate::store::StoreError;
 use crate::view::View;
 
@@ -63,16 +64,24 @@ pub struct State<'a> {
     number: u64,
     unsealed: Option<&'a StateDiff>,
     read_a_hash: Option<&'a AtomicBool>,
+    /// Whose transaction runs on it.
+    sender: Option<Address>,
 }
 
 impl<'a> State<'a> {
     /// `None` if the block does not exist, or has been merged into the index.
     pub fn after(view: &'a View, number: u64) -> Option<Self> {
-        view.recent_block(number).map(|_| Self { view, number, unsealed: None, read_a_hash: None })
+        view.recent_block(number).map(|_| Self {
+            view,
+            number,
+            unsealed: None,
+            read_a_hash: None,
+            sender: None,
+        })
     }
 
     pub fn latest(view: &'a View) -> Self {
-        Self { view, number: view.head().number(), unsealed: None, read_a_hash: None }
+        Self { view, number: view.head().number(), unsealed: None, read_a_hash: None, sender: None }
     }
 
     pub fn with(self, unsealed: &'a StateDiff) -> Self {
@@ -82,6 +91,10 @@ impl<'a> State<'a> {
     /// Raises `flag` if a contract reads the hash of a block.
     pub fn noting_hash_reads(self, flag: &'a AtomicBool) -> Self {
         Self { read_a_hash: Some(flag), ..self }
+    }
+
+    pub fn for_sender(self, sender: Address) -> Self {
+        Self { sender: Some(sender), ..self }
     }
 
     pub fn chain_id(&self) -> u64 {
@@ -98,6 +111,17 @@ impl<'a> State<'a> {
             Some(account) => Ok(*account),
             None => self.view.index().account(address),
         }
+    }
+
+    /// The account with the nonce that its next transaction must have.
+    pub fn sender(&self, address: Address) -> Result<Account, StoreError> {
+        let account = self.account(address)?;
+        let floor = if account.code_hash == KECCAK256_EMPTY { self.nonce_floor()? } else { 0 };
+        Ok(Account { nonce: account.nonce.max(floor), ..account })
+    }
+
+    pub fn nonce_floor(&self) -> Result<u64, StoreError> {
+        Ok(self.slot(nonce_floor::SLOT.0, nonce_floor::SLOT.1)?.saturating_to())
     }
 
     pub fn slot(&self, address: Address, slot: U256) -> Result<U256, StoreError> {
@@ -122,7 +146,8 @@ impl DatabaseRef for State<'_> {
     type Error = StoreError;
 
     fn basic_ref(&self, address: Address) -> Result<Option<AccountInfo>, StoreError> {
-        let account = self.account(address)?;
+        let account =
+            if self.sender == Some(address) { self.sender(address) } else { self.account(address) }?;
         let Account { balance, nonce, code_hash } = account;
         let info = AccountInfo { balance, nonce, code_hash, code: None, ..AccountInfo::default() };
         Ok((account != Account::EMPTY).then_some(info))

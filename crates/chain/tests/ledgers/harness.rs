@@ -103,6 +103,11 @@ impl Bench {
         self.link.send_replace(Some(self.ledger.addr()));
     }
 
+    /// Has the next [`restart`](Self::restart) count as a restore, of a copy that lacks no block.
+    pub fn mark_restored(&self) {
+        std::fs::write(self.args.data.join("blocks.lost"), "0").unwrap();
+    }
+
     /// Starts the ledger anew, with its blocks and without its mempool.
     pub async fn restart(mut self, block_ms: u64) -> Self {
         self.ledger.stop().await.unwrap();

@@ -6,4 +6,5 @@ mod following;
 mod harness;
 mod proxy;
 mod recovering;
+mod restored;
 mod sending;

@@ -53,6 +53,7 @@ pub fn execute(
     mode: Mode,
     time_limit: Duration,
 ) -> Result<Result<ResultAndState, Failure>, StoreError> {
+    let state = state.for_sender(tx.caller);
     let simulated = mode == Mode::Simulation;
     let mut cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(state.chain_id());
     cfg.tx_gas_limit_cap = Some(MAX_TRANSACTION_GAS);

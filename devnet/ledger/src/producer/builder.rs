@@ -41,7 +41,7 @@ impl OpenBlock {
     }
 
     pub fn nonce_of(&self, view: &View, sender: Address) -> Result<u64, StoreError> {
-        Ok(self.state(view).account(sender)?.nonce)
+        Ok(self.state(view).sender(sender)?.nonce)
     }
 
     /// Runs `tx` and includes it, even if it reverts. One that fails otherwise changes nothing.

@@ -119,7 +119,7 @@ impl Inbox {
     pub fn admit(&self, tx: &Arc<Transaction>) -> Result<Result<(), Rejection>, StoreError> {
         let mut mail = self.mail.lock();
         let view = self.chain.view();
-        let account = State::latest(&view).account(tx.sender)?;
+        let account = State::latest(&view).sender(tx.sender)?;
         // One that is held may still run, whatever its sender's balance is now.
         if mail.pool.get(tx.hash).is_some()
             || (tx.nonce() < account.nonce && view.block_with_transaction(tx.hash)?.is_some())
@@ -142,7 +142,7 @@ impl Inbox {
         may_go: impl Fn(B256) -> bool,
     ) -> Result<Result<(), Rejection>, StoreError> {
         let pool = &mut self.mail.lock().pool;
-        let account = State::latest(&self.chain.view()).account(tx.sender)?;
+        let account = State::latest(&self.chain.view()).sender(tx.sender)?;
         Ok(pool.make_way_for(tx, may_go).and_then(|()| pool.insert(tx.clone(), account.nonce)))
     }
 
@@ -174,7 +174,7 @@ impl Inbox {
 
     pub fn pending_nonce(&self, sender: Address) -> Result<u64, StoreError> {
         let mail = self.mail.lock();
-        let account = State::latest(&self.chain.view()).account(sender)?;
+        let account = State::latest(&self.chain.view()).sender(sender)?;
         Ok(mail.pool.next_nonce(sender, account.nonce))
     }
 
@@ -185,7 +185,7 @@ impl Inbox {
     /// A sender's transactions that can run, and those that wait behind a gap in its nonces.
     pub fn sent_by(&self, sender: Address) -> Result<[Vec<Arc<Transaction>>; 2], StoreError> {
         let mail = self.mail.lock();
-        let account = State::latest(&self.chain.view()).account(sender)?;
+        let account = State::latest(&self.chain.view()).sender(sender)?;
         let gap = mail.pool.next_nonce(sender, account.nonce);
         let unsealed = mail.pool.sent_by(sender, MAX_LISTED_BYTES).filter(|tx| tx.nonce() >= account.nonce);
         Ok(<(Vec<_>, Vec<_>)>::into(unsealed.cloned().partition(|tx| tx.nonce() < gap)))

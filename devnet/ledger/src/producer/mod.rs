@@ -216,7 +216,7 @@ impl Producer<'_> {
         pool.reopen();
         for tx in fork.left_out {
             let (hash, sender) = (tx.hash, tx.sender);
-            let nonce = State::latest(&view).account(sender)?.nonce;
+            let nonce = State::latest(&view).sender(sender)?.nonce;
             if fate != Fate::Drop && pool.insert(Arc::new(tx), nonce).is_ok() {
                 report.requeued.push(hash);
             } else {

@@ -81,7 +81,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
         return found.finish();
     }
     let view = &*node.chain.view();
-    let account = || Ok::<_, RpcError>(tags::state(view, call.param(1)?)?.1.account(call.param(0)?)?);
+    let account = || Ok::<_, RpcError>(tags::state(view, call.param(1)?)?.1.sender(call.param(0)?)?);
     let named_block = || tags::block(view, call.param(0)?);
     match call.method.as_str() {
         "web3_clientVersion" => answer(concat!(env!("CARGO_PKG_NAME"), "/", env!("CARGO_PKG_VERSION"))),

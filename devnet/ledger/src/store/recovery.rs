@@ -4,16 +4,16 @@
 //! |---|---|---|
 //! | Anything in the index | Rebuilds it from the log | The same |
 //! | The log has lost its end | Refuses to start | Takes the blocks from its engine, or from the others |
-//! | Only the log is left, as after a restore | Puts empty blocks in the place of those that were lost | The same as above |
+//! | Only the log is left, as after a restore | Puts empty blocks in the place of those that were lost, and voids their transactions | The same as above |
 //! | A record that it must replay is damaged | Refuses to start | The same |
 //! | An older record is damaged | Finds that in the background, and reports it | The same |
 
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U256};
 use anyhow::{Context, anyhow, ensure};
 use tokio_util::sync::CancellationToken;
 use veilpay_node::BadConfig;
@@ -25,7 +25,9 @@ use super::{Index, Location, StoreError};
 use crate::Args;
 use crate::block::Block;
 use crate::finality::Rules;
+use crate::nonce_floor;
 use crate::producer::empty_child;
+use crate::state::State;
 use crate::view::View;
 
 pub const LOG_FILE: &str = "blocks.log";
@@ -127,32 +129,60 @@ fn replay(
     check_chain(view.hash_of(0)?, genesis_hash)?;
     while let Some((location, record)) = log.next_record()? {
         ensure!(!stop.is_cancelled(), StoreError::Stopped);
-        let block = located(location, &record)?;
-        view.extend(vec![block.clone()]).context("replaying the block log")?;
-        view.mark_written(&block);
-        while let Some(old) = view.next_to_index().cloned() {
-            index.apply(&old)?;
-            view.mark_indexed(index.snapshot());
-        }
+        adopt(&mut view, &index, located(location, &record)?)?;
+    }
+    let was_restored = check_lost_heights(args, view.head().number())?;
+    if was_restored && end_file.is_some() {
+        void_lost_transactions(log, &mut view, &index)?;
     }
     end_file.iter_mut().try_for_each(|file| file.write(log.end()))?;
-    check_lost_heights(args, view.head().number())?;
+    if was_restored {
+        // Only now that it has been heeded, and so that it does not answer for the next loss too.
+        fs::remove_file(args.data.join(LOST_FILE))?;
+        File::open(&args.data)?.sync_all()?;
+    }
     Ok((view, index))
 }
 
-/// `blocks.lost` is deleted only once it has been heeded, and then so that it does not answer for the next loss too.
-fn check_lost_heights(args: &Args, head: u64) -> anyhow::Result<()> {
+/// Puts a block that is in the log on the chain.
+fn adopt(view: &mut View, index: &Index, block: Arc<Block>) -> anyhow::Result<()> {
+    view.extend(vec![block.clone()]).context("replaying the block log")?;
+    view.mark_written(&block);
+    while let Some(old) = view.next_to_index().cloned() {
+        index.apply(&old)?;
+        view.mark_indexed(index.snapshot());
+    }
+    Ok(())
+}
+
+/// Appends a block that raises the floor for nonces, and enough empty ones to make it final.
+fn void_lost_transactions(log: &mut Log, view: &mut View, index: &Index) -> anyhow::Result<()> {
+    let floor =
+        nonce_floor::after(State::latest(view).nonce_floor()?, UNIX_EPOCH.elapsed().unwrap_or_default())?;
+    let (depth, mut raised) = (view.rules().depth, Some((nonce_floor::SLOT, U256::from(floor))));
+    for _ in 0..=depth {
+        let mut block = empty_child(view.head(), depth);
+        block.state.storage.extend(raised.take());
+        let record = block.encode()?;
+        adopt(view, index, located(log.append(&record)?, &record)?)?;
+    }
+    tracing::warn!(floor, "every transaction that was signed before the restore is void");
+    Ok(())
+}
+
+/// Says whether there is a `blocks.lost`, and fails if it names a height that has not been filled.
+fn check_lost_heights(args: &Args, head: u64) -> anyhow::Result<bool> {
     let path = args.data.join(LOST_FILE);
-    if path.try_exists()? {
+    let exists = path.try_exists()?;
+    if exists {
         ensure!(
             fs::read_to_string(&path)?.trim().parse::<u64>().is_ok_and(|reached| reached <= head),
             "the log ends at block {head}, and {LOST_FILE} does not name that or a lower one. Only a lone node fills \
              lost heights, and only if blocks.end and index/ are deleted. Replicas that have all lost final blocks \
              need a new deployment"
         );
-        fs::remove_file(path)?;
     }
-    Ok(())
+    Ok(exists)
 }
 
 /// Also returns the last block in it.

@@ -47,6 +47,13 @@ impl Past {
         Self(calls, answers)
     }
 
+    fn raise_nonces_to(&mut self, floor: u64) {
+        let calls = self.0.as_array().unwrap().iter().zip(self.1.as_array_mut().unwrap());
+        for (_, answer) in calls.filter(|(call, _)| call["method"] == "eth_getTransactionCount") {
+            answer["result"] = json!(U64::from(floor));
+        }
+    }
+
     async fn assert_kept(&self, client: &Client, damage: &str) {
         client.ready().await;
         assert!(client.post(&self.0).await.unwrap() == self.1, "its answers changed, after {damage}");
@@ -253,7 +260,7 @@ async fn a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_
 
 #[tokio::test]
 async fn a_restored_log_gets_no_transaction_at_a_height_that_was_lost() {
-    let lone = Lone::new().await;
+    let mut lone = Lone::new().await;
     let (lost, reached) = (lone.path("blocks.lost"), lone.2 + 200);
     fs::remove_file(lone.path("blocks.end")).unwrap();
     fs::remove_dir_all(lone.path("index")).unwrap();
@@ -265,9 +272,11 @@ async fn a_restored_log_gets_no_transaction_at_a_height_that_was_lost() {
 
     fs::write(&lost, format!("{reached}\n")).unwrap();
     let (ledger, client) = lone.0.start(20).await;
-    let receipt = client.included(client.send(Wallet(3).count(0)).await).await;
+    let floor = client.nonce(Wallet(3), "latest").await;
+    let receipt = client.included(client.send(Wallet(3).count(floor)).await).await;
     assert!(receipt.block_number.unwrap() > reached && !lost.exists());
     ledger.stop().await.unwrap();
+    lone.1.raise_nonces_to(floor);
     lone.assert_recovers("a restore").await;
 }
 
@@ -293,7 +302,6 @@ async fn an_old_copy_of_a_whole_folder_gets_no_transaction_at_a_height_that_was_
 }
 
 #[tokio::test]
-#[should_panic(expected = "a lost transaction is taken again")] // Known issue: restore-resends-lost-transactions
 async fn nobody_can_bring_back_a_transaction_that_a_restore_lost() {
     let (lone, raw) = (Lone::new().await, Wallet(3).count(0));
     let reached = lose(&lone, raw.clone()).await;
@@ -303,6 +311,44 @@ async fn nobody_can_bring_back_a_transaction_that_a_restore_lost() {
     let (_ledger, client) = lone.0.start(20).await;
     let sent = client.try_call::<Value>("eth_sendRawTransaction", json!([raw])).await;
     assert!(sent.is_err(), "a lost transaction is taken again");
+}
+
+#[tokio::test]
+async fn each_restore_of_one_copy_voids_what_was_signed_before_it_and_every_account_can_go_on() {
+    let (lone, newcomer, mut lost) = (Lone::new().await, Wallet(WALLETS), Vec::new());
+    for restore in 1..=2 {
+        fs::remove_file(lone.path("blocks.end")).unwrap();
+        fs::remove_dir_all(lone.path("index")).unwrap();
+        fs::write(lone.path("blocks.lost"), (lone.2 + restore * LONG_AGO).to_string()).unwrap();
+        // No reorganization takes the floor back, and nor does a restart on a new index.
+        let (ledger, client) = lone.0.start(3_600_000).await;
+        let floor = client.nonce(newcomer, "finalized").await;
+        ledger.reorg(DEPTH, veilpay_ledger::Fate::Drop, 0).await.unwrap();
+        ledger.stop().await.unwrap();
+        fs::remove_dir_all(lone.path("index")).unwrap();
+        let (ledger, client) = lone.0.start(20).await;
+        assert!(client.nonce(Wallet(0), "pending").await == floor && floor < 1 << 53);
+        assert_eq!(
+            client.call::<U64>("eth_getTransactionCount", json!([COUNTER, "latest"])).await,
+            U64::ZERO
+        );
+
+        let value = alloy_primitives::U256::from(u64::MAX);
+        let funding = Wallet(0).sign(TxEip1559 { to: newcomer.address().into(), value, ..count(floor) });
+        client.included(client.send(funding.clone()).await).await;
+        for raw in lost.iter().chain([&newcomer.count(0)]) {
+            let refusal = client.error("eth_sendRawTransaction", json!([raw])).await;
+            assert!(refusal["message"].as_str().unwrap().contains("nonce too low"), "{refusal}");
+        }
+        let creation =
+            TxEip1559 { to: TxKind::Create, input: bytes!("6360205ff35f526004601cf3"), ..count(floor) };
+        let creation = newcomer.sign(creation);
+        let created = client.included(client.send(creation.clone()).await).await.contract_address;
+        assert!(!client.call::<Bytes>("eth_getCode", json!([created, "latest"])).await.is_empty());
+        lost = vec![funding, creation];
+        ledger.stop().await.unwrap();
+        lone.undo_damage();
+    }
 }
 
 #[tokio::test]
