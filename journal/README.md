@@ -225,7 +225,9 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`nats-paths`](bugs/nats-paths.md) | An operator looked for its NATS files in the working folder, and restarted itself for ever without them. |  | Fixed |
 | [`up-discards-settings`](bugs/up-discards-settings.md) | `down` and `up` erased edits to `node.toml`, and forgot the network's pace. | D5 | Fixed |
 | [`worker-that-delivers-nothing`](bugs/worker-that-delivers-nothing.md) | An operator whose workers only sent heartbeats passed for one that computes. | D4, D6, D10 | Fixed |
-| [`restore-resends-lost-transactions`](bugs/restore-resends-lost-transactions.md) | After a ledger is restored, a lost grant can be brought back without its revocation. |  | Open |
+| [`restore-resends-lost-transactions`](bugs/restore-resends-lost-transactions.md) | After a ledger is restored, a lost grant can be brought back without its revocation. | Y22 | Fixed |
+| [`funded-but-empty`](bugs/funded-but-empty.md) | `veilpay fund` said "Funded" and sent nothing, just after an account had spent its gas. |  | Fixed |
+| [`status-says-down`](bugs/status-says-down.md) | `veilpay status` called a healthy ledger down if it allowed five calls a second. | D4 | Fixed |
 | [`pages-give-up-before-finality`](bugs/pages-give-up-before-finality.md) | Where finality takes over two minutes, the pages could never open totals or take a first advance. |  | Fixed |
 | [`usual-advance-outlives-the-state`](bugs/usual-advance-outlives-the-state.md) | On a slow link, a worker could not draw an amount that they had often drawn before. |  | Fixed |
 | [`earlier-error-hides-rejected-bonuses`](bugs/earlier-error-hides-rejected-bonuses.md) | An earlier error on the pay card hid the rejected bonuses that abandoning a run names. |  | Fixed |

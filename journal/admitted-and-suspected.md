@@ -108,7 +108,7 @@ The admitted limits have numbers.
 | Operators | A remote worker that answers empty jobs, and no real ones, [counts at times](bugs/worker-that-delivers-nothing.md). A gateway's own `/readyz` counts streams to key nodes that are not ready. | **Only read.** An operator's workers are its own, and `veilpay status` and the alerts do not go by that `/readyz`. |
 | Pages | A page waits without limit for its transaction, or for a review, while no block becomes final. After a reorganization, the employer's card for auditors may give the advice that is meant for an auditor. | **Only read.** No page gives a time-out for those waits, and none says "done" meanwhile. |
 | Command line | A held-up dismissal can land after a plain `hire` has said "done before". With several reorganizations a second, 2 of 720 payslips exited 6. | **Shown, and no promise is broken.** A plain `hire` [undoes no dismissal](bugs/held-up-opposite.md), and C5 allows 6 for a delay. The second was not traced. |
-| Command line | `veilpay status` calls a healthy ledger down if its endpoint allows only 5 calls a second, and did so once in 48 runs with 5% of calls failing. | **Shown** by an independent tester, and not fixed. It passes from [10 calls a second](bugs/status-trips-a-rate-limit.md). No test shows it, since the outcome depends on timing. |
+| Command line | `veilpay status` calls a healthy ledger down if its endpoint allows only 5 calls a second, and did so once in 48 runs with 5% of calls failing. | **Fixed**: [status-says-down](bugs/status-says-down.md). |
 
 ## Tests that held too little
 

@@ -15,6 +15,6 @@
 
 **Attack.** An independent tester reran both cases. A healthy network got exit 0 in 48 of 48 runs at 10 to 1,000 calls a second, where the earlier build failed 14 of 24 at 10 and 15.
 A ledger restored from an old copy was named in 40 of 40 runs at 10 to 50 calls a second, and one that stood still got exit 6 in 96 of 96.
-**Found, and not fixed:** at 5 calls a second, a healthy network still gets "the ledger seals no blocks" (8 of 8), as it did before the change that caused this bug.
+**Found, and [fixed later](status-says-down.md):** at 5 calls a second, a healthy network still gets "the ledger seals no blocks" (8 of 8), as it did before the change that caused this bug.
 
 **Commits.** c6322b9.

@@ -1,17 +1,19 @@
 //! `veilpay status`: verifies a network file's contracts, and asks every node in it how it is.
 
+mod ledger;
+
 use std::{fmt, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
 use serde::Serialize;
 use serde_json::Value;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, verify_network};
+use tokio::time::{Instant, sleep};
+use veilpay_chain::{Rpc, Tag};
 use veilpay_node::{Peer, PeerError, READY_FOR};
-use veilpay_protocol::Network;
 
 use crate::{exit::Exit, local::NetworkArg, output::Output};
+use ledger::{Heights, heights, highest, verify};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long a node is given to take in a block that was sealed while we watched, and to reach its peers.
@@ -41,16 +43,6 @@ struct Status {
     operators: Group,
     key_nodes: Group,
     gateways: Group,
-}
-
-#[derive(Serialize)]
-struct Heights {
-    head: u64,
-    finalized: u64,
-    /// Whether a new block came while we watched.
-    sealing: bool,
-    /// Whether a block became final meanwhile. A payslip opens only once its block is.
-    finalizing: bool,
 }
 
 #[derive(Serialize)]
@@ -169,6 +161,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     match (working, running, is_sealing) {
         (true, ..) => Ok(()),
         (_, false, _) => Err(Exit::Down.because("the network is not running")),
+        _ if !has_ledger => Err(Exit::Down.because("the ledger does not answer; everything waits until it does")),
         (.., false) => Err(Exit::Down.because("the ledger seals no blocks; everything waits until it does")),
         _ if !is_finalizing => Err(Exit::Down.because(format!(
             "no block became final in {} s, and new payslips wait for that; if this ledger takes longer, raise --wait",
@@ -176,51 +169,6 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         ))),
         _ => Err(Exit::Down.because("too few nodes are ready; requests wait until more are")),
     }
-}
-
-async fn verify(network: &Network) -> Result<(), VerifyError> {
-    let rpc = Rpc::new(&network.ledger)?;
-    timeout(2 * PATIENCE, verify_network(&rpc, network)).await.map_err(|_| RpcError::TimedOut)?
-}
-
-/// Waits for a new block and a newly final one, since a ledger that has stopped may answer all the same.
-async fn heights(url: &str, wait: Duration) -> Option<Heights> {
-    let rpc = Rpc::new(url).ok()?;
-    let number = async |tag| Some(timeout(PATIENCE, rpc.header(tag)).await.ok()?.ok()?.number);
-    let tips = async || Some((number(Tag::Latest).await?, number(Tag::Finalized).await?));
-    let first = async |tag| highest(&rpc, tag, u64::MAX).await;
-    let (first_head, first_final, started) =
-        (first(Tag::Latest).await?, first(Tag::Finalized).await?, Instant::now());
-    loop {
-        sleep(POLL_INTERVAL).await;
-        let heights = tips().await.map(|(head, finalized)| Heights {
-            head,
-            finalized,
-            sealing: head > first_head,
-            finalizing: finalized > first_final,
-        });
-        if heights.as_ref().is_some_and(|it| it.sealing && it.finalizing) || started.elapsed() >= wait {
-            return heights;
-        }
-    }
-}
-
-/// The highest of several answers, since any one may fail or be a stale backend's. Once it has one it does not pause,
-/// which would let a chain that has gone back grow to be `enough`.
-async fn highest(rpc: &Rpc, tag: Tag, enough: u64) -> Option<u64> {
-    const ASKS: usize = 20;
-    let (deadline, mut best) = (Instant::now() + PATIENCE, None);
-    for _ in 0..ASKS {
-        let Ok(header) = timeout_at(deadline, rpc.header(tag)).await else { break };
-        best = best.max(header.ok().map(|header| header.number));
-        match best {
-            Some(best) if best >= enough => break,
-            Some(_) => {}
-            // The calls so far may have used up what the endpoint allows.
-            None => sleep(POLL_INTERVAL).await,
-        }
-    }
-    best
 }
 
 impl Group {
@@ -273,16 +221,8 @@ impl Node {
         }
     }
 
-    /// Only a replica that is in touch with its leader gives the head. Any that is up gives the chain's id.
     async fn ask_replica(url: &str) -> Self {
-        let ask = async {
-            let rpc = Rpc::new(url).ok()?;
-            let (id, head) =
-                tokio::join!(timeout(PATIENCE, rpc.chain_id()), timeout(PATIENCE, rpc.header(Tag::Latest)));
-            id.ok()?.ok()?;
-            Some(if matches!(head, Ok(Ok(_))) { State::Ready } else { State::CutOff })
-        };
-        Self::new(url, ask.await.unwrap_or(State::Down))
+        Self::new(url, ledger::replica_state(url).await)
     }
 }
 

@@ -128,9 +128,18 @@ pub async fn top_up(funder: &Sender, accounts: &[Address], wei: U256) -> Result<
     let mut accounts = BTreeSet::from_iter(accounts.iter().copied());
     while !accounts.is_empty() {
         let first_nonce = funder.wait_for_earlier().await?;
-        let balances =
-            try_join_all(accounts.iter().map(|&account| funder.rpc().balance(account, Tag::Finalized)))
-                .await?;
+        // What was spent in a block that is not final is gone, and what arrived in one may yet be taken back.
+        let sure_balance = async |&account: &Address| {
+            let at = |tag| funder.rpc().balance(account, tag);
+            let (finalized, newest) = tokio::try_join!(at(Tag::Finalized), at(Tag::Head))?;
+            let balance_wei = finalized.min(newest);
+            if account == funder.address() && balance_wei < wei {
+                return Err(SendError::InsufficientFunds { balance_wei, cost_wei: wei })
+                    .with_context(|| format!("{account} cannot fund itself"));
+            }
+            Ok(balance_wei)
+        };
+        let balances = try_join_all(accounts.iter().map(sure_balance)).await?;
         let short =
             std::mem::take(&mut accounts).into_iter().zip(balances).filter(|(_, balance)| *balance < wei);
         let mut sent = Vec::new();

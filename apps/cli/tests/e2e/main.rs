@@ -17,6 +17,7 @@ mod graphs;
 mod impostors;
 mod key_nodes;
 mod ledger_calls;
+mod ledger_limits;
 mod local;
 mod long_outage;
 mod long_replies;

@@ -36,6 +36,14 @@ impl RpcError {
         }
     }
 
+    /// Whether something answered at the endpoint, if only with an HTTP status.
+    pub fn is_an_answer(&self) -> bool {
+        match self {
+            Self::Unreachable(reason) => reason.starts_with("HTTP "),
+            other => *other != Self::TimedOut,
+        }
+    }
+
     pub(crate) fn malformed(reason: impl fmt::Display) -> Self {
         Self::Malformed(reason.to_string())
     }
