@@ -1,5 +1,5 @@
-# replaced-salary-in-lost-logs: a past pay of $0 is not named once its salary is replaced and its logs are pruned
-**State:** open
+# replaced-salary-in-lost-logs: a past pay of $0 was not named once its salary was replaced and its logs were pruned
+**State:** fixed
 
 **Found by.** An independent tester of the fix of [salary-in-lost-history](salary-in-lost-history.md), which did not cause it.
 
@@ -7,7 +7,10 @@
 
 **Cause.** A payment names the block that set its salary, and only that block's logs name the handle. Without them there is nothing to verify or to open, and a salary that was paid before is passed over.
 
-**Why it is open.** To fail instead would keep an honest firm from ever paying the rest of a run, once it has raised an old salary on such a ledger. That is worse.
-**A fix is left to try.** `Paid` could carry the salary's handle in place of its block, and the clients could open a salary that has been replaced. That changes the contract and both clients, and the bug was found too late for it.
+**Fix.** Both clients name such a payment as one that could not be checked, under a heading of its own, and the command exits 4. They do so after they have paid or abandoned the run.
+To fail before would keep an honest firm from ever paying the rest of a run, once it has raised an old salary on such a ledger. A salary's first payment is named in the same way. It used to end the check with the ledger's error, which hid the run's other rejections.
 
-**Test.** `a_salary_that_was_paid_as_zero_is_named_although_it_was_replaced_and_its_logs_are_lost`, in `e2e/files.rs`, is expected to fail. It first shows that the run is named while the logs are there.
+**Cost.** On such a ledger an honest firm is told the same, whenever it goes back to a run whose salary it has replaced since. Later runs are not affected.
+Only a change of the contract could tell the two apart: `Paid` would have to carry the salary's handle.
+
+**Test.** `a_salary_that_was_paid_as_zero_is_named_although_it_was_replaced_and_its_logs_are_lost`, in `e2e/files.rs`, was expected to fail. It now passes, and also wants the worker named. Its twin in `apps/web/test/periods.test.ts` fails without the fix.

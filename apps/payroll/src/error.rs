@@ -109,7 +109,7 @@ pub enum Error {
     NotEmployed(Address),
     #[error("{0} left a debt, and can be hired again once `veilpay payroll close-debt` has closed it")]
     StillOwes(Address),
-    #[error("the network rejected these amounts, and counts each as $0.00{}", lines(.0))]
+    #[error("{}", crate::rejection::describe(.0))]
     Rejected(Vec<Rejection>),
     #[error("there is no such payslip: {0} was not paid in that run, or not yet at all")]
     NoPayslip(Address),
@@ -201,7 +201,7 @@ impl From<SendError> for Error {
 }
 
 /// All of them, since each is somebody's money.
-fn lines(items: &[impl std::fmt::Display]) -> String {
+pub(crate) fn lines(items: &[impl std::fmt::Display]) -> String {
     items.iter().map(|item| format!("\n  {item}")).collect()
 }
 

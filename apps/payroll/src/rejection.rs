@@ -12,6 +12,7 @@ use veilpay_client::InputVerdict;
 use crate::{
     Error, Firm,
     contract::Payroll::{self, PayrollEvents},
+    error::lines,
 };
 
 /// An amount whose proof failed, and which the firm's books therefore hold as zero.
@@ -20,6 +21,12 @@ pub enum Rejection {
     Salary(Address),
     /// A salary that a run has paid as zero.
     PaidSalary {
+        worker: Address,
+        run: u32,
+    },
+    /// A salary that a run has paid, and that may have counted as zero. It has been replaced, and the ledger has lost
+    /// the only logs that name it.
+    UncheckedSalary {
         worker: Address,
         run: u32,
     },
@@ -40,6 +47,9 @@ impl fmt::Display for Rejection {
             Self::Salary(worker) => write!(f, "the salary of {worker}: set it again before the next pay"),
             Self::PaidSalary { worker, run } => {
                 write!(f, "the salary of {worker}: run {run} paid the bonus alone, so make up for it")
+            }
+            Self::UncheckedSalary { worker, run } => {
+                write!(f, "the salary of {worker}: ask whether the payslip of run {run} shows it")
             }
             Self::Limit(worker) => write!(f, "the credit limit of {worker}: set it again"),
             Self::Bonus { worker, run } => {
@@ -114,6 +124,17 @@ impl Firm {
         let filter = json!([{ "address": self.address(), "blockHash": hash, "topics": topics }]);
         Ok(until_found(|| self.rpc().request("eth_getLogs", filter.clone())).await?)
     }
+}
+
+/// What is known to be rejected, and then what could not be checked, each under its own heading.
+pub(crate) fn describe(rejections: &[Rejection]) -> String {
+    const REJECTED: &str = "the network rejected these amounts, and counts each as $0.00";
+    const UNCHECKED: &str = "these payments are final, but their salaries could not be checked, and may have counted \
+        as $0.00: each has been replaced, and the ledger no longer shows the old one";
+    let (unchecked, rejected): (Vec<&Rejection>, _) =
+        rejections.iter().partition(|it| matches!(it, Rejection::UncheckedSalary { .. }));
+    let parts = [(REJECTED, rejected), (UNCHECKED, unchecked)].into_iter().filter(|(_, all)| !all.is_empty());
+    parts.map(|(heading, all)| format!("{heading}{}", lines(&all))).collect::<Vec<_>>().join("\n")
 }
 
 pub(crate) fn refuse_any(rejections: Vec<Rejection>) -> Result<(), Error> {

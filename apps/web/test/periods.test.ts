@@ -589,6 +589,35 @@ test.each([
   },
 )
 
+test('a salary that was replaced, and whose logs are lost, is named as unchecked', async () => {
+  const setSalary = async (app: Hex) => {
+    const { input } = await employer().encryptInput({ app, value: 300n, limbs: 4 })
+    return send('setSalary', [await read('termsVersion'), bob, input])
+  }
+  const { blockHash } = await setSalary(ann)
+  await begin([bob], 'replaced-one')
+  const { run } = await begin([bob], 'replaced-two')
+  await setSalary(net.sample.payroll)
+  const { payRun, review } = await openCard()
+  await payRun.page().route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const json = await (await route.fetch()).json()
+    for (const reply of [json].flat()) {
+      const { method, params } = calls.find(({ id }) => id === reply.id)
+      if (method === 'eth_getLogs' && params[0].blockHash === blockHash)
+        Object.assign(reply, { result: undefined, error: { code: 4444, message: 'pruned' } })
+    }
+    await route.fulfill({ json })
+  })
+  await review([bob], 'replaced-two')
+  await payRun.getByLabel(`Confirm run ${run}`).check()
+  await press(payRun, 'Confirm that it is final')
+  const outcome = await payRun.locator('.notice.good, .notice.bad').innerText()
+  await payRun.page().unrouteAll({ behavior: 'wait' })
+  expect(outcome).toContain(`The salary of ${bob}: ask whether the payslip of run ${run} shows it`)
+  expect(outcome).not.toContain('rejected')
+})
+
 test('a read that is refused for now is not taken for lost history', async () => {
   const { payRun } = await openCard()
   await payRun.page().route(net.network.ledger, async (route) => {

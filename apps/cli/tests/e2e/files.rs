@@ -466,9 +466,7 @@ async fn a_rejected_salary_that_was_paid_before_is_named_although_the_ledger_has
     ran.failed(4, &format!("the salary of {worker}: set it again"));
 }
 
-// Known issue: replaced-salary-in-lost-logs
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a run that paid zero was confirmed")]
 async fn a_salary_that_was_paid_as_zero_is_named_although_it_was_replaced_and_its_logs_are_lost() {
     let office = Office::open().await;
     let worker = pay_a_rejected_salary_unchecked(&office, &[1, 2]).await;
@@ -490,4 +488,6 @@ async fn a_salary_that_was_paid_as_zero_is_named_although_it_was_replaced_and_it
     office.run("boss", confirm).await.failed(4, "run 2 paid the bonus alone");
     let ran = run_on(&office, "forgetful.toml", "boss", confirm).await;
     assert_ne!(ran.code, 0, "a run that paid zero was confirmed");
+    assert!(ran.stderr.contains("could not be checked") && !ran.stderr.contains("rejected"), "{ran:?}");
+    ran.failed(4, &format!("the salary of {worker}: ask whether the payslip of run 2 shows it"));
 }

@@ -66,21 +66,21 @@ impl<'a> SalaryCheck<'a> {
             while paid_at >= set_at {
                 let zeros = self.paid_as_zero_in(paid_at, |paid| paid.worker == worker).await;
                 let zeros = zeros.unwrap_or_default();
-                found.extend(zeros.iter().map(paid_salary));
-                paid_at = zeros.iter().map(|it| it.previousPaidAt).find(|&at| at < paid_at).unwrap_or(0);
+                found.extend(zeros.iter().map(|&(_, rejection)| rejection));
+                paid_at = zeros.iter().map(|(it, _)| it.previousPaidAt).find(|&at| at < paid_at).unwrap_or(0);
             }
         }
         Ok(found)
     }
 
-    /// Those that the final batches of these runs paid, whatever the salaries are by now.
+    /// Those that the final batches of these runs paid, whatever the salaries are by now, and those that
+    /// can no longer be checked.
     pub(super) async fn paid_as_zero(&mut self, runs: &[u32]) -> Result<Vec<Rejection>, Error> {
         let mut found = Vec::new();
         for &run in runs {
             for (block, _) in self.employer.batches_of_run(run).await? {
-                found.extend(
-                    self.paid_as_zero_in(block, |paid| paid.run == run).await?.iter().map(paid_salary),
-                );
+                let zeros = self.paid_as_zero_in(block, |paid| paid.run == run).await?;
+                found.extend(zeros.into_iter().map(|(_, rejection)| rejection));
             }
         }
         Ok(found)
@@ -90,7 +90,7 @@ impl<'a> SalaryCheck<'a> {
         &mut self,
         block: u64,
         is_wanted: impl Fn(&Paid) -> bool,
-    ) -> Result<Vec<Paid>, Error> {
+    ) -> Result<Vec<(Paid, Rejection)>, Error> {
         let firm = &self.employer.firm;
         let logs = self.logs_in(block).await?.iter().enumerate();
         let payments = logs
@@ -103,7 +103,7 @@ impl<'a> SalaryCheck<'a> {
             records.extend(firm.rpc().call_each(firm.address(), calls, Tag::Finalized).await?);
         }
 
-        let mut salaries = Vec::new();
+        let (mut salaries, mut found) = (Vec::new(), Vec::new());
         for ((index, paid), record) in payments.into_iter().zip(records) {
             let (set_at, was_paid) = (paid.salarySetAt, paid.previousPaidAt > paid.salarySetAt);
             let handle = if set_at == block {
@@ -114,11 +114,18 @@ impl<'a> SalaryCheck<'a> {
                 self.last_salary(paid.worker, set_at, usize::MAX).await
             };
             match handle {
-                Err(Error::Ledger(error)) if was_paid && is_lost(&error) => {}
+                Err(Error::Ledger(error)) if is_lost(&error) => {
+                    let Paid { worker, run, .. } = paid;
+                    found.push((paid, Rejection::UncheckedSalary { worker, run }));
+                }
                 handle => salaries.push((paid, Salary { handle: handle?, set_at, was_paid })),
             }
         }
-        self.those_rejected(salaries).await
+        for paid in self.those_rejected(salaries).await? {
+            let Paid { worker, run, .. } = paid;
+            found.push((paid, Rejection::PaidSalary { worker, run }));
+        }
+        Ok(found)
     }
 
     /// A ledger may have lost an old block, and that must not stop every payday from then on. So a salary that was
@@ -207,8 +214,4 @@ fn is_lost(error: &RpcError) -> bool {
 fn salary_set(log: &Log) -> Option<(Address, B256)> {
     let hired = Hired::decode_log_data(log).map(|it| (it.worker, it.salary));
     hired.or_else(|_| SalaryChanged::decode_log_data(log).map(|it| (it.worker, it.salary))).ok()
-}
-
-fn paid_salary(&Paid { worker, run, .. }: &Paid) -> Rejection {
-    Rejection::PaidSalary { worker, run }
 }

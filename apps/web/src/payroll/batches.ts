@@ -18,8 +18,8 @@ import { checkAmounts, encryptCents, finalized, included, nextPoll, payrollOf } 
 import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
 import { logsIn, receiptOf } from './logs.ts'
-import { refuseAny, rejectionsOf } from './rejections.ts'
-import { paidAsZero, type Roster, recordsOf, rejectedSalaries, sortWorkers } from './terms.ts'
+import { refuseAny, rejectionsOf, salariesPaidAsZero } from './rejections.ts'
+import { type Roster, recordsOf, rejectedSalaries, sortWorkers } from './terms.ts'
 
 /** Hiring or paying a worker takes up to 695,000 gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
@@ -302,9 +302,7 @@ async function rejectionsOfRuns(
         if (accepted.get(batch.transactionHash)?.blockHash === batch.blockHash) continue
         rejections.push(...(await rejectionsOf(session, await receiptOf(session, batch))))
       }
-      const advice = `run ${run} paid the bonus alone, so make up for it`
-      for (const paid of await paidAsZero(session, tip, BigInt(block), (it) => it.run === run))
-        rejections.push(`The salary of ${paid.worker}: ${advice}.`)
+      rejections.push(...(await salariesPaidAsZero(session, tip, BigInt(block), run)))
       block = batches[0].args.previousPaidAt
     }
   }

@@ -185,6 +185,7 @@ const notShown = (worker: Address) =>
 /**
  * The payments of a final block whose salaries were rejected, whatever these are by now. A salary
  * may be set between a run's check and its batch, and each payment names the block that set its own.
+ * If the ledger has lost that block's logs, a salary that has been replaced is `unchecked`.
  */
 export async function paidAsZero(
   session: Session,
@@ -217,14 +218,18 @@ export async function paidAsZero(
 
   const salaries = (await recordsOf(session, payments)).map(async ({ row: payment, ...record }) => {
     if (record.salarySetAt === payment.salarySetAt && payment.salarySetAt !== block)
-      return [{ ...payment, salary: record.salary }]
-    const salary = await salaryInLogs(payment).catch((error) => {
+      return { ...payment, salary: record.salary }
+    const salary = await salaryInLogs(payment).catch((error): undefined => {
       if (!isLost(error)) throw error
     })
-    if (!salary && !wasPaid(payment)) throw notShown(payment.worker)
-    return salary ? [{ ...payment, salary }] : []
+    return { ...payment, salary }
   })
-  return thoseRejected(session, (await Promise.all(salaries)).flat())
+  const all = await Promise.all(salaries)
+  const known = all.flatMap(({ salary, ...payment }) => (salary ? { ...payment, salary } : []))
+  return {
+    rejected: await thoseRejected(session, known),
+    unchecked: all.filter((it) => !it.salary),
+  }
 }
 
 /** The runs that have paid a rejected salary, newest first, as far back as the ledger shows them. */
@@ -232,7 +237,10 @@ async function runsThatPaid(session: Session, tip: BlockId, salary: Salary): Pro
   const { worker, salarySetAt, paidAt } = salary
   if (paidAt < salarySetAt) return []
   const isOwn = (payment: { worker: Address }) => isAddressEqual(payment.worker, worker)
-  const own = await paidAsZero(session, tip, paidAt, isOwn).catch(() => [])
+  const own = await paidAsZero(session, tip, paidAt, isOwn).then(
+    ({ rejected }) => rejected,
+    () => [],
+  )
   const before = own.find((payment) => payment.paidAt < paidAt)?.paidAt ?? 0n
   const earlier = await runsThatPaid(session, tip, { ...salary, paidAt: before })
   return [...own.map(({ run }) => run).reverse(), ...earlier]
