@@ -249,7 +249,8 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`page-review-never-ends-on-a-thin-link`](bugs/page-review-never-ends-on-a-thin-link.md) | On a very slow link, the page never finished reviewing a large file. |  | Fixed |
 | [`reload-hides-an-abandoned-runs-bonus`](bugs/reload-hides-an-abandoned-runs-bonus.md) | After a reload, the page never named the rejected bonus of an abandoned run. |  | Fixed |
 | [`status-trips-a-rate-limit`](bugs/status-trips-a-rate-limit.md) | `veilpay status` used up a provider's allowance, and called the ledger down. |  | Fixed |
-| [`replaced-salary-in-lost-logs`](bugs/replaced-salary-in-lost-logs.md) | A past pay of $0 is not named once its salary is replaced and its logs are pruned. |  | Open |
+| [`replaced-salary-in-lost-logs`](bugs/replaced-salary-in-lost-logs.md) | A past pay of $0 was not named once its salary was replaced and its logs were pruned. |  | Fixed |
+| [`wrong-width-is-zero`](bugs/wrong-width-is-zero.md) | An input with the wrong number of limbs passed `checkInputs`, and counted as zero. |  | Fixed |
 | [`checker-blames-a-pay-that-sent-nothing`](bugs/checker-blames-a-pay-that-sent-nothing.md) | The payroll's fault test laid a killed command's payments to a later one. |  | Fixed |
 | [`show-not-final`](bugs/show-not-final.md) | `payroll show` counts payments that a reorganization may yet drop. | B13 | Fixed |
 | [`deposit-dropped`](bugs/deposit-dropped.md) | A second equal deposit adds nothing, and exits 0. | Y8, Y11 | Fixed |

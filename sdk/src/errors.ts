@@ -148,6 +148,19 @@ export class BadInputError extends VeilError {
   }
 }
 
+export class WrongWidthError extends VeilError {
+  override name = 'WrongWidthError'
+  constructor(
+    readonly made: number,
+    readonly taken: number,
+  ) {
+    super(
+      `An input has ${made} limbs, but the contract takes ${taken}, so it would count as zero.`,
+      `Nothing was sent. Encrypt it again with \`limbs: ${taken}\`.`,
+    )
+  }
+}
+
 export class KeyNotActiveError extends VeilError {
   override name = 'KeyNotActiveError'
   constructor() {

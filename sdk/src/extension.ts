@@ -49,6 +49,7 @@ import { type Context, createContext, type VeilConfig } from './context.ts'
 import { untilHeadIsFinal } from './finality.ts'
 import type { HandleStatus } from './gateway/api.ts'
 import { Wait, type WaitOptions } from './gateway/wait.ts'
+import { checkedSending } from './widths.ts'
 
 export type VeilActions = {
   /** Checks the network's contracts on the ledger. Every other action first does this, once. */
@@ -88,7 +89,8 @@ export type VeilActions = {
 }
 
 /**
- * Adds Veilpay's actions to a viem client.
+ * Adds Veilpay's actions to a viem client. Its `writeContract` and `sendTransaction` then refuse an
+ * input of another width than the contract takes.
  *
  * @example
  * const client = createWalletClient({ account, chain: ledgerChain(network), transport: ledgerTransport(network) })
@@ -117,6 +119,7 @@ export function veilActions(config: VeilConfig) {
           (signal) => untilHeadIsFinal(context.ledger, signal),
         )
     return {
+      ...checkedSending(context),
       verifyNetwork: () => context.verified(),
       verifyApp: onceVerified(verifyApp),
       verifyHolding: onceVerified(verifyHolding),

@@ -68,3 +68,11 @@ export function inputHandle(context: InputContext, input: Hex, limbs: number): H
     numberToHex(INPUT_BOUND, { size: 6 }),
   ])
 }
+
+/** The width of an input, by its size in bytes. `docs/cipher.md` gives the format. */
+export const INPUT_WIDTHS: ReadonlyMap<number, number> = new Map(
+  Array.from({ length: MAX_LIMBS }, (_, i) => i + 1).map((limbs) => [
+    64 * limbs + 64 * Math.ceil(Math.log2(limbs)) + 608,
+    limbs,
+  ]),
+)

@@ -1,7 +1,19 @@
 /** Reading a program's code. `contracts/src/executor/Interpreter.sol` gives the format. */
 
-import { type Address, bytesToHex, getAddress, type Hex, hexToBytes, slice } from 'viem'
+import {
+  type Address,
+  bytesToHex,
+  getAddress,
+  type Hex,
+  hexToBytes,
+  isAddressEqual,
+  type Log,
+  parseEventLogs,
+  slice,
+} from 'viem'
+import { executorAbi } from './abi.ts'
 import { at } from './cipher/group.ts'
+import type { Network } from './network.ts'
 
 const VERSION = 1
 const INPUT = 0
@@ -11,8 +23,13 @@ const STEP_BYTES = [22, 9, 5, 5, 3, 5, 3, 3]
 
 type Program = { app: Address; code: Hex; inputs: readonly Hex[]; results: Hex }
 
-/** Each input that a program took in, with all that its proof is checked against. */
-export function inputsOf({ app, code, inputs, results }: Program) {
+/** Each input that the executor took in among these logs, with all that its proof is checked against. */
+export const inputsIn = (logs: Log[], { contracts }: Network) =>
+  parseEventLogs({ abi: executorAbi, eventName: 'ProgramRan', logs })
+    .filter(({ address }) => isAddressEqual(address, contracts.executor))
+    .flatMap(({ args }) => inputsOf(args))
+
+function inputsOf({ app, code, inputs, results }: Program) {
   const bytes = hexToBytes(code)
   if (bytes[0] !== VERSION) throw new Error(`This SDK cannot read programs of version ${bytes[0]}.`)
   const found: { result: Hex; app: Address; sender: Address; limbs: number; input: Hex }[] = []

@@ -364,7 +364,7 @@ describe('with honest gateways', () => {
 
     const steps = [good, ...wrong].map((input) => ({ op: OP.input, a: 0, b: 0, number: 4, input }))
     const call = { address: calculator, abi: artifact('Calculator').abi, functionName: 'run' }
-    const hash = await client.writeContract({ ...call, args: [steps] })
+    const hash = await net.walletOf(net.sample.employer.key).writeContract({ ...call, args: [steps] })
     const verdicts = await client.judgeInputs(await client.waitForTransactionReceipt({ hash }))
     expect(verdicts.map(({ rejected }) => rejected)).toEqual([false, true, true, true])
     for (const verdict of verdicts)

@@ -77,7 +77,7 @@ pub fn deploy(on: &Contracts, employer: Address, rates: Rates, year: u16, salt: 
 }
 
 pub fn fund(payroll: Address, key: B256, cents: Bytes) -> Tx {
-    Tx::call(payroll, &Payroll::fundCall { idempotencyKey: key, cents }).gas(SMALL_CALL_GAS)
+    Tx::call(payroll, &Payroll::fundCall { idempotencyKey: key, cents }).gas(SMALL_CALL_GAS).known_widths()
 }
 
 /// Reverts if the rates leave less of a pay than `net_rate`, at which the limits were checked.
@@ -88,14 +88,16 @@ pub fn hire(payroll: Address, net_rate: u16, hires: Vec<Hire>) -> Tx {
 /// Like [`hire`], and takes back dismissed workers whose salary was last set in block `up_to` or before.
 pub fn rehire(payroll: Address, net_rate: u16, up_to: u64, hires: Vec<Hire>) -> Tx {
     let gas = SMALL_CALL_GAS + GAS_PER_HIRE * hires.len() as u64;
-    Tx::call(payroll, &Payroll::hireCall { checkedNetRate: net_rate, rehireUpTo: up_to, hires }).gas(gas)
+    Tx::call(payroll, &Payroll::hireCall { checkedNetRate: net_rate, rehireUpTo: up_to, hires })
+        .gas(gas)
+        .known_widths()
 }
 
 /// Pays each worker its salary and this encrypted bonus.
 pub fn pay(payroll: Address, run: u32, payments: impl IntoIterator<Item = (Address, Bytes)>) -> Tx {
     let (workers, bonuses): (Vec<_>, Vec<_>) = payments.into_iter().unzip();
     let gas = pay_gas(workers.len());
-    Tx::call(payroll, &Payroll::payCall { run, workers, bonuses }).gas(gas)
+    Tx::call(payroll, &Payroll::payCall { run, workers, bonuses }).gas(gas).known_widths()
 }
 
 /// Like [`pay`], in a run that only batches of `file` can go on with.
@@ -108,7 +110,9 @@ pub fn pay_from_file(
 ) -> Tx {
     let (workers, bonuses): (Vec<_>, Vec<_>) = payments.into_iter().unzip();
     let gas = pay_gas(workers.len());
-    Tx::call(payroll, &Payroll::payFromFileCall { run, file, start, workers, bonuses }).gas(gas)
+    Tx::call(payroll, &Payroll::payFromFileCall { run, file, start, workers, bonuses })
+        .gas(gas)
+        .known_widths()
 }
 
 fn pay_gas(workers: usize) -> u64 {
@@ -129,6 +133,7 @@ pub fn request_advance(
         &Payroll::requestAdvanceCall { idempotencyKey: key, creditVersion, headroom, draw, remainder },
     )
     .gas(SMALL_CALL_GAS)
+    .known_widths()
 }
 
 pub fn settle_advance(payroll: Address, check: Handle, signatures: Bytes) -> Tx {
@@ -147,7 +152,7 @@ pub fn claim_cover(payroll: Address, claim: &Claim, inputs: impl IntoIterator<It
         slack: inputs.next().unwrap_or_default(),
         carries: inputs.collect(),
     };
-    Tx::call(payroll, &call).gas(SMALL_CALL_GAS)
+    Tx::call(payroll, &call).gas(SMALL_CALL_GAS).known_widths()
 }
 
 pub fn confirm_cover(payroll: Address, check: Handle, signatures: Bytes) -> Tx {

@@ -37,6 +37,11 @@ pub fn input_len(limbs: u8) -> usize {
     usize::from(limbs) * LIMB_BYTES + (9 + 2 * rounds) * WORD + KNOWLEDGE_PROOF_BYTES
 }
 
+/// The width of an input of this size in bytes, if any input has it.
+pub fn input_width(len: usize) -> Option<u8> {
+    (1..=MAX_LIMBS).find(|&limbs| input_len(limbs) == len)
+}
+
 /// Bulletproofs aggregate a power of two of values, so the rest are zeros with no blinding.
 fn padded(limbs: u8) -> usize {
     usize::from(limbs).next_power_of_two()

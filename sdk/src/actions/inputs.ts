@@ -4,9 +4,8 @@
  * network's key, so a client can reach it without waiting, and without taking anybody's word.
  */
 
-import { type Address, type Hex, hexToBytes, isAddressEqual, type Log, parseEventLogs } from 'viem'
+import { type Address, type Hex, hexToBytes, isAddressEqual, type Log } from 'viem'
 import { getAddresses, getChainId, getCode } from 'viem/actions'
-import { executorAbi } from '../abi.ts'
 import { readLasting } from '../blocks.ts'
 import { type Context, readPublicKeys } from '../context.ts'
 import {
@@ -17,7 +16,7 @@ import {
   WrongChainError,
 } from '../errors.ts'
 import type { Handle } from '../handle.ts'
-import { inputsOf } from '../program.ts'
+import { inputsIn } from '../program.ts'
 
 export type CheckInputsParameters = {
   /** The contract that the transaction calls. */
@@ -64,9 +63,7 @@ export async function judgeInputs(
   context: Context,
   { logs }: JudgeInputsParameters,
 ): Promise<InputVerdict[]> {
-  const submitted = parseEventLogs({ abi: executorAbi, eventName: 'ProgramRan', logs })
-    .filter(({ address }) => isAddressEqual(address, context.network.contracts.executor))
-    .flatMap(({ args }) => inputsOf(args))
+  const submitted = inputsIn(logs, context.network)
   const accepted = await areAccepted(context, submitted)
   return submitted.map(({ result }, i) => ({ handle: result, rejected: !accepted[i] }))
 }

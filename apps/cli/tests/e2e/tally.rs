@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, I256, hex};
 use alloy_sol_types::{SolConstructor, sol};
-use veilpay_chain::{Sender, Tag, Tx};
+use veilpay_chain::{SendError, Sender, Tag, Tx};
 use veilpay_client::{AppCode, Client, Error};
 use veilpay_localnet::Options;
 use veilpay_protocol::{Handle, Identity};
@@ -30,6 +30,17 @@ async fn a_tally_publishes_its_sum_and_none_of_its_parts() {
     net.funder().send(create).await.unwrap().included().await.unwrap();
     let app = client.verify_app(tally, &code).await.unwrap();
     assert_eq!(app.creator(), creator);
+
+    // An input of another width would count as zero, and use up the member's only contribution.
+    let first = Sender::new(net.watcher(), members[0].clone());
+    for limbs in [1, 3, 8] {
+        let input = client.encrypt(100, limbs, tally, first.address()).await.unwrap().bytes;
+        let contribute = Tx::call(tally, &Tally::contributeCall { input });
+        for tx in [contribute.clone(), contribute.gas(1_000_000)] {
+            let refusal = first.send(tx).await.err();
+            assert!(matches!(refusal, Some(SendError::WrongWidth { made, taken: 4 }) if made == limbs));
+        }
+    }
 
     for (member, amount) in members.iter().zip([u32::MAX.into(), 0, 1_234]) {
         let input = client.encrypt(amount, 4, tally, member.address()).await.unwrap();

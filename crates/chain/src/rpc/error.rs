@@ -76,6 +76,11 @@ impl Rejection {
         self.code == -32601
     }
 
+    /// EIP-1474 has a second code for a method that is not served, and some providers have only words.
+    pub(crate) fn is_unsupported(&self) -> bool {
+        self.is_unknown_method() || self.code == -32004 || self.says(&["not supported", "unsupported"])
+    }
+
     /// EIP-1474: internal error, and resource unavailable.
     pub(crate) fn blames_the_endpoint(&self) -> bool {
         matches!(self.code, -32603 | -32002)

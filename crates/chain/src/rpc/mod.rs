@@ -222,7 +222,7 @@ where
 }
 
 fn is_read(method: &str) -> bool {
-    ["eth_get", "debug_get", "ledger_get", "eth_call", "eth_chainId", "eth_estimateGas"]
+    ["eth_get", "debug_get", "ledger_get", "eth_call", "eth_chainId", "eth_estimateGas", "eth_simulate"]
         .iter()
         .any(|read| method.starts_with(read))
 }

@@ -12,6 +12,7 @@ mod repair;
 mod stall;
 mod tx;
 mod watcher;
+mod widths;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +61,7 @@ impl Sender {
     /// Signs and broadcasts. After an error nothing was sent, so it is safe to try again. After `Ok` only
     /// the [`Pending`] can tell, whatever the ledger answered and even if it is down just now.
     pub async fn send(&self, mut tx: Tx) -> Result<Pending, SendError> {
+        widths::check(self.rpc(), self.address(), &tx).await?;
         if tx.gas.is_none() {
             let estimate = match self.estimate_gas(&tx).await {
                 // Each ledger has its own words for a value that the account cannot pay.

@@ -48,6 +48,9 @@ pub enum SendError {
         "gas costs {base_fee_gwei} gwei, and the cap is {max_fee_gwei}; try again later, or raise it with --max-fee-gwei"
     )]
     TooDear { base_fee_gwei: u64, max_fee_gwei: u64 },
+    /// It never left this process.
+    #[error("an input has {made} limbs, but the contract takes {taken}, so it would count as zero")]
+    WrongWidth { made: u8, taken: u8 },
     /// The ledger kept rejecting it, and its cancellation is final.
     #[error("the transaction was refused for good; {0}")]
     Refused(RpcError),

@@ -14,14 +14,15 @@ const TRANSFER_GAS: u64 = 21_000;
 /// A transaction before it has a nonce, a fee and a signature.
 #[derive(Clone, Debug, Default)]
 pub struct Tx {
-    to: TxKind,
-    data: Bytes,
+    pub(super) to: TxKind,
+    pub(super) data: Bytes,
     pub(super) value_wei: U256,
     pub(super) gas: Option<u64>,
     pub(super) spare_gas: u64,
     pub(super) nonce: Option<u64>,
     pub(super) is_once: bool,
     pub(super) is_probe: bool,
+    pub(super) has_known_widths: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +78,14 @@ impl Tx {
     /// this is for finding a ledger's limits with transactions that do nothing.
     pub fn probe(self) -> Self {
         Self { is_probe: true, ..self }
+    }
+
+    // Off by default. Gain: the ledger runs the call once, and not twice. Why off: an input of the wrong
+    // width would count as zero. Turn on: in a contract's own client, whose tests hold its widths against
+    // the contract's. See journal/bugs/wrong-width-is-zero.md.
+    /// Skips the simulation that finds the width in which the contract takes each encrypted input.
+    pub fn known_widths(self) -> Self {
+        Self { has_known_widths: true, ..self }
     }
 
     /// Lands under this nonce or not at all, so only if the account has done nothing else since it was read.

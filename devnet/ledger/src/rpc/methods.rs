@@ -35,7 +35,9 @@ pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> 
         }
         (_, false) => {
             let lane = match call.method.as_str() {
-                "eth_call" | "eth_estimateGas" => return simulate(&node, caller, call).await,
+                "eth_call" | "eth_estimateGas" | "eth_simulateV1" => {
+                    return simulate(&node, caller, call).await;
+                }
                 "eth_getLogs" | "eth_getBlockReceipts" | "txpool_contentFrom" => &lanes.searches,
                 "debug_getRawReceipts" => &lanes.raw_receipts,
                 _ => &lanes.reads,

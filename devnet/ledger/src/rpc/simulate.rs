@@ -1,4 +1,4 @@
-//! `eth_call` and `eth_estimateGas`. They run on a view, beside the producer and never in its way.
+//! `eth_call`, `eth_estimateGas` and `eth_simulateV1`. They run on a view, beside the producer and never in its way.
 //!
 //! They are free, and nobody can tell beforehand how long one will take. So each gets a short first try, and
 //! one that needs more starts again in another queue, where it holds up only its like.
@@ -10,13 +10,16 @@ use std::time::Duration;
 use alloy_consensus::{Header, TxType};
 use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, TxKind, U64};
-use alloy_rpc_types_eth::TransactionRequest;
+use alloy_rpc_types_eth::{self as eth, TransactionRequest};
 use revm::context::TxEnv;
 use revm::context::result::ExecutionResult;
+use serde::Deserialize;
+use serde_json::{Value, json};
 
 use super::envelope::{Answer, Call, answer};
 use super::error::RpcError;
 use super::tags;
+use crate::block::Block;
 use crate::evm::{self, Failure, Mode, Stopwatch};
 use crate::limits::{MAX_RUN_TIME, MAX_TRANSACTION_GAS};
 use crate::node::Node;
@@ -52,13 +55,38 @@ pub async fn simulate(node: &Node, caller: IpAddr, call: Call) -> Answer {
 }
 
 fn carry_out(view: &View, now_s: u64, call: &Call, allowance: Duration) -> Answer {
-    let (request, at) = (call.param(0)?, call.param::<Option<BlockId>>(1)?);
+    let at = call.param::<Option<BlockId>>(1)?;
+    if call.method == "eth_simulateV1" {
+        let OneBlock { block_state_calls: [OneCall { calls: [request] }] } = call.param(0)?;
+        let mut simulation = Simulation::new(view, now_s, request, at, allowance)?;
+        simulation.header = next_header(tags::state(view, at)?.0, now_s);
+        return answer([simulation.block()?]);
+    }
+    let request = call.param(0)?;
     if call.method == "eth_call" {
         return answer(Simulation::new(view, now_s, request, at, allowance)?.output()?);
     }
     // The head is sealed, so the earliest block in which the transaction can run is the next.
     let at = at.filter(|at| !at.is_latest()).unwrap_or(BlockId::pending());
     answer(U64::from(Simulation::new(view, now_s, request, Some(at), allowance)?.estimate_gas()?))
+}
+
+/// As much of `eth_simulateV1` as is served. What asks for more is refused, and not half done.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct OneBlock {
+    block_state_calls: [OneCall; 1],
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OneCall {
+    calls: [TransactionRequest; 1],
+}
+
+/// Always later, since storing a new time costs more than storing the same again.
+fn next_header(block: &Block, now_s: u64) -> Header {
+    block.stamp.child_header(block, now_s.max(block.header.timestamp + 1))
 }
 
 struct Simulation<'a> {
@@ -81,8 +109,7 @@ impl<'a> Simulation<'a> {
     ) -> Result<Self, RpcError> {
         let (block, state) = tags::state(view, at)?;
         let header = if at.is_some_and(|at| at.is_pending()) {
-            // Always later, since storing a new time costs more than storing the same again.
-            block.stamp.child_header(block, now_s.max(block.header.timestamp + 1))
+            next_header(block, now_s)
         } else {
             block.header.clone()
         };
@@ -105,6 +132,30 @@ impl<'a> Simulation<'a> {
         Ok(self.succeed()?.into_output().unwrap_or_default())
     }
 
+    /// The block's header, with the call's outcome and its logs.
+    fn block(&self) -> Result<Value, RpcError> {
+        let result = self.run(self.tx.gas_limit)?;
+        let logs = result.logs().iter().zip(0..).map(|(log, index)| eth::Log {
+            inner: log.clone(),
+            block_number: Some(self.header.number),
+            transaction_index: Some(0),
+            log_index: Some(index),
+            ..eth::Log::default()
+        });
+        let mut call = json!({
+            "status": U64::from(result.is_success()),
+            "gasUsed": U64::from(result.tx_gas_used()),
+            "returnData": result.output().cloned().unwrap_or_default(),
+            "logs": logs.filter(|_| result.is_success()).collect::<Vec<_>>(),
+        });
+        if let Err(error) = succeeded(result) {
+            call["error"] = json!(error);
+        }
+        let mut block = json!(eth::Header::new(self.header.clone()));
+        block["calls"] = Value::Array(vec![call]);
+        Ok(block)
+    }
+
     /// A gas limit with which the transaction succeeds, within 2% of the least.
     fn estimate_gas(&self) -> Result<u64, RpcError> {
         let result = self.succeed()?;
@@ -124,13 +175,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn succeed(&self) -> Result<ExecutionResult, RpcError> {
-        match self.run(self.tx.gas_limit)? {
-            ExecutionResult::Revert { output, .. } => Err(RpcError::reverted(output)),
-            ExecutionResult::Halt { reason, .. } => {
-                Err(RpcError::refused(format!("execution halted: {reason}")))
-            }
-            success => Ok(success),
-        }
+        succeeded(self.run(self.tx.gas_limit)?)
     }
 
     fn succeeds_with(&self, gas_limit: u64) -> Result<bool, RpcError> {
@@ -142,5 +187,13 @@ impl<'a> Simulation<'a> {
         let time_limit = self.allowance.saturating_sub(self.stopwatch.elapsed()).min(MAX_RUN_TIME);
         let outcome = evm::execute(self.state, &self.header, tx, Mode::Simulation, time_limit)?;
         Ok(outcome.map_err(RpcError::refused)?.result)
+    }
+}
+
+fn succeeded(result: ExecutionResult) -> Result<ExecutionResult, RpcError> {
+    match result {
+        ExecutionResult::Revert { output, .. } => Err(RpcError::reverted(output)),
+        ExecutionResult::Halt { reason, .. } => Err(RpcError::refused(format!("execution halted: {reason}"))),
+        success => Ok(success),
     }
 }

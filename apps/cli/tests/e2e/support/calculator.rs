@@ -66,7 +66,9 @@ impl Calculator {
     /// The block that the operations got into, and their handles.
     pub async fn run(&self, operations: &[Operation<usize>]) -> Result<(u64, Vec<Handle>), SendError> {
         let call = runCall { steps: operations.iter().map(Step::of).collect() };
-        let receipt = self.sender.send(Tx::call(self.address, &call)).await?.included().await?;
+        // Some tests mean to send an input of the wrong width.
+        let receipt =
+            self.sender.send(Tx::call(self.address, &call).known_widths()).await?.included().await?;
         let produced = receipt.logs.iter().filter_map(|log| Produced::decode_log(log).ok());
         Ok((receipt.block.number, produced.map(|event| Handle(event.value)).collect()))
     }

@@ -1,0 +1,59 @@
+//! Refuses a call in which a contract would take an encrypted input in another width than it was made in.
+//!
+//! Such an input counts as zero. Only the contract's code knows the width, so the call is simulated, and the
+//! width is read from the executor's event.
+
+use alloy_primitives::{Address, Log, U256};
+use alloy_sol_types::SolEvent;
+use serde::Deserialize;
+use serde_json::json;
+use veilpay_cipher::input_width;
+use veilpay_protocol::abi::Executor::ProgramRan;
+use veilpay_protocol::{Operation, Program};
+
+use super::{SendError, Tx};
+use crate::{Rpc, RpcError, Tag};
+
+const WORD: usize = 32;
+const SELECTOR: usize = 4;
+
+#[derive(Deserialize)]
+struct SimulatedBlock {
+    calls: [SimulatedCall; 1],
+}
+
+#[derive(Deserialize)]
+struct SimulatedCall {
+    /// A call that reverts has none. The estimate of its gas, or its receipt, reports that.
+    logs: Option<Vec<Log>>,
+}
+
+pub(super) async fn check(rpc: &Rpc, from: Address, tx: &Tx) -> Result<(), SendError> {
+    // Anvil cannot simulate a creation. Apps are created by a call to the registry.
+    if tx.has_known_widths || tx.to.is_create() || !may_hold_an_input(&tx.data) {
+        return Ok(());
+    }
+    let request = json!({ "blockStateCalls": [{ "calls": [tx.to_json(from)] }] });
+    let logs = match rpc.read_state::<[SimulatedBlock; 1]>("eth_simulateV1", request, Tag::Head).await {
+        Ok([SimulatedBlock { calls: [call] }]) => call.logs.unwrap_or_default(),
+        Err(RpcError::Rejected(rejection)) if rejection.is_unsupported() => return Ok(()),
+        Err(error) => return Err(error.into()),
+    };
+    let programs =
+        logs.iter().filter_map(|log| Program::from_abi(ProgramRan::decode_log_data(log).ok()?).ok());
+    for computation in programs.flat_map(|program| program.computations) {
+        if let Operation::Input(input) = computation.operation
+            && let Some(made) = input_width(input.bytes.len()).filter(|&made| made != input.limbs)
+        {
+            return Err(SendError::WrongWidth { made, taken: input.limbs });
+        }
+    }
+    Ok(())
+}
+
+/// The ABI puts a length before each `bytes`. Each call that is nested in another shifts it by a selector.
+fn may_hold_an_input(data: &[u8]) -> bool {
+    let mut lengths =
+        data.windows(WORD).step_by(SELECTOR).flat_map(|word| U256::from_be_slice(word).try_into());
+    lengths.any(|length| input_width(length).is_some())
+}
