@@ -12,6 +12,7 @@ import {
   type Transport,
 } from 'viem'
 import { StaleLedgerError } from './errors.ts'
+import { Limiter } from './limiter.ts'
 import { ledgerUrls, type Network } from './network.ts'
 
 /** How long an endpoint may be silent before the next is asked as well. */
@@ -26,6 +27,9 @@ const DEFAULT_TIMEOUT_MS = 10_000
 
 /** viem's own 10 MiB is less than the logs that a stranger can put into one block. */
 const MAX_REPLY_BYTES = 512 << 20
+
+/** Each holds a connection. The limit is by method, so that slow searches never keep a transaction waiting. */
+const MAX_CALLS_PER_METHOD = 64
 
 /** EIP-1474: internal error, and resource unavailable. Another replica may have what this one has lost. */
 const OWN_FAULT_CODES = [-32603, -32002]
@@ -42,6 +46,33 @@ const gaveNoVerdict = (error: unknown) =>
 const isStale = (error: unknown) =>
   error instanceof BaseError && error.walk((each) => each instanceof StaleLedgerError) !== null
 
+type Request = (...call: Parameters<EIP1193RequestFn>) => Promise<unknown>
+
+/** The calls of one method. Those that wait give up with one that has timed out, unless another was answered meanwhile. */
+class CallQueue {
+  readonly #limiter = new Limiter(MAX_CALLS_PER_METHOD)
+  #outage = new AbortController()
+  #replies = 0
+
+  run(call: () => Promise<unknown>, caller?: AbortSignal): Promise<unknown> {
+    const signal = AbortSignal.any([this.#outage.signal, ...(caller ? [caller] : [])])
+    return this.#limiter.run({ priority: 'urgent', signal }, async () => {
+      const before = this.#replies
+      try {
+        const result = await call()
+        this.#replies++
+        return result
+      } catch (error) {
+        if ((error instanceof TimeoutError || isStale(error)) && this.#replies === before) {
+          this.#outage.abort(error)
+          this.#outage = new AbortController()
+        }
+        throw error
+      }
+    })
+  }
+}
+
 /**
  * Starts at a random endpoint, which spreads the load, and stays there until it fails, falls silent or says
  * that it is stale. viem's own `fallback` would begin every call at the first, even when that one is dead.
@@ -54,6 +85,7 @@ export function ledgerTransport(
   config: HttpTransportConfig = {},
 ): Transport {
   const urls = ledgerUrls(network)
+  const queues = new Map<string, CallQueue>()
   let current = Math.floor(Math.random() * urls.length)
   const leave = (index: number) => {
     if (current === index) current = (index + 1) % urls.length
@@ -80,7 +112,7 @@ export function ledgerTransport(
     // Whether a replica took a transaction is true however far behind it is.
     const [readers, senders] = [connect(false), connect(true)]
 
-    const request: (...call: Parameters<EIP1193RequestFn>) => Promise<unknown> = (call, options) =>
+    const askInTurn: Request = (call, options) =>
       new Promise((resolve, reject) => {
         const isSend = call.method === 'eth_sendRawTransaction'
         const [first, deadlineMs] = [current, performance.now() + timeoutMs]
@@ -132,6 +164,11 @@ export function ledgerTransport(
         }
         askNext()
       })
+    const request: Request = (call, options) => {
+      const queue = queues.get(call.method) ?? new CallQueue()
+      queues.set(call.method, queue)
+      return queue.run(() => askInTurn(call, options), options?.signal)
+    }
     return createTransport({
       key: 'ledger',
       name: "The ledger's replicas",

@@ -131,3 +131,26 @@ test('a transaction that met an internal error is not called refused by the next
   const sent = client.request({ method: 'eth_sendRawTransaction', params: ['0x00'] })
   await expect(sent).rejects.toThrow(TimeoutError)
 })
+
+test('a burst of calls shares a few connections', async () => {
+  const sockets = new Set<unknown>()
+  const { client } = await connect((response) => {
+    sockets.add(response.socket)
+    setTimeout(healthy, 20, response)
+  })
+  await Promise.all(Array.from({ length: 600 }, () => client.request({ method: 'eth_chainId' })))
+  expect(sockets.size).toBeLessThan(200)
+})
+
+test('calls that are never answered hold up no other method, and give up together', async () => {
+  let behave = silent
+  const { client, calls } = await connect((response) => behave(response))
+  const stuck = Promise.allSettled(
+    Array.from({ length: 600 }, () => client.request({ method: 'eth_gasPrice' })),
+  )
+  await vi.waitFor(() => expect(calls.length).toBeGreaterThanOrEqual(64), 5000)
+  behave = healthy
+  expect(await client.getChainId()).toBe(7)
+  expect((await stuck).every(({ status }) => status === 'rejected')).toBe(true)
+  expect(calls.length).toBeLessThan(200)
+}, 30_000)

@@ -12,6 +12,7 @@ use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 
 use crate::Error;
 use crate::gateways::Gateways;
+use crate::quota::Quotas;
 
 type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
 
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     pub network: Arc<Network>,
     pub rpc: Rpc,
     pub gateways: Gateways,
+    pub quotas: Quotas,
     pub combiner: Arc<Combiner>,
     keys: Arc<PublicKeys>,
     pub input_key: Arc<InputKey>,
@@ -71,6 +73,7 @@ impl Client {
             input_key: Arc::new(InputKey::new(&keys)),
             liars: Mutex::default(),
             keys: Arc::new(keys),
+            quotas: Quotas::new(rpc.clone(), &network),
             network,
             rpc,
         };
@@ -80,11 +83,12 @@ impl Client {
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
     /// lied. It is cheap: the two share their sockets and the network's key.
     pub fn separate(&self) -> Self {
-        let Shared { network, rpc, gateways, combiner, keys, input_key, liars: _ } = &*self.shared;
+        let Shared { network, rpc, gateways, quotas, combiner, keys, input_key, liars: _ } = &*self.shared;
         let shared = Shared {
             network: network.clone(),
             rpc: rpc.clone(),
             gateways: gateways.separate(),
+            quotas: quotas.clone(),
             combiner: combiner.clone(),
             keys: keys.clone(),
             input_key: input_key.clone(),

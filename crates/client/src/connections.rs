@@ -8,10 +8,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use veilpay_node::http;
 
+/// Each takes 1,024 calls. Further ones wait inside the HTTP library.
+const MAX_CONNECTIONS: usize = 256;
+
 /// A call holds its connection for as long as it is open.
 pub(crate) type Connection = Arc<reqwest::Client>;
 
-/// There are about as many connections as each has calls: one for a person, and 400 for 160,000 calls.
+/// There are about as many connections as each has calls: one for a person, and 100 for 10,000 calls.
 #[derive(Default)]
 pub(crate) struct Connections(Mutex<Vec<Connection>>);
 
@@ -19,7 +22,9 @@ impl Connections {
     pub fn least_busy(&self) -> Connection {
         let mut all = self.0.lock();
         let calls = |connection: &&Connection| Arc::strong_count(connection) - 1;
-        let roomy = all.iter().min_by_key(calls).filter(|connection| calls(connection) <= all.len()).cloned();
+        let will_do =
+            |connection: &&Connection| calls(connection) <= all.len() || all.len() == MAX_CONNECTIONS;
+        let roomy = all.iter().min_by_key(calls).filter(will_do).cloned();
         roomy.unwrap_or_else(|| all.push_mut(Arc::new(http::multiplexed_client())).clone())
     }
 }
@@ -27,6 +32,13 @@ impl Connections {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_number_of_calls_opens_more_than_the_most() {
+        let connections = Connections::default();
+        let _calls: Vec<_> = (0..70_000).map(|_| connections.least_busy()).collect();
+        assert_eq!(connections.0.lock().len(), MAX_CONNECTIONS);
+    }
 
     #[test]
     fn two_calls_share_a_connection_and_many_are_spread_over_their_square_root() {

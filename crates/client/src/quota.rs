@@ -5,10 +5,12 @@
 use std::{
     fmt,
     ops::{Add, Mul},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use serde::Serialize;
+use tokio::sync::Semaphore;
 use veilpay_chain::{Rpc, RpcError, Tag, Tx};
 use veilpay_protocol::{Address, Network, abi::Executor};
 
@@ -16,6 +18,8 @@ use crate::Client;
 
 /// The dearest of the calls here fills a storage slot and emits an event.
 const CALL_GAS: u64 = 100_000;
+/// Each holds a connection to the registrar until its block.
+const MAX_OPEN_REQUESTS: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// A registrar that grants on request takes an empty POST at this path, followed by `/` and the sponsor.
 pub const QUOTAS_PATH: &str = "/v1/quotas";
@@ -70,6 +74,8 @@ pub struct Quotas {
     executor: Address,
     registrar: Option<Address>,
     registrar_url: Option<String>,
+    http: Arc<OnceLock<reqwest::Client>>,
+    open_requests: Arc<Semaphore>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,7 +88,7 @@ pub enum RequestQuotaError {
 
 impl Client {
     pub fn quotas(&self) -> Quotas {
-        Quotas::new(self.rpc().clone(), self.network())
+        self.shared.quotas.clone()
     }
 }
 
@@ -93,6 +99,8 @@ impl Quotas {
             executor: network.contracts.executor,
             registrar: network.registrar,
             registrar_url: network.registrar_url.clone(),
+            http: Arc::default(),
+            open_requests: Arc::new(Semaphore::new(MAX_OPEN_REQUESTS)),
         }
     }
 
@@ -124,7 +132,9 @@ impl Quotas {
     /// Returns once the registrar says that a block gives `sponsor` a quota. One that it has is left as it is.
     pub async fn request(&self, sponsor: Address) -> Result<(), RequestQuotaError> {
         let url = self.registrar_url.as_deref().ok_or(RequestQuotaError::NotOnRequest)?.trim_end_matches('/');
-        let call = veilpay_node::http::client().post(format!("{url}{QUOTAS_PATH}/{sponsor}"));
+        let _permit = self.open_requests.acquire().await;
+        let call =
+            self.http.get_or_init(veilpay_node::http::client).post(format!("{url}{QUOTAS_PATH}/{sponsor}"));
         call.timeout(REQUEST_TIMEOUT).send().await?.error_for_status()?;
         Ok(())
     }

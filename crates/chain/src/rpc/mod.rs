@@ -3,6 +3,7 @@
 mod error;
 mod eth;
 mod headers;
+mod in_flight;
 mod replicas;
 
 use std::io::Read;
@@ -22,6 +23,7 @@ pub use error::{Rejection, Revert, RpcError};
 pub use eth::Tag;
 use headers::Furthest;
 pub use headers::Header;
+use in_flight::InFlight;
 use replicas::{Heard, Replicas};
 
 use crate::{FinalHashes, MAX_FORK_BLOCKS};
@@ -30,8 +32,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least that a read is given before it is sent again on another connection.
 const MIN_PATIENCE: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// After a silent cut each pooled connection costs a read its patience, so few are kept, and not for long.
-const MAX_IDLE_CONNECTIONS: usize = 16;
+/// After a silent cut each pooled connection costs a read its patience, so none is kept for long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// Longer replies are parsed on a blocking thread, so that a full block never stalls the runtime.
@@ -41,10 +42,11 @@ const INLINE_PARSE_BYTES: usize = 16 << 10;
 const RETRIES_WHILE_MISSING: u32 = 24;
 const RETRY_PAUSE_STEP: Duration = Duration::from_micros(500);
 
-/// A ledger's endpoint, or those of its replicas. Clones share their connections.
+/// A ledger's endpoint, or those of its replicas. Clones share their connections, and a limit on the calls in flight.
 #[derive(Clone, Debug)]
 pub struct Rpc {
     endpoint: Arc<Endpoint>,
+    in_flight: Arc<InFlight>,
     timeout: Duration,
     /// Whether a reply that is marked stale may stand for the present state.
     takes_stale: bool,
@@ -105,7 +107,6 @@ impl Rpc {
         let replicas = Replicas::parse(url.as_ref())?;
         let http = veilpay_node::http::builder()
             .connect_timeout(CONNECT_TIMEOUT)
-            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()?;
         let endpoint = Endpoint {
@@ -117,12 +118,22 @@ impl Rpc {
             furthest: Mutex::default(),
             latency_ms: AtomicU64::new(0),
         };
-        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT, takes_stale: false })
+        Ok(Self {
+            endpoint: Arc::new(endpoint),
+            in_flight: Arc::default(),
+            timeout: DEFAULT_TIMEOUT,
+            takes_stale: false,
+        })
     }
 
     /// The same endpoint, with another time-out for each call.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// The same endpoint, for a caller that must never wait behind the calls of this one's clones.
+    pub(crate) fn with_own_limit(&self) -> Self {
+        Self { in_flight: Arc::default(), ..self.clone() }
     }
 
     /// The endpoint that is in use now.

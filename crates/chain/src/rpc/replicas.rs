@@ -102,6 +102,7 @@ impl Rpc {
         let refuses_stale = !self.takes_stale && asks_for_the_present(body);
         let (mut failures, mut stale) = (0, 0);
         loop {
+            let permit = self.in_flight.admit(method, self.timeout).await?;
             let heard = self.send(method, body).await?;
             let replica = heard.replica;
             if heard.response.headers().contains_key(STALE_HEADER) {
@@ -112,6 +113,7 @@ impl Rpc {
                         return Err(RpcError::Unreachable(reason.into()));
                     }
                     stale += 1;
+                    drop((heard, permit));
                     if stale >= replicas.len() {
                         sleep(STALE_PAUSE).await;
                     }
@@ -119,6 +121,9 @@ impl Rpc {
                 }
             }
             let reply = self.receive::<T>(method, heard).await;
+            if !matches!(reply, Err(RpcError::TimedOut)) {
+                permit.answered();
+            }
             if reply.as_ref().is_ok_and(|reply| !reply.blames_the_endpoint()) {
                 return reply;
             }

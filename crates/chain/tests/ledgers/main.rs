@@ -1,6 +1,7 @@
 //! Following and sending against real ledgers: the bundled one, and anvil.
 
 mod anvil;
+mod connections;
 mod failing_over;
 mod following;
 mod harness;

@@ -25,11 +25,23 @@ const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(50);
 impl Replica {
     /// An error means that the outcome is unknown.
     pub async fn submit(&self, raw: Bytes) -> anyhow::Result<Result<B256, Rejection>> {
-        let (verdict, was_repeated) =
-            self.ask_leader(Request::Submit(raw.clone()), || self.submit_here(raw.clone())).await?;
-        // A former leader may hold it, and may lead again.
-        ensure!(verdict.is_ok() || !was_repeated, "the leader changed");
-        Ok(verdict)
+        let until_judged = async {
+            let mut was_repeated = false;
+            loop {
+                let (renewal, request) = (self.copies.next_renewal(), Request::Submit(raw.clone()));
+                let (verdict, repeated) = self.ask_leader(request, || self.submit_here(raw.clone())).await?;
+                was_repeated |= repeated;
+                // It waits here and not at the leader, where it would hold one of a follower's few connections.
+                let Some(verdict) = verdict else {
+                    renewal.await;
+                    continue;
+                };
+                // A former leader may hold it, and may lead again.
+                ensure!(verdict.is_ok() || !was_repeated, "the leader changed");
+                return Ok(verdict);
+            }
+        };
+        timeout(WAIT_FOR_LEADER, until_judged).await.context("no leader answered")?
     }
 
     pub async fn pending_nonce(&self, sender: Address) -> anyhow::Result<u64> {
@@ -37,44 +49,31 @@ impl Replica {
     }
 
     /// Succeeds only once another replica has the transaction, which a leader that is cut off cannot bring about.
-    pub(super) async fn submit_here(&self, raw: Bytes) -> anyhow::Result<Result<B256, Rejection>> {
-        let (tx, serial) = match self.judge(raw).await? {
-            Ok(admitted) => admitted,
-            Err(rejection) => return Ok(Err(rejection)),
+    /// A refusal must hold under every later leader, so there may be no verdict until the next block (see `copies`).
+    pub(super) async fn submit_here(&self, raw: Bytes) -> anyhow::Result<Option<Result<B256, Rejection>>> {
+        ensure!(self.inbox.is_producing(), "not the leader");
+        let (chain_id, copies) = (self.inbox.chain().view().rules().chain_id, self.copies.clone());
+        let judge = move || Transaction::verify(raw.into(), chain_id).map(|tx| copies.judge(tx.into()));
+        let (tx, serial) = match self.lanes.submissions.run(judge).await? {
+            Err(malformed) => return Ok(Some(Err(malformed))),
+            Ok(verdict) => match verdict? {
+                Verdict::Admitted(tx, serial) => (tx, serial),
+                // Unknown to this replica, another may be leading, and may have admitted it.
+                Verdict::Refused(rejection) => {
+                    return self.confirm_leadership().await.map(|()| Some(Err(rejection)));
+                }
+                Verdict::NotYet => return Ok(None),
+            },
         };
         let copy = Arc::new(Request::Copy(tx.raw.0.clone(), tx.sender, serial));
         let copies = self.peers.0.iter().cloned().map(|peer| {
             let copy = copy.clone();
             // Spawned, so that the slower replica gets its copy too.
-            let sent = tokio::spawn(timeout(QUICK, async move {
-                let _slot = peer.copies.acquire().await?;
-                peer.call::<()>(&copy, QUICK).await
-            }));
+            let sent = tokio::spawn(timeout(QUICK, async move { peer.call::<()>(&copy, QUICK).await }));
             Box::pin(async move { sent.await?? })
         });
         select_ok(copies).await?;
-        Ok(Ok(tx.hash))
-    }
-
-    /// A refusal must hold under every later leader, so it may have to wait for a block (see `copies`).
-    async fn judge(&self, raw: Bytes) -> anyhow::Result<Result<(Arc<Transaction>, Serial), Rejection>> {
-        let chain_id = self.inbox.chain().view().rules().chain_id;
-        loop {
-            ensure!(self.inbox.is_producing(), "not the leader");
-            let (renewal, copies, raw) = (self.copies.next_renewal(), self.copies.clone(), raw.clone());
-            let judge = move || Transaction::verify(raw.into(), chain_id).map(|tx| copies.judge(tx.into()));
-            match self.lanes.submissions.run(judge).await? {
-                Err(malformed) => return Ok(Err(malformed)),
-                Ok(verdict) => match verdict? {
-                    Verdict::Admitted(tx, serial) => return Ok(Ok((tx, serial))),
-                    // Unknown to this replica, another may be leading, and may have admitted it.
-                    Verdict::Refused(rejection) => {
-                        return self.confirm_leadership().await.map(|()| Err(rejection));
-                    }
-                    Verdict::NotYet => renewal.await,
-                },
-            }
-        }
+        Ok(Some(Ok(tx.hash)))
     }
 
     pub(super) async fn keep_copy(&self, raw: Bytes, sender: Address, serial: Serial) -> anyhow::Result<()> {

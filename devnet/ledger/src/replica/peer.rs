@@ -35,7 +35,8 @@ const OVERDUE: Duration = Duration::from_millis(200);
 /// The silence that then follows lasts long enough for the others to elect a new one.
 const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(3 * super::ELECTION_TIMEOUT_MS.1);
 const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
-const MAX_COPIES_IN_FLIGHT: usize = 64;
+/// Of each kind that clients cause.
+const MAX_CALLS_IN_FLIGHT: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -81,15 +82,24 @@ impl From<AppendResult<Types>> for Appended {
 pub struct Peer {
     pub seat: u64,
     pub url: Url,
-    /// Bounds the connections that wait on a replica that has gone silent.
-    pub copies: Arc<Semaphore>,
     /// Held while a heartbeat is overdue. Each further append would make the follower put off its election.
     silence: Arc<Mutex<()>>,
     /// These two are the caller's.
     reach: Arc<Reach>,
     inbox: Arc<Inbox>,
     secret: B256,
+    /// For the replicas' own calls, which are few.
     client: Client,
+    for_clients: Arc<ClientTraffic>,
+}
+
+/// Calls that are made on behalf of clients, each of which holds a connection. They have a pool of their own, so that
+/// Raft never waits for them, nor tries each of their connections after a link has silently died.
+struct ClientTraffic {
+    client: Client,
+    submissions: Semaphore,
+    nonces: Semaphore,
+    copies: Semaphore,
 }
 
 impl Peer {
@@ -100,16 +110,17 @@ impl Peer {
         reach: Arc<Reach>,
         inbox: Arc<Inbox>,
     ) -> anyhow::Result<Self> {
-        let client = veilpay_node::http::builder().connect_timeout(QUICK).build()?;
+        let client = || veilpay_node::http::builder().connect_timeout(QUICK).build();
+        let [submissions, nonces, copies] = [MAX_CALLS_IN_FLIGHT; 3].map(Semaphore::new);
         Ok(Self {
             seat,
             url: url.join(PATH)?,
-            copies: Arc::new(Semaphore::new(MAX_COPIES_IN_FLIGHT)),
             silence: Arc::default(),
             reach,
             inbox,
             secret,
-            client,
+            client: client()?,
+            for_clients: Arc::new(ClientTraffic { client: client()?, submissions, nonces, copies }),
         })
     }
 
@@ -118,9 +129,16 @@ impl Peer {
         request: &Request,
         patience: Duration,
     ) -> anyhow::Result<T> {
+        let ClientTraffic { client, submissions, nonces, copies } = &*self.for_clients;
+        let (client, _permit) = match request {
+            Request::Submit(_) => (client, Some(submissions.acquire().await?)),
+            Request::PendingNonce(_) => (client, Some(nonces.acquire().await?)),
+            Request::Copy(..) => (client, Some(copies.acquire().await?)),
+            _ => (&self.client, None),
+        };
         let body = postcard::to_stdvec(request)?;
         let timeout = patience + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S);
-        let call = self.client.post(self.url.clone()).bearer_auth(self.secret).timeout(timeout).body(body);
+        let call = client.post(self.url.clone()).bearer_auth(self.secret).timeout(timeout).body(body);
         Ok(postcard::from_bytes(&call.send().await?.error_for_status()?.bytes().await?)?)
     }
 

@@ -1,13 +1,16 @@
 //! A proxy for the calls that one replica makes to another.
 
+use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{ConnectInfo, State};
 use axum::http::{HeaderMap, StatusCode, Uri};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::harness::Client;
@@ -43,6 +46,7 @@ struct Shared {
     callee: Client,
     passage: watch::Sender<Passage>,
     swallowed: AtomicUsize,
+    callers: Mutex<HashSet<SocketAddr>>,
 }
 
 impl Link {
@@ -51,8 +55,14 @@ impl Link {
         listener.set_nonblocking(true).unwrap();
         let (url, passage) =
             (format!("http://{}", listener.local_addr().unwrap()), watch::Sender::new(Passage::Open));
-        let shared = Arc::new(Shared { callee: callee.clone(), passage, swallowed: 0.into() });
+        let shared = Arc::new(Shared {
+            callee: callee.clone(),
+            passage,
+            swallowed: 0.into(),
+            callers: Mutex::default(),
+        });
         let router = Router::new().fallback(pass).with_state(shared.clone());
+        let router = router.into_make_service_with_connect_info::<SocketAddr>();
         tokio::spawn(axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).into_future());
         Self { url, shared }
     }
@@ -62,6 +72,11 @@ impl Link {
         self.shared.passage.send_replace(passage);
     }
 
+    /// How many have ever carried a call.
+    pub fn connections(&self) -> usize {
+        self.shared.callers.lock().len()
+    }
+
     pub fn swallowed(&self) -> usize {
         self.shared.swallowed.load(Relaxed)
     }
@@ -69,11 +84,13 @@ impl Link {
 
 async fn pass(
     State(link): State<Arc<Shared>>,
+    ConnectInfo(caller): ConnectInfo<SocketAddr>,
     uri: Uri,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Bytes, StatusCode> {
-    let (Shared { callee, passage, swallowed }, mut changes) = (&*link, link.passage.subscribe());
+    let (Shared { callee, passage, swallowed, callers }, mut changes) = (&*link, link.passage.subscribe());
+    callers.lock().insert(caller);
     let deliver = async {
         let reply = callee.http.post(format!("{}{uri}", callee.url)).headers(headers).body(body.clone());
         reply.send().await.ok()?.error_for_status().ok()?.bytes().await.ok()

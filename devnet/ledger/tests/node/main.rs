@@ -7,6 +7,7 @@ mod damage;
 mod durability;
 mod elections;
 mod forgetting;
+mod forwarding;
 mod harness;
 mod link;
 mod malformed;

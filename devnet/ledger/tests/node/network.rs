@@ -126,6 +126,10 @@ impl Network {
         self.set_link(other, one, Passage::Cut);
     }
 
+    pub fn connections(&self, from: usize, to: usize) -> usize {
+        self.links.as_ref().expect("a network with links")[from][to].connections()
+    }
+
     pub fn swallowed(&self, from: usize, to: usize) -> usize {
         self.links.as_ref().expect("a network with links")[from][to].swallowed()
     }
