@@ -256,6 +256,10 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`show-not-final`](bugs/show-not-final.md) | `payroll show` counts payments that a reorganization may yet drop. | B13 | Fixed |
 | [`deposit-dropped`](bugs/deposit-dropped.md) | A second equal deposit adds nothing, and exits 0. | Y8, Y11 | Fixed |
 | [`stale-tax-statement`](bugs/stale-tax-statement.md) | A tax authority reads an outdated year, with no date. | Y20 | Fixed |
+| [`take-another`](bugs/take-another.md) | "Take another" drew an amount that had been corrected. |  | Fixed |
+| [`no-request-on-record`](bugs/no-request-on-record.md) | A worker was told that nobody had asked, when an outsider had read their pay. |  | Fixed |
+| [`false-revocation`](bugs/false-revocation.md) | Revoking a mistyped address looked like success. | Y22 | Fixed |
+| [`sample-auditor`](bugs/sample-auditor.md) | A real firm was offered an auditor whose key is public. | Y20 | Fixed |
 
 ## Reads
 

@@ -6,6 +6,7 @@
 
 mod credit;
 mod quota;
+mod readers;
 mod runs;
 mod salaries;
 mod terms;

@@ -4,7 +4,7 @@ import { veilActions } from '@veilpay/sdk'
 import { type Hex, toHex, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
-import { artifact } from '../../../sdk/test/support/localnet.ts'
+import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
 import { card, press, see, upload } from './support/browser.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
@@ -57,4 +57,20 @@ test('a run is said to be abandoned only once that is final', async () => {
   await see(payRun, `Run ${run} was abandoned`)
   const final = { ...firm(), functionName: 'runOf', args: [run], blockTag: 'finalized' } as const
   expect(await employer().readContract(final)).toMatchObject({ isAbandoned: true })
+})
+
+test('a pay that frees the headroom shows only once it is final', async () => {
+  const { name, key } = net.sample.workers[1] as Person
+  const page = await browser.newPage()
+  await page.goto('/#/worker')
+  await press(page, `Continue as ${name}`)
+  await press(page, 'Show headroom')
+  await page.getByLabel('Amount of the advance').fill('100')
+  await press(page, 'Take advance')
+  const figure = card(page, 'Advance').locator('.figure')
+  await see(figure, '$900.00')
+  const run = Number(await read('latestRun')) + 1
+  const paidAt = await send('pay', [run, [privateKeyToAddress(key)], [await encrypt(0n)]])
+  await see(figure, '$1,000.00')
+  expect(await finalHeight()).toBeGreaterThanOrEqual(paidAt)
 })

@@ -196,10 +196,7 @@ async fn apply(change: Change) -> Result<String> {
             employer.grant_tax_authority(authority, year, &workers).await?;
             format!("{authority} may read the taxes of {} workers for {year}.", workers.len())
         }
-        Change::Revoke { reader, at } => match at.employer().await?.revoke(reader).await? {
-            true => format!("{reader} may no longer read."),
-            false => format!("{reader} held no grant, and any that was on its way is void."),
-        },
+        Change::Revoke { reader, at } => super::revoke::revoke(&at.employer().await?, reader).await?,
     })
 }
 

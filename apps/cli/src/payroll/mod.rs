@@ -2,6 +2,7 @@
 
 pub mod command;
 pub mod employer;
+mod revoke;
 pub mod worker;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};

@@ -34,6 +34,7 @@ mod quorums;
 mod quotas;
 mod registrar;
 mod repeats;
+mod revocations;
 mod runs;
 mod slow_copy;
 mod status;

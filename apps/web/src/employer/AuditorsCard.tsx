@@ -1,6 +1,6 @@
 import { type Progress, readNewest, shapeOf } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { type Address, isAddress, parseEventLogs } from 'viem'
+import { type Address, isAddress, isAddressEqual, parseAbi, parseEventLogs } from 'viem'
 import { payrollAbi } from '../payroll/abi.ts'
 import { AMOUNT_NAMES, finalized, included, payrollOf } from '../payroll/contract.ts'
 import type { Firm } from '../payroll/firm.ts'
@@ -14,20 +14,32 @@ type Props = { session: Session; firm: Firm; onChange: () => void }
 const SPOILED =
   'The network rejected a part of this grant, and its copies would have shown more than the totals.'
 
+const PUBLIC_KEY =
+  "That is a sample account, and anyone can get its key. Your firm's totals would be public."
+
+const revokedAbi = parseAbi(['event Revoked(bytes32 handle, address account, address grantor)'])
+
+type Revocation = { reader: Address; heldAny: boolean }
+
 export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Props) {
-  const [address, setAddress] = useState<string>(session.sample?.auditor.address ?? '')
+  const { sample } = session
+  const isSampleFirm = sample && isAddressEqual(sample.payroll, session.firm)
+  const exposed =
+    sample && !isSampleFirm ? [sample.employer, sample.auditor, ...sample.workers] : []
+  const [address, setAddress] = useState<string>(isSampleFirm ? sample.auditor.address : '')
   const [chosenRun, setChosenRun] = useState<number>()
-  const change = useTask<string | undefined, Progress | undefined>()
+  const change = useTask<Revocation | undefined, Progress | undefined>()
   const { read, write } = payrollOf(session)
   const run = chosenRun ?? runs[0]?.run
 
   // One transaction revokes only so many grants. A stale backend could say that there are none.
-  const revokeAll = async (auditor: Address): Promise<void> => {
+  const revokeAll = async (auditor: Address): Promise<Revocation> => {
     const receipt = await included(session, () => write.revokeAccess([auditor]))
     onChange()
     const { logs } = await finalized(session, receipt)
     const [revoked] = parseEventLogs({ abi: payrollAbi, eventName: 'AccessRevoked', logs })
-    if (revoked?.args.remaining) return revokeAll(auditor)
+    if (revoked?.args.remaining) await revokeAll(auditor)
+    return { reader: auditor, heldAny: parseEventLogs({ abi: revokedAbi, logs }).length > 0 }
   }
   const grant = (event: Event) => {
     event.preventDefault()
@@ -35,6 +47,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
       const chosen = runs.find((other) => other.run === run)
       if (!chosen) throw new Error('There is no run to show yet.')
       if (!isAddress(address)) throw new Error("Enter the auditor's address.")
+      if (exposed.some((it) => isAddressEqual(it.address, address))) throw new Error(PUBLIC_KEY)
       const revocations = await readNewest(session.ledger, 'latest', (at) =>
         read.revocationsOf([address], at),
       )
@@ -71,8 +84,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
   const revoke = (auditor: string) =>
     change.start(async () => {
       if (!isAddress(auditor)) throw new Error("Enter the auditor's address.")
-      await revokeAll(auditor)
-      return `${session.nameOf(auditor)} may not read, and any grant that was on its way is void.`
+      return revokeAll(auditor)
     })
 
   return (
@@ -125,12 +137,38 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
           Take back all from this address
         </button>
       </p>
-      {change.result && <Notice tone="good">{change.result}</Notice>}
+      {change.result && <Outcome {...change.result} auditors={[...auditors.keys()]} />}
       {change.status && <DecryptionSteps progress={change.status} />}
       {change.busy && !change.status && (
         <p class="muted">Waiting for the change to become final…</p>
       )}
       <Failure error={change.error} />
     </Card>
+  )
+}
+
+/** Addresses are shown whole, since a short form hides a slip in the middle. */
+function Outcome({ reader, heldAny, auditors }: Revocation & { auditors: Address[] }) {
+  // Somebody has granted it again since.
+  if (auditors.some((it) => isAddressEqual(it, reader))) return null
+  if (heldAny) {
+    return (
+      <Notice tone="good">
+        <code>{reader}</code> may no longer read, and any grant that was on its way is void.
+      </Notice>
+    )
+  }
+  return (
+    <Notice tone="bad">
+      <p>
+        Nothing was taken back: <code>{reader}</code> held no grant as an auditor or a tax
+        authority. Check the address. If it is right, any grant that was on its way is void.
+      </p>
+      {auditors.map((auditor) => (
+        <p key={auditor}>
+          <code>{auditor}</code> may still read.
+        </p>
+      ))}
+    </Notice>
   )
 }

@@ -1,63 +1,26 @@
-/** The requests on the ledger that named a worker's handles. */
+/** The requests on the ledger that named a copy of a worker's data. */
 
-import { decryptionAbi, getNewestBlock, type Handle, untilFound } from '@veilpay/sdk'
-import { type Address, type Hex, isAddressEqual } from 'viem'
+import { decryptionAbi } from '@veilpay/sdk'
+import type { Address, Hex } from 'viem'
 import type { Session } from '../session.ts'
-import { payrollAbi } from './abi.ts'
-import { payrollOf } from './contract.ts'
-import { followLogs, logsIn } from './logs.ts'
+import type { Disclosure } from './disclosures.ts'
+import { followLogs } from './logs.ts'
 import { timeOf } from './payslips.ts'
-import type { WorkerRecord } from './worker.ts'
 
-export type Reading = { id: Hex; reader: Address; isMine: boolean; at: Date; what: string[] }
-
-function describeHandles({ salary, credit, owed, payslips }: WorkerRecord): Map<Handle, string> {
-  const entries = payslips.flatMap(({ run, amounts, yearToDate, balance, bonusToDate }) => [
-    ...Object.values(amounts).map((handle) => [handle, `payslip ${run}`] as const),
-    [balance, 'balance'] as const,
-    ...[...Object.values(yearToDate), bonusToDate].map(
-      (handle) => [handle, 'year to date'] as const,
-    ),
-  ])
-  return new Map<Handle, string>([
-    ...entries,
-    [salary, 'salary'],
-    [credit.limit, 'credit'],
-    [credit.headroom, 'credit'],
-    [owed, 'advances owed'],
-  ])
-}
-
-/** A tax authority opens copies, which are other handles than the worker's own. */
-async function readTaxCopies(session: Session) {
-  const head = await getNewestBlock(session.ledger, 'latest')
-  const heights = await untilFound(() =>
-    payrollOf(session).read.disclosureBlocks([session.address], { blockHash: head.hash }),
-  )
-  const grants = await logsIn(session, head, heights, (at) =>
-    session.ledger.getContractEvents({
-      address: session.firm,
-      abi: payrollAbi,
-      eventName: 'TaxAuthorityGranted',
-      args: { worker: session.address },
-      strict: true,
-      ...at,
-    }),
-  )
-  return grants.flatMap(({ args: { year, figures } }) =>
-    figures.map((handle) => [handle, `taxes of ${year}`] as const),
-  )
-}
+export type Reading = { id: Hex; reader: Address; at: Date; what: string[] }
 
 /**
- * The allowed requests since block `start` that named this worker's data, newest first.
- * They are sifted here, so the ledger does not learn whose handles are being looked for.
+ * Returns a function that lists every allowed request for these copies, newest first. None is older
+ * than its copy. They are sifted here, so the ledger does not learn which handles are looked for.
  */
-export function followReadings(session: Session, worker: WorkerRecord, start: bigint) {
-  const own = describeHandles(worker)
+export function followReadings(session: Session, disclosures: Disclosure[]) {
+  if (disclosures.length === 0) return async (): Promise<Reading[]> => []
+  const copies = new Map(
+    disclosures.flatMap(({ handles, what }) => handles.map((it) => [it, what])),
+  )
   const read = followLogs(
     session,
-    start,
+    disclosures.map(({ block }) => block).reduce((a, b) => (a < b ? a : b)),
     (range) =>
       session.ledger.getContractEvents({
         address: session.network.contracts.decryption,
@@ -66,19 +29,15 @@ export function followReadings(session: Session, worker: WorkerRecord, start: bi
         strict: true,
         ...range,
       }),
-    async (logs) => {
-      if (logs.length === 0) return []
-      // After the requests, so that every copy which they name is known.
-      const mine = new Map([...own, ...(await readTaxCopies(session))])
+    (logs) => {
       const readings = logs
-        .filter(({ args }) => args.handles.some((handle) => mine.has(handle)))
+        .filter(({ args }) => args.handles.some((handle) => copies.has(handle)))
         .map(
           async ({ args: { id, reader, handles }, blockHash }): Promise<Reading> => ({
             id,
             reader,
-            isMine: isAddressEqual(reader, session.address),
             at: await timeOf(session, blockHash),
-            what: [...new Set(handles.flatMap((handle) => mine.get(handle) ?? []))],
+            what: [...new Set(handles.flatMap((handle) => copies.get(handle) ?? []))],
           }),
         )
       return Promise.all(readings)

@@ -50,6 +50,14 @@ export function checkCredit(session: Session): Promise<CreditCheck> {
   })
 }
 
+/** The headroom that no reorganization can take back. */
+export async function readFinalHeadroom(session: Session): Promise<Handle> {
+  const { read } = payrollOf(session)
+  return (
+    await readNewest(session.ledger, 'finalized', (at) => read.creditOf([session.address], at))
+  )[1]
+}
+
 /** `wanted` is how many payslips to list. One that was read is not read again. */
 export function followWorker(session: Session): (wanted: number) => Promise<WorkerRecord> {
   const { read } = payrollOf(session)

@@ -9,7 +9,7 @@ import {
 } from '../payroll/advance.ts'
 import { isSet } from '../payroll/contract.ts'
 import { slackOf } from '../payroll/cover.ts'
-import { checkCredit, type WorkerRecord } from '../payroll/worker.ts'
+import { checkCredit, readFinalHeadroom, type WorkerRecord } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
 import { Amount } from '../ui/Amount.tsx'
@@ -29,6 +29,8 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
   const isWanted = vault.hasAll([credit.limit])
   const check = async () => (isWanted ? checkCredit(session) : undefined)
   const checked = usePoll(check, POLL_MS, [session, isWanted, credit.version, salary])
+  const readFinal = async () => (isWanted ? readFinalHeadroom(session) : undefined)
+  const final = usePoll(readFinal, POLL_MS, [session, isWanted, credit.headroom])
   if (!employed || !isSet(credit.limit)) {
     return (
       <Card title="Advance">
@@ -61,7 +63,9 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
       ? 'You cannot take an advance until your employer lowers your limit to your net salary.'
       : checked.data?.obstacle
   const isOpen = vault.hasAll(needed) && checked.data !== undefined
-  const available = obstacle || (headroom ?? 0n) < 0n ? 0n : isOpen ? headroom : undefined
+  // A pay brings back a handle that is open already, so no decryption has waited for finality.
+  const isShown = isOpen && final.data === credit.headroom
+  const available = obstacle || (headroom ?? 0n) < 0n ? 0n : isShown ? headroom : undefined
   const repeat = advance.error instanceof RepeatedAdvanceError ? advance.error : undefined
   const take = (drawCents: bigint | undefined, confirmedVersion?: bigint) =>
     advance.start(async (report, signal) => {
@@ -105,7 +109,8 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
           </button>
         )}
       </div>
-      {isOpen && <Meter total={Number(limit)} parts={[['good', Number(available)]]} />}
+      {isOpen && !isShown && <p class="muted">Waiting for a change to become final…</p>}
+      {isShown && <Meter total={Number(limit)} parts={[['good', Number(available)]]} />}
       {obstacle && <Notice tone="info">{obstacle}</Notice>}
       <p class="muted">
         Anyone can see that you took an advance, but not how much. Your employer learns what you owe
@@ -140,7 +145,8 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
           {formatCents(advance.result.drawCents)} advanced. It will be repaid from your next pay.
         </Notice>
       )}
-      {repeat && (
+      {/* The question was about one amount, and is void once the box shows another. */}
+      {repeat && repeat.drawCents === parseCents(text) && (
         <Notice tone="info">
           <p>{repeat.message}</p>
           <button
@@ -148,11 +154,13 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
             disabled={!isOpen}
             onClick={() => take(repeat.drawCents, repeat.version)}
           >
-            Take another
+            Take another {formatCents(repeat.drawCents)}
           </button>
         </Notice>
       )}
-      <Failure error={opener.error ?? (repeat ? undefined : advance.error) ?? checked.error} />
+      <Failure
+        error={opener.error ?? (repeat ? undefined : advance.error) ?? checked.error ?? final.error}
+      />
     </Card>
   )
 }

@@ -12,8 +12,6 @@ import { PayslipCard } from './PayslipCard.tsx'
 import { ReadersCard } from './ReadersCard.tsx'
 
 const PAYSLIPS_PER_STEP = 12
-/** Two years of weekly pay. The list of readers covers these. */
-const PAYSLIPS_SIFTED = 104
 
 export function WorkerPage({ site }: { site: Site }) {
   return (
@@ -50,11 +48,7 @@ function Pay({ session }: { session: Session }) {
         />
         <div class="stack">
           <CreditCard session={session} worker={worker} vault={vault} onChange={refresh} />
-          <ReadersCard
-            session={session}
-            worker={worker}
-            onOpen={() => setWanted(Math.max(wanted, PAYSLIPS_SIFTED))}
-          />
+          <ReadersCard session={session} />
         </div>
       </div>
     </>

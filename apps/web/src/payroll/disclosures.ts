@@ -1,0 +1,118 @@
+/**
+ * What a firm has let outsiders read about one worker. An outsider opens only copies, and the
+ * contract lists the block of each, so this is complete however old the firm is.
+ */
+
+import { type BlockId, getNewestBlock, type Handle, untilFound } from '@veilpay/sdk'
+import { type Address, getAbiItem, type Hash } from 'viem'
+import { plural } from '../format.ts'
+import type { Session } from '../session.ts'
+import { payrollAbi } from './abi.ts'
+import { payrollOf } from './contract.ts'
+import { logsIn } from './logs.ts'
+
+export type Disclosure = {
+  reader: Address
+  block: bigint
+  handles: readonly Handle[]
+  /** In words for the worker. */
+  what: string
+}
+
+type Position = { blockNumber: bigint; logIndex: number }
+type Payment = Position & { args: { run: number } }
+type Audit = Position & {
+  args: { auditor: Address; run: number; workersPaid: number; figures: readonly Handle[] }
+}
+
+const LOST_LOGS = "This ledger no longer has all of the firm's events, so it cannot say who asked."
+
+const auditEvents = [
+  getAbiItem({ abi: payrollAbi, name: 'AuditorGranted' }),
+  getAbiItem({ abi: payrollAbi, name: 'AccessRevoked' }),
+] as const
+
+const isBefore = (a: Position, b: Position) =>
+  a.blockNumber === b.blockNumber ? a.logIndex < b.logIndex : a.blockNumber < b.blockNumber
+
+/** The auditors' copies that say something about these payments. */
+export function auditsOf(audits: Audit[], payments: Payment[]): Disclosure[] {
+  const copies = audits.map((audit) => {
+    const spent = payments.filter((it) => it.args.run <= audit.args.run && isBefore(it, audit))
+    return { ...audit.args, block: audit.blockNumber, spent }
+  })
+  return copies.flatMap(({ auditor, run, workersPaid, figures, block, spent }) => {
+    const as = (what: string) => ({ reader: auditor, block, handles: figures, what })
+    if (spent.some(({ args }) => args.run === run))
+      return workersPaid === 1
+        ? as(`your pay in run ${run}, as the totals of you alone`)
+        : as(`totals of run ${run}, of you and ${plural(workersPaid - 1, 'other')}`)
+    // Two treasuries differ by what was paid between them.
+    const isAround = copies.some((it) => it.auditor === auditor && it.spent.length !== spent.length)
+    return isAround ? as(`the treasury after run ${run}, which tells of pay in other runs`) : []
+  })
+}
+
+/** The worker's payments in run `first` and later. Each names the block of the one before. */
+async function readPayments(session: Session, head: BlockId, paidAt: bigint, first: number) {
+  const payments: Payment[] = []
+  for (let height = paidAt; height > 0n && first <= (payments[0]?.args.run ?? first); ) {
+    const logs = await logsIn(session, head, [height], (at) =>
+      session.ledger.getContractEvents({ ...ofWorker(session), eventName: 'Paid', ...at }),
+    )
+    if (!logs[0]) throw new Error(LOST_LOGS)
+    payments.unshift(...logs)
+    height = logs[0].args.previousPaidAt
+  }
+  return payments
+}
+
+const ofWorker = ({ firm, address }: Session) =>
+  ({ address: firm, abi: payrollAbi, args: { worker: address }, strict: true }) as const
+
+/** Returns a function that lists the disclosures. It gives the same array until they change. */
+export function followDisclosures(session: Session): () => Promise<Disclosure[]> {
+  const { ledger, firm, address } = session
+  const { read } = payrollOf(session)
+  let known = { blocks: '', disclosures: [] as Disclosure[] }
+
+  /** The contract lists a block once for each event, so an event that is missing is noticed. */
+  async function readGrants<Log>(
+    head: BlockId,
+    subject: Address,
+    query: (at: { blockHash: Hash }) => Promise<Log[]>,
+  ) {
+    const at = { blockHash: head.hash }
+    const heights = await untilFound(() => read.disclosureBlocks([subject], at))
+    const logs = await logsIn(session, head, heights, query)
+    if (logs.length < heights.length) throw new Error(LOST_LOGS)
+    return logs
+  }
+
+  return async () => {
+    const head = await getNewestBlock(ledger, 'latest')
+    const [taxes, changes, { paidAt }] = await Promise.all([
+      readGrants(head, address, (at) =>
+        ledger.getContractEvents({ ...ofWorker(session), eventName: 'TaxAuthorityGranted', ...at }),
+      ),
+      readGrants(head, firm, (at) =>
+        ledger.getLogs({ address: firm, events: auditEvents, strict: true, ...at }),
+      ),
+      untilFound(() => read.workerOf([address], { blockHash: head.hash })),
+    ])
+    const audits = changes.filter((log) => log.eventName === 'AuditorGranted')
+    const blocks = [...taxes, ...audits].map(({ blockHash }) => blockHash).join()
+    if (blocks === known.blocks) return known.disclosures
+
+    const firstRun = Math.min(...audits.map(({ args }) => args.run))
+    const payments = audits.length > 0 ? await readPayments(session, head, paidAt, firstRun) : []
+    const ofTaxes = taxes.map(({ args: { authority, year, figures }, blockNumber }) => ({
+      reader: authority,
+      block: blockNumber,
+      handles: figures,
+      what: `taxes of ${year}`,
+    }))
+    known = { blocks, disclosures: [...ofTaxes, ...auditsOf(audits, payments)] }
+    return known.disclosures
+  }
+}
