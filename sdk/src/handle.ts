@@ -69,10 +69,10 @@ export function inputHandle(context: InputContext, input: Hex, limbs: number): H
   ])
 }
 
-/** The width of an input, by its size in bytes. `docs/cipher.md` gives the format. */
+/** The width of an input of either format, by its size in bytes. `docs/cipher.md` gives them. */
 export const INPUT_WIDTHS: ReadonlyMap<number, number> = new Map(
-  Array.from({ length: MAX_LIMBS }, (_, i) => i + 1).map((limbs) => [
-    64 * limbs + 64 * Math.ceil(Math.log2(limbs)) + 608,
-    limbs,
-  ]),
+  Array.from({ length: MAX_LIMBS }, (_, i) => i + 1).flatMap((limbs) => {
+    const rangeProof = 32 * (15 + 2 * Math.ceil(Math.log2(limbs)))
+    return [64 * limbs + 128, 96 * limbs + 88].map((rest) => [rangeProof + rest, limbs] as const)
+  }),
 )

@@ -8,6 +8,8 @@ use zeroize::Zeroizing;
 
 /// The encoded size of a point, and of a scalar.
 pub const WORD: usize = 32;
+/// An encoded point or scalar.
+pub type Word = [u8; WORD];
 
 /// The inverse of 2, which is (l + 1) / 2 for the group's order l. Working it out would cost more than using it.
 pub const HALF: [u8; 32] = [
@@ -40,6 +42,9 @@ pub fn signed_scalar(value: i128) -> Scalar {
 pub trait TranscriptExt {
     fn challenge(&mut self, label: &'static [u8]) -> Scalar;
 
+    /// A hash of all that the transcript holds.
+    fn digest(self) -> Word;
+
     /// A 128-bit coefficient for checking many equations as one. That is as strong as the group, and
     /// costs half the additions of a full scalar.
     fn weight(&mut self) -> Scalar;
@@ -57,6 +62,12 @@ impl TranscriptExt for Transcript {
         let mut wide = [0; 64];
         self.challenge_bytes(label, &mut wide);
         Scalar::from_bytes_mod_order_wide(&wide)
+    }
+
+    fn digest(mut self) -> Word {
+        let mut digest = [0; WORD];
+        self.challenge_bytes(b"digest", &mut digest);
+        digest
     }
 
     fn weight(&mut self) -> Scalar {

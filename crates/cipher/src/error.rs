@@ -17,6 +17,8 @@ pub enum Error {
     BadThreshold { threshold: usize, key_nodes: usize },
     #[error("the secret share does not match the public share of key node {0}")]
     WrongKeyShare(u8),
+    #[error("key node {0} was not dealt to under this dealing key")]
+    WrongDealingKey(u8),
     #[error("nothing can be sealed to this public key")]
     BadSealingKey,
     #[error("key nodes {key_nodes:?} sent wrong shares")]

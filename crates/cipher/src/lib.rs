@@ -7,7 +7,7 @@
 //! |---|---|
 //! | whoever submits an amount | [`InputKey::encrypt`] |
 //! | operators | [`InputKey::verify`], the arithmetic on [`Ciphertext`] or its faster form, [`Working`] |
-//! | key nodes | [`Ceremony`] once, then [`KeyShare::partial`] and [`KeyShare::answer`] |
+//! | key nodes | [`Ceremony`] or [`Sharing`] for a share, then [`KeyShare::partial`] and [`KeyShare::answer`] |
 //! | whoever reads an amount | [`SealingKey::open_answer`], [`Combiner::combine`], [`Plaintext::decode`] |
 
 mod ceremony;
@@ -19,8 +19,11 @@ mod error;
 mod input;
 mod keys;
 mod polynomial;
+mod proved_limbs;
+mod range_proof;
 mod seal;
 mod share;
+mod sharing;
 #[cfg(test)]
 mod shortcuts;
 mod subject;
@@ -38,5 +41,6 @@ pub use keys::{KeyShare, PublicKeys};
 pub use rand_core::CryptoRngCore;
 pub use seal::SealingKey;
 pub use share::{Partial, Share};
+pub use sharing::{DealingKey, PreviousCommittee, Sharing, VerifiedDealing};
 pub use subject::Subject;
 pub use working::Working;

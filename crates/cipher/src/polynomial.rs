@@ -21,6 +21,10 @@ impl Polynomial {
         &self.0[0]
     }
 
+    pub fn set_secret(&mut self, secret: &Scalar) {
+        self.0[0] = *secret;
+    }
+
     pub fn share(&self, index: u8) -> Zeroizing<Scalar> {
         let x = position(index);
         Zeroizing::new(self.0.iter().rev().fold(Scalar::ZERO, |sum, coefficient| sum * x + coefficient))

@@ -7,10 +7,12 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRngCore, SeedableRng};
 
 use crate::decode::SCALE;
-pub use crate::input::out_of_range_input;
+use crate::encoding::signed_scalar;
+pub use crate::input::v2::tagged;
+use crate::input::witness;
 use crate::polynomial::Polynomial;
 use crate::share::answer_info;
-use crate::{Ciphertext, KeyShare, Plaintext, PublicKeys, Result, Share};
+use crate::{Ciphertext, InputContext, InputKey, KeyShare, Plaintext, PublicKeys, Result, Share};
 
 /// Holds a whole key, derived from a seed.
 pub struct Dealer {
@@ -40,6 +42,33 @@ impl Dealer {
         Plaintext { limbs: limbs.map(|limb| limb * Scalar::from(SCALE)).collect(), folded_limbs: 1 }
             .decode(bound)
     }
+
+    /// An input whose lowest limb holds any number. With the network's secret, `mG + rK` is opened to zero.
+    pub fn forge_input(
+        &self,
+        key: &InputKey,
+        lowest_limb: i128,
+        limbs: u8,
+        context: &InputContext,
+        rng: &mut impl CryptoRngCore,
+    ) -> Result<Vec<u8>> {
+        let mut witness = witness(0, limbs, rng)?;
+        witness.values[0] = signed_scalar(lowest_limb);
+        witness.blindings[0] += witness.values[0] * self.polynomial.secret().invert();
+        Ok(key.prove(&witness, context, rng))
+    }
+}
+
+/// An input whose lowest limb holds 256, with the best proofs that a cheat can make for it.
+pub fn out_of_range_input(
+    key: &InputKey,
+    limbs: u8,
+    context: &InputContext,
+    rng: &mut impl CryptoRngCore,
+) -> Result<Vec<u8>> {
+    let mut witness = witness(0, limbs, rng)?;
+    (witness.digits[0], witness.values[0]) = (256, 256u16.into());
+    Ok(key.prove(&witness, context, rng))
 }
 
 /// Seals any share as a key node's answer, which is how a test makes one lie.

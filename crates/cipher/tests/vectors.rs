@@ -1,4 +1,4 @@
-//! `vectors/cipher.json` pins every byte format, for this crate and for other languages' SDKs.
+//! `vectors/cipher.json`, `inputs-v2.json` and `sharing.json` pin every byte format, for this crate and for other languages' SDKs.
 //! After a deliberate change, run this test with `UPDATE_VECTORS=1`.
 
 use hex::encode;
@@ -6,9 +6,11 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use serde_json::{Value, json};
 use veilpay_cipher::testing::{Dealer, out_of_range_input};
-use veilpay_cipher::{Ciphertext, Combiner, InputContext, InputKey, SealingKey, Subject};
+use veilpay_cipher::{
+    Ciphertext, Combiner, DealingKey, InputContext, InputKey, PreviousCommittee, SealingKey, Sharing, Subject,
+};
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/cipher.json");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors");
 const CONTEXT: InputContext =
     InputContext { chain_id: 31337, executor: [1; 20], app: [2; 20], sender: [3; 20] };
 const REQUEST: [u8; 32] = [4; 32];
@@ -16,6 +18,15 @@ const READER_SECRET: [u8; 32] = [5; 32];
 
 fn hex(bytes: impl AsRef<[u8]>) -> String {
     format!("0x{}", encode(bytes))
+}
+
+fn context() -> Value {
+    json!({
+        "chain_id": CONTEXT.chain_id,
+        "executor": hex(CONTEXT.executor),
+        "app": hex(CONTEXT.app),
+        "sender": hex(CONTEXT.sender),
+    })
 }
 
 /// A handle with this shape. Its hash part is arbitrary.
@@ -81,12 +92,7 @@ fn vectors() -> Value {
     json!({
         "threshold": 9,
         "public_keys": hex(dealer.public_keys().to_bytes()),
-        "context": {
-            "chain_id": CONTEXT.chain_id,
-            "executor": hex(CONTEXT.executor),
-            "app": hex(CONTEXT.app),
-            "sender": hex(CONTEXT.sender),
-        },
+        "context": context(),
         "inputs": valid
             .map(|((value, limbs), input)| json!({ "value": value.to_string(), "limbs": limbs, "input": hex(input) }))
             .collect::<Vec<_>>(),
@@ -108,14 +114,83 @@ fn vectors() -> Value {
     })
 }
 
+fn inputs_v2() -> Value {
+    let (dealer, seed, rng) = (Dealer::new(9, 13, 1), [7; 32], &mut ChaCha20Rng::seed_from_u64(1));
+    let key = InputKey::new(dealer.public_keys()).with_seed(seed);
+    let inputs =
+        [(200, 1), (258, 2), (70_000, 3), (512_345, 4), (0, 5), (u64::MAX, 8)].map(|(value, limbs)| {
+            let input = key.encrypt(value, limbs, &CONTEXT, rng).unwrap();
+            assert!(key.verify(&input, limbs, &CONTEXT).is_ok());
+            json!({ "value": value.to_string(), "limbs": limbs, "input": hex(input) })
+        });
+    let rejected = [
+        (
+            "made for another sender",
+            false,
+            key.encrypt(1, 4, &InputContext { sender: [9; 20], ..CONTEXT }, rng),
+        ),
+        ("made in another width", false, key.encrypt(1, 3, &CONTEXT, rng)),
+        ("made for another seed", true, key.clone().with_seed([0; 32]).encrypt(1, 4, &CONTEXT, rng)),
+        ("a limb holds 256", true, out_of_range_input(&key, 4, &CONTEXT, rng)),
+        ("forged with the network's secret", true, dealer.forge_input(&key, -1_000_000, 4, &CONTEXT, rng)),
+    ];
+    let rejected = rejected.map(|(why, tag_holds, input)| {
+        let input = input.unwrap();
+        assert!(key.verify(&input, 4, &CONTEXT).is_err());
+        json!({ "why": why, "tag_holds": tag_holds, "limbs": 4, "input": hex(input) })
+    });
+    json!({
+        "public_keys": hex(dealer.public_keys().to_bytes()),
+        "seed": hex(seed),
+        "context": context(),
+        "inputs": inputs,
+        "rejected_inputs": rejected,
+    })
+}
+
+/// Two of three key nodes hand their key to three seats, of which the last has no dealing key.
+fn sharing() -> Value {
+    let (old, rng) = (Dealer::new(2, 3, 1), &mut ChaCha20Rng::seed_from_u64(1));
+    let seeds = [[1; 32], [2; 32]];
+    let keys = seeds.each_ref().map(DealingKey::from_seed);
+    let sharing = Sharing {
+        chain_id: CONTEXT.chain_id,
+        contract: [6; 20],
+        serial: 5,
+        threshold: 2,
+        dealing_keys: vec![keys[0].public(), keys[1].public(), [0; 32]],
+        previous: Some(PreviousCommittee { keys: old.public_keys().clone(), threshold: 2 }),
+    };
+    let dealings =
+        [2, 0].map(|dealer| (dealer, sharing.deal(dealer, Some(&old.key_share(dealer)), rng).unwrap()));
+    let verified = dealings.each_ref().map(|(dealer, dealing)| sharing.verify(*dealer, dealing).unwrap());
+    json!({
+        "chain_id": sharing.chain_id,
+        "contract": hex(sharing.contract),
+        "serial": sharing.serial,
+        "threshold": sharing.threshold,
+        "dealing_key_seeds": seeds.map(hex),
+        "dealing_keys": sharing.dealing_keys.iter().map(hex).collect::<Vec<_>>(),
+        "previous_keys": hex(old.public_keys().to_bytes()),
+        "dealings": dealings.map(|(dealer, dealing)| json!({ "dealer": dealer, "dealing": hex(dealing) })),
+        "public_keys": hex(sharing.combine(&verified).unwrap().to_bytes()),
+    })
+}
+
 #[test]
 fn the_formats_are_those_of_the_committed_vectors() {
-    let vectors = vectors();
+    compare("cipher.json", vectors());
+    compare("inputs-v2.json", inputs_v2());
+    compare("sharing.json", sharing());
+}
+
+fn compare(name: &str, vectors: Value) {
+    let path = format!("{FOLDER}/{name}");
     // Off by default. Gain: writes the vectors anew. Not measured. Why off: the test could then never fail.
     // Turn on: after a change of format that is meant. No journal entry covers it.
     if std::env::var_os("UPDATE_VECTORS").is_some() {
-        std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();
+        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
-    let committed: Value = serde_json::from_str(&std::fs::read_to_string(PATH).unwrap()).unwrap();
-    assert!(committed == vectors, "the cipher's bytes changed, which forks every network that uses it");
+    let committed: Value = serde_json::from_str(&std::fs::read_to_string(&path).unwrap()).unwrap();
+    assert!(committed == vectors, "the bytes of {name} changed, which forks every network that uses it");
 }

@@ -49,7 +49,7 @@ impl Task {
     pub fn new(mut job: Job, mode: PadMode, rules: InputRules) -> Self {
         for step in &mut job.steps {
             if let Operation::Input(input) = &mut step.operation
-                && input.bytes.len() != veilpay_cipher::input_len(input.limbs)
+                && veilpay_cipher::input_width(input.bytes.len()) != Some(input.limbs)
             {
                 input.bytes.clear();
             }
