@@ -12,6 +12,7 @@ mod employer;
 mod endpoints;
 mod files;
 mod first_push;
+mod frozen;
 mod gateways;
 mod graphs;
 mod impostors;

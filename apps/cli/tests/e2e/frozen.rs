@@ -1,0 +1,218 @@
+//! What the first release stored opens whole, and goes on working. See testing/frozen.
+
+use std::{fs, path::Path, process::Command, sync::Arc};
+
+use alloy_primitives::I256;
+use alloy_sol_types::sol;
+use futures::{StreamExt, stream};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
+use veilpay_client::Client;
+use veilpay_localnet::{Ports, ProcessGroup};
+use veilpay_node::{http, identity_file, network_file};
+use veilpay_protocol::{Address, Handle, Identity};
+
+use crate::{
+    support::{
+        command::{command, veilpay},
+        network::{PATIENCE, checkout, eventually, tool},
+    },
+    tally::Tally,
+};
+
+const READS_AT_ONCE: usize = 8;
+
+sol! {
+    interface Jar {
+        function deposit(bytes input) external;
+        function balanceOf(address saver) external view returns (bytes32);
+    }
+}
+
+#[derive(Deserialize)]
+struct Expected {
+    firms: Firms,
+    apps: Apps,
+    reads: Vec<Read>,
+    /// After the next pay of one firm, and the rest of the other's unfinished run.
+    sequel: Vec<Read>,
+}
+
+#[derive(Deserialize)]
+struct Firms {
+    boss: Address,
+    baker: Address,
+}
+
+#[derive(Deserialize)]
+struct Apps {
+    jar: App,
+    revealed: App,
+    open: App,
+}
+
+#[derive(Deserialize)]
+struct App {
+    address: Address,
+    sum: i128,
+}
+
+#[derive(Deserialize)]
+struct Read {
+    command: String,
+    exit: i32,
+    figures: Map<String, Value>,
+}
+
+/// A frozen network in a new folder, where it gets new ports. It is stopped when this is dropped.
+pub struct Thawed {
+    dir: tempfile::TempDir,
+    expected: Expected,
+}
+
+impl Thawed {
+    pub fn unpack(name: &str) -> Self {
+        let (frozen, dir) = (checkout().join("testing/frozen/b170554").join(name), tempfile::tempdir().unwrap());
+        let tar = Command::new("tar").arg("-xf").arg(frozen.with_extension("tar.xz")).current_dir(&dir).status();
+        assert!(tar.unwrap().success());
+        // The folders were made under a clock that was set back. Until the machine that made them restarts, these
+        // notes would have the ledger take today's date for a leap.
+        for replica in 0..3 {
+            _ = fs::remove_file(dir.path().join(format!(".veilpay/ledger-{replica:02}/data/clock")));
+        }
+        Self { dir, expected: serde_json::from_slice(&fs::read(frozen.with_extension("json")).unwrap()).unwrap() }
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    fn key(&self, party: &str) -> Identity {
+        identity_file::read(&self.dir().join(party).with_extension("key")).unwrap()
+    }
+
+    pub async fn up(&self, options: &str) -> Client {
+        veilpay(self.dir(), &format!("up {options}")).await.succeeded();
+        Client::connect(network_file::read(&self.dir().join(".veilpay/network.toml")).unwrap()).await.unwrap()
+    }
+
+    async fn compare(&self, reads: &[Read]) {
+        assert!(!reads.is_empty());
+        let compare = async |Read { command, exit, figures }: &Read| {
+            let ran = veilpay(self.dir(), &format!("{command} --json")).await;
+            assert_eq!(ran.code, *exit, "{command}: {ran:#?}");
+            let shown: Value = serde_json::from_str(&ran.stdout).unwrap_or_default();
+            figures.iter().for_each(|(name, figure)| assert_eq!(shown[name], *figure, "{name} of {command}"));
+        };
+        stream::iter(reads).for_each_concurrent(READS_AT_ONCE, compare).await;
+    }
+
+    async fn savings(&self, client: &Client) -> i128 {
+        let ann = self.key("ann");
+        let call = Jar::balanceOfCall { saver: ann.address() };
+        let balance = client.rpc().call(self.expected.apps.jar.address, &call, Tag::Latest).await.unwrap();
+        client.decrypt(&ann, &[Handle(balance)]).timeout(PATIENCE).await.unwrap().values[0].value
+    }
+
+    pub async fn assert_every_figure(&self, client: &Client) {
+        self.compare(&self.expected.reads).await;
+        let Apps { jar, revealed, .. } = &self.expected.apps;
+        assert_eq!(self.savings(client).await, jar.sum);
+        let total = client.rpc().call(revealed.address, &Tally::totalCall {}, Tag::Latest).await.unwrap();
+        assert_eq!(total, I256::unchecked_from(revealed.sum));
+        let sealed = client.rpc().call(revealed.address, &Tally::sealedTotalCall {}, Tag::Latest).await.unwrap();
+        let opened = client.decrypt_public(&[Handle(sealed)]).timeout(PATIENCE).await.unwrap();
+        assert_eq!(opened.decrypted.values[0].value, revealed.sum);
+    }
+
+    pub async fn assert_that_life_goes_on(&self, client: &Client) {
+        let Firms { boss, baker } = self.expected.firms;
+        let pay = async |run: String| veilpay(self.dir(), &format!("payroll pay {run}")).await.succeeded();
+        tokio::join!(
+            pay(format!("boss-run-5.csv --run 5 --period 2025-03 --payroll {boss} --key boss.key")),
+            pay(format!("baker-run-2.csv --run 2 --payroll {baker} --key baker.key")),
+            self.use_the_apps(client),
+        );
+        self.compare(&self.expected.sequel).await;
+        let advance = veilpay(self.dir(), &format!("advance 99.99 --payroll {boss} --key ann.key --json")).await;
+        assert_eq!(advance.json()["headroom"], "400.01");
+    }
+
+    async fn use_the_apps(&self, client: &Client) {
+        let Apps { jar, open, .. } = &self.expected.apps;
+        let watcher = Watcher::start(client.rpc().clone()).await.unwrap();
+        let [ann, di] = ["ann", "di"].map(|party| Sender::new(&watcher, Arc::new(self.key(party))));
+        let transact = async |party: &Sender, tx| party.send(tx).await.unwrap().finalized().await.unwrap();
+
+        let input = client.encrypt(766, 4, jar.address, ann.address()).await.unwrap().bytes;
+        transact(&ann, Tx::call(jar.address, &Jar::depositCall { input })).await;
+        assert_eq!(self.savings(client).await, jar.sum + 766);
+
+        let input = client.encrypt(9, 4, open.address, di.address()).await.unwrap().bytes;
+        transact(&di, Tx::call(open.address, &Tally::contributeCall { input })).await;
+        transact(&di, Tx::call(open.address, &Tally::closeCall {})).await;
+        let sealed = client.rpc().call(open.address, &Tally::sealedTotalCall {}, Tag::Latest).await.unwrap();
+        let mut attested = client.decrypt_public(&[Handle(sealed)]).timeout(PATIENCE).await.unwrap();
+        let (total_, signatures) = (I256::unchecked_from(open.sum + 9), attested.signatures.remove(0));
+        transact(&di, Tx::call(open.address, &Tally::revealCall { total_, signatures })).await;
+    }
+}
+
+impl Drop for Thawed {
+    fn drop(&mut self) {
+        _ = command(self.dir(), "down").output();
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the nodes' logs are in {}", self.dir().display());
+        }
+    }
+}
+
+/// The operators that have computed or copied anything, once they have all of the chain so far.
+async fn operators_that_worked(client: &Client) -> Vec<usize> {
+    let (head, mut worked) = (client.rpc().header(Tag::Latest).await.unwrap().number, Vec::new());
+    for (index, operator) in client.network().operators.iter().enumerate() {
+        let status = eventually("an operator has caught up", async || {
+            let reply = http::client().get(format!("{}/v1/status", operator.url)).send().await.ok()?;
+            let status: Value = serde_json::from_slice(&reply.bytes().await.ok()?).ok()?;
+            (status["recorded_through"].as_u64()? >= head).then_some(status)
+        });
+        let status = status.await;
+        if ["evaluated", "adopted"].map(|count| status[count].as_u64().unwrap()) != [0, 0] {
+            worked.push(index);
+        }
+    }
+    worked
+}
+
+async fn assert_opens_whole(thawed: &Thawed, options: &str, operators_without_a_store: &[usize]) {
+    let client = thawed.up(options).await;
+    thawed.assert_every_figure(&client).await;
+    assert_eq!(operators_that_worked(&client).await, operators_without_a_store);
+    thawed.assert_that_life_goes_on(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_released_network_of_full_size_opens_whole() {
+    assert_opens_whole(&Thawed::unpack("one-ledger"), "", &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_released_network_with_three_ledger_nodes_opens_whole_and_only_a_lost_store_is_filled_again() {
+    let thawed = Thawed::unpack("three-ledgers");
+    fs::remove_dir_all(thawed.dir().join(".veilpay/operator-02/data/store")).unwrap();
+    assert_opens_whole(&thawed, "", &[2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_released_network_on_anvil_opens_whole() {
+    let (thawed, group, mut ports) = (Thawed::unpack("anvil"), ProcessGroup::new().unwrap(), Ports::new("anvil"));
+    let (address, mut anvil) = (ports.take().unwrap(), tool("anvil"));
+    anvil.args(["--block-time", "0.25", "--slots-in-an-epoch", "3", "--gas-limit", "2000000000", "--quiet"]);
+    anvil.args(["--port", &address.port().to_string(), "--load-state"]).arg(thawed.dir().join("anvil.json"));
+    let _anvil = group.spawn(&mut anvil, &thawed.dir().join("anvil.log")).unwrap();
+    let url = format!("http://{address}");
+    eventually("anvil is up", async || Rpc::new(&url).unwrap().chain_id().await.ok()).await;
+    assert_opens_whole(&thawed, &format!("--ledger {url} --funder .veilpay/funder.key"), &[]).await;
+}
