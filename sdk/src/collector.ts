@@ -19,6 +19,7 @@ type Answer = { keyNode: number; ciphertexts: Hex[]; digests: string; share: Uin
 const answerTypes = {
   Answer: [
     { name: 'request', type: 'bytes32' },
+    { name: 'epoch', type: 'uint32' },
     { name: 'block', type: 'uint64' },
     { name: 'contents', type: 'bytes32' },
   ],
@@ -166,13 +167,13 @@ export class Collector {
   async #unseal(digests: Hex[], answer: SealedShare) {
     const [{ network, engine }, { id, key }] = [this.context, this.request]
     // No ledger has a height that JSON cannot carry, and the signature cannot be checked without it.
-    if (answer.block === null) return 'unsigned'
+    if (answer.block === null || answer.epoch !== 0) return 'unsigned'
     const contents = sha256(concat([...digests, sha256(answer.sealed)]))
     const hash = hashTypedData({
       domain: decryptionDomain(network),
       types: answerTypes,
       primaryType: 'Answer',
-      message: { request: id, block: BigInt(answer.block), contents },
+      message: { request: id, epoch: answer.epoch, block: BigInt(answer.block), contents },
     })
     const name = `${answer.key_node} ${hash}`
     if (this.#heard.has(name)) return 'heard'

@@ -54,7 +54,13 @@ function reader() {
       collector.add([
         {
           ciphertexts: [toHex(0, { size: 64 })],
-          shares: keyNodes.map((key_node) => ({ key_node, block, sealed: '0x', signature: '0x' })),
+          shares: keyNodes.map((key_node) => ({
+            key_node,
+            epoch: 0,
+            block,
+            sealed: '0x',
+            signature: '0x',
+          })),
         },
       ])
     return { add, open: () => collector.open() }

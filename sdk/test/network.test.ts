@@ -364,7 +364,9 @@ describe('with honest gateways', () => {
 
     const steps = [good, ...wrong].map((input) => ({ op: OP.input, a: 0, b: 0, number: 4, input }))
     const call = { address: calculator, abi: artifact('Calculator').abi, functionName: 'run' }
-    const hash = await net.walletOf(net.sample.employer.key).writeContract({ ...call, args: [steps] })
+    const hash = await net
+      .walletOf(net.sample.employer.key)
+      .writeContract({ ...call, args: [steps] })
     const verdicts = await client.judgeInputs(await client.waitForTransactionReceipt({ hash }))
     expect(verdicts.map(({ rejected }) => rejected)).toEqual([false, true, true, true])
     for (const verdict of verdicts)
@@ -669,12 +671,18 @@ async function makeLie(id: Hex, ciphertexts: Hex[], share: Json) {
     types: {
       Answer: [
         { name: 'request', type: 'bytes32' },
+        { name: 'epoch', type: 'uint32' },
         { name: 'block', type: 'uint64' },
         { name: 'contents', type: 'bytes32' },
       ],
     },
     primaryType: 'Answer',
-    message: { request: id, block: BigInt(share.block), contents: sha256(concat(digests)) },
+    message: {
+      request: id,
+      epoch: 0,
+      block: BigInt(share.block),
+      contents: sha256(concat(digests)),
+    },
   })
 }
 

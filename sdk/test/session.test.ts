@@ -40,7 +40,13 @@ const OPEN_JOB: OpenJob = {
 const HANDLE = `0x${'ab'.repeat(25)}010000000000ff`
 const GROUP = {
   ciphertexts: [toHex(0, { size: 64 })],
-  shares: answers.map(({ key_node }) => ({ key_node, block: 1, sealed: '0x', signature: '0x' })),
+  shares: answers.map(({ key_node }) => ({
+    key_node,
+    epoch: 0,
+    block: 1,
+    sealed: '0x',
+    signature: '0x',
+  })),
 }
 const READY = `${JSON.stringify({ stage: 'ready', answers: [GROUP] })}\n`
 

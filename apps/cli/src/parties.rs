@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde::Serialize;
 use veilpay_chain::{Rpc, SendError, Sender, Watcher};
-use veilpay_localnet::deployment::{self, Committee, Deployment};
+use veilpay_localnet::deployment::{self, CommitteeFile, Deployment};
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, B256, Contracts, Identity};
 
@@ -80,7 +80,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     let read_inputs = || {
         let name = args.committee.display();
         let text = fs::read_to_string(&args.committee).with_context(|| format!("cannot read {name}"))?;
-        let committee: Committee = toml::from_str(&text).with_context(|| format!("cannot use {name}"))?;
+        let committee: CommitteeFile = toml::from_str(&text).with_context(|| format!("cannot use {name}"))?;
         let blank = committee.clone().on(&args.ledger, Deployment::default());
         blank.validate().with_context(|| format!("cannot use {name}"))?;
         veilpay_node::cleartext::check_committees(&blank).with_context(|| format!("cannot use {name}"))?;

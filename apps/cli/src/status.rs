@@ -106,9 +106,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let expected = Expected { head, finalized, streams: 0, key_nodes: &[] };
         // A node is not blamed for lacking a stream to one that is down.
         let after = |group: &Group| Expected { streams: group.ready.min(group.needed), ..expected };
-        let mut operators = Group::ask(network.operator_quorum, Peer::operators(&network), expected).await;
+        let mut operators =
+            Group::ask(network.operators.threshold, Peer::operators(&network), expected).await;
         let mut key_nodes =
-            Group::ask(network.key_threshold, Peer::key_nodes(&network), after(&operators)).await;
+            Group::ask(network.key_nodes.threshold, Peer::key_nodes(&network), after(&operators)).await;
         let is_ready = |&index: &usize| key_nodes.nodes[index].state == State::Ready;
         let ready: Vec<_> = (0..key_nodes.nodes.len()).filter(is_ready).collect();
         let expected = Expected { key_nodes: &ready, ..after(&key_nodes) };

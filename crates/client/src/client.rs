@@ -69,7 +69,7 @@ impl Client {
         let keys = PublicKeys::from_bytes(&keys)?;
         let shared = Shared {
             gateways: Gateways::new(&network.gateways),
-            combiner: Arc::new(Combiner::new(&keys, network.key_threshold)?),
+            combiner: Arc::new(Combiner::new(&keys, network.key_nodes.threshold)?),
             input_key: Arc::new(InputKey::new(&keys)),
             liars: Mutex::default(),
             keys: Arc::new(keys),

@@ -121,7 +121,7 @@ impl Collector {
         combiner: &Combiner,
         judge: &mut Judge<'_>,
     ) -> Option<Result<Verified, Error>> {
-        let threshold = judge.network.key_threshold;
+        let threshold = judge.network.key_nodes.threshold;
         group.choose(threshold)?;
         let Some(subjects) = self.subjects(&group.ciphertexts) else {
             judge.convict(group, |_| true);
@@ -255,6 +255,7 @@ impl Judge<'_> {
 
     fn signed(&self, ciphertexts: &[Bytes], shares: &SealedShares) -> Option<Answer> {
         let answer = Answer {
+            epoch: shares.epoch,
             block: shares.block,
             ciphertexts: ciphertexts.iter().map(|bytes| bytes.0.clone()).collect(),
             sealed: shares.sealed.0.clone(),

@@ -118,7 +118,7 @@ async fn gather(
 fn attest(network: &Network, values: &[Opened], signatures: &[Bytes]) -> bool {
     let is_quorum = |(opened, bytes): (&Opened, &Bytes)| {
         let (signatures, []) = bytes.as_chunks::<65>() else { return false };
-        if !(network.key_threshold..=network.key_nodes.len()).contains(&signatures.len()) {
+        if !(network.key_nodes.threshold..=network.key_nodes.len()).contains(&signatures.len()) {
             return false;
         }
         let hash = plaintext_hash(network, opened.handle, opened.value);

@@ -158,7 +158,7 @@ impl<'a> DecryptSession<'a> {
         }
         // That is more unsigned garbage than all the key nodes that can be bad could account for.
         let network = self.client.network();
-        if findings.spoiled.len() > network.key_nodes.len() - network.key_threshold {
+        if findings.spoiled.len() > network.key_nodes.len() - network.key_nodes.threshold {
             self.blame(rank, Blame::Lied);
         }
         (collector, findings.verified.map(|verified| Ok(verified?)))

@@ -13,7 +13,7 @@ use veilpay_node::{
     Account, CancellationToken, Limits, Peer, PeerError, RouterExt, Server, TimeShare, http, identify_callers,
 };
 use veilpay_protocol::{
-    B256, Credential, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
+    B256, Committee, Credential, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
     wire::{self, AskCiphertexts, Call, MAX_ASK},
 };
 
@@ -40,11 +40,15 @@ fn network() -> Arc<Network> {
         deployed_at: 0,
         registrar: None,
         registrar_url: None,
-        operator_quorum: 2,
-        key_threshold: 1,
         contracts: Default::default(),
-        operators: [1, 2].map(|number| OperatorInfo { address: address(number), url: url() }).into(),
-        key_nodes: vec![KeyNodeInfo { address: address(3), sealing_key: B256::ZERO, url: url() }],
+        operators: Committee::new(
+            2,
+            [1, 2].map(|number| OperatorInfo { address: address(number), url: url() }).into(),
+        ),
+        key_nodes: Committee::new(
+            1,
+            vec![KeyNodeInfo { address: address(3), sealing_key: B256::ZERO, url: url() }],
+        ),
         gateways: vec![GatewayInfo { address: address(4), url: url() }],
     })
 }

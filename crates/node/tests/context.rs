@@ -7,7 +7,9 @@ use futures::FutureExt;
 use serde::Deserialize;
 use tempfile::TempDir;
 use veilpay_node::{Context, Meter, http, identity_file, network_file};
-use veilpay_protocol::{Address, Credential, Identity, KeyNodeInfo, Network, OperatorInfo, Platform};
+use veilpay_protocol::{
+    Address, Committee, Credential, Identity, KeyNodeInfo, Network, OperatorInfo, Platform,
+};
 
 const CONFIG: &str = r#"
     network = "network.toml"
@@ -25,10 +27,11 @@ impl Folder {
         let mut network = Network {
             chain_id: 1,
             ledger: "http://shared".into(),
-            operator_quorum: 1,
-            key_threshold: 1,
-            operators: vec![OperatorInfo { address: address(1), url: url() }],
-            key_nodes: vec![KeyNodeInfo { address: address(2), sealing_key: Default::default(), url: url() }],
+            operators: Committee::new(1, vec![OperatorInfo { address: address(1), url: url() }]),
+            key_nodes: Committee::new(
+                1,
+                vec![KeyNodeInfo { address: address(2), sealing_key: Default::default(), url: url() }],
+            ),
             ..Network::default()
         };
         network.contracts = Platform::derive(&network, Address::ZERO).contracts;

@@ -151,6 +151,7 @@ pub(crate) mod typed {
 
         struct Answer {
             bytes32 request;
+            uint32 epoch;
             uint64 block;
             bytes32 contents;
         }

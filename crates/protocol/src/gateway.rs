@@ -90,7 +90,9 @@ pub struct AnswerGroup {
 /// The rest of a [`wire::Answer`](crate::wire::Answer).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedShares {
+    /// Its seat in `epoch`.
     pub key_node: u8,
+    pub epoch: u32,
     /// The finalized block that the key node signed into its answer.
     pub block: u64,
     pub sealed: Bytes,

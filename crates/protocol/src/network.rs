@@ -6,13 +6,13 @@ use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain};
 use serde::{Deserialize, Serialize};
 
-use crate::Platform;
+use crate::{Committee, Platform};
 
 /// Sets of committee members fit in one machine word.
 pub(crate) const MAX_COMMITTEE: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(from = "NetworkFile", into = "NetworkFile")]
 pub struct Network {
     pub chain_id: u64,
     /// The JSON-RPC endpoint for those who have none of their own. A ledger with replicas has several, with
@@ -20,25 +20,79 @@ pub struct Network {
     pub ledger: String,
     /// No block before this one holds an event of the contracts.
     pub deployed_at: u64,
-    pub operator_quorum: usize,
-    pub key_threshold: usize,
-    // Off by default. Gain: quotas keep a stranger's work behind payslips; `Committee` in devnet/localnet has
+    // Off by default. Gain: quotas keep a stranger's work behind payslips; `CommitteeFile` in devnet/localnet has
     // the figures. Why off: somebody has to say who is an employer. Turn on: in the committee's file, for any
     // network that strangers can reach. This field only repeats what was deployed. See journal/best-effort.md
     // and journal/bugs/free-sponsors.md.
     /// The account that gives out quotas. With none, every program is covered.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registrar: Option<Address>,
     // Off by default. Gain: sponsors get a quota by asking, with no person involved. Not measured. Why off:
     // so does any stranger, who can then hold up payslips. Turn on: only for trials and private networks. See
     // journal/bugs/free-sponsors.md.
     /// Where it can be asked for a quota, if it grants on request.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registrar_url: Option<String>,
     pub contracts: Contracts,
-    pub operators: Vec<OperatorInfo>,
-    pub key_nodes: Vec<KeyNodeInfo>,
+    pub operators: Committee<OperatorInfo>,
+    pub key_nodes: Committee<KeyNodeInfo>,
     pub gateways: Vec<GatewayInfo>,
+}
+
+/// A [`Network`] as it is written down. It lists the members of epoch 0.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NetworkFile {
+    chain_id: u64,
+    ledger: String,
+    deployed_at: u64,
+    operator_quorum: usize,
+    key_threshold: usize,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    registrar: Option<Address>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    registrar_url: Option<String>,
+    contracts: Contracts,
+    operators: Vec<OperatorInfo>,
+    key_nodes: Vec<KeyNodeInfo>,
+    gateways: Vec<GatewayInfo>,
+}
+
+impl From<NetworkFile> for Network {
+    fn from(file: NetworkFile) -> Self {
+        let NetworkFile {
+            chain_id, ledger, deployed_at, registrar, registrar_url, contracts, gateways, ..
+        } = file;
+        let operators = Committee::new(file.operator_quorum, file.operators);
+        let key_nodes = Committee::new(file.key_threshold, file.key_nodes);
+        Self {
+            chain_id,
+            ledger,
+            deployed_at,
+            registrar,
+            registrar_url,
+            contracts,
+            operators,
+            key_nodes,
+            gateways,
+        }
+    }
+}
+
+impl From<Network> for NetworkFile {
+    fn from(network: Network) -> Self {
+        Self {
+            chain_id: network.chain_id,
+            ledger: network.ledger,
+            deployed_at: network.deployed_at,
+            operator_quorum: network.operators.threshold,
+            key_threshold: network.key_nodes.threshold,
+            registrar: network.registrar,
+            registrar_url: network.registrar_url,
+            contracts: network.contracts,
+            operators: network.operators.members,
+            key_nodes: network.key_nodes.members,
+            gateways: network.gateways,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,8 +166,8 @@ impl Network {
     }
 
     pub fn validate(&self) -> Result<(), NetworkError> {
-        Self::check_committee("operators", self.operator_quorum, self.operators.len())?;
-        Self::check_committee("key nodes", self.key_threshold, self.key_nodes.len())?;
+        Self::check_committee("operators", self.operators.threshold, self.operators.len())?;
+        Self::check_committee("key nodes", self.key_nodes.threshold, self.key_nodes.len())?;
         let mut seen = HashSet::new();
         let operators = self.operators.iter().map(|operator| operator.address);
         let mut members = operators.chain(self.key_nodes.iter().map(|node| node.address));

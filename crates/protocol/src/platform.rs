@@ -66,7 +66,7 @@ impl Platform {
         let operators: Vec<_> = network.operators.iter().map(|operator| operator.address).collect();
         let key_nodes: Vec<_> = network.key_nodes.iter().map(|node| node.address).collect();
         let sealing_keys: Vec<_> = network.key_nodes.iter().map(|node| node.sealing_key).collect();
-        let [quorum, threshold] = [network.operator_quorum, network.key_threshold].map(U256::from);
+        let [quorum, threshold] = [network.operators.threshold, network.key_nodes.threshold].map(U256::from);
         let (size, registrar) = (U256::from(key_nodes.len()), network.registrar.unwrap_or_default());
 
         create!(committees = "Committees"(operators, quorum, key_nodes, sealing_keys, threshold),

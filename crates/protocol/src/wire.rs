@@ -135,6 +135,8 @@ pub enum HandleState {
 /// One key node's part of a decryption.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
+    /// The key nodes' epoch. Shares of different epochs do not combine.
+    pub epoch: u32,
     /// A finalized block at which the key node saw that the reader is allowed. For a request on the ledger, it
     /// is the request's block. Honest answers to one direct request may name different blocks.
     pub block: u64,
@@ -156,8 +158,9 @@ impl Answer {
         ciphertexts: Vec<Bytes>,
         sealed: Bytes,
     ) -> Self {
-        let signature = key_node.sign(Self::signing_hash(network, id, block, &ciphertexts, &sealed));
-        Self { block, ciphertexts, sealed, signature }
+        let epoch = network.key_nodes.epoch;
+        let signature = key_node.sign(Self::signing_hash(network, id, epoch, block, &ciphertexts, &sealed));
+        Self { epoch, block, ciphertexts, sealed, signature }
     }
 
     /// About what it takes on the wire.
@@ -165,22 +168,23 @@ impl Answer {
         size_of::<Self>() + self.ciphertexts.iter().chain([&self.sealed]).map(Bytes::len).sum::<usize>()
     }
 
-    /// The index of the key node that gave this answer to request `id`, if one did.
+    /// The index of the key node that gave this answer to request `id`, if one did so in the epoch of `network`.
     pub fn signer(&self, network: &Network, id: RequestId) -> Option<usize> {
-        let hash = Self::signing_hash(network, id, self.block, &self.ciphertexts, &self.sealed);
-        network.key_node_index(self.signature.signer(hash)?)
+        let hash = Self::signing_hash(network, id, self.epoch, self.block, &self.ciphertexts, &self.sealed);
+        network.key_node_index(self.signature.signer(hash)?).filter(|_| self.epoch == network.key_nodes.epoch)
     }
 
     fn signing_hash(
         network: &Network,
         id: RequestId,
+        epoch: u32,
         block: u64,
         ciphertexts: &[Bytes],
         sealed: &Bytes,
     ) -> B256 {
         let digests: Vec<u8> =
             ciphertexts.iter().chain([sealed]).flat_map(|part| Digest::of(part).0.0).collect();
-        let message = typed::Answer { request: id, block, contents: Digest::of(&digests).0 };
+        let message = typed::Answer { request: id, epoch, block, contents: Digest::of(&digests).0 };
         network.signing_hash(network.contracts.decryption, &message)
     }
 }

@@ -2,9 +2,9 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use veilpay_protocol::{
-    Address, Approval, B256, BatchId, Contracts, Credential, Digest, Fold, Handle, Identity, KeyNodeInfo,
-    Network, OperatorInfo, Partner, Request, RequestError, Signature, SignedRequest, SignedVotes, Via, Vote,
-    checkpoint::Endorsement, plaintext_hash, wire::Answer,
+    Address, Approval, B256, BatchId, Committee, Contracts, Credential, Digest, Fold, Handle, Identity,
+    KeyNodeInfo, Network, OperatorInfo, Partner, Request, RequestError, Signature, SignedRequest,
+    SignedVotes, Via, Vote, checkpoint::Endorsement, plaintext_hash, wire::Answer,
 };
 
 const WORD: B256 = B256::repeat_byte(1);
@@ -14,16 +14,14 @@ fn network(chain_id: u64, deployment: u8, address: Address) -> Network {
     let contract = Address::repeat_byte(deployment);
     Network {
         chain_id,
-        operator_quorum: 1,
-        key_threshold: 1,
         contracts: Contracts {
             committees: contract,
             checkpoints: contract,
             decryption: contract,
             ..Contracts::default()
         },
-        operators: vec![OperatorInfo { address, url: String::new() }],
-        key_nodes: vec![KeyNodeInfo { address, sealing_key: WORD, url: String::new() }],
+        operators: Committee::new(1, vec![OperatorInfo { address, url: String::new() }]),
+        key_nodes: Committee::new(1, vec![KeyNodeInfo { address, sealing_key: WORD, url: String::new() }]),
         ..Network::default()
     }
 }
@@ -122,4 +120,14 @@ fn an_answer_cannot_be_moved_to_another_block() {
     let answer = Answer::sign(&home, &signer, WORD, 7, Vec::new(), WORD.to_vec().into());
     assert_eq!(answer.signer(&home, WORD), Some(0));
     assert_eq!(Answer { block: 8, ..answer }.signer(&home, WORD), None);
+}
+
+#[test]
+fn an_answer_counts_only_in_the_epoch_that_it_was_signed_for() {
+    let signer = Identity::from_secret(&[1; 32]).unwrap();
+    let (first, mut next) = (network(1, 1, signer.address()), network(1, 1, signer.address()));
+    next.key_nodes.epoch = 3;
+    let answer = Answer::sign(&next, &signer, WORD, 7, Vec::new(), WORD.to_vec().into());
+    assert_eq!([&first, &next].map(|network| answer.signer(network, WORD)), [None, Some(0)]);
+    assert_eq!(Answer { epoch: 0, ..answer }.signer(&first, WORD), None);
 }

@@ -8,13 +8,13 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use veilpay_chain::{SendError, Sender, Tag, Tx};
 use veilpay_protocol::{
-    Contracts, GatewayInfo, KeyNodeInfo, Network, OperatorInfo, Platform, abi::Create2Factory,
+    Committee, Contracts, GatewayInfo, KeyNodeInfo, Network, OperatorInfo, Platform, abi::Create2Factory,
 };
 
 /// The committee file: every party's public half and URL. It holds no secret.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-pub struct Committee {
+pub struct CommitteeFile {
     pub operator_quorum: usize,
     pub key_threshold: usize,
     // Off by default. Gain: with quotas, a stranger's work is best effort and waits behind payslips. In
@@ -36,7 +36,7 @@ pub struct Committee {
     pub gateways: Vec<GatewayInfo>,
 }
 
-impl Committee {
+impl CommitteeFile {
     /// The network of these members and `deployment`'s contracts.
     pub fn on(self, ledger: &str, deployment: Deployment) -> Network {
         let Self { operator_quorum, key_threshold, registrar, registrar_url, operators, key_nodes, gateways } =
@@ -47,13 +47,11 @@ impl Committee {
             chain_id,
             ledger,
             deployed_at,
-            operator_quorum,
-            key_threshold,
             registrar,
             registrar_url,
             contracts,
-            operators,
-            key_nodes,
+            operators: Committee::new(operator_quorum, operators),
+            key_nodes: Committee::new(key_threshold, key_nodes),
             gateways,
         }
     }
@@ -80,7 +78,7 @@ const GAS_PER_CODE_BYTE: usize = 250;
 const GAS_PER_ARGUMENT_BYTE: usize = 1_500;
 
 /// Deploys the contracts, and returns once they are final. Anyone can verify that the deployer kept no power.
-pub async fn deploy(deployer: &Sender, committee: &Committee) -> Result<Deployment> {
+pub async fn deploy(deployer: &Sender, committee: &CommitteeFile) -> Result<Deployment> {
     let blank = committee.clone().on("", Deployment::default());
     blank.validate()?;
     let send = async |tx| deployer.send(tx).await.context("cannot deploy a contract");

@@ -17,7 +17,7 @@ pub struct Options {
     pub key_nodes: usize,
     pub key_threshold: usize,
     pub gateways: usize,
-    // Off by default. Gain: quotas; `Committee` has the figures. Why off: most tests need none, and each
+    // Off by default. Gain: quotas; `CommitteeFile` has the figures. Why off: most tests need none, and each
     // sponsor would have to get one. Turn on: to test quotas. `veilpay up` does. See journal/best-effort.md.
     pub registrar: Registrar,
     // Off by default. Gain: operations have their full cost, which at payday is 58 cores of each operator.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
-use crate::{Ledger, Localnet, Options, Ports, Registrar, Role, deployment::Committee};
+use crate::{Ledger, Localnet, Options, Ports, Registrar, Role, deployment::CommitteeFile};
 
 /// What the ledger's replicas know each other by.
 pub(crate) const REPLICAS_SECRET: &str = "ledger-secret.key";
@@ -261,12 +261,12 @@ impl Plan {
     }
 
     /// The members at their advertised URLs, or at those that `detours` gives.
-    pub(crate) fn committee(&self, detours: &BTreeMap<NodeId, String>) -> Committee {
+    pub(crate) fn committee(&self, detours: &BTreeMap<NodeId, String>) -> CommitteeFile {
         let members = |role| {
             let url = |node: &NodePlan| detours.get(&node.id).unwrap_or(&node.url).clone();
             self.nodes_of(role).map(move |node| (&node.identity, node.identity.address(), url(node)))
         };
-        Committee {
+        CommitteeFile {
             operator_quorum: self.options.operator_quorum,
             key_threshold: self.options.key_threshold,
             registrar: match self.options.registrar {
@@ -292,7 +292,7 @@ impl Plan {
 /// The ledger fixes a network's committees and their keys, but not their URLs. This writes nothing.
 fn check_same(dir: &Path, old: &Network, new: &Options) -> Result<()> {
     let name = dir.display();
-    let sizes = [old.operator_quorum, old.operators.len(), old.key_threshold, old.key_nodes.len()];
+    let sizes = [old.operators.threshold, old.operators.len(), old.key_nodes.threshold, old.key_nodes.len()];
     let [quorum, operators, threshold, key_nodes] = sizes;
     ensure!(
         sizes == [new.operator_quorum, new.operators, new.key_threshold, new.key_nodes],

@@ -13,8 +13,8 @@ use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
 use veilpay_protocol::stream::Shares;
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{
-    Address, B256, Block, ChainUpdate, Class, Event, Grantor, Handle, Identity, KeyNodeInfo, Network,
-    OperatorInfo, PermanentGrant, Platform, Program, Request, Signature,
+    Address, B256, Block, ChainUpdate, Class, Committee, Event, Grantor, Handle, Identity, KeyNodeInfo,
+    Network, OperatorInfo, PermanentGrant, Platform, Program, Request, Signature,
 };
 
 use crate::{Gateway, Settings, api};
@@ -30,10 +30,8 @@ pub fn idle_gateway() -> (Arc<Gateway>, TempDir) {
     let mut network = Network {
         chain_id: 1,
         ledger: "http://127.0.0.1:1".into(),
-        operator_quorum: 1,
-        key_threshold: 3,
-        operators: vec![OperatorInfo { address: address(1), url: String::new() }],
-        key_nodes: (2..6).map(key_node).collect(),
+        operators: Committee::new(1, vec![OperatorInfo { address: address(1), url: String::new() }]),
+        key_nodes: Committee::new(3, (2..6).map(key_node).collect()),
         ..Network::default()
     };
     network.contracts = Platform::derive(&network, Address::ZERO).contracts;
@@ -110,8 +108,13 @@ async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_a
     }
 
     let (id, signature) = (call.request.id(&gateway.ctx.network), Signature(Default::default()));
-    let answer =
-        Answer { block: 0, ciphertexts: vec![vec![0; 64].into()], sealed: vec![0; 100].into(), signature };
+    let answer = Answer {
+        epoch: 0,
+        block: 0,
+        ciphertexts: vec![vec![0; 64].into()],
+        sealed: vec![0; 100].into(),
+        signature,
+    };
     gateway.pool(|pool, now_ms| {
         for key_node in 0..4 {
             pool.on_stream(key_node, Class::Awaited, true);

@@ -29,7 +29,7 @@ impl Sealer {
         share: KeyShare,
         bounds: Bounds,
     ) -> Result<Self, Error> {
-        let combiner = Combiner::new(keys, network.key_threshold)?;
+        let combiner = Combiner::new(keys, network.key_nodes.threshold)?;
         let capacity = NonZeroUsize::new(bounds.ciphertexts).unwrap_or(NonZeroUsize::MIN);
         Ok(Self { network, identity, share, combiner, partials: Mutex::new(LruCache::new(capacity)) })
     }

@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use tokio::task::JoinHandle;
 use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
 use veilpay_ledger::{Args, Fate, Ledger};
-use veilpay_localnet::deployment::{Committee, deploy};
+use veilpay_localnet::deployment::{CommitteeFile, deploy};
 use veilpay_node::{Context, NodeConfig, identity_file, network_file};
 use veilpay_protocol::abi::KeyGeneration::{
     attemptCall, dealCall, dealingOfCall, dealtAtCall, publicKeysCall,
@@ -68,7 +68,7 @@ impl Site {
             sealing_key: node.sealing_key(),
             url: NOWHERE.into(),
         };
-        let committee = Committee {
+        let committee = CommitteeFile {
             registrar: None,
             registrar_url: None,
             operator_quorum: 1,

@@ -52,7 +52,7 @@ async fn submit(operator: &Operator) -> Infallible {
         }
     };
     let sender = Sender::new(&watcher, operator.ctx.identity.clone());
-    let (gas_each, most) = gas_and_count(network.operator_quorum);
+    let (gas_each, most) = gas_and_count(network.operators.threshold);
     loop {
         sleep(POLL).await;
         keep_evidence(operator);

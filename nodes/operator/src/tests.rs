@@ -5,7 +5,7 @@ use std::{fs, net::TcpListener};
 use tokio::time::sleep;
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{
-    Address, B256, Class, KeyNodeInfo, Network, OperatorInfo, Platform, stream::WantResults,
+    Address, B256, Class, Committee, KeyNodeInfo, Network, OperatorInfo, Platform, stream::WantResults,
 };
 
 use super::*;
@@ -23,10 +23,8 @@ async fn a_streams_read_that_fails_stops_the_operator_with_an_error_and_costs_no
     let mut network = Network {
         chain_id: 1,
         ledger: "http://127.0.0.1:1".into(),
-        operator_quorum: 1,
-        key_threshold: 1,
-        operators: vec![OperatorInfo { address, url: String::new() }],
-        key_nodes: vec![key_node],
+        operators: Committee::new(1, vec![OperatorInfo { address, url: String::new() }]),
+        key_nodes: Committee::new(1, vec![key_node]),
         ..Network::default()
     };
     network.contracts = Platform::derive(&network, Address::ZERO).contracts;

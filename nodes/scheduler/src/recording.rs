@@ -47,7 +47,7 @@ impl Recording {
         Self {
             index: index as u64,
             operators: network.operators.len() as u64,
-            quorum: network.operator_quorum,
+            quorum: network.operators.threshold,
             head: 0,
             duties: BTreeMap::new(),
             finalized: VecDeque::new(),

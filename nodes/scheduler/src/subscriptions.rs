@@ -44,7 +44,7 @@ impl Subscriptions {
     pub fn new(network: &Network, class: Class) -> Self {
         Self {
             class,
-            key_nodes_for_demand: (network.key_nodes.len() - network.key_threshold + 1) as u32,
+            key_nodes_for_demand: (network.key_nodes.len() - network.key_nodes.threshold + 1) as u32,
             wanted: HashMap::default(),
             subscribers: BTreeMap::new(),
             last_serial: 0,

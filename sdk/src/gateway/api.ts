@@ -59,7 +59,13 @@ const decryptUpdate = object({
     object({
       ciphertexts: list(hex),
       shares: list(
-        object({ key_node: number, block: orNull(number), sealed: hex, signature: hex }),
+        object({
+          key_node: number,
+          epoch: number,
+          block: orNull(number),
+          sealed: hex,
+          signature: hex,
+        }),
       ),
     }),
   ),

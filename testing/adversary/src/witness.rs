@@ -54,9 +54,9 @@ impl Witness {
             decryption: network.contracts.decryption,
             checkpoints: network.contracts.checkpoints,
             operators: network.operators.iter().map(|operator| operator.address).collect(),
-            operator_quorum: network.operator_quorum as u8,
+            operator_quorum: network.operators.threshold as u8,
             key_nodes: network.key_nodes.iter().map(|node| node.address).collect(),
-            key_threshold: network.key_threshold as u8,
+            key_threshold: network.key_nodes.threshold as u8,
         }));
         let mut watching = JoinSet::new();
         let recorded = Arc::default();
@@ -105,7 +105,7 @@ impl Witness {
         let operators: Vec<_> = operator_urls.iter().map(Peer::new).collect();
         let fetch = |operator: usize, batch, timeout| manifest::fetch(&operators[operator], batch, timeout);
         let save = |batch, digests| self.recorder.record(Record::Manifest { batch, digests });
-        gather_manifests(roots, operators.len(), self.network.operator_quorum, fetch, save).await;
+        gather_manifests(roots, operators.len(), self.network.operators.threshold, fetch, save).await;
         Ok(())
     }
 

@@ -167,7 +167,7 @@ const MESSAGES = {
     'address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry,bytes32[][] grants,bool viaLedger,bool isFolded',
   ],
   Plaintext: ['decryption', 'bytes32 handle,int256 value'],
-  Answer: ['decryption', 'bytes32 request,uint64 block,bytes32 contents'],
+  Answer: ['decryption', 'bytes32 request,uint32 epoch,uint64 block,bytes32 contents'],
   Credential: ['committees', 'address callee,uint64 expiry'],
   Checkpoint: ['checkpoints', 'uint64 batch,bytes32 root'],
   Votes: ['checkpoints', 'bytes32 hash'],

@@ -83,7 +83,13 @@ const oneOf = <T extends object>(variants: { [K in keyof T]: Codec<T[K]> }): Cod
 const handles = list(bytes)
 const votes = list(struct({ handle: bytes, digest: bytes }))
 const signedVotes = struct({ votes, signature: bytes })
-const answer = struct({ block: number, ciphertexts: list(bytes), sealed: bytes, signature: bytes })
+const answer = struct({
+  epoch: number,
+  block: number,
+  ciphertexts: list(bytes),
+  sealed: bytes,
+  signature: bytes,
+})
 
 const signedRequest = struct({
   reader: bytes,

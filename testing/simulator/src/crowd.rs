@@ -19,7 +19,7 @@ impl World {
     /// One key node takes its share of the crowd and answers nothing, so some reads need the one that was left out.
     pub fn crowd(&mut self) {
         let has_room = self.gateways.iter().all(|it| !it.is_tiny);
-        if !has_room || self.key_nodes.len() == self.network.key_threshold {
+        if !has_room || self.key_nodes.len() == self.network.key_nodes.threshold {
             return;
         }
         let silent = self.rng.gen_range(0..self.key_nodes.len());

@@ -62,7 +62,7 @@ impl World {
         let signers: BTreeSet<_> = signatures
             .filter_map(|signature| Endorsement { batch, root, signature }.endorser(&self.network))
             .collect();
-        assert!(signers.len() >= self.network.operator_quorum, "{batch} was submitted without a quorum");
+        assert!(signers.len() >= self.network.operators.threshold, "{batch} was submitted without a quorum");
         self.check_root(batch, root);
     }
 
@@ -143,7 +143,7 @@ impl World {
             |signed: &SignedRequest| list.may_read(signed).filter(|_| signed.request.expiry == u64::MAX);
         for read in &self.readers.reads {
             let is_owed = access(&read.signed).is_some() || list.requested_at.contains_key(&read.id);
-            if is_owed && read.have.len() < self.network.key_threshold {
+            if is_owed && read.have.len() < self.network.key_nodes.threshold {
                 return Some(format!("no gateway has served request {}", read.id));
             }
         }

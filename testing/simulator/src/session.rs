@@ -102,7 +102,7 @@ impl World {
             assert!(right.eq(group.ciphertexts.iter().map(|it| it.0.clone())), "a gateway mixed up answers");
             read.have.extend(group.shares.iter().map(|shares| shares.key_node));
         }
-        let is_served = read.have.len() >= self.network.key_threshold;
+        let is_served = read.have.len() >= self.network.key_nodes.threshold;
         let is_on_ledger =
             self.ledger.access_at(self.ledger.tips().head.hash).requested_at.contains_key(&read.id);
         self.counts.add(

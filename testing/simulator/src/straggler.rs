@@ -144,7 +144,7 @@ impl World {
     }
 
     fn silence_spare_operators(&mut self) {
-        self.operators[self.network.operator_quorum..]
+        self.operators[self.network.operators.threshold..]
             .iter_mut()
             .for_each(|it| it.conduct = Conduct::Withholds);
     }

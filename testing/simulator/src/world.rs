@@ -4,7 +4,9 @@ use std::{cell::Cell, collections::BTreeMap, iter::Sum, rc::Rc};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use veilpay_protocol::{Address, B256, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
+use veilpay_protocol::{
+    Address, B256, Committee, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
+};
 
 use crate::{
     bad_gateway::BadGateway,
@@ -155,21 +157,21 @@ impl World {
             deployed_at: 0,
             registrar: None,
             registrar_url: None,
-            operator_quorum: quorum,
-            key_threshold: KEY_THRESHOLD,
             contracts: Contracts::default(),
-            operators: identities
-                .iter()
-                .map(|it| OperatorInfo { address: it.address(), url: String::new() })
-                .collect(),
-            key_nodes: vec![
-                KeyNodeInfo {
-                    address: Address::ZERO,
-                    sealing_key: B256::ZERO,
-                    url: String::new()
-                };
-                key_nodes
-            ],
+            operators: Committee::new(
+                quorum,
+                identities
+                    .iter()
+                    .map(|it| OperatorInfo { address: it.address(), url: String::new() })
+                    .collect(),
+            ),
+            key_nodes: Committee::new(
+                KEY_THRESHOLD,
+                vec![
+                    KeyNodeInfo { address: Address::ZERO, sealing_key: B256::ZERO, url: String::new() };
+                    key_nodes
+                ],
+            ),
             gateways: vec![GatewayInfo { address: Address::ZERO, url: String::new() }; GATEWAYS + 1],
         });
 

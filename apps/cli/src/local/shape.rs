@@ -118,8 +118,8 @@ impl Shape {
         let mut ledger_nodes = 1;
         if let Some(old) = Plan::earlier_network(dir)? {
             (options.gateways, ledger_nodes) = (old.gateways.len(), old.ledger.split(',').count());
-            (options.operators, options.operator_quorum) = (old.operators.len(), old.operator_quorum);
-            (options.key_nodes, options.key_threshold) = (old.key_nodes.len(), old.key_threshold);
+            (options.operators, options.operator_quorum) = (old.operators.len(), old.operators.threshold);
+            (options.key_nodes, options.key_threshold) = (old.key_nodes.len(), old.key_nodes.threshold);
             options.registrar = old.registrar.map_or(Registrar::None, |_| Registrar::OnRequest);
         }
         let fewest_safe = |size: usize| size * 2 / 3 + 1;

@@ -73,15 +73,20 @@ pub struct Thawed {
 
 impl Thawed {
     pub fn unpack(name: &str) -> Self {
-        let (frozen, dir) = (checkout().join("testing/frozen/b170554").join(name), tempfile::tempdir().unwrap());
-        let tar = Command::new("tar").arg("-xf").arg(frozen.with_extension("tar.xz")).current_dir(&dir).status();
+        let (frozen, dir) =
+            (checkout().join("testing/frozen/b170554").join(name), tempfile::tempdir().unwrap());
+        let tar =
+            Command::new("tar").arg("-xf").arg(frozen.with_extension("tar.xz")).current_dir(&dir).status();
         assert!(tar.unwrap().success());
         // The folders were made under a clock that was set back. Until the machine that made them restarts, these
         // notes would have the ledger take today's date for a leap.
         for replica in 0..3 {
             _ = fs::remove_file(dir.path().join(format!(".veilpay/ledger-{replica:02}/data/clock")));
         }
-        Self { dir, expected: serde_json::from_slice(&fs::read(frozen.with_extension("json")).unwrap()).unwrap() }
+        Self {
+            dir,
+            expected: serde_json::from_slice(&fs::read(frozen.with_extension("json")).unwrap()).unwrap(),
+        }
     }
 
     pub fn dir(&self) -> &Path {
@@ -121,7 +126,8 @@ impl Thawed {
         assert_eq!(self.savings(client).await, jar.sum);
         let total = client.rpc().call(revealed.address, &Tally::totalCall {}, Tag::Latest).await.unwrap();
         assert_eq!(total, I256::unchecked_from(revealed.sum));
-        let sealed = client.rpc().call(revealed.address, &Tally::sealedTotalCall {}, Tag::Latest).await.unwrap();
+        let sealed =
+            client.rpc().call(revealed.address, &Tally::sealedTotalCall {}, Tag::Latest).await.unwrap();
         let opened = client.decrypt_public(&[Handle(sealed)]).timeout(PATIENCE).await.unwrap();
         assert_eq!(opened.decrypted.values[0].value, revealed.sum);
     }
@@ -135,7 +141,8 @@ impl Thawed {
             self.use_the_apps(client),
         );
         self.compare(&self.expected.sequel).await;
-        let advance = veilpay(self.dir(), &format!("advance 99.99 --payroll {boss} --key ann.key --json")).await;
+        let advance =
+            veilpay(self.dir(), &format!("advance 99.99 --payroll {boss} --key ann.key --json")).await;
         assert_eq!(advance.json()["headroom"], "400.01");
     }
 
@@ -207,7 +214,8 @@ async fn a_released_network_with_three_ledger_nodes_opens_whole_and_only_a_lost_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_network_on_anvil_opens_whole() {
-    let (thawed, group, mut ports) = (Thawed::unpack("anvil"), ProcessGroup::new().unwrap(), Ports::new("anvil"));
+    let (thawed, group, mut ports) =
+        (Thawed::unpack("anvil"), ProcessGroup::new().unwrap(), Ports::new("anvil"));
     let (address, mut anvil) = (ports.take().unwrap(), tool("anvil"));
     anvil.args(["--block-time", "0.25", "--slots-in-an-epoch", "3", "--gas-limit", "2000000000", "--quiet"]);
     anvil.args(["--port", &address.port().to_string(), "--load-state"]).arg(thawed.dir().join("anvil.json"));

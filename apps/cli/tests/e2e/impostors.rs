@@ -82,7 +82,7 @@ async fn nodes_and_clients_refuse_a_network_whose_deployer_kept_power() {
         (|network| network.operators[3].address = Address::repeat_byte(9), "`committees`"),
         (|network| network.key_nodes[3].address = Address::repeat_byte(9), "`committees`"),
         (|network| network.key_nodes[3].sealing_key = B256::repeat_byte(9), "`committees`"),
-        (|network| network.key_threshold += 1, "`committees`"),
+        (|network| network.key_nodes.threshold += 1, "`committees`"),
         (|network| network.registrar = Some(network.contracts.factory), "`executor`"),
         (|network| network.deployed_at += 1_000, "`deployed_at`"),
     ];

@@ -82,7 +82,7 @@ async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_r
         key.open_answer(&id, index, &answer.sealed).unwrap()
     };
     let shares: Vec<_> = (0..).zip(&answers).map(open).collect();
-    let combiner = Combiner::new(firm.client.public_keys(), net.network().key_threshold).unwrap();
+    let combiner = Combiner::new(firm.client.public_keys(), net.network().key_nodes.threshold).unwrap();
     let expected = split(firm.people[0].salary.0 + firm.people[0].bonus.0, 0).gross.0;
     assert!(combiner.combine(&id, &subjects, &shares).unwrap()[0].is(expected));
 }

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 use veilpay_chain::{Rpc, Sender, Tag, Tx};
 use veilpay_localnet::{
-    Ledger, NodeId, Options, Plan, Ports, Process, ProcessGroup, Registrar, deployment::Committee,
+    Ledger, NodeId, Options, Plan, Ports, Process, ProcessGroup, Registrar, deployment::CommitteeFile,
 };
 use veilpay_node::{http, identity_file, network_file};
 use veilpay_protocol::{Address, B256, Network};
@@ -187,15 +187,14 @@ async fn fail_after_sending(net: &TestNet, method: &'static str) {
 }
 
 pub fn write_committee(net: &TestNet) {
-    let Network { operator_quorum, key_threshold, operators, key_nodes, gateways, .. } =
-        Network::clone(net.network());
-    let committee = Committee {
-        operator_quorum,
-        key_threshold,
+    let Network { operators, key_nodes, gateways, .. } = Network::clone(net.network());
+    let committee = CommitteeFile {
+        operator_quorum: operators.threshold,
+        key_threshold: key_nodes.threshold,
         registrar: None,
         registrar_url: None,
-        operators,
-        key_nodes,
+        operators: operators.members,
+        key_nodes: key_nodes.members,
         gateways,
     };
     fs::write(net.plan().dir().join("committee.toml"), toml::to_string(&committee).unwrap()).unwrap();

@@ -22,7 +22,7 @@ use veilpay_protocol::gateway::{
     AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptUpdate, Problem, ProblemKind, SealedShares, Stage,
 };
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
+use veilpay_protocol::{Committee, GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
 
 pub const VALUE: u64 = 123_456;
 /// The ledger starts here, and makes a block whenever it has been asked who may read.
@@ -91,8 +91,7 @@ impl World {
         };
         let mut network = Network {
             chain_id: 1,
-            key_threshold: 9,
-            key_nodes: key_nodes.iter().map(info).collect(),
+            key_nodes: Committee::new(9, key_nodes.iter().map(info).collect()),
             ..Network::default()
         };
         network.contracts = Platform::derive(&network, Address::ZERO).contracts;
@@ -137,7 +136,7 @@ impl World {
             Answer::sign(&self.network, signer, id, 1, vec![ciphertext.0.clone()], sealed.into());
         AnswerGroup {
             ciphertexts: vec![ciphertext.clone()],
-            shares: vec![SealedShares { key_node, block, sealed: sealed.into(), signature }],
+            shares: vec![SealedShares { key_node, epoch: 0, block, sealed: sealed.into(), signature }],
         }
     }
 

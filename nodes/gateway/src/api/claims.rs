@@ -150,7 +150,7 @@ impl Claims {
         request: Arc<Request>,
         mut subscription: Subscription,
     ) -> Result<Arc<Opened>, Problem> {
-        let (id, threshold) = (subscription.id(), self.gateway.ctx.network.key_threshold);
+        let (id, threshold) = (subscription.id(), self.gateway.ctx.network.key_nodes.threshold);
         let mut groups: Vec<AnswerGroup> = Vec::new();
         while let Some(update) = subscription.next().await.transpose()? {
             for new in update.answers {
@@ -187,7 +187,7 @@ impl Claims {
             let call = KeyGeneration::publicKeysCall {};
             let keys = rpc.call(ctx.network.contracts.key_generation, &call, Tag::Finalized).await;
             let keys = PublicKeys::from_bytes(&keys.map_err(unavailable)?).map_err(unavailable)?;
-            Combiner::new(&keys, ctx.network.key_threshold).map_err(unavailable)
+            Combiner::new(&keys, ctx.network.key_nodes.threshold).map_err(unavailable)
         };
         self.combiner.get_or_try_init(fetch).await
     }
@@ -214,7 +214,7 @@ impl Claims {
             .map(async |(peer, info)| (info.address, peer.call(claim, CALL_TIMEOUT).await))
             .collect();
         let (mut signed, mut busy) = (Vec::new(), 0);
-        while signed.len() + replies.len() >= network.key_threshold
+        while signed.len() + replies.len() >= network.key_nodes.threshold
             && let Some((key_node, reply)) = replies.next().await
         {
             match reply {
@@ -224,14 +224,14 @@ impl Claims {
                 Ok(Err(ClaimRefusal::Busy)) => busy += 1,
                 _ => {}
             }
-            if signed.len() == network.key_threshold {
+            if signed.len() == network.key_nodes.threshold {
                 let quorum =
                     |at| Signature::concatenate(signed.iter().map(|(signer, all)| (*signer, all[at])));
                 return Ok(ClaimReply { signatures: (0..hashes.len()).map(quorum).collect() });
             }
         }
         // A reason is passed on only if more key nodes give it than can be bad.
-        Err(if busy > network.key_nodes.len() - network.key_threshold {
+        Err(if busy > network.key_nodes.len() - network.key_nodes.threshold {
             rate_limited("the key nodes have too many claims", 200)
         } else {
             Problem::new(ProblemKind::TooFewKeyNodes, format!("only {} key nodes signed", signed.len()))

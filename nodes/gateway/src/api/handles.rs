@@ -63,7 +63,8 @@ impl Handles {
 
     pub async fn status(&self, handle: Handle) -> HandleStatus {
         let reports = self.survey(handle).await;
-        let (quorum, finalized) = (self.gateway.ctx.network.operator_quorum, self.gateway.status().finalized);
+        let (quorum, finalized) =
+            (self.gateway.ctx.network.operators.threshold, self.gateway.status().finalized);
         let mut status = judge(handle, &reports, quorum, finalized);
         if status.stage == HandleStage::Unknown {
             // This gateway may have lost the ledger too. If it cannot be asked, any block may be final by now.
@@ -96,7 +97,7 @@ impl Handles {
         while let Ok(Some((index, report))) = timeout_at(deadline, replies.next()).await {
             reports[index] = report;
             let leader = leading(&states_of(&reports));
-            if leader.is_some_and(|(votes, _)| votes >= self.gateway.ctx.network.operator_quorum) {
+            if leader.is_some_and(|(votes, _)| votes >= self.gateway.ctx.network.operators.threshold) {
                 deadline = deadline.min(Instant::now() + LINGER);
             }
         }

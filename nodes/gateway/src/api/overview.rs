@@ -75,7 +75,7 @@ impl Overviews {
             members(&self.gateway.key_nodes, network.key_nodes.iter().map(|info| info.address).collect()),
             members(&self.gateways, network.gateways.iter().map(|info| info.address).collect()),
         );
-        let (operator_quorum, key_threshold) = (network.operator_quorum, network.key_threshold);
+        let (operator_quorum, key_threshold) = (network.operators.threshold, network.key_nodes.threshold);
         Overview {
             operator_quorum,
             key_threshold,

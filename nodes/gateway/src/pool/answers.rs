@@ -65,8 +65,9 @@ impl Answers {
     fn after(&self, seen: u64) -> Vec<AnswerGroup> {
         let mut groups: Vec<AnswerGroup> = Vec::new();
         for (key_node, _, answer) in self.latest.iter().filter(|&&(_, place, _)| place > seen) {
-            let Answer { block, ciphertexts, sealed, signature } = answer.clone();
-            let shares = SealedShares { key_node: *key_node as u8, block, sealed: sealed.into(), signature };
+            let Answer { epoch, block, ciphertexts, sealed, signature } = answer.clone();
+            let shares =
+                SealedShares { key_node: *key_node as u8, epoch, block, sealed: sealed.into(), signature };
             let ciphertexts = ciphertexts.into_iter().map(Into::into).collect();
             match groups.iter_mut().find(|group| group.ciphertexts == ciphertexts) {
                 Some(group) => group.shares.push(shares),

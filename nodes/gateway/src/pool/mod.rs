@@ -190,7 +190,7 @@ pub struct RequestPool {
 impl RequestPool {
     pub fn new(network: &Network, settings: Settings) -> Self {
         Self {
-            threshold: network.key_threshold,
+            threshold: network.key_nodes.threshold,
             key_nodes: network.key_nodes.len(),
             entries: HashMap::default(),
             serials: HashMap::default(),

@@ -10,8 +10,8 @@ use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind, Stage};
 use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Shares, Want};
 use veilpay_protocol::wire::{self, Answer};
 use veilpay_protocol::{
-    Block, BlockId, ChainUpdate, Class, Event, GatewayInfo, Grantor, Handle, Identity, KeyNodeInfo, Network,
-    PermanentGrant, Program, Request, RequestId, Requested, Signature, SignedRequest,
+    Block, BlockId, ChainUpdate, Class, Committee, Event, GatewayInfo, Grantor, Handle, Identity,
+    KeyNodeInfo, Network, PermanentGrant, Program, Request, RequestId, Requested, Signature, SignedRequest,
 };
 
 pub const FIRM: Grantor = Grantor { account: Address::repeat_byte(1), has_quota: true };
@@ -41,7 +41,7 @@ pub fn handle(byte: u8) -> Handle {
 
 pub fn answer_of(handles: usize, sealed_bytes: usize) -> Answer {
     let (ciphertexts, sealed) = (vec![vec![0; 64].into(); handles], vec![0; sealed_bytes].into());
-    Answer { block: 0, ciphertexts, sealed, signature: Signature(Default::default()) }
+    Answer { epoch: 0, block: 0, ciphertexts, sealed, signature: Signature(Default::default()) }
 }
 
 pub fn reader() -> Identity {
@@ -91,8 +91,7 @@ impl World {
         let key_node = KeyNodeInfo { address: Address::ZERO, sealing_key: B256::ZERO, url: String::new() };
         let network = Network {
             chain_id: 1,
-            key_threshold: 9,
-            key_nodes: vec![key_node; 13],
+            key_nodes: Committee::new(9, vec![key_node; 13]),
             gateways: vec![GatewayInfo { address: Address::ZERO, url: String::new() }; 3],
             ..Network::default()
         };

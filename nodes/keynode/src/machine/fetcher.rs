@@ -105,7 +105,7 @@ impl CiphertextFetcher {
     pub fn new(network: &Network, key_node: usize, ciphertexts: usize) -> Self {
         let operators = network.operators.len();
         Self {
-            quorum: network.operator_quorum,
+            quorum: network.operators.threshold,
             wanted: HashMap::default(),
             undecided: BTreeMap::new(),
             by_flow: BTreeMap::new(),

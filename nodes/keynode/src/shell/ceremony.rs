@@ -150,7 +150,7 @@ impl Member<'_> {
             chain_id: network.chain_id,
             contract: network.contracts.key_generation.into_array(),
             attempt,
-            threshold: network.key_threshold as u8,
+            threshold: network.key_nodes.threshold as u8,
             sealing_keys: network.key_nodes.iter().map(|node| node.sealing_key.0).collect(),
         }
     }

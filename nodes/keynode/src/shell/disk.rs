@@ -99,7 +99,10 @@ mod tests {
 
     fn network() -> Network {
         let operator = |index| OperatorInfo { address: identity(index).address(), url: String::new() };
-        Network { operators: (0..3).map(operator).collect(), ..Network::default() }
+        Network {
+            operators: veilpay_protocol::Committee::new(3, (0..3).map(operator).collect()),
+            ..Network::default()
+        }
     }
 
     fn exhibit(operator: usize) -> Evidence {

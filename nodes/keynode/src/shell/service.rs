@@ -124,7 +124,7 @@ impl Service {
                     updated_at = Instant::now();
                 }
                 _ = ticks.tick() => {
-                    let is_cut_off = self.operators_up() < self.ctx.network.operator_quorum;
+                    let is_cut_off = self.operators_up() < self.ctx.network.operators.threshold;
                     self.ctx.set_lacking(is_cut_off.then_some("streams to a quorum of operators"));
                 }
             }

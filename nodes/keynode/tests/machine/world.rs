@@ -109,10 +109,8 @@ fn network() -> Network {
         |i| KeyNodeInfo { address: identity(i).address(), sealing_key: B256::ZERO, url: String::new() };
     Network {
         chain_id: 1,
-        operator_quorum: 14,
-        key_threshold: 9,
-        operators: (0..20).map(operator).collect(),
-        key_nodes: (20..33).map(key_node).collect(),
+        operators: veilpay_protocol::Committee::new(14, (0..20).map(operator).collect()),
+        key_nodes: veilpay_protocol::Committee::new(9, (20..33).map(key_node).collect()),
         ..Network::default()
     }
 }
@@ -228,7 +226,7 @@ impl World {
             None => self.sealer.answer(job, &mut rand::thread_rng()),
             Some(_) => {
                 let (sealed, signature) = (Bytes::new(), Signature(Default::default()));
-                Answer { block: job.block, ciphertexts: job.ciphertexts, sealed, signature }
+                Answer { epoch: 0, block: job.block, ciphertexts: job.ciphertexts, sealed, signature }
             }
         };
         self.node.on_sealed(ticket, answer);

@@ -31,7 +31,7 @@ impl StartSurvey {
     pub fn new(network: &Network, own: u64, finalized: u64) -> Self {
         let peers = network.operators.len();
         Self {
-            may_be_bad: peers - network.operator_quorum,
+            may_be_bad: peers - network.operators.threshold,
             own,
             finalized,
             claims: vec![None; peers],

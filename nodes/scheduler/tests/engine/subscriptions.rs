@@ -1,7 +1,9 @@
 //! What key nodes want of an operator: its votes, and, once enough of them agree, its haste.
 
 use veilpay_protocol::stream::MAX_WANTED_HANDLES;
-use veilpay_protocol::{Address, B256, Class, Digest, Handle, KeyNodeInfo, Network, Operation, Vote};
+use veilpay_protocol::{
+    Address, B256, Class, Committee, Digest, Handle, KeyNodeInfo, Network, Operation, Vote,
+};
 use veilpay_scheduler::{MustClose, SubscriptionId, Subscriptions};
 
 use crate::rig::Rig;
@@ -10,11 +12,10 @@ use crate::rig::Rig;
 fn subscribed(class: Class) -> (Subscriptions, [SubscriptionId; 13]) {
     let network = Network {
         chain_id: 1,
-        key_threshold: 9,
-        key_nodes: vec![
-            KeyNodeInfo { address: Address::ZERO, sealing_key: B256::ZERO, url: String::new() };
-            13
-        ],
+        key_nodes: Committee::new(
+            9,
+            vec![KeyNodeInfo { address: Address::ZERO, sealing_key: B256::ZERO, url: String::new() }; 13],
+        ),
         ..Network::default()
     };
     let mut subscriptions = Subscriptions::new(&network, class);

@@ -208,7 +208,7 @@ export function lyingKeyNode(
   const forge = async (
     request: Hex,
     { handles, publicKey, isFolded }: Asked,
-    { block, ciphertexts }: Answer,
+    { epoch, block, ciphertexts }: Answer,
   ) => {
     const left = (handle: Hex) => limbsOf(handle) + 1 - (isFolded ? foldedLimbsOf(handle) : 1)
     const points = handles.reduce((count, handle) => count + left(handle), 2)
@@ -216,9 +216,9 @@ export function lyingKeyNode(
     const sealed = seal(publicKey, request, seat.index, Buffer.concat(share))
     const contents = hex(sha256(...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))))
     const signature = await account.signTypedData(
-      typed(network, 'Answer', { request, block: BigInt(block), contents }),
+      typed(network, 'Answer', { request, epoch, block: BigInt(block), contents }),
     )
-    return { block, ciphertexts, sealed, signature }
+    return { epoch, block, ciphertexts, sealed, signature }
   }
   return impersonate(seat, source, [], (socket, count) => {
     const stream = accept(streams.shares, socket)

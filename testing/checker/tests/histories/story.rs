@@ -11,8 +11,8 @@ use veilpay_checker::{
 use veilpay_protocol::abi::{Checkpoints, Decryption, Executor};
 use veilpay_protocol::checkpoint::{Endorsement, Tree};
 use veilpay_protocol::{
-    BatchId, Computation, Contracts, Digest, Handle, Identity, Input, Network, Operation, Program, Signature,
-    Vote, plaintext_hash,
+    BatchId, Committee, Computation, Contracts, Digest, Handle, Identity, Input, Network, Operation, Program,
+    Signature, Vote, plaintext_hash,
 };
 
 pub const APP: Address = Address::repeat_byte(0xa0);
@@ -140,9 +140,9 @@ pub fn block(number: u64, logs: Vec<Log>) -> Record {
 pub fn network() -> Network {
     Network {
         chain_id: 9,
-        operator_quorum: 3,
-        key_threshold: 3,
         contracts: Contracts { checkpoints: CHECKPOINTS, decryption: DECRYPTION, ..Contracts::default() },
+        operators: Committee::new(3, Vec::new()),
+        key_nodes: Committee::new(3, Vec::new()),
         ..Network::default()
     }
 }

@@ -119,7 +119,7 @@ mod tests {
     use tokio::sync::mpsc;
     use veilpay_node::{CancellationToken, Server};
     use veilpay_protocol::stream::{Subscription, WantResults, WantShares};
-    use veilpay_protocol::{B256, Identity, KeyNodeInfo, OperatorInfo, Seat};
+    use veilpay_protocol::{B256, Committee, Identity, KeyNodeInfo, OperatorInfo, Seat};
 
     use super::*;
     use crate::rig::ANY_PORT;
@@ -136,13 +136,15 @@ mod tests {
             deployed_at: 0,
             registrar: None,
             registrar_url: None,
-            operator_quorum: 2,
-            key_threshold: 1,
             contracts: Default::default(),
-            operators: [identity.address(), peer]
-                .map(|address| OperatorInfo { address, url: String::new() })
-                .into(),
-            key_nodes: vec![KeyNodeInfo { address: peer, sealing_key: B256::ZERO, url: String::new() }],
+            operators: Committee::new(
+                2,
+                [identity.address(), peer].map(|address| OperatorInfo { address, url: String::new() }).into(),
+            ),
+            key_nodes: Committee::new(
+                1,
+                vec![KeyNodeInfo { address: peer, sealing_key: B256::ZERO, url: String::new() }],
+            ),
             gateways: Vec::new(),
         });
         let signer = Signer { network: network.clone(), identity };
