@@ -4,11 +4,20 @@
  * This is `FinalHashes` of `crates/chain`, and `docs/chain.md` gives the reasoning.
  */
 
-import { BlockNotFoundError, type Client, type Hash, numberToHex, RpcError } from 'viem'
+import {
+  BlockNotFoundError,
+  type Client,
+  type Hash,
+  numberToHex,
+  RpcError,
+  RpcRequestError,
+} from 'viem'
 import { getBlock } from 'viem/actions'
 
 /** The longest fork that a ledger is assumed ever to abandon. */
 export const MAX_FORK_BLOCKS = 256n
+const HEADERS_AT_ONCE = 64n
+const REMEMBERED_HEADERS = 4096
 const RETRIES = 12
 const RETRY_PAUSE_STEP_MS = 2
 const BLOCK_NOT_FOUND_CODE = -32001
@@ -102,8 +111,8 @@ export async function getFinalHash(ledger: Client, number: bigint): Promise<Hash
     const call = { method: 'ledger_getFinalizedHash', params: [numberToHex(number)] }
     return (await ledger.request<{ ReturnType: Hash | null }>(call)) ?? undefined
   } catch (error) {
-    // Any other ledger refuses the method.
-    if (!(error instanceof RpcError)) throw error
+    // Any other ledger refuses the method, some with a code that viem has no class for.
+    if (!(error instanceof RpcError || error instanceof RpcRequestError)) throw error
   }
   const finalized = await getBlock(ledger, { blockTag: 'finalized' })
   if (number > finalized.number) return undefined
@@ -124,9 +133,36 @@ export async function getAncestorHash(ledger: Client, tip: BlockId, number: bigi
   })
 }
 
+type Link = { hash: Hash; parentHash: Hash }
+
+/** By height, from any fork. A block's parent never changes, so one whose hash is wanted is right. */
+const links = new WeakMap<Client['request'], Map<bigint, Link>>()
+
 async function walkDown(ledger: Client, from: BlockId, number: bigint): Promise<Hash> {
+  const known = links.get(ledger.request) ?? new Map<bigint, Link>()
+  links.set(ledger.request, known)
+  const keep = ({ number, hash, parentHash }: BlockId & Link): Link => {
+    known.set(number, { hash, parentHash })
+    for (const oldest of known.keys()) {
+      if (known.size <= REMEMBERED_HEADERS) break
+      known.delete(oldest)
+    }
+    return { hash, parentHash }
+  }
+  // Only heights can be asked for many at a time. What fails, or is of another fork, is read by hash.
+  const guess = (blockNumber: bigint) => getBlock(ledger, { blockNumber }).then(keep, () => {})
+
   let blockHash = from.hash
-  for (let at = from.number; at > number; at--)
-    blockHash = (await untilFound(() => getBlock(ledger, { blockHash }))).parentHash
+  for (let top = from.number; top > number; top -= HEADERS_AT_ONCE) {
+    const heights = []
+    for (let at = top; at > number && at > top - HEADERS_AT_ONCE; at--) heights.push(at)
+    await Promise.all(heights.filter((at) => !known.has(at)).map(guess))
+    for (const at of heights) {
+      let link = known.get(at)
+      if (link?.hash !== blockHash)
+        link = keep(await untilFound(() => getBlock(ledger, { blockHash })))
+      blockHash = link.parentHash
+    }
+  }
   return blockHash
 }
