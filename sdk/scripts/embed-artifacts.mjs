@@ -1,14 +1,19 @@
-// Writes src/artifacts.ts: the creation code of each of the network's own contracts, and the code that it leaves.
+// Writes src/artifacts.ts: the ABI and creation code of each of the network's own contracts, and the code that it leaves.
 
 import { existsSync, readdirSync, readFileSync, writeFileSync } from 'node:fs'
 
 const path = (relative) => new URL(relative, import.meta.url)
+const abiOf = (name) =>
+  readFileSync(path(`../../contracts/artifacts/${name}.abi.json`), 'utf8').trim()
 const artifactOf = (name) => path(`../../contracts/artifacts/${name}.bin`)
 
 const exports = readdirSync(path('../../contracts/src'))
   .map((file) => file.replace(/\.sol$/, ''))
   .filter((name) => existsSync(artifactOf(name)))
-  .map((name) => `export const ${name}: Hex = '0x${readFileSync(artifactOf(name), 'utf8')}'\n`)
+  .flatMap((name) => [
+    `export const ${name}: Hex = '0x${readFileSync(artifactOf(name), 'utf8')}'\n`,
+    `export const ${name[0].toLowerCase()}${name.slice(1)}Abi = ${abiOf(name)} as const\n`,
+  ])
 
 const runtimes = readdirSync(path('../../contracts/artifacts'))
   .filter((file) => file.endsWith('.runtime'))
