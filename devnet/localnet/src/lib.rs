@@ -21,10 +21,11 @@ mod options;
 mod plan;
 mod ports;
 mod processes;
+mod roles;
 
 pub use localnet::Localnet;
 pub use options::{Ledger, Options, Registrar};
 pub use plan::{NodeId, NodePlan, Plan};
 pub use ports::Ports;
 pub use processes::{Process, ProcessGroup};
-pub use veilpay_scenario::{Pad, PadMode, Role};
+pub use roles::{Pad, PadMode, Role};

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GATEWAYS, KEY_NODES, KEY_THRESHOLD, LEDGER_REPLICAS, OPERATOR_QUORUM, OPERATORS, Scenario};
+use crate::{
+    GATEWAYS, KEY_NODES, KEY_THRESHOLD, LEDGER_REPLICAS, OPERATOR_QUORUM, OPERATORS, Role, Scenario,
+};
 
 /// The newest `depth` blocks are replaced at once by as many others.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,15 +40,6 @@ pub struct Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Role {
-    Operator,
-    Key,
-    Gateway,
-    Ledger,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
 pub enum FaultKind {
     Kill,
     Pause,
@@ -75,33 +68,22 @@ impl Fate {
     }
 }
 
-impl Role {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Operator => "operator",
-            Self::Key => "key",
-            Self::Gateway => "gateway",
-            Self::Ledger => "ledger",
-        }
+/// How many nodes of a role a scenario's network has.
+pub fn node_count(role: Role) -> usize {
+    match role {
+        Role::Operator => OPERATORS,
+        Role::Key => KEY_NODES,
+        Role::Gateway => GATEWAYS,
+        Role::Ledger => 1,
     }
+}
 
-    /// How many nodes of this role a scenario's network has.
-    pub fn count(self) -> usize {
-        match self {
-            Self::Operator => OPERATORS,
-            Self::Key => KEY_NODES,
-            Self::Gateway => GATEWAYS,
-            Self::Ledger => 1,
-        }
-    }
-
-    /// How many of them must work for requests to be answered.
-    pub fn needed(self) -> usize {
-        match self {
-            Self::Operator => OPERATOR_QUORUM,
-            Self::Key => KEY_THRESHOLD,
-            Self::Gateway | Self::Ledger => 1,
-        }
+/// How many of them must work for requests to be answered.
+fn nodes_needed(role: Role) -> usize {
+    match role {
+        Role::Operator => OPERATOR_QUORUM,
+        Role::Key => KEY_THRESHOLD,
+        Role::Gateway | Role::Ledger => 1,
     }
 }
 
@@ -178,7 +160,9 @@ impl Scenario {
 
     /// The nodes of a role that no fault ever touches.
     pub fn faultless(&self, role: Role) -> Vec<usize> {
-        (0..role.count()).filter(|&node| !self.faults.iter().any(|fault| fault.hits(role, node))).collect()
+        (0..node_count(role))
+            .filter(|&node| !self.faults.iter().any(|fault| fault.hits(role, node)))
+            .collect()
     }
 
     /// Whether enough nodes of a role work at the end of the drain. A slow node is late, but it works,
@@ -191,7 +175,7 @@ impl Scenario {
                 && fault.until_s().is_none_or(|s| s >= end_s)
         };
         let works = |&node: &usize| !self.faults.iter().any(|fault| fault.hits(role, node) && lasts(fault));
-        (0..role.count()).filter(works).count() >= role.needed()
+        (0..node_count(role)).filter(works).count() >= nodes_needed(role)
     }
 
     /// Whether every handle can be accepted in the end, which takes no key node and no gateway.

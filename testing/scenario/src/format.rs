@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attack, Fault, Reorg, Role, ScenarioError};
+use crate::{Attack, Fault, Pad, Reorg, Role, ScenarioError};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,26 +75,6 @@ pub struct Ledger {
     // them. A fault that needs replicas turns them on by itself. See journal/replicating-the-ledger.md.
     /// 1, or 3 replicas. [`Scenario::ledger_nodes`] fills in the default.
     pub nodes: Option<usize>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Pad {
-    pub mode: PadMode,
-    /// Operations that one operator may run at once.
-    pub slots: usize,
-    pub add_ms: f64,
-    pub mul_ms: f64,
-    pub input_ms: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum PadMode {
-    /// Burns each cost.
-    Cpu,
-    /// Holds a slot that long without burning, to emulate large operators on small machines.
-    Wait,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

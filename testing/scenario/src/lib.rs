@@ -10,10 +10,11 @@ mod schedule;
 mod validate;
 
 pub use attack::{Attack, AttackKind};
-pub use fault::{Fate, Fault, FaultKind, Reorg, Role};
-pub use format::{Chain, Credit, Firms, Flood, Ledger, Pad, PadMode, Pay, Replace, Scenario, Stream, Via};
+pub use fault::{Fate, Fault, FaultKind, Reorg, node_count};
+pub use format::{Chain, Credit, Firms, Flood, Ledger, Pay, Replace, Scenario, Stream, Via};
 pub use schedule::{PayTransaction, firm_sizes};
 pub use validate::ScenarioError;
+pub use veilpay_localnet::{Pad, PadMode, Role};
 
 pub const OPERATORS: usize = 20;
 pub const OPERATOR_QUORUM: usize = 14;

@@ -63,7 +63,7 @@ fn fault(index: usize, fault: &Fault, ledger_nodes: usize) -> Checked {
     time(field("at_s"), fault.at_s)?;
     fault.for_s.map_or(Ok(()), |for_s| time(field("for_s"), for_s))?;
     require(!fault.nodes.is_empty(), field("nodes"), "empty", "a list of node indices")?;
-    let count = if fault.role == Role::Ledger { ledger_nodes } else { fault.role.count() };
+    let count = if fault.role == Role::Ledger { ledger_nodes } else { crate::node_count(fault.role) };
     nodes(&field("nodes"), &fault.nodes, fault.role, count)?;
     let names_the_ledger = fault.kind != FaultKind::Stale || fault.nodes == [0];
     require(
@@ -95,7 +95,7 @@ fn replace(index: usize, replace: &Replace) -> Checked {
     require(matches!(role, Role::Operator | Role::Key), field("role"), role.name(), "operator or key")?;
     let expected = "a list of node indices: only key nodes have shares to refresh";
     require(role == Role::Key || !replace.nodes.is_empty(), field("nodes"), "empty", expected)?;
-    nodes(&field("nodes"), &replace.nodes, role, role.count())
+    nodes(&field("nodes"), &replace.nodes, role, crate::node_count(role))
 }
 
 impl Scenario {
