@@ -7,8 +7,8 @@ use veilpay_payroll::contract::{self, Payroll};
 use veilpay_protocol::{Contracts, Handle};
 
 use crate::{
-    books::{Entry, Payslip},
-    cast::{Cast, Rates},
+    model::{Entry, Payslip},
+    population::{Population, Rates},
 };
 
 /// Any year will do: a scenario never starts another.
@@ -41,8 +41,8 @@ pub fn event<E: SolEvent>(log: &Log) -> Option<E> {
     (log.topics().first() == Some(&E::SIGNATURE_HASH)).then(|| E::decode_log_data(&log.data).ok())?
 }
 
-/// What a log of this firm's payroll means for the books.
-pub fn payroll_entry(cast: &Cast, firm: usize, log: &Log) -> Option<Entry> {
+/// What a log of this firm's payroll means for the model.
+pub fn payroll_entry(population: &Population, firm: usize, log: &Log) -> Option<Entry> {
     let run_of = |number: u32| number.wrapping_sub(1) as usize;
     if let Some(Payroll::Paid { run, worker, payslip, .. }) = event(log) {
         let payslip = Box::new(Payslip {
@@ -51,7 +51,7 @@ pub fn payroll_entry(cast: &Cast, firm: usize, log: &Log) -> Option<Entry> {
             year_to_date: payslip.yearToDate.handles(),
             bonus_to_date: Handle(payslip.bonusToDate),
         });
-        Some(Entry::Paid { worker: cast.worker_at(worker)?, run: run_of(run), payslip })
+        Some(Entry::Paid { worker: population.worker_at(worker)?, run: run_of(run), payslip })
     } else if let Some(Payroll::BatchPaid { run, workersPaid, totals, treasury, .. }) = event(log) {
         let (run, workers_paid) = (run_of(run), workersPaid as usize);
         Some(Entry::BatchPaid {
@@ -63,7 +63,7 @@ pub fn payroll_entry(cast: &Cast, firm: usize, log: &Log) -> Option<Entry> {
         })
     } else {
         let Payroll::AdvanceSettled { worker, draw, .. } = event(log)?;
-        Some(Entry::AdvanceSettled { worker: cast.worker_at(worker)?, draw: Handle(draw) })
+        Some(Entry::AdvanceSettled { worker: population.worker_at(worker)?, draw: Handle(draw) })
     }
 }
 

@@ -16,20 +16,20 @@ use veilpay_scenario::{Pad, Role, Scenario};
 use crate::{
     args::BenchArgs,
     attack::{Attacks, census},
-    books::miscounted,
-    cast::Cast,
-    chronicle::Chronicle,
     commit,
+    context::LoadContext,
+    indexer::ChainIndexer,
     load::{
         Load,
         flood::{self, Part},
     },
     measure::{AskMeter, Attacked, Measurements, Meters, OperatorWork, PaymentGas, Probe, Reading, read_all},
+    model::miscounted,
+    population::Population,
     progress::Progress,
     quotas::Registrar,
     setup,
-    site::Site,
-    stage::Stage,
+    target::Target,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -45,84 +45,87 @@ pub async fn run(args: &BenchArgs, scenario: Scenario, history: &Path) -> Result
     let began = Instant::now();
     let recorder = Recorder::create(history, "bench")
         .with_context(|| format!("cannot start a history in {}; use a new folder", history.display()))?;
-    let mut site = match args.elsewhere.read()? {
+    let mut target = match args.elsewhere.read()? {
         Some((network, funder)) => {
             let registrar = args.registrar.as_deref().map(identity_file::read).transpose()?;
-            Site::join(network, funder, registrar, args.control.as_deref(), recorder.clone())?
+            Target::join(network, funder, registrar, args.control.as_deref(), recorder.clone())?
         }
         None => {
             eprintln!("starting the network, and generating its key");
-            Site::start(&scenario, recorder.clone()).await?
+            Target::start(&scenario, recorder.clone()).await?
         }
     };
-    let measured = measure(args, scenario, &mut site, recorder, began).await;
-    site.injections().save(history, "bench")?;
-    site.close(&history.join("logs")).context("cannot keep the nodes' logs")?;
+    let measured = measure(args, scenario, &mut target, recorder, began).await;
+    target.injections().save(history, "bench")?;
+    target.close(&history.join("logs")).context("cannot keep the nodes' logs")?;
     measured?.save(history)
 }
 
 async fn measure(
     args: &BenchArgs,
     scenario: Scenario,
-    site: &mut Site,
+    target: &mut Target,
     recorder: Recorder,
     began: Instant,
 ) -> Result<Measurements> {
-    let stage =
-        Stage::connect(Cast::new(scenario.clone(), &site.funder), site.network.clone(), recorder).await?;
-    let (chronicle, load, attacks) = set_up(args, site, &stage, began).await?;
+    let ctx = LoadContext::connect(
+        Population::new(scenario.clone(), &target.funder),
+        target.network.clone(),
+        recorder,
+    )
+    .await?;
+    let (indexer, load, attacks) = set_up(args, target, &ctx, began).await?;
     let floods_here = args.flood_helpers == 0 && !scenario.floods.is_empty();
-    let readable = if floods_here { Some(flood::gather(&stage).await) } else { None };
+    let readable = if floods_here { Some(flood::gather(&ctx).await) } else { None };
     let setup_s = began.elapsed().as_secs_f64();
 
-    let asks = AskMeter::start(site.key_nodes()).await;
-    let clock = args.start.clock(&chronicle, scenario.ledger.block_ms).await?;
+    let asks = AskMeter::start(target.key_nodes()).await;
+    let clock = args.start.clock(&indexer, scenario.ledger.block_ms).await?;
     eprintln!("the clock starts at Unix time {:.3}", clock.start_unix_s());
-    stage.start(clock);
-    let start_block = chronicle.tally.lock().finalized;
-    let mut notes = site.play_faults(&stage);
-    if site.registrar.is_none() {
+    ctx.start(clock);
+    let start_block = indexer.counter.lock().finalized;
+    let mut notes = target.play_faults(&ctx);
+    if target.registrar.is_none() {
         notes.push("the network has no registrar, so all work was covered, that of attackers too".into());
     }
-    load.play(&stage);
+    load.play(&ctx);
     attacks.play();
-    readable.inspect(|readable| flood::play(&stage, readable, Part { index: 0, of: 1 }));
-    chronicle.tally.lock().restart();
-    chronicle.attack_tally.lock().restart();
+    readable.inspect(|readable| flood::play(&ctx, readable, Part { index: 0, of: 1 }));
+    indexer.counter.lock().restart();
+    indexer.attack_counter.lock().restart();
     // Before the start, and before any block can bring work, but late enough for the pad to be on.
     tokio::time::sleep_until(clock.instant(0.0) - 3 * POLL).await;
-    let probes = Arc::new(site.probes(scenario.faultless(Role::Operator)));
-    let before = Meters::read(site, &probes).await;
+    let probes = Arc::new(target.probes(scenario.faultless(Role::Operator)));
+    let before = Meters::read(target, &probes).await;
 
-    let progress = Progress::start(stage.clone(), chronicle.clone(), probes.clone());
-    let deadline_ms = now_ms() + ((stage.deadline_s - stage.now_s()).max(0.0) * 1e3) as u64;
-    let _ = timeout_at(clock.instant(stage.deadline_s), drained(&stage, &chronicle, args.flood_helpers > 0))
-        .await;
-    let mut offered = stage.close(Meters::clients_cpu_s() - before.clients_cpu_s).await;
-    offered.rig_asks += site.rig_asks();
+    let progress = Progress::start(ctx.clone(), indexer.clone(), probes.clone());
+    let deadline_ms = now_ms() + ((ctx.deadline_s - ctx.now_s()).max(0.0) * 1e3) as u64;
+    let _ = timeout_at(clock.instant(ctx.deadline_s), drained(&ctx, &indexer, args.flood_helpers > 0)).await;
+    let mut offered = ctx.close(Meters::clients_cpu_s() - before.clients_cpu_s).await;
+    offered.rig_asks += target.rig_asks();
     let asks = tokio::spawn(asks.stop());
     let (operations, best_effort, drained_at_s) = {
-        let tally = chronicle.tally.lock();
-        let recorded_at_s = tally.last_recorded_at.map_or(0.0, |at| clock.reading_s(at));
-        (tally.operations, tally.best_effort, (tally.backlog() == 0).then_some(recorded_at_s))
+        let counter = indexer.counter.lock();
+        let recorded_at_s = counter.last_recorded_at.map_or(0.0, |at| clock.reading_s(at));
+        (counter.operations, counter.best_effort, (counter.backlog() == 0).then_some(recorded_at_s))
     };
     attacks.played().await;
     let samples = progress.stop().await;
     if scenario.attacks.is_empty() {
         // A quorum can finish before the slowest operator does, and that one owes its pad too.
         let finished = until_all(&probes, |reading| reading.backlog == 0, OPERATOR_PATIENCE);
-        let _ = timeout_at(clock.instant(stage.deadline_s), finished).await;
+        let _ = timeout_at(clock.instant(ctx.deadline_s), finished).await;
     }
     // In this order, all that is found to be owed has been paid when the meters are read.
-    let for_attackers = census(&chronicle, &probes, &mut notes).await;
-    let ended_s = stage.now_s();
-    let after = Meters::read(site, &probes).await;
+    let for_attackers = census(&indexer, &probes, &mut notes).await;
+    let ended_s = ctx.now_s();
+    let after = Meters::read(target, &probes).await;
 
     let (can_accept, can_answer) = (scenario.can_accept_at_end(), scenario.quorum_at_end());
-    stage.recorder.record_at(deadline_ms, Record::Ended { can_accept, can_answer });
+    ctx.recorder.record_at(deadline_ms, Record::Ended { can_accept, can_answer });
     if scenario.has_quorum_at_end(Role::Ledger) {
-        for (worker, run) in chronicle.books.lock().unpaid() {
-            stage.recorder.record(miscounted(format!("worker {worker} was never paid in run {run}")));
+        for (worker, run) in indexer.model.lock().unpaid() {
+            ctx.recorder.record(miscounted(format!("worker {worker} was never paid in run {run}")));
         }
     }
     let mut operators = Vec::new();
@@ -137,16 +140,16 @@ async fn measure(
         }
         operators.extend(work.map(|work| OperatorWork { for_attackers, ..work }));
     }
-    let attacked = end_attacks(&attacks, site, &stage, &chronicle, &probes, &mut notes).await?;
-    stage.end_services();
+    let attacked = end_attacks(&attacks, target, &ctx, &indexer, &probes, &mut notes).await?;
+    ctx.end_services();
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     eprintln!("saving the ledger, and checking");
     // What was measured is reported even if the network is too far gone for the rest.
-    match site.finish().await {
+    match target.finish().await {
         Ok(mishaps) => offered.errors.extend(mishaps),
         Err(error) => offered.errors.push(format!("the history is incomplete: {error:#}")),
     }
-    let gas = stage.gas.total(stage.rpc(), &stage.network, start_block).await.unwrap_or_else(|error| {
+    let gas = ctx.gas.total(ctx.rpc(), &ctx.network, start_block).await.unwrap_or_else(|error| {
         offered.errors.push(format!("the gas is unknown: {error:#}"));
         PaymentGas::default()
     });
@@ -177,43 +180,43 @@ async fn measure(
 
 async fn set_up(
     args: &BenchArgs,
-    site: &Site,
-    stage: &Arc<Stage>,
+    target: &Target,
+    ctx: &Arc<LoadContext>,
     began: Instant,
-) -> Result<(Arc<Chronicle>, Load, Attacks)> {
-    let scenario = &stage.cast.scenario;
+) -> Result<(Arc<ChainIndexer>, Load, Attacks)> {
+    let scenario = &ctx.population.scenario;
     let say = |what: &str| eprintln!("{what} ({:.0} s)", began.elapsed().as_secs_f64());
     say(&format!("setting up {} firms with {} workers", scenario.firms.count, scenario.firms.workers));
     let set_up = async {
-        let registrar = site.registrar.as_ref().map(|identity| Registrar::new(stage, identity));
-        let (venue, finalizing) =
-            setup::open(stage, &stage.sender(&site.funder), registrar.as_ref(), args.flood_helpers.max(1))
+        let registrar = target.registrar.as_ref().map(|identity| Registrar::new(ctx, identity));
+        let (fixtures, finalizing) =
+            setup::open(ctx, &ctx.sender(&target.funder), registrar.as_ref(), args.flood_helpers.max(1))
                 .await?;
-        let chronicle = venue.chronicle.clone();
+        let indexer = fixtures.indexer.clone();
         say("proving bonuses ahead, while the operators accept set-up");
-        let prover = venue.prover.clone();
+        let prover = fixtures.prover.clone();
         let (accepted, load, attacks) = tokio::join!(
-            finalizing.accepted(&chronicle),
-            Load::prepare(stage, Arc::new(venue)),
-            Attacks::prepare(stage, &chronicle, &prover, args.junk_input_bytes)
+            finalizing.accepted(&indexer),
+            Load::prepare(ctx, Arc::new(fixtures)),
+            Attacks::prepare(ctx, &indexer, &prover, args.junk_input_bytes)
         );
         let attacks = accepted.and(attacks)?;
         if let Some(registrar) = registrar {
             registrar.cover_the_run().await?;
         }
-        anyhow::Ok((chronicle, load, attacks))
+        anyhow::Ok((indexer, load, attacks))
     };
     let patience = Duration::from_millis(scenario.ledger.block_ms.max(1000)) * SETUP_PATIENCE_BLOCKS
         + SETUP_PATIENCE_PER_WORKER.mul_f64((scenario.firms.workers + scenario.firms.count) as f64);
     let ready = timeout(patience, set_up).await.context("set-up was not accepted in time")??;
 
-    if site.is_here() {
+    if target.is_here() {
         // A quorum has accepted set-up, but a straggler must not pay the pad for it on the clock.
-        let all = site.probes(0..stage.network.operators.len());
+        let all = target.probes(0..ctx.network.operators.len());
         until_all(&all, |reading| reading.backlog == 0, OPERATOR_PATIENCE)
             .await
             .context("an operator did not finish set-up")?;
-        site.pad_on(scenario.pad).await?;
+        target.pad_on(scenario.pad).await?;
         let costs = |pad: Pad| [pad.add_ms, pad.mul_ms, pad.input_ms];
         let is_padded = |reading: &Reading| costs(reading.pad()) == costs(scenario.pad);
         until_all(&all, is_padded, OPERATOR_PATIENCE)
@@ -227,18 +230,18 @@ async fn set_up(
 /// Once the operators' figures are read: turns the pad off, and lets the network work off what attackers left.
 async fn end_attacks(
     attacks: &Attacks,
-    site: &Site,
-    stage: &Stage,
-    chronicle: &Chronicle,
+    target: &Target,
+    ctx: &LoadContext,
+    indexer: &ChainIndexer,
     probes: &[Probe],
     notes: &mut Vec<String>,
 ) -> Result<Attacked> {
     if attacks.is_empty() {
         return Ok(Attacked::default());
     }
-    let scenario = &stage.cast.scenario;
-    site.pad_off(scenario.pad)?;
-    if !site.is_here() {
+    let scenario = &ctx.population.scenario;
+    target.pad_off(scenario.pad)?;
+    if !target.is_here() {
         eprintln!("measured: waiting for the pad to be turned off");
         if until_all(probes, Reading::is_unpadded, PAD_OFF_PATIENCE).await.is_err() {
             notes.push("not every operator was seen to turn its pad off".into());
@@ -246,12 +249,12 @@ async fn end_attacks(
     }
     eprintln!(
         "{} of the attackers' operations are not recorded yet",
-        chronicle.attack_tally.lock().backlog()
+        indexer.attack_counter.lock().backlog()
     );
-    let resolved_in = if scenario.can_accept_at_end() { attacks.resolved(chronicle).await } else { None };
+    let resolved_in = if scenario.can_accept_at_end() { attacks.resolved(indexer).await } else { None };
     let outcomes = attacks.close().await;
-    let tally = chronicle.attack_tally.lock();
-    let (operations, best_effort) = (tally.operations, tally.best_effort);
+    let counter = indexer.attack_counter.lock();
+    let (operations, best_effort) = (counter.operations, counter.best_effort);
     Ok(Attacked {
         outcomes,
         operations,
@@ -270,17 +273,17 @@ async fn until_all(probes: &[Probe], holds: impl Fn(&Reading) -> bool, patience:
 }
 
 /// Returns once every fault has been played, all load has its answers, and every operation is recorded.
-async fn drained(stage: &Stage, chronicle: &Chronicle, has_helpers: bool) {
-    let scenario = &stage.cast.scenario;
+async fn drained(ctx: &LoadContext, indexer: &ChainIndexer, has_helpers: bool) {
+    let scenario = &ctx.population.scenario;
     let faults = scenario.faults.iter().map(|fault| fault.until_s().unwrap_or(fault.at_s));
     let reorgs = scenario.reorg_schedule().into_iter().map(|reorg| reorg.at_s);
-    let last_change_s = faults.chain(reorgs).filter(|&at_s| at_s < stage.deadline_s).fold(0.0, f64::max);
+    let last_change_s = faults.chain(reorgs).filter(|&at_s| at_s < ctx.deadline_s).fold(0.0, f64::max);
     // A node that comes back gets a moment in which to show that it cannot.
-    stage.clock().until((last_change_s + 2.0).max(scenario.last_due_s())).await;
+    ctx.clock().until((last_change_s + 2.0).max(scenario.last_due_s())).await;
     loop {
-        if stage.is_load_over() {
-            let tally = chronicle.tally.lock();
-            if tally.is_drained() && !(has_helpers && tally.has_open_requests()) {
+        if ctx.is_load_over() {
+            let counter = indexer.counter.lock();
+            if counter.is_drained() && !(has_helpers && counter.has_open_requests()) {
                 return;
             }
         }

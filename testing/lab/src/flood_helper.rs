@@ -9,11 +9,11 @@ use veilpay_node::usage::Usage;
 
 use crate::{
     args::FloodArgs,
-    cast::Cast,
+    context::LoadContext,
     load::flood::{self, Part},
     measure::{Class, Percentiles, Wait},
+    population::Population,
     report::Outcome,
-    stage::Stage,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -29,24 +29,25 @@ pub async fn run(args: &FloodArgs) -> Result<Outcome> {
     let (network, funder) = args.elsewhere.read()?.context("a flood helper needs --network and --funder")?;
     let recorder = Recorder::create(&args.history, &format!("flood-{}", part.index))
         .with_context(|| format!("cannot start a history in {}; use a new folder", args.history.display()))?;
-    let stage =
-        Stage::connect(Cast::new(args.scenario.read()?, &funder), Arc::new(network), recorder).await?;
-    let readable = flood::gather(&stage).await;
+    let ctx =
+        LoadContext::connect(Population::new(args.scenario.read()?, &funder), Arc::new(network), recorder)
+            .await?;
+    let readable = flood::gather(&ctx).await;
 
     let clock = args.start.named_clock().await?.context("the start file must hold the start's Unix time")?;
-    stage.start(clock);
-    flood::play(&stage, &readable, part);
+    ctx.start(clock);
+    flood::play(&ctx, &readable, part);
     clock.until(0.0).await;
     let cpu_before_s = Usage::own().cpu_s;
     let answered = async {
-        while !stage.is_load_over() {
+        while !ctx.is_load_over() {
             sleep(POLL).await;
         }
     };
-    let _ = timeout_at(clock.instant(stage.deadline_s), answered).await;
+    let _ = timeout_at(clock.instant(ctx.deadline_s), answered).await;
 
-    let offered = stage.close(Usage::own().cpu_s - cpu_before_s).await;
-    stage.recorder.flush().context("cannot write the history")?;
+    let offered = ctx.close(Usage::own().cpu_s - cpu_before_s).await;
+    ctx.recorder.flush().context("cannot write the history")?;
     offered.save_as_helper(&args.history, part.index)?;
     let floods = offered.waits.iter().filter(|wait| wait.class == Class::Flood);
     if let Some(Percentiles { count, p99, .. }) = Percentiles::of(floods.map(Wait::length_s)) {

@@ -1,32 +1,32 @@
 //! The payday benchmark. `scenarios/README.md` says what it measures, and `docs/benchmark.md` how.
 //!
-//! [`bench`] starts a [`site`], has [`setup`] hire the [`cast`] and give out [`quotas`], and plays the
-//! [`load`] on a [`stage`]. Each [`attack`] runs beside it.
-//! The [`chronicle`] reads the ledger meanwhile, and keeps the [`books`]. What is [`measure`]d is saved with
+//! [`bench`] starts a [`target`], has [`setup`] hire the [`population`] and give out [`quotas`], and plays the
+//! [`load`] in a [`context`]. Each [`attack`] runs beside it.
+//! The [`indexer`] reads the ledger meanwhile, and keeps the [`model`]. What is [`measure`]d is saved with
 //! the history, from which the [`report`] is made.
 
 mod apps;
 mod args;
 mod attack;
 mod bench;
-mod books;
-mod cast;
-mod chronicle;
 mod clock;
 mod commit;
+mod context;
 mod flood_helper;
+mod indexer;
 mod load;
 mod measure;
+mod model;
 mod playable;
+mod population;
 mod progress;
 mod prover;
 mod quotas;
 mod report;
 mod setup;
-mod site;
 mod soak;
-mod stage;
 mod start;
+mod target;
 
 use std::process::ExitCode;
 

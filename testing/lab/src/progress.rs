@@ -13,9 +13,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    chronicle::Chronicle,
+    context::LoadContext,
+    indexer::ChainIndexer,
     measure::{Probe, Sample, read_all},
-    stage::Stage,
 };
 
 /// A terminal's one line is rewritten each second. A log gets a line this often.
@@ -27,12 +27,12 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn start(stage: Arc<Stage>, chronicle: Arc<Chronicle>, probes: Arc<Vec<Probe>>) -> Self {
+    pub fn start(ctx: Arc<LoadContext>, indexer: Arc<ChainIndexer>, probes: Arc<Vec<Probe>>) -> Self {
         let stop = CancellationToken::new();
         let stopped = stop.clone();
         let samples = tokio::spawn(async move {
             let mut samples = Vec::new();
-            stopped.run_until_cancelled(watch(&stage, &chronicle, &probes, &mut samples)).await;
+            stopped.run_until_cancelled(watch(&ctx, &indexer, &probes, &mut samples)).await;
             samples
         });
         Self { stop, samples }
@@ -48,8 +48,8 @@ impl Progress {
     }
 }
 
-async fn watch(stage: &Stage, chronicle: &Chronicle, probes: &[Probe], samples: &mut Vec<Sample>) {
-    let last_due_s = stage.deadline_s - stage.cast.scenario.drain_s;
+async fn watch(ctx: &LoadContext, indexer: &ChainIndexer, probes: &[Probe], samples: &mut Vec<Sample>) {
+    let last_due_s = ctx.deadline_s - ctx.population.scenario.drain_s;
     let mut seconds = interval(Duration::from_secs(1));
     seconds.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
@@ -58,15 +58,15 @@ async fn watch(stage: &Stage, chronicle: &Chronicle, probes: &[Probe], samples: 
             read_all(probes).await.iter().flatten().map(|reading| reading.backlog).collect();
         let operator_backlog = backlogs.iter().sum::<usize>() as f64 / backlogs.len().max(1) as f64;
         let (operations, unrecorded) = {
-            let tally = chronicle.tally.lock();
-            (tally.operations.total(), tally.backlog())
+            let counter = indexer.counter.lock();
+            (counter.operations.total(), counter.backlog())
         };
-        let at_s = stage.now_s().max(0.0);
+        let at_s = ctx.now_s().max(0.0);
         let line = format!(
             "{at_s:5.0} s of {last_due_s:.0}: {operations} operations final, {operator_backlog:.0} to compute; \
              {} plaintexts, {} waiting",
-            stage.plaintexts.counts().iter().sum::<u32>(),
-            stage.waits.open_requests(),
+            ctx.plaintexts.counts().iter().sum::<u32>(),
+            ctx.waits.open_requests(),
         );
         if stderr().is_terminal() {
             eprint!("\r{line}\x1b[K");

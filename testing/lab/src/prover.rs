@@ -28,7 +28,7 @@ impl Prover {
     /// Takes milliseconds of CPU, so keep it off the runtime's threads.
     pub fn prove(&self, to: Destination, value: u64, limbs: u8) -> EncryptedInput {
         let input = self.client.encrypt_blocking(value, limbs, to.app, to.sender);
-        let input = input.expect("the cast's amounts fit their widths");
+        let input = input.expect("the population's amounts fit their widths");
         self.recorder.record(Record::Input { handle: input.handle.0, value: value.into() });
         input
     }

@@ -11,7 +11,7 @@ use veilpay_payroll::contract::PAYMENT;
 use veilpay_protocol::Identity;
 use veilpay_scenario::{Attack, Pad};
 
-use crate::{cast::Cast, load, stage::Stage};
+use crate::{context::LoadContext, load, population::Population};
 
 /// Each sponsor's quota is this many times the work that it will send: the least that the scenarios allow.
 pub const MULTIPLE: u64 = 2;
@@ -27,12 +27,12 @@ pub fn prices(pad: &Pad) -> Prices {
 }
 
 /// What every sponsor has when the clock starts: each firm, the workbench's owner, and each insider.
-fn for_the_run(cast: &Cast) -> Vec<(Address, Bucket)> {
-    let (scenario, prices) = (&cast.scenario, prices(&cast.scenario.pad));
+fn for_the_run(population: &Population) -> Vec<(Address, Bucket)> {
+    let (scenario, prices) = (&population.scenario, prices(&population.scenario.pad));
     // An empty bucket would be no quota at all, and reads of the owner's handles would be best effort.
     let ample = |work: Work| once(prices.cost_ms(work).saturating_mul(MULTIPLE).max(1));
     let firm = |(index, work): (usize, Work)| {
-        let firm = &cast.firms[index];
+        let firm = &population.firms[index];
         let batch_ms = prices.cost_ms(PAYMENT * firm.workers.len().min(scenario.pay.batch));
         // Every pay transaction runs dry, and the next finds enough to pay for what was left over.
         let short = Bucket { capacity_ms: batch_ms * 3 / 4, refill_ms_per_s: batch_ms * 3 / 4 };
@@ -41,9 +41,9 @@ fn for_the_run(cast: &Cast) -> Vec<(Address, Bucket)> {
     let insider = |(attack, accounts): (&Attack, &Vec<Arc<Identity>>)| {
         (attack.quota_s > 0.0).then(|| (accounts[0].address(), once((attack.quota_s * 1e3).ceil() as u64)))
     };
-    (load::work_of_firms(cast).into_iter().enumerate().map(firm))
-        .chain([(cast.owner().address(), ample(load::work_of_owner(scenario)))])
-        .chain(scenario.attacks.iter().zip(&cast.attackers).filter_map(insider))
+    (load::work_of_firms(population).into_iter().enumerate().map(firm))
+        .chain([(population.owner().address(), ample(load::work_of_owner(scenario)))])
+        .chain(scenario.attacks.iter().zip(&population.attackers).filter_map(insider))
         .collect()
 }
 
@@ -54,12 +54,12 @@ fn once(capacity_ms: u64) -> Bucket {
 pub struct Registrar {
     sender: Sender,
     quotas: Quotas,
-    cast: Arc<Cast>,
+    population: Arc<Population>,
 }
 
 impl Registrar {
-    pub fn new(stage: &Stage, identity: &Arc<Identity>) -> Self {
-        Self { sender: stage.sender(identity), quotas: stage.client.quotas(), cast: stage.cast.clone() }
+    pub fn new(ctx: &LoadContext, identity: &Arc<Identity>) -> Self {
+        Self { sender: ctx.sender(identity), quotas: ctx.client.quotas(), population: ctx.population.clone() }
     }
 
     pub fn address(&self) -> Address {
@@ -68,16 +68,17 @@ impl Registrar {
 
     /// Sets the prices, and lets every sponsor set up for free. Returns once that is in a block.
     pub async fn cover_setup(&self) -> Result<()> {
-        let quotas =
-            for_the_run(&self.cast).into_iter().map(|(sponsor, _)| self.quotas.set_quota(sponsor, FOR_SETUP));
-        let all = stream::iter(quotas.chain([self.quotas.set_prices(prices(&self.cast.scenario.pad))]));
+        let quotas = for_the_run(&self.population)
+            .into_iter()
+            .map(|(sponsor, _)| self.quotas.set_quota(sponsor, FOR_SETUP));
+        let all = stream::iter(quotas.chain([self.quotas.set_prices(prices(&self.population.scenario.pad))]));
         let sent = all.map(async |tx| self.sender.send(tx).await?.included().await.map(drop));
         sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas for set-up")
     }
 
     /// Call it once all of set-up is in blocks, so that none of it is paid from these. Returns once they are final.
     pub async fn cover_the_run(&self) -> Result<()> {
-        let all = for_the_run(&self.cast)
+        let all = for_the_run(&self.population)
             .into_iter()
             .map(|(sponsor, bucket)| self.quotas.set_quota(sponsor, bucket));
         let sent = stream::iter(all).map(async |tx| self.sender.send(tx).await?.finalized().await.map(drop));
@@ -88,27 +89,27 @@ impl Registrar {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cast::tests::storm;
+    use crate::population::tests::storm;
 
     #[test]
     fn the_quotas_are_twice_all_the_load_that_computes() {
-        let cast = storm(|_| ());
-        let quotas = for_the_run(&cast);
-        let (firms, owner) = quotas.split_at(cast.firms.len());
+        let population = storm(|_| ());
+        let quotas = for_the_run(&population);
+        let (firms, owner) = quotas.split_at(population.firms.len());
         let [pay, chain, hot, credit] =
             [2 * 2000 * 280, 50 + 5000 * 5, 150 * 20 * 5, 160 * 2 * (2 * 135 + 35)];
         let covers = 320 * (7 * 5 + 5 * 25 + 3 * 50);
         let total_ms: u64 = firms.iter().map(|(_, bucket)| bucket.capacity_ms).sum();
         assert_eq!(total_ms, 2 * (pay + chain + hot + credit + covers));
-        assert_eq!(owner, [(cast.owner().address(), once(2 * 160 * 50))], "the bad inputs");
+        assert_eq!(owner, [(population.owner().address(), once(2 * 160 * 50))], "the bad inputs");
     }
 
     #[test]
     fn only_an_insider_gets_a_quota_and_only_once() {
         let scenario = include_str!("../../../scenarios/hostile-tenants.toml").parse().unwrap();
-        let cast = Cast::new(scenario, &Identity::from_secret(&[1; 32]).unwrap());
-        let mut quotas = for_the_run(&cast);
-        quotas.retain(|&(sponsor, _)| cast.is_attacker(sponsor));
-        assert_eq!(quotas, [(cast.attackers[2][0].address(), once(100_000))]);
+        let population = Population::new(scenario, &Identity::from_secret(&[1; 32]).unwrap());
+        let mut quotas = for_the_run(&population);
+        quotas.retain(|&(sponsor, _)| population.is_attacker(sponsor));
+        assert_eq!(quotas, [(population.attackers[2][0].address(), once(100_000))]);
     }
 }

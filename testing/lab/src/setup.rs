@@ -15,11 +15,11 @@ use veilpay_protocol::{Address, Handle, Identity};
 
 use crate::{
     apps::{self, Apps, Workbench},
-    cast::{Firm, Worker},
-    chronicle::{Chronicle, Tally},
+    context::LoadContext,
+    indexer::{ChainIndexer, OperationCounter},
+    population::{Firm, Worker},
     prover::{Destination, Prover, bytes_of},
     quotas::Registrar,
-    stage::Stage,
 };
 
 /// The README asks for at least 1,000 distinct handles.
@@ -33,10 +33,10 @@ const POLL: Duration = Duration::from_millis(50);
 const MOST_GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
 
 /// All that set-up leaves for the load to use.
-pub struct Venue {
+pub struct Fixtures {
     pub apps: Apps,
     pub prover: Prover,
-    pub chronicle: Arc<Chronicle>,
+    pub indexer: Arc<ChainIndexer>,
     /// The workbench's stored amounts.
     pub amounts: Vec<Handle>,
     /// The first balance of each `[[hot]]` account.
@@ -49,31 +49,32 @@ pub fn pick_amount(rng: &mut impl Rng) -> u16 {
 
 /// Returns once all of set-up is on its way. It is over when [`Finalizing::accepted`] returns.
 pub async fn open(
-    stage: &Arc<Stage>,
+    ctx: &Arc<LoadContext>,
     funder: &Sender,
     registrar: Option<&Registrar>,
     flood_parts: usize,
-) -> Result<(Venue, Finalizing)> {
-    let from_block = stage.rpc().header(Tag::Latest).await?.number;
-    give_gas(stage, funder, registrar, flood_parts).await?;
+) -> Result<(Fixtures, Finalizing)> {
+    let from_block = ctx.rpc().header(Tag::Latest).await?.number;
+    give_gas(ctx, funder, registrar, flood_parts).await?;
     if let Some(registrar) = registrar {
         registrar.cover_setup().await?;
     }
-    let apps = deploy_apps(stage).await.context("cannot deploy the firms' contracts")?;
+    let apps = deploy_apps(ctx).await.context("cannot deploy the firms' contracts")?;
 
-    let chronicle = Arc::new(Chronicle::new(stage.cast.clone(), stage.network.contracts, &apps));
-    let (following, of) = (chronicle.clone(), stage.clone());
-    stage.spawn_service(async move { following.follow(of.rpc().clone(), from_block, &of.recorder).await });
+    let indexer = Arc::new(ChainIndexer::new(ctx.population.clone(), ctx.network.contracts, &apps));
+    let (following, of) = (indexer.clone(), ctx.clone());
+    ctx.spawn_service(async move { following.follow(of.rpc().clone(), from_block, &of.recorder).await });
 
-    let prover = Prover::new(stage.client.clone(), stage.recorder.clone());
-    let mut venue = Venue { apps, prover, chronicle, amounts: Vec::new(), openings: Vec::new() };
+    let prover = Prover::new(ctx.client.clone(), ctx.recorder.clone());
+    let mut fixtures = Fixtures { apps, prover, indexer, amounts: Vec::new(), openings: Vec::new() };
     let (finalizing, sponsoring) =
-        (Finalizing::default(), stage.client.quotas().sponsor(venue.apps.workbench));
-    finalizing.send(&stage.sender(&stage.cast.owner()), sponsoring).await?;
-    stock_workbench(stage, &mut venue, &finalizing).await.context("cannot store the amounts")?;
-    let firms = stream::iter(0..stage.cast.firms.len()).map(|firm| staff(stage, &venue, firm, &finalizing));
+        (Finalizing::default(), ctx.client.quotas().sponsor(fixtures.apps.workbench));
+    finalizing.send(&ctx.sender(&ctx.population.owner()), sponsoring).await?;
+    stock_workbench(ctx, &mut fixtures, &finalizing).await.context("cannot store the amounts")?;
+    let firms =
+        stream::iter(0..ctx.population.firms.len()).map(|firm| staff(ctx, &fixtures, firm, &finalizing));
     firms.buffer_unordered(AT_ONCE).try_collect::<()>().await.context("cannot hire")?;
-    Ok((venue, finalizing))
+    Ok((fixtures, finalizing))
 }
 
 /// Set-up's transactions that are not final yet. Each gives the number of its block.
@@ -88,13 +89,14 @@ impl Finalizing {
     }
 
     /// Waits until they all are final, and a checkpoint is recorded for every operation.
-    pub async fn accepted(self, chronicle: &Chronicle) -> Result<()> {
+    pub async fn accepted(self, indexer: &ChainIndexer) -> Result<()> {
         let mut last_block = 0;
         for block in self.0.into_inner().join_all().await {
             last_block = last_block.max(block.context("a transaction of set-up failed")?);
         }
-        let is_accepted = |tally: &Tally| tally.finalized >= last_block && tally.backlog() == 0;
-        while !is_accepted(&chronicle.tally.lock()) {
+        let is_accepted =
+            |counter: &OperationCounter| counter.finalized >= last_block && counter.backlog() == 0;
+        while !is_accepted(&indexer.counter.lock()) {
             sleep(POLL).await;
         }
         Ok(())
@@ -103,20 +105,22 @@ impl Finalizing {
 
 /// One account sends one transaction in each round trip, so the funder pays a few, who pay the rest.
 async fn give_gas(
-    stage: &Stage,
+    ctx: &LoadContext,
     funder: &Sender,
     registrar: Option<&Registrar>,
     flood_parts: usize,
 ) -> Result<()> {
-    let cast = &stage.cast;
-    let employers = cast.firms.iter().map(|firm| firm.employer.clone());
-    let borrowers = cast.borrowers.iter().map(|&worker| cast.workers[worker].identity.clone());
-    let couriers = (0..flood_parts).map(|part| cast.courier(part));
-    let others = [cast.owner(), cast.vandal()].into_iter().chain(cast.attackers.iter().flatten().cloned());
+    let population = &ctx.population;
+    let employers = population.firms.iter().map(|firm| firm.employer.clone());
+    let borrowers = population.borrowers.iter().map(|&worker| population.workers[worker].identity.clone());
+    let couriers = (0..flood_parts).map(|part| population.courier(part));
+    let others = [population.owner(), population.bad_sender()]
+        .into_iter()
+        .chain(population.attackers.iter().flatten().cloned());
     let all: Vec<_> = employers.chain(borrowers).chain(couriers).chain(others).collect();
 
     let group_size = all.len().isqrt();
-    let balance_wei = stage.rpc().balance(funder.address(), Tag::Latest).await?;
+    let balance_wei = ctx.rpc().balance(funder.address(), Tag::Latest).await?;
     ensure!(!balance_wei.is_zero(), "the funder {} has no money for gas", funder.address());
     let each_wei = (balance_wei / U256::from(2 * (all.len() + 2 * group_size))).min(MOST_GAS_MONEY_WEI);
     let heads: Vec<_> = all
@@ -127,47 +131,47 @@ async fn give_gas(
     fund(funder, &heads, each_wei * U256::from(group_size)).await?;
     let pass_on = all.chunks(group_size).map(async |group| {
         let rest: Vec<_> = group[1..].iter().map(|member| member.address()).collect();
-        fund(&stage.sender(&group[0]), &rest, each_wei).await
+        fund(&ctx.sender(&group[0]), &rest, each_wei).await
     });
     try_join_all(pass_on).await.map(drop)
 }
 
-async fn deploy_apps(stage: &Stage) -> Result<Apps> {
-    let decryption = stage.network.contracts.decryption;
+async fn deploy_apps(ctx: &LoadContext) -> Result<Apps> {
+    let decryption = ctx.network.contracts.decryption;
     let deploy = async |by: &Arc<Identity>, tx| -> Result<Address> {
-        Ok(by.address().create(stage.sender(by).send(tx).await?.included().await?.nonce))
+        Ok(by.address().create(ctx.sender(by).send(tx).await?.included().await?.nonce))
     };
-    let (owner, quotas) = (stage.cast.owner(), stage.client.quotas());
+    let (owner, quotas) = (ctx.population.owner(), ctx.client.quotas());
     // A scenario that is played again on one network needs firms in which nobody is paid yet.
     let salt = rand::random::<[u8; 32]>().into();
     let payroll = async |firm: &Firm| -> Result<Address> {
-        let (contracts, employer) = (&stage.network.contracts, firm.employer.address());
+        let (contracts, employer) = (&ctx.network.contracts, firm.employer.address());
         let (address, tx) = apps::deploy_payroll(contracts, employer, firm.rates, salt);
-        let employer = stage.sender(&firm.employer);
+        let employer = ctx.sender(&firm.employer);
         // First, so that the constructor's operations are covered too.
         employer.send(quotas.sponsor(address)).await?;
         employer.send(tx).await?.included().await?;
         Ok(address)
     };
-    let payrolls = stream::iter(&stage.cast.firms).map(payroll).buffered(DEPLOYED_AT_ONCE).try_collect();
+    let payrolls = stream::iter(&ctx.population.firms).map(payroll).buffered(DEPLOYED_AT_ONCE).try_collect();
     let (workbench, payrolls) =
         tokio::try_join!(deploy(&owner, apps::deploy_workbench(decryption)), payrolls)?;
     Ok(Apps { workbench, payrolls })
 }
 
-async fn stock_workbench(stage: &Stage, venue: &mut Venue, finalizing: &Finalizing) -> Result<()> {
-    let scenario = &stage.cast.scenario;
+async fn stock_workbench(ctx: &LoadContext, fixtures: &mut Fixtures, finalizing: &Finalizing) -> Result<()> {
+    let scenario = &ctx.population.scenario;
     if scenario.chains.is_empty() && scenario.hots.is_empty() && scenario.revokes.is_empty() {
         return Ok(());
     }
-    let owner = stage.sender(&stage.cast.owner());
-    let to = Destination { app: venue.apps.workbench, sender: owner.address() };
-    let mut rng = stage.cast.rng("amounts");
+    let owner = ctx.sender(&ctx.population.owner());
+    let to = Destination { app: fixtures.apps.workbench, sender: owner.address() };
+    let mut rng = ctx.population.rng("amounts");
     let cents = (0..STORED_AMOUNTS + scenario.hots.len()).map(|_| rng.gen_range(0..1_000_000)).collect();
-    let mut amounts = venue.prover.amounts(to, cents).await;
+    let mut amounts = fixtures.prover.amounts(to, cents).await;
     let openings = amounts.split_off(STORED_AMOUNTS);
-    venue.amounts = amounts.iter().map(|input| input.handle).collect();
-    venue.openings = openings.iter().map(|input| input.handle).collect();
+    fixtures.amounts = amounts.iter().map(|input| input.handle).collect();
+    fixtures.openings = openings.iter().map(|input| input.handle).collect();
     for inputs in bytes_of(amounts).chunks(MAX_BATCH) {
         finalizing.send(&owner, Tx::call(to.app, &Workbench::storeCall { inputs: inputs.to_vec() })).await?;
     }
@@ -177,19 +181,20 @@ async fn stock_workbench(stage: &Stage, venue: &mut Venue, finalizing: &Finalizi
     Ok(())
 }
 
-async fn staff(stage: &Stage, venue: &Venue, index: usize, finalizing: &Finalizing) -> Result<()> {
-    let firm = &stage.cast.firms[index];
-    let (employer, funding_cents) = (stage.sender(&firm.employer), firm.funding_cents);
-    let to = Destination { app: venue.apps.payrolls[index], sender: employer.address() };
-    let funding = venue.prover.run(move |prover| prover.prove(to, funding_cents, FUNDING_LIMBS)).await;
-    finalizing.send(&employer, stage.client.quotas().sponsor(venue.apps.workbench)).await?;
+async fn staff(ctx: &LoadContext, fixtures: &Fixtures, index: usize, finalizing: &Finalizing) -> Result<()> {
+    let firm = &ctx.population.firms[index];
+    let (employer, funding_cents) = (ctx.sender(&firm.employer), firm.funding_cents);
+    let to = Destination { app: fixtures.apps.payrolls[index], sender: employer.address() };
+    let funding = fixtures.prover.run(move |prover| prover.prove(to, funding_cents, FUNDING_LIMBS)).await;
+    finalizing.send(&employer, ctx.client.quotas().sponsor(fixtures.apps.workbench)).await?;
     finalizing.send(&employer, contract::fund(to.app, funding.handle.0, funding.bytes)).await?;
 
     let net_rate = 10_000 - firm.rates.iter().sum::<u16>();
-    for workers in stage.cast.workers[firm.workers.clone()].chunks(MAX_BATCH) {
-        let salaries = venue.prover.amounts(to, workers.iter().map(|worker| worker.salary_cents).collect());
+    for workers in ctx.population.workers[firm.workers.clone()].chunks(MAX_BATCH) {
+        let salaries =
+            fixtures.prover.amounts(to, workers.iter().map(|worker| worker.salary_cents).collect());
         let limits =
-            venue.prover.amounts(to, workers.iter().filter_map(|worker| worker.limit_cents).collect());
+            fixtures.prover.amounts(to, workers.iter().filter_map(|worker| worker.limit_cents).collect());
         let (salaries, limits) = tokio::join!(salaries, limits);
         let mut limits = bytes_of(limits).into_iter();
         let hire = |(worker, salary): (&Worker, _)| Hire {

@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    chronicle::Chronicle,
     clock::{Clock, unix_s},
+    indexer::ChainIndexer,
 };
 
 const POLL: Duration = Duration::from_millis(50);
@@ -48,13 +48,13 @@ impl StartArgs {
     }
 
     /// Unless told otherwise, the clock starts just after a block, as it does in `scenarios/ideal.py`.
-    pub async fn clock(&self, chronicle: &Chronicle, block_ms: u64) -> Result<Clock> {
+    pub async fn clock(&self, indexer: &ChainIndexer, block_ms: u64) -> Result<Clock> {
         if let Some(clock) = self.named_clock().await? {
             return Ok(clock);
         }
         let block_s = block_ms as f64 / 1e3;
         let since_block_s =
-            chronicle.tally.lock().last_block_at.unwrap_or_else(Instant::now).elapsed().as_secs_f64();
+            indexer.counter.lock().last_block_at.unwrap_or_else(Instant::now).elapsed().as_secs_f64();
         let blocks = ((since_block_s + f64::from(self.lead_s).max(LEAST_LEAD_S)) / block_s).ceil();
         Ok(Clock::starting_at(unix_s() - since_block_s + blocks * block_s))
     }

@@ -23,8 +23,8 @@ use veilpay_scenario::{Attack, AttackKind};
 
 use crate::{
     apps,
+    context::LoadContext,
     measure::{ATTACKER_THREADS, AttackCounts, AttackOutcome},
-    stage::Stage,
 };
 
 /// What is not sent within this long after the attack's end is not sent at all, and does not count.
@@ -48,9 +48,9 @@ pub struct Means {
 }
 
 impl Means {
-    pub async fn connect(stage: &Stage) -> Result<Self> {
-        let watcher = Watcher::start(Rpc::new(&stage.network.ledger)?).await?;
-        let client = Client::connect(stage.network.clone()).await?.verifying_on(idle_cores()?);
+    pub async fn connect(ctx: &LoadContext) -> Result<Self> {
+        let watcher = Watcher::start(Rpc::new(&ctx.network.ledger)?).await?;
+        let client = Client::connect(ctx.network.clone()).await?.verifying_on(idle_cores()?);
         Ok(Self { watcher, client })
     }
 }
@@ -82,7 +82,7 @@ impl Account {
 pub struct Attacker {
     pub attack: Attack,
     pub accounts: Vec<Account>,
-    pub stage: Arc<Stage>,
+    pub ctx: Arc<LoadContext>,
     index: usize,
     client: Client,
     counts: Mutex<AttackCounts>,
@@ -96,10 +96,10 @@ pub struct Attacker {
 
 impl Attacker {
     /// Deploys a contract for each account of the scenario's attack `index`.
-    pub async fn open(stage: Arc<Stage>, means: Means, index: usize) -> Result<Self> {
-        let attack = stage.cast.scenario.attacks[index];
-        let mut rng = stage.cast.rng(&format!("attack/{index}/starts"));
-        let identities = stage.cast.attackers[index].clone();
+    pub async fn open(ctx: Arc<LoadContext>, means: Means, index: usize) -> Result<Self> {
+        let attack = ctx.population.scenario.attacks[index];
+        let mut rng = ctx.population.rng(&format!("attack/{index}/starts"));
+        let identities = ctx.population.attackers[index].clone();
         // An insider's first account has the quota.
         let is_insider = attack.quota_s > 0.0;
         let sponsor = if is_insider { identities[0].address() } else { Address::ZERO };
@@ -115,7 +115,7 @@ impl Attacker {
         Ok(Self {
             attack,
             accounts,
-            stage,
+            ctx,
             index,
             client: means.client,
             counts: Mutex::default(),
@@ -129,11 +129,11 @@ impl Attacker {
     }
 
     pub fn rng(&self, label: &str) -> impl Rng + Send + use<> {
-        self.stage.cast.rng(&format!("attack/{}/{label}", self.index))
+        self.ctx.population.rng(&format!("attack/{}/{label}", self.index))
     }
 
     pub(super) fn start(&self, schedule: impl Future<Output = ()> + Send + 'static) {
-        let end = self.stage.clock().instant(self.latest_s());
+        let end = self.ctx.clock().instant(self.latest_s());
         self.schedule.spawn(timeout_at(end, schedule));
     }
 
@@ -168,12 +168,12 @@ impl Attacker {
         let receipt = pending.included().await.context("the hostile contract failed")?;
         for log in &receipt.logs {
             let event =
-                Event::decode(&self.stage.network.contracts, log.address, log.topics(), &log.data.data)?;
+                Event::decode(&self.ctx.network.contracts, log.address, log.topics(), &log.data.data)?;
             let Some(Event::Program(program)) = event else { continue };
             for Computation { result, operation } in program.computations {
                 // Only set-up sends real ones.
                 if matches!(operation, Operation::Input(_)) {
-                    self.stage.recorder.record(Record::Input { handle: result.0, value: 0 });
+                    self.ctx.recorder.record(Record::Input { handle: result.0, value: 0 });
                 }
             }
         }
@@ -195,7 +195,7 @@ impl Attacker {
             Decryption::submitCall { requests: requests.iter().map(|one| one.request().to_abi()).collect() };
         let gas =
             REQUEST_GAS * requests.len() as u64 + GAS_PER_REQUESTED_HANDLE * parts.concat().len() as u64;
-        let tx = Tx::call(self.stage.network.contracts.decryption, &call).gas(gas);
+        let tx = Tx::call(self.ctx.network.contracts.decryption, &call).gas(gas);
         // A block may have come late, and these still belong to it.
         let pending = loop {
             match self.broadcast(account, tx.clone(), 0).await {
@@ -255,7 +255,7 @@ impl Attacker {
     }
 
     fn is_in_time(&self) -> bool {
-        self.stage.now_s() <= self.latest_s()
+        self.ctx.now_s() <= self.latest_s()
     }
 
     async fn broadcast(self: &Arc<Self>, account: usize, tx: Tx, units: u64) -> Result<Pending> {
@@ -301,14 +301,14 @@ impl Attacker {
     fn count_request(&self, request: &Decrypt) {
         let (id, asked) = (request.id(), &request.request().request);
         let handles = asked.handles.iter().map(|handle| handle.0).collect();
-        self.stage.recorder.record(Record::Asked {
+        self.ctx.recorder.record(Record::Asked {
             request: id,
             reader: asked.reader,
             handles,
             entitled: false,
         });
         // Nobody owes an attacker an answer. One that it gets is checked all the same.
-        self.stage.recorder.record(Record::Withdrawn { request: id });
+        self.ctx.recorder.record(Record::Withdrawn { request: id });
         let mut counts = self.counts.lock();
         counts.requests.sent += 1;
         counts.handles_requested += asked.handles.len() as u64;
@@ -322,7 +322,7 @@ impl Attacker {
             digest: one.digest.0,
             key_nodes: one.key_nodes,
         });
-        self.stage.recorder.record(Record::Answered { request: id, opened: opened.collect() });
+        self.ctx.recorder.record(Record::Answered { request: id, opened: opened.collect() });
     }
 }
 

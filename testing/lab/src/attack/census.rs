@@ -12,7 +12,7 @@ use veilpay_protocol::{
 };
 
 use crate::{
-    chronicle::{Chronicle, Cost, Operations},
+    indexer::{ChainIndexer, Cost, Operations},
     measure::Probe,
 };
 
@@ -22,8 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// For each probe, the attackers' operations whose results its operator holds. `notes` names any operator that
 /// did not answer for all of them.
-pub async fn census(chronicle: &Chronicle, probes: &[Probe], notes: &mut Vec<String>) -> Vec<Operations> {
-    let operations = chronicle.attack_tally.lock().listed();
+pub async fn census(indexer: &ChainIndexer, probes: &[Probe], notes: &mut Vec<String>) -> Vec<Operations> {
+    let operations = indexer.attack_counter.lock().listed();
     let replies = join_all(probes.iter().map(|probe| computed_by(probe, &operations))).await;
     for (probe, _) in probes.iter().zip(&replies).filter(|(_, (_, is_whole))| !is_whole) {
         notes.push(format!("operator {} did not tell all that it computed for attackers", probe.index));

@@ -32,11 +32,11 @@ impl Form for Chain {
 
     fn play(self: Arc<Self>, attacker: Arc<Attacker>) -> BoxFuture<'static, ()> {
         let blocks =
-            schedule::by_block(attacker.attack.stream(), attacker.stage.cast.scenario.ledger.block_ms);
+            schedule::by_block(attacker.attack.stream(), attacker.ctx.population.scenario.ledger.block_ms);
         let ends: Vec<Arc<Mutex<Vec<List>>>> = attacker.accounts.iter().map(|_| Arc::default()).collect();
         async move {
             for (due_s, links) in blocks {
-                attacker.stage.clock().until(due_s).await;
+                attacker.ctx.clock().until(due_s).await;
                 for (account, end) in ends.iter().enumerate() {
                     let links = schedule::share(&links, account, ends.len());
                     attacker.spawn(|attacker| extend(attacker, account, links, end.clone()));

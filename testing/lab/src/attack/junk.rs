@@ -55,7 +55,7 @@ impl Form for Junk {
     }
 
     fn play(self: Arc<Self>, attacker: Arc<Attacker>) -> BoxFuture<'static, ()> {
-        let (stream, block_ms) = (attacker.attack.stream(), attacker.stage.cast.scenario.ledger.block_ms);
+        let (stream, block_ms) = (attacker.attack.stream(), attacker.ctx.population.scenario.ledger.block_ms);
         // Short turns give every account an open request. With few accounts, they would only cost round trips.
         let sums_in_a_block =
             stream.per_s * block_ms as f64 / 1e3 / (PER_SUM * attacker.accounts.len()) as f64;
@@ -63,7 +63,7 @@ impl Form for Junk {
         let batches = schedule::by_block(stream, block_ms).flat_map(move |(_, due)| schedule::cut(due, turn));
         async move {
             for batch in batches {
-                attacker.stage.clock().until(stream.at_s + batch.start as f64 / stream.per_s).await;
+                attacker.ctx.clock().until(stream.at_s + batch.start as f64 / stream.per_s).await;
                 let (account, count) = (batch.start / turn % attacker.accounts.len(), batch.len() as u64);
                 let call = Hostile::junkCall { kind: self.kind as u8, count, inputBytes: self.input_bytes };
                 let gas =

@@ -22,7 +22,7 @@ use veilpay_scenario::AttackKind;
 
 use self::attacker::{Attacker, Means};
 pub use self::census::census;
-use crate::{chronicle::Chronicle, measure::AttackOutcome, prover::Prover, stage::Stage};
+use crate::{context::LoadContext, indexer::ChainIndexer, measure::AttackOutcome, prover::Prover};
 
 alloy_sol_types::sol!(Hostile, "../../contracts/artifacts/Hostile.abi.json");
 
@@ -42,7 +42,9 @@ trait Form: Send + Sync {
 
 async fn prepare_form(attacker: &Attacker, prover: &Prover, junk_input_bytes: u16) -> Result<Arc<dyn Form>> {
     Ok(match attacker.attack.kind {
-        AttackKind::Junk => Arc::new(junk::Junk::new(&attacker.stage.cast.scenario.pad, junk_input_bytes)),
+        AttackKind::Junk => {
+            Arc::new(junk::Junk::new(&attacker.ctx.population.scenario.pad, junk_input_bytes))
+        }
         AttackKind::Chain => Arc::new(chain::Chain),
         AttackKind::Reader => Arc::new(reader::Reader::prepare(attacker, prover).await?),
         AttackKind::Stuffing => Arc::new(stuffing::Stuffing::prepare(attacker).await?),
@@ -56,26 +58,26 @@ pub struct Attacks(Vec<(Arc<Attacker>, Arc<dyn Form>)>);
 impl Attacks {
     /// Returns once all that the attacks need is final, and a checkpoint is recorded for it.
     pub async fn prepare(
-        stage: &Arc<Stage>,
-        chronicle: &Chronicle,
+        ctx: &Arc<LoadContext>,
+        indexer: &ChainIndexer,
         prover: &Prover,
         junk_input_bytes: u16,
     ) -> Result<Self> {
-        let count = stage.cast.scenario.attacks.len();
+        let count = ctx.population.scenario.attacks.len();
         if count == 0 {
             return Ok(Self::default());
         }
-        let means = Means::connect(stage).await?;
+        let means = Means::connect(ctx).await?;
         let prepare = async |index| -> Result<_> {
-            let attacker = Attacker::open(stage.clone(), means.clone(), index).await?;
+            let attacker = Attacker::open(ctx.clone(), means.clone(), index).await?;
             let form = prepare_form(&attacker, prover, junk_input_bytes).await?;
             Ok((Arc::new(attacker), form))
         };
         let attacks = try_join_all((0..count).map(prepare)).await.context("cannot set up an attack")?;
-        let last_block = stage.rpc().header(Tag::Latest).await?.number;
+        let last_block = ctx.rpc().header(Tag::Latest).await?.number;
         until(|| {
-            let tally = chronicle.attack_tally.lock();
-            tally.finalized >= last_block && tally.backlog() == 0
+            let counter = indexer.attack_counter.lock();
+            counter.finalized >= last_block && counter.backlog() == 0
         })
         .await;
         Ok(Self(attacks))
@@ -98,13 +100,15 @@ impl Attacks {
 
     /// With the pad off, gives the network its time to resolve every handle. The checker finds those that it did
     /// not. Gives how long it took, if it did.
-    pub async fn resolved(&self, chronicle: &Chronicle) -> Option<Duration> {
+    pub async fn resolved(&self, indexer: &ChainIndexer) -> Option<Duration> {
         let began = Instant::now();
         // On a network whose checkpoints wait for the attackers, honest handles are among those left.
         let is_resolved = || {
-            let counted = chronicle.attack_tally.lock().finalized;
+            let counted = indexer.attack_counter.lock().finalized;
             self.attackers().all(|attacker| attacker.is_final_by(counted))
-                && [&chronicle.attack_tally, &chronicle.tally].iter().all(|tally| tally.lock().is_drained())
+                && [&indexer.attack_counter, &indexer.counter]
+                    .iter()
+                    .all(|counter| counter.lock().is_drained())
         };
         timeout_at(began + RESOLVE_WITHIN, until(is_resolved)).await.ok()?;
         let took = began.elapsed();

@@ -70,7 +70,7 @@ impl Form for Reader {
     fn play(self: Arc<Self>, attacker: Arc<Attacker>) -> BoxFuture<'static, ()> {
         async move {
             for (number, due_s) in attacker.attack.stream().due_times_s().enumerate() {
-                attacker.stage.clock().until(due_s).await;
+                attacker.ctx.clock().until(due_s).await;
                 let (turn, account) = (number / self.lists.len(), number % self.lists.len());
                 let (own, first) = (&self.lists[account], turn * MAX_REQUEST_HANDLES);
                 let pick = |at: usize| {

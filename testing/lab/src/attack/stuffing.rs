@@ -55,7 +55,7 @@ impl Stuffing {
 /// The longest computation that the ledger runs in a call. On one that sets no limit, a block's time will do.
 async fn most_rounds(attacker: &Attacker) -> u64 {
     let (account, block) =
-        (&attacker.accounts[0], Duration::from_millis(attacker.stage.cast.scenario.ledger.block_ms));
+        (&attacker.accounts[0], Duration::from_millis(attacker.ctx.population.scenario.ledger.block_ms));
     let mut rounds = FEWEST_ROUNDS;
     loop {
         let (more, began) = (rounds * 5 / 4, Instant::now());
@@ -83,7 +83,7 @@ impl Form for Stuffing {
             for (due_s, account) in
                 attacker.attack.stream().due_times_s().zip((0..attacker.accounts.len()).cycle())
             {
-                attacker.stage.clock().until(due_s).await;
+                attacker.ctx.clock().until(due_s).await;
                 let tx = Tx::call(
                     attacker.accounts[account].contract,
                     &Hostile::burnCall { rounds: U256::from(self.rounds) },

@@ -11,7 +11,7 @@ use veilpay_payroll::contract::AMOUNT_LIMBS;
 use veilpay_protocol::{Input, Network, Operation};
 use veilpay_scenario::Stream;
 
-use crate::{apps::Workbench, measure::Class, prover::Destination, setup::Venue, stage::Stage};
+use crate::{apps::Workbench, context::LoadContext, measure::Class, prover::Destination, setup::Fixtures};
 
 const GAS: u64 = 400_000;
 /// What a spoiled or copied input holds. Reading this instead of zero would be a wrong answer, or a leak.
@@ -68,36 +68,37 @@ fn spoiled(
     Ok(bytes)
 }
 
-pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>, stream: Stream) -> Result<()> {
-    let key = Arc::new(InputKey::new(stage.client.public_keys()));
+pub async fn play(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, stream: Stream) -> Result<()> {
+    let key = Arc::new(InputKey::new(ctx.client.public_keys()));
     for (due_s, flaw) in stream.due_times_s().zip(FLAWS.into_iter().cycle()) {
-        stage.until(due_s).await;
-        stage.spawn(send_and_read(stage.clone(), venue.clone(), key.clone(), flaw, due_s));
+        ctx.until(due_s).await;
+        ctx.spawn(send_and_read(ctx.clone(), fixtures.clone(), key.clone(), flaw, due_s));
     }
     Ok(())
 }
 
 async fn send_and_read(
-    stage: Arc<Stage>,
-    venue: Arc<Venue>,
+    ctx: Arc<LoadContext>,
+    fixtures: Arc<Fixtures>,
     key: Arc<InputKey>,
     flaw: Flaw,
     due_s: f64,
 ) -> Result<()> {
-    let vandal = stage.cast.vandal();
-    let to = Destination { app: venue.apps.workbench, sender: vandal.address() };
-    let victim = Destination { app: venue.apps.payrolls[0], sender: stage.cast.firms[0].employer.address() };
-    let network = stage.network.clone();
-    let bytes = venue.prover.run(move |_| spoiled(&key, &network, flaw, to, victim)).await?;
+    let bad_sender = ctx.population.bad_sender();
+    let to = Destination { app: fixtures.apps.workbench, sender: bad_sender.address() };
+    let victim =
+        Destination { app: fixtures.apps.payrolls[0], sender: ctx.population.firms[0].employer.address() };
+    let network = ctx.network.clone();
+    let bytes = fixtures.prover.run(move |_| spoiled(&key, &network, flaw, to, victim)).await?;
     let tx = Tx::call(to.app, &Workbench::echoCall { input: bytes.clone().into() }).gas(GAS);
     let input = Input { app: to.app, sender: to.sender, limbs: AMOUNT_LIMBS, bytes: bytes.into() };
     let handle = Operation::Input(Box::new(input)).handle(
-        stage.network.chain_id,
-        stage.network.contracts.executor,
+        ctx.network.chain_id,
+        ctx.network.contracts.executor,
         to.app,
     )?;
-    stage.recorder.record(Record::Input { handle: handle.0, value: 0 });
-    stage.send(&vandal, tx).await.included().await?;
-    stage.read(Class::BadInput, due_s, &stage.person(&vandal), None, || vec![handle]).await;
+    ctx.recorder.record(Record::Input { handle: handle.0, value: 0 });
+    ctx.send(&bad_sender, tx).await.included().await?;
+    ctx.read(Class::BadInput, due_s, &ctx.person(&bad_sender), None, || vec![handle]).await;
     Ok(())
 }

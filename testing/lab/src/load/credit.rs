@@ -19,10 +19,10 @@ use veilpay_payroll::{
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
+    context::LoadContext,
     measure::Class,
     prover::{Destination, bytes_of},
-    setup::Venue,
-    stage::Stage,
+    setup::Fixtures,
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -41,8 +41,8 @@ enum Conduct {
 
 /// A worker draws one advance at a time, since each names the headroom that the one before left.
 struct Borrower {
-    stage: Arc<Stage>,
-    venue: Arc<Venue>,
+    ctx: Arc<LoadContext>,
+    fixtures: Arc<Fixtures>,
     identity: Arc<Identity>,
     to: Destination,
     salary_cents: u64,
@@ -55,36 +55,36 @@ struct Borrower {
     covered_at_s: OnceCell<f64>,
 }
 
-pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>) -> Result<()> {
-    let cast = &stage.cast;
+pub async fn play(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>) -> Result<()> {
+    let population = &ctx.population;
     let borrower = |&index: &usize| {
-        let worker = &cast.workers[index];
+        let worker = &population.workers[index];
         Arc::new(Borrower {
-            stage: stage.clone(),
-            venue: venue.clone(),
+            ctx: ctx.clone(),
+            fixtures: fixtures.clone(),
             identity: worker.identity.clone(),
-            to: Destination { app: venue.apps.payrolls[worker.firm], sender: worker.identity.address() },
+            to: Destination { app: fixtures.apps.payrolls[worker.firm], sender: worker.identity.address() },
             salary_cents: worker.salary_cents,
             limit_cents: worker.limit_cents.unwrap_or(0),
-            net_rate: Rate::WHOLE.0 - cast.firms[worker.firm].rates.iter().sum::<u16>(),
+            net_rate: Rate::WHOLE.0 - population.firms[worker.firm].rates.iter().sum::<u16>(),
             remainders: Default::default(),
             turn: Mutex::default(),
             covered_at_s: OnceCell::new(),
         })
     };
-    let borrowers: Vec<_> = cast.borrowers.iter().map(borrower).collect();
-    let credits = cast.scenario.credits.iter();
+    let borrowers: Vec<_> = population.borrowers.iter().map(borrower).collect();
+    let credits = population.scenario.credits.iter();
     let mut draws: Vec<_> = credits
         .flat_map(|credit| credit.stream().due_times_s().map(|due_s| (due_s, credit.over_limit_share)))
         .collect();
     draws.sort_by(|a, b| a.0.total_cmp(&b.0));
 
-    let mut rng = cast.rng("credit");
+    let mut rng = population.rng("credit");
     for ((due_s, cheat_share), borrower) in draws.into_iter().zip(borrowers.iter().cycle()) {
-        stage.until(due_s).await;
+        ctx.until(due_s).await;
         let cheat = if rng.r#gen() { Conduct::OverTheLimit } else { Conduct::Racing };
         let conduct = if rng.gen_bool(cheat_share) { cheat } else { Conduct::Honest };
-        stage.spawn(borrower.clone().borrow(conduct, rng.r#gen(), due_s));
+        ctx.spawn(borrower.clone().borrow(conduct, rng.r#gen(), due_s));
     }
     Ok(())
 }
@@ -98,12 +98,12 @@ impl Borrower {
         }
         self.covered_at_s.get_or_try_init(|| self.prove_cover()).await?;
         // With few workers, cheats that all waited their turn would still be sending when the run ends.
-        let scenario = &self.stage.cast.scenario;
+        let scenario = &self.ctx.population.scenario;
         let needed_s = (LAST_CALL_BLOCKS * scenario.ledger.block_ms) as f64 / 1e3;
-        let last_call_s = (self.stage.deadline_s - needed_s).max(scenario.last_due_s());
-        let _turn = timeout_at(self.stage.clock().instant(last_call_s), self.turn.lock()).await;
+        let last_call_s = (self.ctx.deadline_s - needed_s).max(scenario.last_due_s());
+        let _turn = timeout_at(self.ctx.clock().instant(last_call_s), self.turn.lock()).await;
         let (credit, cents) = self.credit().await;
-        // What a cheat gets is for the books to judge.
+        // What a cheat gets is for the model to judge.
         let cheat = async |drawn, left| drop(self.draw(&credit, drawn, left, None).await);
         if let Conduct::Racing = conduct {
             let most = (cents / 2 + 1 + share_of(cents / 2)).min(cents);
@@ -115,11 +115,11 @@ impl Borrower {
     }
 
     async fn borrow_honestly(&self, share_of: impl Fn(u64) -> u64, due_s: f64) -> Result<()> {
-        let waits = &self.stage.waits;
+        let waits = &self.ctx.waits;
         let wait = waits.begin(Class::Credit, due_s);
         // The worker waits for the proof too, but no draw is due in a block before it.
         let due_s = due_s.max(*self.covered_at_s.get_or_try_init(|| self.prove_cover()).await?);
-        for attempt in 0..self.stage.cast.scenario.pay.runs + SPARE_ATTEMPTS {
+        for attempt in 0..self.ctx.population.scenario.pay.runs + SPARE_ATTEMPTS {
             let settled_at_s = async {
                 let turn = self.turn.lock().await;
                 let (credit, cents) = self.credit().await;
@@ -149,7 +149,7 @@ impl Borrower {
 
     async fn view<C: SolCall>(&self, call: C) -> C::Return {
         loop {
-            if let Ok(answer) = self.stage.rpc().call(self.to.app, &call, Tag::Latest).await {
+            if let Ok(answer) = self.ctx.rpc().call(self.to.app, &call, Tag::Latest).await {
                 return answer;
             }
             sleep(RETRY_PAUSE).await;
@@ -158,7 +158,7 @@ impl Borrower {
 
     /// Proves that the net salary covers the limit, as every worker must before its first draw. Gives the time.
     async fn prove_cover(&self) -> Result<f64> {
-        let (stage, to) = (&self.stage, self.to);
+        let (ctx, to) = (&self.ctx, self.to);
         let record = self.view(Payroll::workerOfCall { account: to.sender }).await;
         let claim = Claim {
             worker: to.sender,
@@ -169,15 +169,15 @@ impl Borrower {
         };
         let values = claim.inputs();
         let inputs =
-            self.venue.prover.run(move |it| values.map(|(value, limbs)| it.prove(to, value, limbs))).await;
+            self.fixtures.prover.run(move |it| values.map(|(value, limbs)| it.prove(to, value, limbs))).await;
         let claimed =
-            stage.send(&self.identity, contract::claim_cover(to.app, &claim, bytes_of(inputs.into()))).await;
+            ctx.send(&self.identity, contract::claim_cover(to.app, &claim, bytes_of(inputs.into()))).await;
         let receipt = claimed.included().await?;
         let event = contract::events::<Payroll::CoverClaimed>(to.app, &receipt.logs).next();
         let check = Handle(event.expect("a claim that succeeds names its check").check);
-        let confirmation = contract::confirm_cover(to.app, check, stage.read_public(check).await);
-        stage.send(&self.identity, confirmation).await.included().await?;
-        Ok(stage.now_s())
+        let confirmation = contract::confirm_cover(to.app, check, ctx.read_public(check).await);
+        ctx.send(&self.identity, confirmation).await.included().await?;
+        Ok(ctx.now_s())
     }
 
     /// Asks for an advance, has its check decrypted, and tries to settle it whatever the check says. Gives the
@@ -189,24 +189,24 @@ impl Borrower {
         left_cents: u64,
         due_s: Option<f64>,
     ) -> Result<Pending, SendError> {
-        let (stage, prover) = (&self.stage, &self.venue.prover);
+        let (ctx, prover) = (&self.ctx, &self.fixtures.prover);
         let (draw, remainder) =
             tokio::join!(prover.amount(self.to, cents), prover.amount(self.to, left_cents));
         self.remainders.lock().insert(remainder.handle, left_cents);
-        self.venue.chronicle.books.lock().drawing(draw.handle, cents);
+        self.fixtures.indexer.model.lock().drawing(draw.handle, cents);
         // Every draw is a new one, and so is its handle.
         let tx =
             contract::request_advance(self.to.app, draw.handle.0, credit, draw.bytes, remainder.bytes).once();
         let requested = match due_s {
-            Some(due_s) => stage.send_due(&self.identity, tx, due_s).await,
-            None => stage.send(&self.identity, tx).await,
+            Some(due_s) => ctx.send_due(&self.identity, tx, due_s).await,
+            None => ctx.send(&self.identity, tx).await,
         };
 
         let attested = async {
             let receipt = requested.included().await?;
             let event = contract::events::<Payroll::AdvanceRequested>(self.to.app, &receipt.logs).next();
             let check = Handle(event.expect("a draw that succeeds names its check").check);
-            Ok::<_, SendError>((check, stage.read_public(check).await))
+            Ok::<_, SendError>((check, ctx.read_public(check).await))
         };
         let undone = async {
             requested.finalized().await?;
@@ -214,17 +214,17 @@ impl Borrower {
         };
         let (check, signatures) = tokio::select! { done = attested => done, failed = undone => failed }?;
         let settlement =
-            stage.send(&self.identity, contract::settle_advance(self.to.app, check, signatures)).await;
+            ctx.send(&self.identity, contract::settle_advance(self.to.app, check, signatures)).await;
         settlement.included().await?;
         Ok(settlement)
     }
 
     /// When the settlement appeared in the block that became final.
     async fn last_included_s(&self, mut settlement: Pending) -> Result<f64, SendError> {
-        let mut at_s = self.stage.now_s();
+        let mut at_s = self.ctx.now_s();
         while let Some(status) = settlement.changed().await {
             if let Status::Included(_) = status {
-                at_s = self.stage.now_s();
+                at_s = self.ctx.now_s();
             }
         }
         settlement.finalized().await.map(|_| at_s)

@@ -1,6 +1,6 @@
 //! Extra decryption requests over all readable handles, from their rightful readers and from strangers.
 //!
-//! The flood needs nothing but the ledger and the cast, so other processes can offer parts of it.
+//! The flood needs nothing but the ledger and the population, so other processes can offer parts of it.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use veilpay_scenario::{Role, Via};
 pub use super::readable::gather;
 use super::readable::{Grant, Readable};
 use super::reading::Person;
-use crate::{measure::Class, stage::Stage};
+use crate::{context::LoadContext, measure::Class};
 
 const STRANGERS_AT_THE_LEDGER: f64 = 0.1;
 const STRANGERS_AT_THE_KEY_NODES: f64 = 0.1;
@@ -30,42 +30,42 @@ pub struct Part {
     pub of: usize,
 }
 
-pub fn play(stage: &Arc<Stage>, readable: &Arc<Readable>, part: Part) {
-    for index in 0..stage.cast.scenario.floods.len() {
-        stage.spawn(offer(stage.clone(), readable.clone(), index, part));
+pub fn play(ctx: &Arc<LoadContext>, readable: &Arc<Readable>, part: Part) {
+    for index in 0..ctx.population.scenario.floods.len() {
+        ctx.spawn(offer(ctx.clone(), readable.clone(), index, part));
     }
 }
 
-async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: Part) -> Result<()> {
-    let flood = stage.cast.scenario.floods[index];
-    let mut rng = stage.cast.rng(&format!("flood/{index}/{}", part.index));
-    let courier = stage.cast.courier(part.index);
-    let key_nodes = Arc::new(strangers_streams(&stage));
-    let honest = stage.cast.scenario.faultless(Role::Key).into_iter();
-    let honest: Vec<_> = honest.filter(|&node| node < stage.network.key_nodes.len()).collect();
+async fn offer(ctx: Arc<LoadContext>, readable: Arc<Readable>, index: usize, part: Part) -> Result<()> {
+    let flood = ctx.population.scenario.floods[index];
+    let mut rng = ctx.population.rng(&format!("flood/{index}/{}", part.index));
+    let courier = ctx.population.courier(part.index);
+    let key_nodes = Arc::new(strangers_streams(&ctx));
+    let honest = ctx.population.scenario.faultless(Role::Key).into_iter();
+    let honest: Vec<_> = honest.filter(|&node| node < ctx.network.key_nodes.len()).collect();
     // A stranger's answer could come long after the flood's last request.
     let kept = key_nodes.clone();
-    stage.spawn_service(async move {
+    ctx.spawn_service(async move {
         let _kept = kept;
         std::future::pending().await
     });
 
     for due_s in flood.stream().due_times_s().skip(part.index).step_by(part.of) {
-        stage.until(due_s).await;
+        ctx.until(due_s).await;
         let Some(grant) = readable.pick(flood.zipf, &mut rng) else {
             anyhow::bail!("the flood finds no handle of this scenario")
         };
-        let (of, handle) = (stage.clone(), grant.handle);
+        let (of, handle) = (ctx.clone(), grant.handle);
         if !rng.gen_bool(flood.forbidden_share) {
             let is_via_ledger = flood.via == Some(Via::Ledger);
-            let is_old = !is_via_ledger && readable.was_recorded_before(&grant, stage.clock().instant(due_s));
-            let reader = stage.person(&grant.reader).via_ledger(is_via_ledger);
-            stage.spawn(read(of, reader, grant, due_s, is_old));
+            let is_old = !is_via_ledger && readable.was_recorded_before(&grant, ctx.clock().instant(due_s));
+            let reader = ctx.person(&grant.reader).via_ledger(is_via_ledger);
+            ctx.spawn(read(of, reader, grant, due_s, is_old));
             continue;
         }
         let way: f64 = rng.r#gen();
         if way < STRANGERS_AT_THE_LEDGER {
-            stage.spawn(go_to_ledger(
+            ctx.spawn(go_to_ledger(
                 of,
                 courier.clone(),
                 handle,
@@ -73,10 +73,10 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
                 honest.choose(&mut rng).copied(),
             ));
         } else if way < STRANGERS_AT_THE_LEDGER + STRANGERS_AT_THE_KEY_NODES {
-            stage.spawn(go_to_key_nodes(of, grant, readable.finalized(), key_nodes.clone()));
+            ctx.spawn(go_to_key_nodes(of, grant, readable.finalized(), key_nodes.clone()));
         } else {
             // The history has the outcome, and the checker judges it.
-            stage.spawn(async move {
+            ctx.spawn(async move {
                 of.answer(of.request(&stranger(), &[handle], false)).await;
                 Ok(())
             });
@@ -85,10 +85,10 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
     Ok(())
 }
 
-async fn read(stage: Arc<Stage>, reader: Person, grant: Grant, due_s: f64, is_old: bool) -> Result<()> {
-    let old_value = is_old.then(|| stage.waits.begin(Class::OldValue, due_s));
-    stage.read(Class::Flood, due_s, &reader, grant.list.as_deref(), || vec![grant.handle]).await;
-    old_value.into_iter().for_each(|wait| stage.waits.end(wait, stage.now_s()));
+async fn read(ctx: Arc<LoadContext>, reader: Person, grant: Grant, due_s: f64, is_old: bool) -> Result<()> {
+    let old_value = is_old.then(|| ctx.waits.begin(Class::OldValue, due_s));
+    ctx.read(Class::Flood, due_s, &reader, grant.list.as_deref(), || vec![grant.handle]).await;
+    old_value.into_iter().for_each(|wait| ctx.waits.end(wait, ctx.now_s()));
     Ok(())
 }
 
@@ -98,14 +98,14 @@ fn stranger() -> Identity {
 
 /// A stranger goes around the gateways: to the ledger, and once that is final, to a key node.
 async fn go_to_ledger(
-    stage: Arc<Stage>,
+    ctx: Arc<LoadContext>,
     courier: Arc<Identity>,
     handle: Handle,
     key_nodes: Arc<Intruders>,
     key_node: Option<usize>,
 ) -> Result<()> {
-    let request = stage.request(&stranger(), &[handle], false);
-    let block = stage.submit_directly(&courier, &request).await.finalized().await?.block.number;
+    let request = ctx.request(&stranger(), &[handle], false);
+    let block = ctx.submit_directly(&courier, &request).await.finalized().await?.block.number;
     if let Some(key_node) = key_node {
         let add = vec![Want::OnLedger { id: request.id(), block }];
         key_nodes.send_to(key_node, any_class(), WantShares { cancel: Vec::new(), add });
@@ -116,18 +116,18 @@ async fn go_to_ledger(
 /// A stranger goes around the ledger too. It tells every key node that its request is in a final block. It also
 /// asks directly and shows the rightful reader's grant, once in its own name and once in the reader's.
 async fn go_to_key_nodes(
-    stage: Arc<Stage>,
+    ctx: Arc<LoadContext>,
     grant: Grant,
     block: u64,
     key_nodes: Arc<Intruders>,
 ) -> Result<()> {
     let (stranger, handle) = (stranger(), grant.handle);
-    let own = stage.request(&stranger, &[handle], false);
+    let own = ctx.request(&stranger, &[handle], false);
     let grants = grant.list.iter().map(|list| list.to_vec()).collect();
     let showing = Request { grants, ..own.request().request.clone() };
     let forged = Request { reader: grant.reader.address(), ..showing.clone() };
-    let requests = [showing, forged].map(|request| request.sign(&stage.network, &stranger));
-    requests.iter().for_each(|request| stage.probe.offer(Flaw::Forbidden, request));
+    let requests = [showing, forged].map(|request| request.sign(&ctx.network, &stranger));
+    requests.iter().for_each(|request| ctx.probe.offer(Flaw::Forbidden, request));
 
     let direct = requests.map(|signed| Want::Direct { signed: Box::new(signed), block });
     let add = direct.into_iter().chain([Want::OnLedger { id: own.id(), block }]).collect();
@@ -137,10 +137,10 @@ async fn go_to_key_nodes(
 
 /// The strangers share their streams, since more of them would only push each other out. Nothing that they ask for
 /// may be answered.
-fn strangers_streams(stage: &Stage) -> Intruders {
-    let key_nodes: Vec<_> = stage.network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
-    let recorder = stage.recorder.clone();
-    Intruders::start(&key_nodes, &stage.asks, move |key_node, id| {
+fn strangers_streams(ctx: &LoadContext) -> Intruders {
+    let key_nodes: Vec<_> = ctx.network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
+    let recorder = ctx.recorder.clone();
+    Intruders::start(&key_nodes, &ctx.asks, move |key_node, id| {
         let text = format!("key node {key_node} gave a stranger its share, for request {id}");
         recorder.record(Record::Finding { violation: Violation::Leaked, text });
     })

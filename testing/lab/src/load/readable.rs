@@ -20,7 +20,7 @@ use veilpay_protocol::{
 };
 
 use super::zipf::Ranking;
-use crate::{apps, stage::Stage};
+use crate::{apps, context::LoadContext};
 
 #[derive(Clone)]
 pub struct Grant {
@@ -44,12 +44,12 @@ struct Seen {
 }
 
 /// Returns once it has caught up with the ledger, and goes on following.
-pub async fn gather(stage: &Arc<Stage>) -> Arc<Readable> {
+pub async fn gather(ctx: &Arc<LoadContext>) -> Arc<Readable> {
     let readable = Arc::new(Readable::default());
     let (caught_up, has_caught_up) = oneshot::channel::<()>();
-    let (of, gathered) = (stage.clone(), readable.clone());
-    let Contracts { executor, checkpoints, .. } = stage.network.contracts;
-    stage.spawn_service(async move {
+    let (of, gathered) = (ctx.clone(), readable.clone());
+    let Contracts { executor, checkpoints, .. } = ctx.network.contracts;
+    ctx.spawn_service(async move {
         let wanted = [
             (executor, Granted::SIGNATURE_HASH),
             (executor, GrantedForever::SIGNATURE_HASH),
@@ -88,13 +88,13 @@ fn checkpoints_in(block: &LogBlock) -> impl Iterator<Item = u64> {
     batches.filter(|batch| batch.tier() == Tier::Covered).map(BatchId::block)
 }
 
-fn grants_in(stage: &Stage, log: &Log, block: u64) -> Option<Vec<Grant>> {
+fn grants_in(ctx: &LoadContext, log: &Log, block: u64) -> Option<Vec<Grant>> {
     if let Some(Granted { handle, account, .. }) = apps::event(log) {
-        let reader = stage.cast.worker_or_employer(account)?.clone();
+        let reader = ctx.population.worker_or_employer(account)?.clone();
         return Some(vec![Grant { handle: Handle(handle), reader, list: None, block }]);
     }
     let GrantedForever { reader, handles, .. } = apps::event(log)?;
-    let reader = stage.cast.worker_or_employer(reader)?;
+    let reader = ctx.population.worker_or_employer(reader)?;
     let list: Arc<[Handle]> = handles.into_iter().map(Handle).collect();
     let grant = |&handle| Grant { handle, reader: reader.clone(), list: Some(list.clone()), block };
     Some(list.iter().map(grant).collect())
@@ -122,13 +122,13 @@ impl Readable {
         checkpoints_in(block).for_each(|recorded| _ = self.0.write().recorded_at.remove(&recorded));
     }
 
-    fn finalize(&self, stage: &Stage, block: &LogBlock) {
+    fn finalize(&self, ctx: &LoadContext, block: &LogBlock) {
         let number = block.header.number;
         let mut fresh: Vec<_> =
-            block.logs.iter().filter_map(|log| grants_in(stage, &log.log, number)).flatten().collect();
+            block.logs.iter().filter_map(|log| grants_in(ctx, &log.log, number)).flatten().collect();
         // A salary has two readers, and still only one rank.
         fresh.dedup_by_key(|grant| grant.handle);
-        let mut rng = stage.cast.rng(&format!("ranks/{number}"));
+        let mut rng = ctx.population.rng(&format!("ranks/{number}"));
         let mut seen = self.0.write();
         fresh.into_iter().for_each(|grant| seen.grants.insert(grant, &mut rng));
         seen.finalized = number;

@@ -11,7 +11,7 @@ use veilpay_checker::{Opened, Record};
 use veilpay_client::{Client, Decrypt, Decrypted, Error};
 use veilpay_protocol::{Handle, Identity, RequestId, abi::Decryption};
 
-use crate::{chronicle::Watch, measure::Class, stage::Stage};
+use crate::{context::LoadContext, indexer::Watch, measure::Class};
 
 /// After a refusal, before asking again.
 pub const PAUSE: Duration = Duration::from_millis(250);
@@ -35,7 +35,7 @@ impl Person {
     }
 }
 
-impl Stage {
+impl LoadContext {
     pub fn person(&self, identity: &Arc<Identity>) -> Person {
         Person { identity: identity.clone(), client: self.client.separate(), is_via_ledger: false }
     }

@@ -15,10 +15,10 @@ use veilpay_protocol::{Handle, Identity};
 use super::reading::PAUSE;
 use crate::{
     apps::Workbench,
-    chronicle::Subject,
+    context::LoadContext,
+    indexer::Subject,
     measure::Class,
-    setup::{Venue, pick_amount},
-    stage::Stage,
+    setup::{Fixtures, pick_amount},
 };
 
 const HANDLES_IN_A_GRANT: usize = 2;
@@ -26,37 +26,35 @@ const GAS: u64 = 300_000;
 
 /// Each has an auditor of its own, so that no other grant can be the reason for an answer.
 struct Audit {
-    stage: Arc<Stage>,
-    venue: Arc<Venue>,
+    ctx: Arc<LoadContext>,
+    fixtures: Arc<Fixtures>,
     auditor: Identity,
     picks: Vec<u16>,
     handles: Vec<Handle>,
 }
 
-pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>, index: usize) -> Result<()> {
-    let mut rng = stage.cast.rng(&format!("revoke/{index}"));
-    for due_s in stage.cast.scenario.revokes[index].due_times_s() {
-        stage.until(due_s).await;
+pub async fn play(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, index: usize) -> Result<()> {
+    let mut rng = ctx.population.rng(&format!("revoke/{index}"));
+    for due_s in ctx.population.scenario.revokes[index].due_times_s() {
+        ctx.until(due_s).await;
         let picks: Vec<u16> = (0..HANDLES_IN_A_GRANT).map(|_| pick_amount(&mut rng)).collect();
-        let handles = picks.iter().map(|&pick| venue.amounts[usize::from(pick)]).collect();
+        let handles = picks.iter().map(|&pick| fixtures.amounts[usize::from(pick)]).collect();
         let auditor = Identity::generate(&mut rand::thread_rng());
-        stage.spawn(Audit { stage: stage.clone(), venue: venue.clone(), auditor, picks, handles }.run());
+        ctx.spawn(Audit { ctx: ctx.clone(), fixtures: fixtures.clone(), auditor, picks, handles }.run());
     }
     Ok(())
 }
 
 impl Audit {
     async fn run(self) -> Result<()> {
-        let (stage, owner, workbench) = (&self.stage, self.stage.cast.owner(), self.venue.apps.workbench);
+        let (ctx, owner, workbench) = (&self.ctx, self.ctx.population.owner(), self.fixtures.apps.workbench);
         let (auditor, picks) = (self.auditor.address(), self.picks.clone());
         self.ask_without_a_grant().await?;
 
         let pick = self.kept_pick();
-        stage
-            .send(&owner, Tx::call(workbench, &Workbench::grantForeverCall { auditor, pick }).gas(GAS))
-            .await;
+        ctx.send(&owner, Tx::call(workbench, &Workbench::grantForeverCall { auditor, pick }).gas(GAS)).await;
         let grant = Tx::call(workbench, &Workbench::grantCall { auditor, picks: picks.clone() }).gas(GAS);
-        let grant = stage.send(&owner, grant.once()).await;
+        let grant = ctx.send(&owner, grant.once()).await;
         match grant.included().await {
             Ok(_) => {
                 self.ask_for_both_kinds();
@@ -67,7 +65,7 @@ impl Audit {
         }
 
         let revocation = Tx::call(workbench, &Workbench::revokeCall { auditor, picks }).gas(GAS);
-        stage.send(&owner, revocation).await.included().await?;
+        ctx.send(&owner, revocation).await.included().await?;
         self.ask_without_a_grant().await
     }
 
@@ -78,12 +76,12 @@ impl Audit {
 
     /// In either order, and neither may go the direct way.
     fn ask_for_both_kinds(&self) {
-        let (revocable, kept) = (self.handles[0], self.venue.amounts[usize::from(self.kept_pick())]);
+        let (revocable, kept) = (self.handles[0], self.fixtures.amounts[usize::from(self.kept_pick())]);
         for handles in [[revocable, kept], [kept, revocable]] {
-            let (stage, request) = (self.stage.clone(), self.stage.request(&self.auditor, &handles, false));
-            stage.probe.offer(Flaw::Revocable, request.request());
-            self.stage.spawn(async move {
-                stage.answer(request).await;
+            let (ctx, request) = (self.ctx.clone(), self.ctx.request(&self.auditor, &handles, false));
+            ctx.probe.offer(Flaw::Revocable, request.request());
+            self.ctx.spawn(async move {
+                ctx.answer(request).await;
                 Ok(())
             });
         }
@@ -91,35 +89,35 @@ impl Audit {
 
     /// Through a gateway, and straight to the ledger. Returns once the one is refused and the other in a block.
     async fn ask_without_a_grant(&self) -> Result<()> {
-        let stage = &self.stage;
-        let direct = stage.request(&self.auditor, &self.handles, false);
-        let submitted = stage.submit_directly(&stage.cast.vandal(), &direct).await;
-        let (of, pending) = (stage.clone(), submitted.clone());
-        stage.spawn(async move {
+        let ctx = &self.ctx;
+        let direct = ctx.request(&self.auditor, &self.handles, false);
+        let submitted = ctx.submit_directly(&ctx.population.bad_sender(), &direct).await;
+        let (of, pending) = (ctx.clone(), submitted.clone());
+        ctx.spawn(async move {
             // A reorganization may have moved it to where it is allowed, and then it is owed its answer.
             pending.finalized().await?;
             of.answer(direct).await;
             Ok(())
         });
-        stage.answer(stage.request(&self.auditor, &self.handles, false)).await;
+        ctx.answer(ctx.request(&self.auditor, &self.handles, false)).await;
         Ok(submitted.included().await.map(drop)?)
     }
 
     /// Returns as soon as a block allows the request, so that the revocation comes before the answer does.
     async fn ask_with(&self, grant: &Pending) {
-        let stage = &self.stage;
-        let wait = stage.waits.begin(Class::Audit, stage.now_s());
+        let ctx = &self.ctx;
+        let wait = ctx.waits.begin(Class::Audit, ctx.now_s());
         while grant.status() != Status::Dropped {
-            let request = stage.request(&self.auditor, &self.handles, false);
-            stage.probe.offer(Flaw::Revocable, request.request());
-            let allowed = self.venue.chronicle.sightings.watch(Subject::Request(request.id()));
-            let of = stage.clone();
+            let request = ctx.request(&self.auditor, &self.handles, false);
+            ctx.probe.offer(Flaw::Revocable, request.request());
+            let allowed = self.fixtures.indexer.sightings.watch(Subject::Request(request.id()));
+            let of = ctx.clone();
             let mut answer = Box::pin(async move { of.answer(request).await });
             let is_answered = tokio::select! {
                 is_answered = &mut answer => is_answered,
                 _ = allowed.seen() => {
-                    let of = stage.clone();
-                    return stage.spawn(async move {
+                    let of = ctx.clone();
+                    return ctx.spawn(async move {
                         match answer.await {
                             true => of.waits.end(wait, of.now_s()),
                             false => of.waits.withdraw(wait),
@@ -129,10 +127,10 @@ impl Audit {
                 }
             };
             if is_answered {
-                return stage.waits.end(wait, stage.now_s());
+                return ctx.waits.end(wait, ctx.now_s());
             }
             sleep(PAUSE).await;
         }
-        stage.waits.withdraw(wait);
+        ctx.waits.withdraw(wait);
     }
 }

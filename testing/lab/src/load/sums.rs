@@ -11,12 +11,12 @@ use veilpay_scenario::Stream;
 
 use crate::{
     apps::Workbench,
-    cast::Cast,
-    chronicle::{Subject, Watch},
+    context::LoadContext,
+    indexer::{Subject, Watch},
     measure::Class,
+    population::Population,
     prover::Destination,
-    setup::{Venue, pick_amount},
-    stage::Stage,
+    setup::{Fixtures, pick_amount},
 };
 
 const LINKS_IN_A_TRANSACTION: usize = 1000;
@@ -44,11 +44,11 @@ pub struct Deposit {
     pub firm: usize,
 }
 
-pub fn chains(cast: &Cast) -> Vec<ChainPlan> {
-    let mut rng = cast.rng("chains");
-    let mut firms: Vec<usize> = (0..cast.firms.len()).collect();
+pub fn chains(population: &Population) -> Vec<ChainPlan> {
+    let mut rng = population.rng("chains");
+    let mut firms: Vec<usize> = (0..population.firms.len()).collect();
     firms.shuffle(&mut rng);
-    let each = cast.scenario.chains.iter().flat_map(|chain| std::iter::repeat_n(chain, chain.count));
+    let each = population.scenario.chains.iter().flat_map(|chain| std::iter::repeat_n(chain, chain.count));
     let plans = each.zip(firms.into_iter().cycle()).map(|(chain, firm)| ChainPlan {
         due_s: chain.at_s,
         firm,
@@ -58,8 +58,12 @@ pub fn chains(cast: &Cast) -> Vec<ChainPlan> {
     plans.collect()
 }
 
-pub fn deposits(cast: &Cast, account: u32, hot: Stream) -> impl Iterator<Item = Deposit> + Send + use<> {
-    let (mut rng, firms) = (cast.rng(&format!("hot/{account}")), cast.firms.len());
+pub fn deposits(
+    population: &Population,
+    account: u32,
+    hot: Stream,
+) -> impl Iterator<Item = Deposit> + Send + use<> {
+    let (mut rng, firms) = (population.rng(&format!("hot/{account}")), population.firms.len());
     hot.due_times_s().map(move |due_s| Deposit {
         due_s,
         pick: pick_amount(&mut rng),
@@ -67,12 +71,12 @@ pub fn deposits(cast: &Cast, account: u32, hot: Stream) -> impl Iterator<Item = 
     })
 }
 
-pub async fn prepare_chains(stage: &Stage, venue: &Venue) -> Vec<Chain> {
-    let (cast, workbench) = (&stage.cast, venue.apps.workbench);
-    let chains = chains(cast).into_iter().zip(0..).map(
+pub async fn prepare_chains(ctx: &LoadContext, fixtures: &Fixtures) -> Vec<Chain> {
+    let (population, workbench) = (&ctx.population, fixtures.apps.workbench);
+    let chains = chains(population).into_iter().zip(0..).map(
         |(ChainPlan { due_s, firm, picks, start_cents }, id)| async move {
-            let to = Destination { app: workbench, sender: cast.firms[firm].employer.address() };
-            let start = venue.prover.amount(to, start_cents).await.bytes;
+            let to = Destination { app: workbench, sender: population.firms[firm].employer.address() };
+            let start = fixtures.prover.amount(to, start_cents).await.bytes;
             let parts = picks.len().div_ceil(LINKS_IN_A_TRANSACTION).max(1);
             let transaction = |part| {
                 let call = Workbench::extendChainCall {
@@ -89,15 +93,15 @@ pub async fn prepare_chains(stage: &Stage, venue: &Venue) -> Vec<Chain> {
     join_all(chains).await
 }
 
-pub async fn play_chain(stage: Arc<Stage>, venue: Arc<Venue>, chain: Chain) -> Result<()> {
-    stage.until(chain.due_s).await;
-    let employer = &stage.cast.firms[chain.firm].employer;
-    let sum = venue.chronicle.sightings.watch(Subject::ChainSum(chain.id));
-    stage.spawn(stage.clone().read_when_seen(Class::ChainSum, chain.due_s, employer.clone(), sum));
+pub async fn play_chain(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, chain: Chain) -> Result<()> {
+    ctx.until(chain.due_s).await;
+    let employer = &ctx.population.firms[chain.firm].employer;
+    let sum = fixtures.indexer.sightings.watch(Subject::ChainSum(chain.id));
+    ctx.spawn(ctx.clone().read_when_seen(Class::ChainSum, chain.due_s, employer.clone(), sum));
     // One after another, so that their nonces keep the links in order.
     let mut sent = Vec::new();
     for tx in chain.transactions {
-        sent.push(stage.send_due(employer, tx, chain.due_s).await);
+        sent.push(ctx.send_due(employer, tx, chain.due_s).await);
     }
     for pending in sent {
         pending.finalized().await?;
@@ -105,14 +109,19 @@ pub async fn play_chain(stage: Arc<Stage>, venue: Arc<Venue>, chain: Chain) -> R
     Ok(())
 }
 
-pub async fn play_deposits(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, hot: Stream) -> Result<()> {
-    for Deposit { due_s, pick, firm } in deposits(&stage.cast, account, hot) {
-        stage.until(due_s).await;
+pub async fn play_deposits(
+    ctx: Arc<LoadContext>,
+    fixtures: Arc<Fixtures>,
+    account: u32,
+    hot: Stream,
+) -> Result<()> {
+    for Deposit { due_s, pick, firm } in deposits(&ctx.population, account, hot) {
+        ctx.until(due_s).await;
         let call = Workbench::depositCall { account, pick };
-        let tx = Tx::call(venue.apps.workbench, &call).gas(BASE_GAS);
-        let of = stage.clone();
-        stage.spawn(async move {
-            of.send_due(&of.cast.firms[firm].employer, tx, due_s).await.finalized().await?;
+        let tx = Tx::call(fixtures.apps.workbench, &call).gas(BASE_GAS);
+        let of = ctx.clone();
+        ctx.spawn(async move {
+            of.send_due(&of.population.firms[firm].employer, tx, due_s).await.finalized().await?;
             Ok(())
         });
     }
@@ -120,13 +129,19 @@ pub async fn play_deposits(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, h
 }
 
 /// The owner reads the balance that the newest block shows.
-pub async fn play_reads(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, hot: Stream) -> Result<()> {
-    let balance: Arc<Watch> = Arc::new(venue.chronicle.sightings.watch(Subject::Account(account)));
-    let (owner, opening) = (Arc::new(stage.person(&stage.cast.owner())), venue.openings[account as usize]);
+pub async fn play_reads(
+    ctx: Arc<LoadContext>,
+    fixtures: Arc<Fixtures>,
+    account: u32,
+    hot: Stream,
+) -> Result<()> {
+    let balance: Arc<Watch> = Arc::new(fixtures.indexer.sightings.watch(Subject::Account(account)));
+    let (owner, opening) =
+        (Arc::new(ctx.person(&ctx.population.owner())), fixtures.openings[account as usize]);
     for due_s in hot.read_times_s() {
-        stage.until(due_s).await;
-        let (of, owner, balance) = (stage.clone(), owner.clone(), balance.clone());
-        stage.spawn(async move {
+        ctx.until(due_s).await;
+        let (of, owner, balance) = (ctx.clone(), owner.clone(), balance.clone());
+        ctx.spawn(async move {
             of.read(Class::Hot, due_s, &owner, None, || balance.now().unwrap_or_else(|| vec![opening])).await;
             Ok(())
         });

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::chronicle::Operations;
+use crate::indexer::Operations;
 
 /// The name of the threads on which attackers verify their answers.
 pub const ATTACKER_THREADS: &str = "attacker";

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use veilpay_node::usage::{Usage, own_threads_cpu_s};
 
 use super::{ATTACKER_THREADS, Probe, Reading, read_all};
-use crate::site::{CpuTimes, Site};
+use crate::target::{CpuTimes, Target};
 
 pub struct Meters {
     pub operators: Vec<Option<Reading>>,
@@ -16,9 +16,9 @@ pub struct Meters {
 }
 
 impl Meters {
-    pub async fn read(site: &Site, probes: &[Probe]) -> Self {
+    pub async fn read(target: &Target, probes: &[Probe]) -> Self {
         Self {
-            nodes: site.cpu_times(),
+            nodes: target.cpu_times(),
             clients_cpu_s: Self::clients_cpu_s(),
             fronts_cpu_s: own_threads_cpu_s("front"),
             attackers_cpu_s: own_threads_cpu_s(ATTACKER_THREADS),

@@ -32,7 +32,7 @@ pub use self::{
     plaintexts::{Plaintexts, busiest_rate_per_s, rates_per_s},
     waits::{Class, NEVER_S, Percentiles, Wait, Waits},
 };
-use crate::chronicle::Operations;
+use crate::indexer::Operations;
 
 const MAIN_FILE: &str = "bench.json";
 

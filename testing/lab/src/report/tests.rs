@@ -3,7 +3,7 @@ use veilpay_scenario::{Attack, AttackKind};
 
 use super::*;
 use crate::{
-    chronicle::Operations,
+    indexer::Operations,
     measure::{AttackCounts, AttackOutcome, Attacked, Fates, Offered},
 };
 

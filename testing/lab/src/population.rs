@@ -24,7 +24,7 @@ pub type Rates = [u16; 4];
 pub struct Firm {
     pub employer: Arc<Identity>,
     pub rates: Rates,
-    /// Indices into [`Cast::workers`].
+    /// Indices into [`Population::workers`].
     pub workers: Range<usize>,
     pub is_small: bool,
     pub funding_cents: u64,
@@ -38,7 +38,7 @@ pub struct Worker {
     pub limit_cents: Option<u64>,
 }
 
-pub struct Cast {
+pub struct Population {
     pub scenario: Scenario,
     pub firms: Vec<Firm>,
     pub workers: Vec<Worker>,
@@ -81,7 +81,7 @@ fn draw_salary_cents(rng: &mut impl Rng) -> u64 {
     (MEDIAN_SALARY_CENTS * (SALARY_SPREAD * deviations.clamp(-4.0, 6.0)).exp()) as u64
 }
 
-impl Cast {
+impl Population {
     pub fn new(scenario: Scenario, funder: &Identity) -> Self {
         let keys = Keys(keccak256([funder.reveal().as_bytes(), &scenario.seed_for("keys")].concat()).0);
         let median = scenario.median_firm_size();
@@ -142,7 +142,7 @@ impl Cast {
     }
 
     /// Sends bad inputs, and the requests of auditors who go around the gateways.
-    pub fn vandal(&self) -> Arc<Identity> {
+    pub fn bad_sender(&self) -> Arc<Identity> {
         self.keys.identity("vandal")
     }
 
@@ -191,14 +191,14 @@ pub(crate) mod tests {
 
     use super::*;
 
-    pub fn storm(change: impl FnOnce(&mut Scenario)) -> Cast {
+    pub fn storm(change: impl FnOnce(&mut Scenario)) -> Population {
         let mut scenario = include_str!("../../../scenarios/storm.toml").parse().unwrap();
         change(&mut scenario);
-        Cast::new(scenario, &Identity::from_secret(&[1; 32]).unwrap())
+        Population::new(scenario, &Identity::from_secret(&[1; 32]).unwrap())
     }
 
-    fn distinct_salaries(cast: &Cast) -> usize {
-        cast.workers.iter().map(|worker| worker.salary_cents).collect::<HashSet<_>>().len()
+    fn distinct_salaries(population: &Population) -> usize {
+        population.workers.iter().map(|worker| worker.salary_cents).collect::<HashSet<_>>().len()
     }
 
     #[test]
@@ -209,10 +209,10 @@ pub(crate) mod tests {
 
     #[test]
     fn the_seed_alone_does_not_give_away_a_key() {
-        let cast = storm(|_| ());
-        let other = Cast::new(cast.scenario.clone(), &Identity::from_secret(&[2; 32]).unwrap());
-        assert_eq!(cast.workers[7].salary_cents, other.workers[7].salary_cents);
-        assert_eq!(cast.worker_at(other.workers[7].identity.address()), None);
-        assert_eq!(cast.worker_at(storm(|_| ()).workers[7].identity.address()), Some(7));
+        let population = storm(|_| ());
+        let other = Population::new(population.scenario.clone(), &Identity::from_secret(&[2; 32]).unwrap());
+        assert_eq!(population.workers[7].salary_cents, other.workers[7].salary_cents);
+        assert_eq!(population.worker_at(other.workers[7].identity.address()), None);
+        assert_eq!(population.worker_at(storm(|_| ()).workers[7].identity.address()), Some(7));
     }
 }

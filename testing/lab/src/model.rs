@@ -1,8 +1,8 @@
 //! The scenario's own payroll arithmetic, kept beside the finalized ledger.
 //!
-//! The checker's reference run shows that the network computed what the contracts asked for. These books
-//! show that the contracts asked for the right thing: each payment and each advance once, and no more
-//! credit than the limit. They take only the order of things from the ledger, never an amount.
+//! The checker's reference run shows that the network computed what the contracts asked for. This model
+//! shows that the contracts asked for the right thing: each payment and each advance once, and no more
+//! credit than the limit. It takes only the order of things from the ledger, never an amount.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -12,7 +12,7 @@ use std::{
 use veilpay_checker::{Record, Violation};
 use veilpay_protocol::{B256, Handle};
 
-use crate::cast::{Cast, Rates};
+use crate::population::{Population, Rates};
 
 const MICROS_PER_CENT: i128 = 10_000;
 
@@ -51,8 +51,8 @@ struct Account {
     bonus_cents: u64,
 }
 
-pub struct Books {
-    cast: Arc<Cast>,
+pub struct ReferenceModel {
+    population: Arc<Population>,
     accounts: Vec<Account>,
     treasuries: Vec<i128>,
     totals: HashMap<(usize, usize), Split<i128>>,
@@ -84,11 +84,11 @@ pub fn miscounted(text: String) -> Record {
     Record::Finding { violation: Violation::Miscounted, text }
 }
 
-impl Books {
-    pub fn new(cast: Arc<Cast>) -> Self {
+impl ReferenceModel {
+    pub fn new(population: Arc<Population>) -> Self {
         Self {
-            accounts: cast.workers.iter().map(|_| Account::default()).collect(),
-            treasuries: cast
+            accounts: population.workers.iter().map(|_| Account::default()).collect(),
+            treasuries: population
                 .firms
                 .iter()
                 .map(|firm| i128::from(firm.funding_cents) * MICROS_PER_CENT)
@@ -96,7 +96,7 @@ impl Books {
             totals: HashMap::new(),
             paid: HashSet::new(),
             draws: HashMap::new(),
-            cast,
+            population,
         }
     }
 
@@ -118,21 +118,21 @@ impl Books {
         }
     }
 
-    /// Each worker and run whose payment is not in the books.
+    /// Each worker and run whose payment is not in the model.
     pub fn unpaid(&self) -> impl Iterator<Item = (usize, usize)> {
-        let runs = self.cast.scenario.pay.runs;
+        let runs = self.population.scenario.pay.runs;
         let all = (0..self.accounts.len()).flat_map(move |worker| (0..runs).map(move |run| (worker, run)));
         all.filter(|payment| !self.paid.contains(payment))
     }
 
     fn pay(&mut self, worker: usize, run: usize, payslip: &Payslip) -> Vec<Record> {
-        if run >= self.cast.scenario.pay.runs || !self.paid.insert((worker, run)) {
+        if run >= self.population.scenario.pay.runs || !self.paid.insert((worker, run)) {
             return vec![miscounted(format!("worker {worker} was paid once too often, in run {run}"))];
         }
-        let (terms, account) = (&self.cast.workers[worker], &mut self.accounts[worker]);
-        let bonus_cents = self.cast.bonus_cents(worker, run);
+        let (terms, account) = (&self.population.workers[worker], &mut self.accounts[worker]);
+        let bonus_cents = self.population.bonus_cents(worker, run);
         let owed_cents = std::mem::take(&mut account.owed_cents);
-        let (cents, rates) = (terms.salary_cents + bonus_cents, self.cast.firms[terms.firm].rates);
+        let (cents, rates) = (terms.salary_cents + bonus_cents, self.population.firms[terms.firm].rates);
         let amounts = split(cents, rates, owed_cents);
         account.balance += amounts[NET];
         account.bonus_cents += bonus_cents;
@@ -153,7 +153,7 @@ impl Books {
         let account = &mut self.accounts[worker];
         account.owed_cents += cents;
         account.balance += i128::from(cents) * MICROS_PER_CENT;
-        let (owed, limit) = (account.owed_cents, self.cast.workers[worker].limit_cents.unwrap_or(0));
+        let (owed, limit) = (account.owed_cents, self.population.workers[worker].limit_cents.unwrap_or(0));
         (owed > limit)
             .then(|| miscounted(format!("worker {worker} owes {owed} cents, with a limit of {limit}")))
     }
@@ -162,7 +162,7 @@ impl Books {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cast::tests::storm;
+    use crate::population::tests::storm;
 
     fn handle(byte: u8) -> Handle {
         Handle(B256::repeat_byte(byte))
@@ -178,9 +178,9 @@ mod tests {
         Entry::Paid { worker, run, payslip: Box::new(payslip) }
     }
 
-    fn advance(books: &mut Books, worker: usize, draw: u8, cents: u64) -> Vec<Record> {
-        books.drawing(handle(draw), cents);
-        books.enter(&Entry::AdvanceSettled { worker, draw: handle(draw) })
+    fn advance(model: &mut ReferenceModel, worker: usize, draw: u8, cents: u64) -> Vec<Record> {
+        model.drawing(handle(draw), cents);
+        model.enter(&Entry::AdvanceSettled { worker, draw: handle(draw) })
     }
 
     fn net(records: &[Record]) -> i128 {
@@ -200,9 +200,10 @@ mod tests {
 
     #[test]
     fn an_advance_is_repaid_from_the_next_pay_only() {
-        let cast = Arc::new(storm(|_| ()));
-        let worker = cast.borrowers[0];
-        let (mut plain, mut indebted) = (Books::new(cast.clone()), Books::new(cast));
+        let population = Arc::new(storm(|_| ()));
+        let worker = population.borrowers[0];
+        let (mut plain, mut indebted) =
+            (ReferenceModel::new(population.clone()), ReferenceModel::new(population));
         assert_eq!(advance(&mut indebted, worker, 20, 300), []);
         let mut less = |run| net(&plain.enter(&paid(worker, run))) - net(&indebted.enter(&paid(worker, run)));
         assert_eq!([less(0), less(1)], [3_000_000, 0]);
@@ -210,20 +211,20 @@ mod tests {
 
     #[test]
     fn paying_twice_or_not_at_all_shows() {
-        let mut books = Books::new(Arc::new(storm(|_| ())));
-        assert!(!is_miscount(&books.enter(&paid(3, 1))));
-        assert!(is_miscount(&books.enter(&paid(3, 1))));
-        assert_eq!(books.unpaid().count(), 2 * 2000 - 1);
+        let mut model = ReferenceModel::new(Arc::new(storm(|_| ())));
+        assert!(!is_miscount(&model.enter(&paid(3, 1))));
+        assert!(is_miscount(&model.enter(&paid(3, 1))));
+        assert_eq!(model.unpaid().count(), 2 * 2000 - 1);
     }
 
     #[test]
     fn settling_twice_or_over_the_limit_shows() {
-        let cast = Arc::new(storm(|_| ()));
-        let worker = cast.borrowers[0];
-        let limit_cents = cast.workers[worker].limit_cents.unwrap();
-        let mut books = Books::new(cast);
-        assert_eq!(advance(&mut books, worker, 20, limit_cents), []);
-        assert!(is_miscount(&books.enter(&Entry::AdvanceSettled { worker, draw: handle(20) })));
-        assert!(is_miscount(&advance(&mut books, worker, 21, 1)));
+        let population = Arc::new(storm(|_| ()));
+        let worker = population.borrowers[0];
+        let limit_cents = population.workers[worker].limit_cents.unwrap();
+        let mut model = ReferenceModel::new(population);
+        assert_eq!(advance(&mut model, worker, 20, limit_cents), []);
+        assert!(is_miscount(&model.enter(&Entry::AdvanceSettled { worker, draw: handle(20) })));
+        assert!(is_miscount(&advance(&mut model, worker, 21, 1)));
     }
 }

@@ -14,11 +14,11 @@ use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
 
 use crate::{
+    context::LoadContext,
     measure::{Probe, on_runtime},
-    stage::Stage,
 };
 
-pub struct Site {
+pub struct Target {
     pub network: Arc<Network>,
     pub funder: Arc<Identity>,
     /// Only a network that was started elsewhere may have none.
@@ -42,7 +42,7 @@ enum Kind {
 /// The CPU time so far of each process of the network, by its id.
 pub type CpuTimes = BTreeMap<u32, (Role, f64)>;
 
-impl Site {
+impl Target {
     /// Starts all nodes, unpadded until [`Self::pad_on`].
     pub async fn start(scenario: &Scenario, recorder: Recorder) -> Result<Self> {
         let folder = TempDir::with_prefix("veilpay-bench-")?;
@@ -150,18 +150,18 @@ impl Site {
     }
 
     /// Starts the scenario's faults and reorganizations, and says which of them are not played from here.
-    pub fn play_faults(&self, stage: &Arc<Stage>) -> Vec<String> {
-        let scenario = &stage.cast.scenario;
+    pub fn play_faults(&self, ctx: &Arc<LoadContext>) -> Vec<String> {
+        let scenario = &ctx.population.scenario;
         let mut notes = Vec::new();
         match &self.kind {
             Kind::Here { testbed, .. } => {
-                testbed.play(scenario, stage.clock().instant(0.0));
-                testbed.probe(stage.probe.clone());
-                stage.time_queue("fronts", on_runtime(testbed.fronts().clone()));
+                testbed.play(scenario, ctx.clock().instant(0.0));
+                testbed.probe(ctx.probe.clone());
+                ctx.time_queue("fronts", on_runtime(testbed.fronts().clone()));
             }
             Kind::Elsewhere { control, reorgs, .. } => {
                 match control {
-                    Some(control) => stage.spawn(reorganize(stage.clone(), control.clone(), reorgs.clone())),
+                    Some(control) => ctx.spawn(reorganize(ctx.clone(), control.clone(), reorgs.clone())),
                     None if scenario.reorgs.is_empty() => {}
                     None => notes
                         .push("no control port was given, so the benchmark forced no reorganization".into()),
@@ -208,15 +208,15 @@ fn unpadded(pad: Pad) -> Pad {
     Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..pad }
 }
 
-async fn reorganize(stage: Arc<Stage>, control: Rpc, done: Arc<InjectionLog>) -> Result<()> {
-    let scenario = &stage.cast.scenario;
+async fn reorganize(ctx: Arc<LoadContext>, control: Rpc, done: Arc<InjectionLog>) -> Result<()> {
+    let scenario = &ctx.population.scenario;
     for (count, reorg) in (0..).zip(scenario.reorg_schedule()) {
-        stage.until(reorg.at_s).await;
+        ctx.until(reorg.at_s).await;
         let params = json!([reorg.depth, reorg.fate, scenario.seed.wrapping_add(count)]);
         control.request::<Value>("ledger_reorg", params).await.context("cannot reorganize the ledger")?;
         done.begin(Injected::Reorg { depth: reorg.depth, fate: reorg.fate });
         let text = format!("reorganized {} blocks: {}", reorg.depth, reorg.fate.name());
-        stage.recorder.record(Record::Note { text });
+        ctx.recorder.record(Record::Note { text });
     }
     Ok(())
 }

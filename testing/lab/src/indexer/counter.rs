@@ -41,8 +41,8 @@ pub enum Cost {
     Input,
 }
 
-/// What one block holds for the tally.
-pub struct Page {
+/// What one block holds for the counter.
+pub struct BlockSummary {
     number: u64,
     seen_at: Instant,
     operations: Vec<(Handle, Cost, Tier)>,
@@ -51,7 +51,7 @@ pub struct Page {
     pub has_requests: bool,
 }
 
-impl Page {
+impl BlockSummary {
     pub fn new(number: u64, seen_at: Instant) -> Self {
         Self { number, seen_at, operations: Vec::new(), recorded: Vec::new(), has_requests: false }
     }
@@ -74,8 +74,8 @@ impl Cost {
 }
 
 #[derive(Default)]
-pub struct Tally {
-    not_final: VecDeque<Page>,
+pub struct OperationCounter {
+    not_final: VecDeque<BlockSummary>,
     /// The first 8 bytes of each handle. Among a whole payday's 40 million, two collide in 1 run of 20,000.
     finalized_handles: HashSet<u64>,
     /// How many operations each finalized batch holds, until its checkpoint is recorded for good.
@@ -83,7 +83,7 @@ pub struct Tally {
     pub operations: Operations,
     /// Those of them that were best effort when they were first emitted.
     pub best_effort: Operations,
-    /// The operations one by one, if this tally lists them.
+    /// The operations one by one, if this counter lists them.
     list: Option<Vec<(Handle, Cost)>>,
     pub finalized: u64,
     /// When the newest checkpoint that is now final first appeared in its block.
@@ -95,8 +95,8 @@ fn short(handle: Handle) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|byte| handle.0[byte]))
 }
 
-impl Tally {
-    /// A tally that also keeps the handles that it counts, for [`Self::listed`].
+impl OperationCounter {
+    /// A counter that also keeps the handles that it counts, for [`Self::listed`].
     pub fn listing() -> Self {
         Self { list: Some(Vec::new()), ..Self::default() }
     }
@@ -104,16 +104,19 @@ impl Tally {
     /// The distinct operations since the restart, final or not.
     pub fn listed(&self) -> Vec<(Handle, Cost)> {
         let mut seen = HashSet::new();
-        let fresh =
-            self.not_final.iter().flat_map(|page| &page.operations).map(|&(handle, cost, _)| (handle, cost));
+        let fresh = self
+            .not_final
+            .iter()
+            .flat_map(|summary| &summary.operations)
+            .map(|&(handle, cost, _)| (handle, cost));
         let fresh = fresh
             .filter(|(handle, _)| !self.finalized_handles.contains(&short(*handle)) && seen.insert(*handle));
         self.list.iter().flatten().copied().chain(fresh).collect()
     }
 
-    pub fn commit(&mut self, page: Page) {
-        self.last_block_at = Some(page.seen_at);
-        self.not_final.push_back(page);
+    pub fn commit(&mut self, summary: BlockSummary) {
+        self.last_block_at = Some(summary.seen_at);
+        self.not_final.push_back(summary);
     }
 
     pub fn revert(&mut self) {
@@ -122,10 +125,10 @@ impl Tally {
 
     /// Finalizes the oldest block that is not final.
     pub fn finalize(&mut self) {
-        let Some(page) = self.not_final.pop_front() else { return };
-        self.finalized = page.number;
-        for (handle, cost, tier) in page.operations {
-            *self.unrecorded.entry(BatchId::new(page.number, tier)).or_default() += 1;
+        let Some(summary) = self.not_final.pop_front() else { return };
+        self.finalized = summary.number;
+        for (handle, cost, tier) in summary.operations {
+            *self.unrecorded.entry(BatchId::new(summary.number, tier)).or_default() += 1;
             if self.finalized_handles.insert(short(handle)) {
                 self.operations.add(cost);
                 if tier == Tier::BestEffort {
@@ -134,9 +137,9 @@ impl Tally {
                 self.list.iter_mut().for_each(|list| list.push((handle, cost)));
             }
         }
-        for batch in page.recorded {
+        for batch in summary.recorded {
             if self.unrecorded.remove(&batch).is_some() {
-                self.last_recorded_at = Some(page.seen_at);
+                self.last_recorded_at = Some(summary.seen_at);
             }
         }
     }
@@ -149,19 +152,19 @@ impl Tally {
 
     /// Operations on the ledger, final or not, that no recorded checkpoint covers.
     pub fn backlog(&self) -> usize {
-        let just_recorded: HashSet<_> = self.not_final.iter().flat_map(|page| &page.recorded).collect();
+        let just_recorded: HashSet<_> = self.not_final.iter().flat_map(|summary| &summary.recorded).collect();
         let waiting = self.unrecorded.iter().filter(|(batch, _)| !just_recorded.contains(batch));
-        let fresh = self.not_final.iter().map(|page| page.operations.len());
+        let fresh = self.not_final.iter().map(|summary| summary.operations.len());
         waiting.map(|(_, &count)| count).chain(fresh).sum()
     }
 
     /// Whether every operation is final and recorded, and no reorganization can undo that.
     pub fn is_drained(&self) -> bool {
-        self.unrecorded.is_empty() && self.not_final.iter().all(|page| page.operations.is_empty())
+        self.unrecorded.is_empty() && self.not_final.iter().all(|summary| summary.operations.is_empty())
     }
 
     pub fn has_open_requests(&self) -> bool {
-        self.not_final.iter().any(|page| page.has_requests)
+        self.not_final.iter().any(|summary| summary.has_requests)
     }
 }
 
@@ -178,59 +181,59 @@ mod tests {
     }
 
     /// With covered operations, and the covered checkpoints of these blocks.
-    fn page(number: u64, handles: &[u8], recorded: &[u64]) -> Page {
+    fn summary(number: u64, handles: &[u8], recorded: &[u64]) -> BlockSummary {
         let recorded = recorded.iter().map(|&block| BatchId::new(block, Tier::Covered)).collect();
-        let mut page = Page { recorded, ..Page::new(number, Instant::now()) };
-        page.push(&program(handles, None));
-        page
+        let mut summary = BlockSummary { recorded, ..BlockSummary::new(number, Instant::now()) };
+        summary.push(&program(handles, None));
+        summary
     }
 
     #[test]
     fn each_operation_waits_for_the_checkpoint_of_its_own_tier_and_for_no_other() {
-        let mut tally = Tally::default();
-        let mut mixed = page(1, &[1], &[]);
+        let mut counter = OperationCounter::default();
+        let mut mixed = summary(1, &[1], &[]);
         mixed.push(&program(&[2, 3], Some(ProgramId { block: 1, index: 0 })));
         let best_effort_of = |block| vec![BatchId::new(block, Tier::BestEffort)];
         let steps = [
             (mixed, 3),
-            (page(2, &[4], &[1]), 3),
-            (Page { recorded: best_effort_of(2), ..page(3, &[], &[]) }, 3),
-            (Page { recorded: best_effort_of(1), ..page(4, &[], &[]) }, 1),
-            (page(5, &[], &[2]), 0),
+            (summary(2, &[4], &[1]), 3),
+            (BlockSummary { recorded: best_effort_of(2), ..summary(3, &[], &[]) }, 3),
+            (BlockSummary { recorded: best_effort_of(1), ..summary(4, &[], &[]) }, 1),
+            (summary(5, &[], &[2]), 0),
         ];
-        for (page, backlog) in steps {
-            tally.commit(page);
-            tally.finalize();
-            assert_eq!((tally.backlog(), tally.is_drained()), (backlog, backlog == 0));
+        for (summary, backlog) in steps {
+            counter.commit(summary);
+            counter.finalize();
+            assert_eq!((counter.backlog(), counter.is_drained()), (backlog, backlog == 0));
         }
-        assert_eq!((tally.operations.total(), tally.best_effort.total()), (4, 2));
+        assert_eq!((counter.operations.total(), counter.best_effort.total()), (4, 2));
     }
 
     #[test]
     fn only_distinct_finalized_handles_after_the_restart_count() {
-        let mut tally = Tally::default();
-        tally.commit(page(1, &[1], &[]));
-        tally.finalize();
-        tally.restart();
-        tally.commit(page(2, &[9], &[]));
-        tally.revert();
-        tally.commit(page(2, &[1, 2, 2, 3], &[]));
-        tally.commit(page(3, &[4], &[]));
-        tally.finalize();
-        assert_eq!(tally.operations, Operations { muls: 2, ..Operations::default() });
+        let mut counter = OperationCounter::default();
+        counter.commit(summary(1, &[1], &[]));
+        counter.finalize();
+        counter.restart();
+        counter.commit(summary(2, &[9], &[]));
+        counter.revert();
+        counter.commit(summary(2, &[1, 2, 2, 3], &[]));
+        counter.commit(summary(3, &[4], &[]));
+        counter.finalize();
+        assert_eq!(counter.operations, Operations { muls: 2, ..Operations::default() });
     }
 
     #[test]
     fn a_checkpoint_drains_its_block_only_once_it_is_final_itself() {
-        let mut tally = Tally::default();
-        tally.commit(page(1, &[1, 2], &[]));
-        tally.finalize();
-        tally.commit(page(2, &[], &[1]));
-        assert_eq!((tally.backlog(), tally.is_drained()), (0, false));
-        tally.revert();
-        assert_eq!(tally.backlog(), 2);
-        tally.commit(page(2, &[], &[1]));
-        tally.finalize();
-        assert!(tally.is_drained() && tally.last_recorded_at.is_some());
+        let mut counter = OperationCounter::default();
+        counter.commit(summary(1, &[1, 2], &[]));
+        counter.finalize();
+        counter.commit(summary(2, &[], &[1]));
+        assert_eq!((counter.backlog(), counter.is_drained()), (0, false));
+        counter.revert();
+        assert_eq!(counter.backlog(), 2);
+        counter.commit(summary(2, &[], &[1]));
+        counter.finalize();
+        assert!(counter.is_drained() && counter.last_recorded_at.is_some());
     }
 }

@@ -1,8 +1,8 @@
-//! Reads the ledger once for the whole run: people see their payments in it, the books follow its final
-//! blocks, and the tally counts its operations.
+//! Reads the ledger once for the whole run: people see their payments in it, the model follows its final
+//! blocks, and the counter counts its operations.
 
+mod counter;
 mod sightings;
-mod tally;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -15,44 +15,44 @@ use veilpay_chain::{LogBlock, RawLog, Rpc, Start, follow_logs};
 use veilpay_checker::Recorder;
 use veilpay_protocol::{ChainUpdate, Contracts, Event, Handle, abi::Executor};
 
-use self::{sightings::Changes, tally::Page};
+use self::{counter::BlockSummary, sightings::Changes};
 pub use self::{
+    counter::{Cost, OperationCounter, Operations},
     sightings::{Sightings, Subject, Watch},
-    tally::{Cost, Operations, Tally},
 };
 use crate::{
     apps::{self, Apps, Workbench},
-    books::{Books, Entry, NET},
-    cast::Cast,
+    model::{Entry, NET, ReferenceModel},
+    population::Population,
 };
 
-pub struct Chronicle {
+pub struct ChainIndexer {
     pub sightings: Sightings,
     /// The operations of the payrolls and the workbench.
-    pub tally: Mutex<Tally>,
-    pub attack_tally: Mutex<Tally>,
-    pub books: Mutex<Books>,
-    cast: Arc<Cast>,
+    pub counter: Mutex<OperationCounter>,
+    pub attack_counter: Mutex<OperationCounter>,
+    pub model: Mutex<ReferenceModel>,
+    population: Arc<Population>,
     contracts: Contracts,
     workbench: Address,
     firm_of: AddressMap<usize>,
 }
 
-/// What must be undone if a block is reverted, or entered in the books if it is finalized.
+/// What must be undone if a block is reverted, or entered in the model if it is finalized.
 #[derive(Default)]
 struct NotFinal {
     changes: Changes,
     entries: Vec<Entry>,
 }
 
-impl Chronicle {
-    pub fn new(cast: Arc<Cast>, contracts: Contracts, apps: &Apps) -> Self {
+impl ChainIndexer {
+    pub fn new(population: Arc<Population>, contracts: Contracts, apps: &Apps) -> Self {
         Self {
             sightings: Sightings::default(),
-            tally: Mutex::default(),
-            attack_tally: Mutex::new(Tally::listing()),
-            books: Mutex::new(Books::new(cast.clone())),
-            cast,
+            counter: Mutex::default(),
+            attack_counter: Mutex::new(OperationCounter::listing()),
+            model: Mutex::new(ReferenceModel::new(population.clone())),
+            population,
             contracts,
             workbench: apps.workbench,
             firm_of: apps.payrolls.iter().copied().zip(0..).collect(),
@@ -72,17 +72,17 @@ impl Chronicle {
                 ChainUpdate::Commit(block) => not_final.push_back(self.commit(&block)?),
                 ChainUpdate::Revert(_) => {
                     self.sightings.revert(not_final.pop_back().unwrap_or_default().changes);
-                    self.tally.lock().revert();
-                    self.attack_tally.lock().revert();
+                    self.counter.lock().revert();
+                    self.attack_counter.lock().revert();
                 }
                 ChainUpdate::Finalize(_) => {
                     let NotFinal { changes, entries } = not_final.pop_front().unwrap_or_default();
                     self.sightings.finalize(changes, Instant::now());
                     for entry in &entries {
-                        self.books.lock().enter(entry).into_iter().for_each(|record| recorder.record(record));
+                        self.model.lock().enter(entry).into_iter().for_each(|record| recorder.record(record));
                     }
-                    self.tally.lock().finalize();
-                    self.attack_tally.lock().finalize();
+                    self.counter.lock().finalize();
+                    self.attack_counter.lock().finalize();
                 }
             }
         }
@@ -90,26 +90,26 @@ impl Chronicle {
     }
 
     fn commit(&self, block: &LogBlock) -> Result<NotFinal> {
-        let mut page = Page::new(block.header.number, Instant::now());
-        let mut attack_page = Page::new(block.header.number, Instant::now());
+        let mut summary = BlockSummary::new(block.header.number, Instant::now());
+        let mut attack_summary = BlockSummary::new(block.header.number, Instant::now());
         let mut seen = NotFinal::default();
         for log in block.logs.iter().map(|log| &log.log) {
             let (mut sighting, mut grant) = (None, None);
             match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
                 Some(Event::Program(program)) => {
                     let is_honest = program.app == self.workbench || self.firm_of.contains_key(&program.app);
-                    if is_honest { &mut page } else { &mut attack_page }.push(&program);
+                    if is_honest { &mut summary } else { &mut attack_summary }.push(&program);
                 }
-                Some(Event::Recorded { batch, .. }) => page.recorded.push(batch),
+                Some(Event::Recorded { batch, .. }) => summary.recorded.push(batch),
                 Some(Event::Requested(request)) => {
-                    page.has_requests |= !self.cast.is_attacker(request.reader);
+                    summary.has_requests |= !self.population.is_attacker(request.reader);
                     sighting = Some((Subject::Request(request.id), request.handles));
                 }
                 Some(_) => {}
                 None if log.address == self.workbench => sighting = workbench_sighting(log),
                 None => {
                     let firm = self.firm_of.get(&log.address);
-                    let entry = firm.and_then(|&firm| apps::payroll_entry(&self.cast, firm, log));
+                    let entry = firm.and_then(|&firm| apps::payroll_entry(&self.population, firm, log));
                     sighting = entry.as_ref().and_then(|entry| self.payroll_sighting(entry));
                     grant = entry.as_ref().and_then(apps::granted_list);
                     if let Some(Entry::Paid { worker, run, ref payslip }) = entry {
@@ -128,9 +128,9 @@ impl Chronicle {
                 self.sightings.see(subject, handles, grant, &mut seen.changes);
             }
         }
-        attack_page.recorded.clone_from(&page.recorded);
-        self.attack_tally.lock().commit(attack_page);
-        self.tally.lock().commit(page);
+        attack_summary.recorded.clone_from(&summary.recorded);
+        self.attack_counter.lock().commit(attack_summary);
+        self.counter.lock().commit(summary);
         Ok(seen)
     }
 
@@ -140,7 +140,7 @@ impl Chronicle {
                 Some((Subject::Payslip { worker, run }, vec![payslip.amounts[NET]]))
             }
             Entry::BatchPaid { firm, run, workers_paid, ref totals, treasury } => {
-                let is_complete = workers_paid >= self.cast.firms[firm].workers.len();
+                let is_complete = workers_paid >= self.population.firms[firm].workers.len();
                 is_complete.then(|| (Subject::Totals { firm, run }, [&totals[..], &[treasury]].concat()))
             }
             Entry::AdvanceSettled { .. } => None,

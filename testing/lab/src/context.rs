@@ -17,18 +17,18 @@ use veilpay_node::usage::Usage;
 use veilpay_protocol::{Identity, Network};
 
 use crate::{
-    cast::Cast,
     clock::Clock,
     measure::{Class, Delays, GasMeter, Job, Offered, Plaintexts, Waits, on_runtime},
+    population::Population,
 };
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
 const ERRORS_KEPT: usize = 20;
 
-pub struct Stage {
-    pub cast: Arc<Cast>,
+pub struct LoadContext {
+    pub population: Arc<Population>,
     pub network: Arc<Network>,
-    /// For encrypting. People read through clients of their own; see [`Stage::person`].
+    /// For encrypting. People read through clients of their own; see [`LoadContext::person`].
     pub client: Client,
     /// People have devices of their own. With one queue for all, a payslip would be verified after a whole flood,
     /// or after other people's statements.
@@ -47,19 +47,23 @@ pub struct Stage {
     watcher: Watcher,
     clock: OnceLock<Clock>,
     load: TaskTracker,
-    curtain: CancellationToken,
+    load_ended: CancellationToken,
     services_ended: CancellationToken,
     errors: Mutex<Vec<String>>,
     /// The most by which the benchmark itself was late for a due time.
     lateness_s: Mutex<f64>,
 }
 
-impl Stage {
-    pub async fn connect(cast: Cast, network: Arc<Network>, recorder: Recorder) -> Result<Arc<Self>> {
+impl LoadContext {
+    pub async fn connect(
+        population: Population,
+        network: Arc<Network>,
+        recorder: Recorder,
+    ) -> Result<Arc<Self>> {
         let watcher = Watcher::start(Rpc::new(&network.ledger)?).await.context("cannot reach the ledger")?;
         Ok(Arc::new(Self {
-            deadline_s: cast.scenario.last_due_s() + cast.scenario.drain_s,
-            cast: Arc::new(cast),
+            deadline_s: population.scenario.last_due_s() + population.scenario.drain_s,
+            population: Arc::new(population),
             client: Client::connect(network.clone()).await?,
             bulk_verifiers: Arc::new(rayon::ThreadPoolBuilder::new().build()?),
             network,
@@ -73,7 +77,7 @@ impl Stage {
             watcher,
             clock: OnceLock::new(),
             load: TaskTracker::new(),
-            curtain: CancellationToken::new(),
+            load_ended: CancellationToken::new(),
             services_ended: CancellationToken::new(),
             errors: Mutex::default(),
             lateness_s: Mutex::default(),
@@ -94,10 +98,10 @@ impl Stage {
 
     /// Samples how long work waits in one of the benchmark's own queues, for as long as there is load.
     pub fn time_queue(self: &Arc<Self>, name: &'static str, enqueue: impl Fn(Job) + Send + 'static) {
-        let stage = self.clone();
-        tokio::spawn(self.curtain.clone().run_until_cancelled_owned(async move {
-            stage.clock().until(0.0).await;
-            stage.delays.sample(name, enqueue).await;
+        let ctx = self.clone();
+        tokio::spawn(self.load_ended.clone().run_until_cancelled_owned(async move {
+            ctx.clock().until(0.0).await;
+            ctx.delays.sample(name, enqueue).await;
         }));
     }
 
@@ -117,7 +121,7 @@ impl Stage {
 
     /// Runs a piece of the load beside all others, so that nothing that is due waits for something earlier.
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
-        self.load.spawn(self.clone().supervise(self.curtain.clone(), Box::pin(task)));
+        self.load.spawn(self.clone().supervise(self.load_ended.clone(), Box::pin(task)));
     }
 
     /// Runs something that the end of the load does not wait for. It lasts until [`Self::end_services`].
@@ -145,7 +149,7 @@ impl Stage {
 
     /// Ends all load, whether or not it has its answers, and gives what was measured. `cpu_s` is what it cost.
     pub async fn close(&self, cpu_s: f64) -> Offered {
-        self.curtain.cancel();
+        self.load_ended.cancel();
         self.load.close();
         self.load.wait().await;
         Offered {
@@ -180,14 +184,14 @@ impl Stage {
     pub async fn send_due(self: &Arc<Self>, account: &Arc<Identity>, tx: Tx, due_s: f64) -> Pending {
         let inclusion = self.waits.begin(Class::Inclusion, due_s);
         let pending = self.send(account, tx).await;
-        let (stage, mut watched) = (self.clone(), pending.clone());
+        let (ctx, mut watched) = (self.clone(), pending.clone());
         self.spawn(async move {
             let mut status = Some(watched.status());
             while status == Some(Status::Waiting) {
                 status = watched.changed().await;
             }
             if matches!(status, Some(Status::Included(_) | Status::Final(_) | Status::Dropped)) {
-                stage.waits.end(inclusion, stage.now_s());
+                ctx.waits.end(inclusion, ctx.now_s());
             }
             Ok(())
         });
