@@ -13,3 +13,5 @@
 The checker had let `show` and a worker's headroom be early. With that exemption gone, the kept record of seed 59500 shows the same bug in the headroom: twice a worker was told of credit ($984.20 and $434.14) when the final state had $455.71 and $58.16. The headroom now reads the final state too.
 
 **Test.** `show_tells_of_no_payment_that_may_yet_be_dropped`, in `e2e/repeats.rs`, was expected to fail, and now passes. `make test-record` wants the checker to find exactly the three early answers in that record, and nothing else.
+
+**Attack.** An independent review found that the fix broke `grant-tax` in a firm that is not final yet, which took its default year from the summary. The year now has a call of its own.

@@ -82,6 +82,11 @@ impl Firm {
         })
     }
 
+    /// The tax year in the newest block, so also of a firm that is not final yet.
+    pub async fn year(&self) -> Result<u16, Error> {
+        self.view(Payroll::yearCall {}).await
+    }
+
     async fn latest_run_at(&self, tag: Tag) -> Result<LatestRun, Error> {
         let latest_run = self.view_at(Payroll::latestRunCall {}, tag).await?;
         let record = self.view_at(Payroll::runOfCall { run: latest_run }, tag).await?;

@@ -258,7 +258,7 @@ impl YearArg {
     pub async fn at(self, firm: &Firm) -> Result<u16> {
         match self.year {
             Some(year) => Ok(year),
-            None => Ok(firm.summary().await?.year),
+            None => Ok(firm.year().await?),
         }
     }
 }
