@@ -7,6 +7,7 @@ import { valueOfLimbs } from '../src/cipher/carries.ts'
 import { decodeLimbs } from '../src/cipher/decode.ts'
 import { at, commit, G } from '../src/cipher/group.ts'
 import { encryptInput, verifyInput } from '../src/cipher/input.ts'
+import { tagHolds, verifyInputV2 } from '../src/cipher/input-v2.ts'
 import { proveRange, verifyRange } from '../src/cipher/range-proof.ts'
 import { unsealAnswer } from '../src/cipher/seal.ts'
 import { checkShares, type OpenJob, openShares, type Subject } from '../src/cipher/share.ts'
@@ -151,6 +152,22 @@ test('an input that Rust made is accepted, but not elsewhere, nor with any eleme
     for (let at = 1; at < job.input.length; at += 32)
       changes.push({ input: job.input.map((byte, i) => (i === at ? byte ^ 1 : byte)) })
     expect(changes.filter((change) => verifyInput({ ...job, ...change }))).toEqual([])
+  }
+})
+
+test('inputs of format 2 get the verdicts of the vectors', () => {
+  const vectors = read('inputs-v2')
+  const network = {
+    publicKeys: hexToBytes(vectors.public_keys),
+    seed: hexToBytes(vectors.seed),
+    context: { ...vectors.context, chainId: vectors.context.chain_id },
+  }
+  for (const { why, tag_holds = true, limbs, input } of [
+    ...vectors.inputs,
+    ...vectors.rejected_inputs,
+  ]) {
+    const job = { ...network, limbs, input: hexToBytes(input) }
+    expect([verifyInputV2(job), tagHolds(job)], why).toEqual([why === undefined, tag_holds])
   }
 })
 

@@ -33,7 +33,7 @@ export type InputJob = {
 /** Bulletproofs aggregate a power of two of values; the rest are this. */
 const PADDING: Opening = { digit: 0n, blinding: 0n, commitment: Point.ZERO }
 
-const paddedWidth = (limbs: number) => 2 ** Math.ceil(Math.log2(limbs))
+export const paddedWidth = (limbs: number) => 2 ** Math.ceil(Math.log2(limbs))
 
 /** Two commitments and two responses. */
 const KNOWLEDGE_PROOF_BYTES = 4 * ELEMENT_BYTES
@@ -95,12 +95,16 @@ export function verifyInput({ publicKeys, context, limbs, input }: VerifyJob): b
 const encodeLimb = (blinding: bigint, commitment: Point) =>
   concatBytes(G.multiply(blinding).toBytes(), commitment.toBytes())
 
-function bind(key: Uint8Array, context: InputContext, ciphertext: Uint8Array): Transcript {
-  const transcript = new Transcript('veilpay/input/v1')
-  transcript.append('network-key', key)
+export function appendContext(transcript: Transcript, context: InputContext) {
   transcript.appendU64('chain-id', context.chainId)
   for (const party of ['executor', 'app', 'sender'] as const)
     transcript.append(party, hexToBytes(context[party].slice(2)))
+}
+
+function bind(key: Uint8Array, context: InputContext, ciphertext: Uint8Array): Transcript {
+  const transcript = new Transcript('veilpay/input/v1')
+  transcript.append('network-key', key)
+  appendContext(transcript, context)
   transcript.append('ciphertext', ciphertext)
   return transcript
 }
