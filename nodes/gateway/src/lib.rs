@@ -8,6 +8,7 @@ mod gate;
 mod gateway;
 mod ledger;
 pub mod pool;
+mod relayer;
 mod settings;
 #[cfg(test)]
 mod tests;

@@ -175,7 +175,7 @@ impl RequestPool {
             Phase::Subscribed if route.is_some_and(|it| self.backlogs[it.class].remove(it.flow, place)) => {
                 self.subscribe(serial);
             }
-            Phase::Watching if hedge == 0 => self.queue_for_ledger(serial),
+            Phase::Relaying if hedge == 0 => self.relayer.stop_watching(serial),
             Phase::Hedging if hedge == 0 => self.subscribe(serial),
             _ => {}
         }
@@ -223,8 +223,7 @@ impl RequestPool {
             self.expiries.insert((entry.signed.request.expiry, serial));
         }
         match basis {
-            Basis::Ledger(None) if entry.hedge > 0 => self.watch(serial),
-            Basis::Ledger(None) => self.queue_for_ledger(serial),
+            Basis::Ledger(None) => self.relay(serial, route),
             _ => self.on_allowed(serial, now_ms),
         }
         self.admission.held[route.class].push(route.flow, (route.stands_ms, serial), size);

@@ -93,9 +93,7 @@ impl RequestPool {
         let answered = entry.answers.key_nodes();
         match (entry.phase, entry.route) {
             _ if answered.len() >= self.threshold => Stage::Ready,
-            (Phase::Screening | Phase::Watching | Phase::Queued | Phase::Sent, _) | (_, None) => {
-                Stage::Queued
-            }
+            (Phase::Screening | Phase::Relaying, _) | (_, None) => Stage::Queued,
             _ if entry.block().is_some_and(|block| block > self.stats.finalized) => Stage::NotFinal,
             // If more have answered than can be bad, the ciphertexts exist, and the rest are holding back.
             _ if answered.len() > self.tolerated() => Stage::TooFewKeyNodes,

@@ -4,7 +4,7 @@
 //! ```text
 //!                     direct ------------------------------+
 //! call -> Screening ->                                     v
-//!                     ledger -> [Watching] -> Queued -> Sent -> [Hedging] -> Subscribed
+//!                     ledger ------------------> Relaying -> [Hedging] -> Subscribed
 //! ```
 //!
 //! A request is open until its last caller hangs up, and costs only memory while it waits. Only one for which another
@@ -13,10 +13,10 @@
 
 mod admission;
 mod answers;
+mod relaying;
 mod screening;
 mod seen;
 mod stats;
-mod submission;
 mod subscriptions;
 mod unscreened;
 
@@ -38,11 +38,11 @@ use screening::Screener;
 pub use screening::{Screening, Verdict, Verdicts};
 use stats::Stats;
 pub use stats::Status;
-pub use submission::Batch;
-use submission::Submitter;
 use subscriptions::{Asked, Link};
 
 use crate::Settings;
+pub use crate::relayer::Batch;
+use crate::relayer::Relayer;
 
 /// How often [`RequestPool::poll`] should be called. What comes in between goes out together.
 pub const POLL_MS: u64 = 10;
@@ -77,7 +77,7 @@ pub enum Action {
 }
 
 /// Never used twice, so timers and lists may go on naming entries that are gone. Lower is older.
-type Serial = u64;
+pub(crate) type Serial = u64;
 
 #[derive(Debug)]
 struct Entry {
@@ -103,10 +103,8 @@ struct Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     Screening,
-    /// For the next block, in case it holds another gateway's transaction.
-    Watching,
-    Queued,
-    Sent,
+    /// For a block to hold it.
+    Relaying,
     /// For finality, and then for the head start of the gateways that were asked first.
     Hedging,
     Subscribed,
@@ -176,7 +174,7 @@ pub struct RequestPool {
     polled_ms: u64,
     admission: Admission,
     screener: Screener,
-    submitter: Submitter,
+    relayer: Relayer,
     /// Subscribed requests that are in no key node's queue yet.
     backlogs: PerClass<FairQueue<Flow, (u64, Serial)>>,
     /// By key node.
@@ -203,7 +201,7 @@ impl RequestPool {
             polled_ms: 0,
             admission: Admission::new(settings),
             screener: Screener::default(),
-            submitter: Submitter::new(settings),
+            relayer: Relayer::new(settings),
             backlogs: PerClass::default(),
             links: PerClass::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
             answered: Vec::new(),
@@ -283,7 +281,7 @@ impl RequestPool {
         }
         self.poll_screening(now_ms);
         self.actions.extend(self.answered.drain(..).map(Action::Notify));
-        self.poll_submission(now_ms);
+        self.poll_relayer(now_ms);
     }
 
     /// Take them after every use of the pool. A refusal that came late would end the next call for its request too.
@@ -356,7 +354,7 @@ impl RequestPool {
             None => self.screener.queue.remove(serial),
             Some(route) => {
                 self.admission.remove(route, serial);
-                self.submitter.leave(route, serial, self.polled_ms);
+                self.relayer.leave(serial, self.polled_ms);
                 self.unsubscribe(&entry, route, serial);
             }
         }

@@ -1,4 +1,4 @@
-//! Putting requests on the ledger: in what order, within what gas, and not if another gateway already has.
+//! Pays to put requests on the ledger: in what order, within what gas, and not if another gateway already has. No IO.
 //!
 //! Best effort can wait longer for its money than a call lasts. So a flow whose last request leaves is treated for a
 //! minute as if it had stayed: it stands in the queue, and a turn that comes meanwhile is used up and owed to it. Nobody
@@ -10,12 +10,11 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use lru::LruCache;
 use veilpay_fair::{FairQueue, TokenBucket};
-use veilpay_protocol::gateway::{Problem, ProblemKind};
-use veilpay_protocol::{Block, Class, RequestId, SignedRequest};
+use veilpay_protocol::{Class, RequestId, SignedRequest};
 use veilpay_reads::Flow;
 
-use super::{Action, Basis, Entry, Phase, RequestPool, Route, Serial};
 use crate::Settings;
+use crate::pool::Serial;
 
 /// Upper bounds on what `Decryption.submit` uses.
 const BATCH_GAS: u64 = 40_000;
@@ -36,6 +35,24 @@ const DAY_MS: u128 = 86_400_000;
 const KEPT_PLACES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 /// A reader has this long to ask again.
 const ABSENCE_MS: u64 = 60_000;
+
+/// A request that is in no block yet.
+#[derive(Debug)]
+pub struct Entry {
+    pub id: RequestId,
+    pub signed: Arc<SignedRequest>,
+    pub class: Class,
+    pub flow: Flow,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// For the next block, in case it holds another gateway's transaction.
+    Watching,
+    Queued,
+    Sent,
+}
 
 /// The contents of one transaction.
 #[derive(Debug)]
@@ -109,7 +126,8 @@ impl Funds {
 }
 
 #[derive(Debug)]
-pub struct Submitter {
+pub struct Relayer {
+    entries: HashMap<Serial, Entry>,
     with_quota: Budget,
     best_effort: Budget,
     funds: Option<Funds>,
@@ -124,11 +142,12 @@ pub struct Submitter {
     watching: Vec<Serial>,
 }
 
-impl Submitter {
+impl Relayer {
     pub fn new(settings: Settings) -> Self {
         let budget =
             |queue, per_s: NonZeroU64| Budget { queue, gas: TokenBucket::new(per_s.get(), per_s.get()) };
         Self {
+            entries: HashMap::default(),
             with_quota: budget(FairQueue::default(), settings.gas_per_s),
             best_effort: budget(FairQueue::keeping_places(KEPT_PLACES), settings.best_effort_gas_per_s),
             funds: None,
@@ -141,7 +160,8 @@ impl Submitter {
     }
 
     /// A request is closed, or starts over.
-    pub(super) fn leave(&mut self, Route { class, flow, .. }: Route, serial: Serial, now_ms: u64) {
+    pub fn leave(&mut self, serial: Serial, now_ms: u64) {
+        let Some(Entry { class, flow, .. }) = self.entries.remove(&serial) else { return };
         if class != Class::BestEffort || !self.best_effort.queue.keys(flow).eq([serial]) {
             self.queue(class).remove(flow, serial);
         } else if let Some((oldest, absent)) =
@@ -160,81 +180,70 @@ impl Submitter {
     fn queue(&mut self, class: Class) -> &mut FairQueue<Flow, Serial> {
         if class == Class::BestEffort { &mut self.best_effort.queue } else { &mut self.with_quota.queue }
     }
-}
 
-impl RequestPool {
     /// What the gateway's account holds, and what a unit of gas costs. Returns whether best effort has run short of
     /// money since the last time.
-    pub fn on_funds(&mut self, balance_wei: u128, gas_price_wei: u128) -> bool {
-        let (before, read_ms) = (self.submitter.funds.unwrap_or_default(), self.polled_ms);
+    pub fn on_funds(&mut self, balance_wei: u128, gas_price_wei: u128, read_ms: u64) -> bool {
+        let before = self.funds.unwrap_or_default();
         let part_wei = balance_wei / BEST_EFFORT_PARTS;
         let given_wei = balance_wei.saturating_sub(before.balance_wei) / BEST_EFFORT_PARTS;
         let earned_wei = part_wei.saturating_mul(read_ms.saturating_sub(before.read_ms).into()) / DAY_MS;
         let spare_wei = (before.spare_wei + given_wei + earned_wei).min(part_wei);
-        self.submitter.funds =
-            Some(Funds { balance_wei, gas_price_wei, spare_wei, read_ms, ran_short: false });
+        self.funds = Some(Funds { balance_wei, gas_price_wei, spare_wei, read_ms, ran_short: false });
         before.ran_short
     }
 
-    /// A batch's block has been applied, or the batch has failed. Its requests that the block did not allow start
-    /// over, since a `Denied` event settles nothing: the grant may have come later in the same block.
-    pub fn on_landed(&mut self, batch: Batch, now_ms: u64) {
-        self.still_sent(batch).into_iter().for_each(|serial| self.start_over(serial, 0, now_ms));
+    pub fn add(&mut self, serial: Serial, entry: Entry) {
+        let is_watching = entry.phase == Phase::Watching;
+        self.entries.insert(serial, entry);
+        if is_watching { self.watching.push(serial) } else { self.enqueue(serial) }
     }
 
-    pub fn on_not_sent(&mut self, batch: Batch) {
-        let problem = Problem::new(ProblemKind::Unavailable, "this gateway cannot write to the ledger");
-        self.still_sent(batch).into_iter().for_each(|serial| self.refuse(serial, problem.clone()));
-    }
-
-    /// Moves on the requests that a new block holds, whoever sent them, and submits those that it was watched for.
-    pub(super) fn on_requests(&mut self, block: &Block, now_ms: u64) {
-        for request in block.requests() {
-            self.submitter.sent.remove(&request.id);
-            let Some(&serial) = self.serials.get(&request.id) else { continue };
-            let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
-            if let Some(route) = entry.route.as_mut().filter(|route| route.basis == Basis::Ledger(None)) {
-                route.basis = Basis::Ledger(Some(block.number));
-                self.expiries.remove(&(entry.signed.request.expiry, serial));
-                self.submitter.queue(route.class).remove(route.flow, serial);
-                self.review_within(serial, 0, now_ms);
-                self.on_allowed(serial, now_ms);
-            }
-        }
-        for serial in std::mem::take(&mut self.submitter.watching) {
-            if self.entries.get(&serial).is_some_and(|entry| entry.phase == Phase::Watching) {
-                self.queue_for_ledger(serial);
-            }
+    /// Queues a request that was only watched for.
+    pub fn stop_watching(&mut self, serial: Serial) {
+        if self.phase(serial) == Some(Phase::Watching) {
+            self.enqueue(serial);
         }
     }
 
-    pub(super) fn watch(&mut self, serial: Serial) {
-        self.entries.get_mut(&serial).expect("only an open entry watches").phase = Phase::Watching;
-        self.submitter.watching.push(serial);
+    /// A new block holds these requests, whoever sent them. Those that are open come with their serial numbers.
+    pub fn on_block(&mut self, included: &[(RequestId, Option<Serial>)]) {
+        for (id, serial) in included {
+            self.sent.remove(id);
+            if let Some((serial, entry)) = serial.and_then(|serial| self.entries.remove_entry(&serial)) {
+                self.queue(entry.class).remove(entry.flow, serial);
+            }
+        }
+        std::mem::take(&mut self.watching).into_iter().for_each(|serial| self.stop_watching(serial));
     }
 
-    pub(super) fn queue_for_ledger(&mut self, serial: Serial) {
+    pub fn phase(&self, serial: Serial) -> Option<Phase> {
+        Some(self.entries.get(&serial)?.phase)
+    }
+
+    fn enqueue(&mut self, serial: Serial) {
         let entry = self.entries.get_mut(&serial).expect("only an open entry is queued");
-        let route = entry.route.expect("only an admitted entry is queued");
-        if self.submitter.sent.contains_key(&entry.id) {
+        if self.sent.contains_key(&entry.id) {
             return entry.phase = Phase::Sent;
         }
         entry.phase = Phase::Queued;
-        self.submitter.queue(route.class).push(route.flow, serial, gas_of(&entry.signed));
-        if route.class == Class::BestEffort {
-            self.submitter.end_absence(route.flow);
+        let (class, flow, gas) = (entry.class, entry.flow, gas_of(&entry.signed));
+        self.queue(class).push(flow, serial, gas);
+        if class == Class::BestEffort {
+            self.end_absence(flow);
         }
     }
 
-    pub(super) fn poll_submission(&mut self, now_ms: u64) {
-        if self.submitter.unlanded >= MAX_UNLANDED_BATCHES {
-            return;
+    /// The transaction to send now, if any, and the requests that no wait would pay for.
+    pub fn poll(&mut self, now_ms: u64) -> (Option<Batch>, Vec<Serial>) {
+        if self.unlanded >= MAX_UNLANDED_BATCHES {
+            return (None, Vec::new());
         }
         let mut batch = Batch { requests: Vec::new(), gas: BATCH_GAS, sent: Vec::new() };
         // Best effort's budget is its small share, so it cannot crowd out the rest by going first.
         self.add_owed(&mut batch, now_ms);
-        self.add_best_effort(&mut batch, now_ms);
-        let Budget { queue, gas } = &mut self.submitter.with_quota;
+        let unpaid = self.add_best_effort(&mut batch, now_ms);
+        let Budget { queue, gas } = &mut self.with_quota;
         while batch.gas < FULL_BATCH_GAS
             && gas.has_any(now_ms)
             && let Some((serial, cost)) = queue.pop_sharing(Flow::siblings)
@@ -242,16 +251,17 @@ impl RequestPool {
             gas.spend(batch.whole_cost(cost));
             batch.add(serial, self.entries.get_mut(&serial).expect("a queued entry is open"));
         }
-        if !batch.sent.is_empty() {
-            self.submitter.sent.extend(batch.sent.iter().copied());
-            self.submitter.unlanded += 1;
-            self.actions.push(Action::Submit(batch));
+        let batch = Some(batch).filter(|batch| !batch.sent.is_empty());
+        if let Some(batch) = &batch {
+            self.sent.extend(batch.sent.iter().copied());
+            self.unlanded += 1;
         }
+        (batch, unpaid)
     }
 
     /// Adds a request of each flow that has come back for the turn that it is owed.
     fn add_owed(&mut self, batch: &mut Batch, now_ms: u64) {
-        let Submitter { best_effort: Budget { queue, .. }, funds, owed, .. } = &mut self.submitter;
+        let Relayer { best_effort: Budget { queue, .. }, funds, owed, .. } = self;
         owed.retain_mut(|owed| {
             let back = queue.keys(owed.flow).next().and_then(|it| Some((it, self.entries.get_mut(&it)?)));
             if let Some((serial, entry)) = back
@@ -275,12 +285,11 @@ impl RequestPool {
         });
     }
 
-    fn add_best_effort(&mut self, batch: &mut Batch, now_ms: u64) {
-        while let Some((&flow, _)) = self.submitter.absent.peek_lru().filter(|(_, it)| it.until_ms <= now_ms)
-        {
-            self.submitter.end_absence(flow);
+    fn add_best_effort(&mut self, batch: &mut Batch, now_ms: u64) -> Vec<Serial> {
+        while let Some((&flow, _)) = self.absent.peek_lru().filter(|(_, it)| it.until_ms <= now_ms) {
+            self.end_absence(flow);
         }
-        let Submitter { best_effort: Budget { queue, gas }, funds, absent, owed, .. } = &mut self.submitter;
+        let Relayer { best_effort: Budget { queue, gas }, funds, absent, owed, .. } = self;
         let mut unpaid = Vec::new();
         while batch.gas < FULL_BATCH_GAS
             && gas.has_any(now_ms)
@@ -310,24 +319,16 @@ impl RequestPool {
                 None => batch.add(serial, self.entries.get_mut(&serial).expect("a queued entry is open")),
             }
         }
-        for serial in unpaid {
-            let reason = "this gateway's account holds too little for requests without a quota";
-            self.refuse(serial, Problem::new(ProblemKind::Unavailable, reason));
-        }
+        unpaid
     }
 
-    /// The entries that were waiting for this batch, which has ended.
-    fn still_sent(&mut self, batch: Batch) -> Vec<Serial> {
-        self.submitter.unlanded -= 1;
-        let mut waiting = Vec::new();
-        for (id, serial) in batch.sent {
-            // After a reorganization it may be in a later batch too.
-            if self.submitter.sent.get(&id) == Some(&serial) {
-                self.submitter.sent.remove(&id);
-                waiting.extend(self.serials.get(&id).filter(|open| self.entries[open].phase == Phase::Sent));
-            }
-        }
-        waiting
+    /// A batch has landed or failed. Returns those of its requests that are on their way no more.
+    pub fn on_ended(&mut self, batch: Batch) -> Vec<RequestId> {
+        self.unlanded -= 1;
+        let mut ended = batch.sent;
+        // After a reorganization a request may be in a later batch too.
+        ended.retain(|(id, serial)| self.sent.get(id) == Some(serial) && self.sent.remove(id).is_some());
+        ended.into_iter().map(|(id, _)| id).collect()
     }
 }
 
