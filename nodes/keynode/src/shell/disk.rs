@@ -4,10 +4,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 use tracing::warn;
 use veilpay_node::whole_file;
 use veilpay_protocol::{BlockId, Digest, Network};
@@ -60,6 +62,20 @@ impl Disk {
     }
 }
 
+/// Calls `write` with the newest value, at most once in each `pause`. It waits for each write, so a disk that hangs
+/// holds one thread, and not all that the runtime has.
+pub async fn save_newest<T: Clone + Send + Sync + 'static>(
+    mut values: watch::Receiver<T>,
+    pause: Duration,
+    write: impl Fn(T) + Clone + Send + 'static,
+) {
+    while values.changed().await.is_ok() {
+        tokio::time::sleep(pause).await;
+        let (write, value) = (write.clone(), values.borrow_and_update().clone());
+        _ = tokio::task::spawn_blocking(move || write(value)).await;
+    }
+}
+
 /// A file is its value and a checksum, since damage that leaves it valid JSON would be blamed on the ledger or on an
 /// operator.
 fn read<T: DeserializeOwned + Serialize>(path: &Path) -> Option<T> {
@@ -92,6 +108,25 @@ mod tests {
     use veilpay_protocol::{B256, Handle, Identity, OperatorInfo, SignedVotes, Vote};
 
     use super::*;
+
+    #[tokio::test]
+    async fn no_write_begins_while_one_hangs_and_the_next_has_the_newest_value() {
+        let (values, (begin, mut begun)) = (watch::Sender::new(0), tokio::sync::mpsc::unbounded_channel());
+        let write = move |value| {
+            let (end, ended) = std::sync::mpsc::channel::<()>();
+            begin.send((value, end)).unwrap();
+            _ = ended.recv();
+        };
+        tokio::spawn(save_newest(values.subscribe(), Duration::ZERO, write));
+        values.send_replace(1);
+        let hanging = begun.recv().await.unwrap();
+        for value in 2..=20 {
+            values.send_replace(value);
+            tokio::time::sleep(Duration::from_millis(3)).await;
+        }
+        drop(hanging);
+        assert_eq!(begun.recv().await.unwrap().0, 20);
+    }
 
     fn identity(operator: usize) -> Identity {
         Identity::from_secret(&[operator as u8 + 1; 32]).unwrap()

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context as _, Result};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::{debug, warn};
@@ -21,7 +21,7 @@ use veilpay_protocol::stream::{Shares, WantResults};
 use veilpay_protocol::wire::{Answer, AskProofs};
 use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
 
-use super::disk::Disk;
+use super::disk::{Disk, save_newest};
 use super::{CALL_TIMEOUT, LEDGER_RETRY, streams};
 use crate::{AccessCheck, Action, Bounds, Job, KeyNode, Load, Sealer, SubscriberId, Ticket, WantChecker};
 
@@ -107,19 +107,22 @@ impl Service {
             }
         }
         tasks.spawn(self.clone().act());
-        self.follow_chain(start).await
+        let (finalized, disk) = (watch::Sender::new(start), self.disk.clone());
+        tokio::spawn(save_newest(finalized.subscribe(), SAVE_INTERVAL, move |block| {
+            disk.set_finalized(block)
+        }));
+        self.follow_chain(start, &finalized).await
     }
 
-    async fn follow_chain(&self, start: BlockId) -> Result<()> {
+    async fn follow_chain(&self, start: BlockId, finalized: &watch::Sender<BlockId>) -> Result<()> {
         let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::All, Some(start));
-        let (mut saved_at, mut updated_at, mut ticks) =
-            (Instant::now(), Instant::now(), interval(LAG_INTERVAL));
+        let (mut updated_at, mut ticks) = (Instant::now(), interval(LAG_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 update = updates.recv() => {
                     let update = update.context("the chain follower stopped")?;
-                    self.take_in(&update.map_err(|violation| self.ctx.halt(violation))?, &mut saved_at);
+                    self.take_in(&update.map_err(|violation| self.ctx.halt(violation))?, finalized);
                     self.ctx.note_update(updates.is_progressing());
                     updated_at = Instant::now();
                 }
@@ -136,15 +139,11 @@ impl Service {
         }
     }
 
-    fn take_in(&self, update: &ChainUpdate, saved_at: &mut Instant) {
+    fn take_in(&self, update: &ChainUpdate, finalized: &watch::Sender<BlockId>) {
         self.state.lock().node.on_chain(update);
         if let &ChainUpdate::Finalize(block) = update {
             self.publish_metrics();
-            if saved_at.elapsed() >= SAVE_INTERVAL {
-                *saved_at = Instant::now();
-                let disk = self.disk.clone();
-                tokio::task::spawn_blocking(move || disk.set_finalized(block));
-            }
+            finalized.send_replace(block);
         }
     }
 
