@@ -197,6 +197,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`secrets-in-the-clear`](bugs/secrets-in-the-clear.md) | By default, credentials and the replicas' secret crossed the network unencrypted. | R25 | Fixed |
 | [`call-at-a-replaced-block`](bugs/call-at-a-replaced-block.md) | A backend on another fork could have answered a key node's access check. | R1, R24 | Fixed |
 | [`hung-disk-key-node`](bugs/hung-disk-key-node.md) | A key node whose disk hung stopped answering 43 minutes later. |  | Fixed |
+| [`proxies-and-addresses`](bugs/proxies-and-addresses.md) | A plain nginx, a host with two addresses and a renewed certificate each cut callers off. |  | Fixed |
 | [`unaffordable-tip`](bugs/unaffordable-tip.md) | A stranger who raised the suggested tip stopped accounts that had little money. |  | Fixed |
 | [`unbounded-connections`](bugs/unbounded-connections.md) | A client opened a connection for every call in flight, and ran out of ports or files. |  | Fixed |
 | [`uncharged-searches`](bugs/uncharged-searches.md) | Each running search held up to 1.7 GiB that no account counted. |  | Fixed |

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use veilpay_node::http;
+use veilpay_transport::http;
 
 /// Each takes 1,024 calls. Further ones wait inside the HTTP library.
 const MAX_CONNECTIONS: usize = 256;
 
 /// A call holds its connection for as long as it is open.
-pub(crate) type Connection = Arc<reqwest::Client>;
+pub(crate) type Connection = Arc<http::Connection>;
 
 /// There are about as many connections as each has calls: one for a person, and 100 for 10,000 calls.
 #[derive(Default)]
@@ -25,7 +25,7 @@ impl Connections {
         let will_do =
             |connection: &&Connection| calls(connection) <= all.len() || all.len() == MAX_CONNECTIONS;
         let roomy = all.iter().min_by_key(calls).filter(will_do).cloned();
-        roomy.unwrap_or_else(|| all.push_mut(Arc::new(http::multiplexed_client())).clone())
+        roomy.unwrap_or_else(|| all.push_mut(Arc::default()).clone())
     }
 }
 

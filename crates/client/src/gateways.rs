@@ -5,15 +5,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqwest::{RequestBuilder, Response};
+use reqwest::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
-use veilpay_node::{PeerError, http};
 use veilpay_protocol::GatewayInfo;
 use veilpay_protocol::gateway::{
     CLAIMS_PATH, ClaimCall, ClaimReply, DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem,
     ProblemKind,
 };
+use veilpay_transport::http;
 
 use crate::connections::{Connection, Connections};
 
@@ -109,14 +109,12 @@ impl Gateways {
         if Instant::now() >= until {
             *held = (blame == Blame::Unreachable).then(|| (blame, Instant::now() + PROBE_INTERVAL));
             if held.is_some() {
-                let probe = gateway
-                    .connections
-                    .least_busy()
-                    .get(format!("{}/readyz", gateway.url))
-                    .timeout(PROBE_INTERVAL);
                 let gateway = gateway.clone();
                 tokio::spawn(async move {
-                    if probe.send().await.is_ok_and(|response| response.status().is_success()) {
+                    let (connection, url) =
+                        (gateway.connections.least_busy(), format!("{}/readyz", gateway.url));
+                    let probe = connection.send(|client| client.get(&url).timeout(PROBE_INTERVAL));
+                    if probe.await.is_ok_and(|response| response.status().is_success()) {
                         gateway.blame.lock().take_if(|(blame, _)| *blame == Blame::Unreachable);
                     }
                 });
@@ -129,15 +127,15 @@ impl Gateways {
     pub async fn claim(&self, gateway: usize, claim: &ClaimCall) -> Result<ClaimReply, Problem> {
         let gateway = &self.gateways[gateway];
         let connection = gateway.connections.least_busy();
-        exchange(connection.post(format!("{}{CLAIMS_PATH}", gateway.url)).json(claim)).await
+        exchange(&connection, |client| client.post(format!("{}{CLAIMS_PATH}", gateway.url)).json(claim)).await
     }
 
     /// It has no time-out. A connection that dies in silence is found by its pings.
-    pub fn decrypt(&self, gateway: usize, call: &DecryptCall) -> Updates {
+    pub fn decrypt(&self, gateway: usize, call: DecryptCall) -> Updates {
         let gateway = &self.gateways[gateway];
         let connection = gateway.connections.least_busy();
-        let request = Some(connection.post(format!("{}{DECRYPT_PATH}", gateway.url)).json(call));
-        Updates { request, response: None, unread: Vec::new(), lines: 0, _connection: connection }
+        let request = Some(Box::new((format!("{}{DECRYPT_PATH}", gateway.url), call)));
+        Updates { request, response: None, unread: Vec::new(), lines: 0, connection }
     }
 
     pub async fn get<T: DeserializeOwned>(
@@ -148,7 +146,7 @@ impl Gateways {
     ) -> Result<T, Problem> {
         let gateway = &self.gateways[gateway];
         let connection = gateway.connections.least_busy();
-        exchange(connection.get(format!("{}{path}", gateway.url)).timeout(timeout)).await
+        exchange(&connection, |client| client.get(format!("{}{path}", gateway.url)).timeout(timeout)).await
     }
 }
 
@@ -174,18 +172,20 @@ impl Turns<'_> {
 /// The lines of a reply to a [`DecryptCall`]. Dropping it hangs up.
 pub(crate) struct Updates {
     /// Until it is sent.
-    request: Option<RequestBuilder>,
+    request: Option<Box<(String, DecryptCall)>>,
     response: Option<Response>,
     unread: Vec<u8>,
     lines: usize,
-    _connection: Connection,
+    connection: Connection,
 }
 
 impl Updates {
     /// `None` at the reply's end.
     pub async fn next(&mut self) -> Result<Option<DecryptUpdate>, Problem> {
         if let Some(request) = self.request.take() {
-            self.response = Some(Box::pin(send(request)).await?);
+            let (url, call) = &*request;
+            self.response =
+                Some(Box::pin(send(&self.connection, |client| client.post(url).json(call))).await?);
         }
         let (Some(response), mut searched) = (&mut self.response, 0) else { return Ok(None) };
         loop {
@@ -200,7 +200,7 @@ impl Updates {
                 };
             }
             searched = self.unread.len();
-            match response.chunk().await.map_err(|error| unavailable(PeerError::from(error)))? {
+            match response.chunk().await.map_err(|error| unavailable(http::CallError::from(error)))? {
                 Some(chunk) if searched + chunk.len() <= MAX_REPLY_BYTES => {
                     self.unread.extend_from_slice(&chunk)
                 }
@@ -211,13 +211,20 @@ impl Updates {
     }
 }
 
-async fn exchange<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Problem> {
-    let body = http::read_bounded(send(request).await?, MAX_REPLY_BYTES).await.map_err(unavailable)?;
+async fn exchange<T: DeserializeOwned>(
+    connection: &Connection,
+    request: impl Fn(&Client) -> RequestBuilder,
+) -> Result<T, Problem> {
+    let body =
+        http::read_bounded(send(connection, request).await?, MAX_REPLY_BYTES).await.map_err(unavailable)?;
     serde_json::from_slice(&body).map_err(unavailable)
 }
 
-async fn send(request: RequestBuilder) -> Result<Response, Problem> {
-    let response = request.send().await.map_err(|error| unavailable(PeerError::from(error)))?;
+async fn send(
+    connection: &Connection,
+    request: impl Fn(&Client) -> RequestBuilder,
+) -> Result<Response, Problem> {
+    let response = connection.send(request).await.map_err(unavailable)?;
     let status = response.status();
     if status.is_success() {
         return Ok(response);

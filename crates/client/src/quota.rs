@@ -133,8 +133,10 @@ impl Quotas {
     pub async fn request(&self, sponsor: Address) -> Result<(), RequestQuotaError> {
         let url = self.registrar_url.as_deref().ok_or(RequestQuotaError::NotOnRequest)?.trim_end_matches('/');
         let _permit = self.open_requests.acquire().await;
-        let call =
-            self.http.get_or_init(veilpay_node::http::client).post(format!("{url}{QUOTAS_PATH}/{sponsor}"));
+        let call = self
+            .http
+            .get_or_init(veilpay_transport::http::client)
+            .post(format!("{url}{QUOTAS_PATH}/{sponsor}"));
         call.timeout(REQUEST_TIMEOUT).send().await?.error_for_status()?;
         Ok(())
     }

@@ -133,8 +133,7 @@ impl<'a> DecryptSession<'a> {
             };
             Some((event, None))
         };
-        stream::unfold(Some((client.shared.gateways.decrypt(self.gateways[rank], &call), query)), next)
-            .boxed()
+        stream::unfold(Some((client.shared.gateways.decrypt(self.gateways[rank], call), query)), next).boxed()
     }
 
     /// The collector goes to another thread, and comes back.

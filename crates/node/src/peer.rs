@@ -22,7 +22,7 @@ const MAX_REASON_CHARS: usize = 300;
 #[derive(Clone, Debug)]
 pub struct Peer {
     url: Arc<str>,
-    client: Client,
+    connection: Arc<http::Connection>,
     introduction: Option<Arc<Introduction>>,
     /// Who should be at the URL, if the caller cares.
     name: Option<NodeName>,
@@ -49,9 +49,13 @@ pub enum PeerError {
     Malformed(#[from] postcard::Error),
 }
 
-impl From<reqwest::Error> for PeerError {
-    fn from(error: reqwest::Error) -> Self {
-        if error.is_timeout() { Self::Timeout } else { Self::Unreachable(error) }
+impl From<http::CallError> for PeerError {
+    fn from(error: http::CallError) -> Self {
+        match error {
+            http::CallError::Timeout => Self::Timeout,
+            http::CallError::Unreachable(error) => Self::Unreachable(error),
+            http::CallError::TooLarge(limit_bytes) => Self::TooLarge { limit_bytes },
+        }
     }
 }
 
@@ -60,7 +64,7 @@ impl Peer {
     pub fn new(url: impl AsRef<str>) -> Self {
         Self {
             url: url.as_ref().trim_end_matches('/').into(),
-            client: http::multiplexed_client(),
+            connection: Arc::default(),
             introduction: None,
             name: None,
             max_reply_bytes: MAX_REPLY_BYTES,
@@ -107,17 +111,17 @@ impl Peer {
 
     /// Makes one call. `timeout` covers all of it, from connecting to the reply's last byte.
     pub async fn call<C: Call>(&self, call: &C, timeout: Duration) -> Result<C::Reply, PeerError> {
-        let request = self
-            .client
-            .post(format!("{}{}", self.url, C::PATH))
-            .header(header::CONTENT_TYPE, "application/octet-stream")
-            .body(wire::encode(call));
+        let (url, body) = (format!("{}{}", self.url, C::PATH), Bytes::from(wire::encode(call)));
+        let request = |client: &Client| {
+            client.post(&url).header(header::CONTENT_TYPE, "application/octet-stream").body(body.clone())
+        };
         Ok(C::decode_reply(&self.exchange(request, timeout).await?.0)?)
     }
 
     /// Fetches a plain resource, such as `/v1/status`. Nothing but the name on it shows whose it is, so it needs one.
     pub async fn get(&self, path: &str, timeout: Duration) -> Result<Bytes, PeerError> {
-        let (body, is_named) = self.exchange(self.client.get(format!("{}{path}", self.url)), timeout).await?;
+        let (body, is_named) =
+            self.exchange(|client| client.get(format!("{}{path}", self.url)), timeout).await?;
         if is_named { Ok(body) } else { Err(PeerError::Unnamed) }
     }
 
@@ -133,13 +137,13 @@ impl Peer {
 
     async fn exchange(
         &self,
-        mut request: RequestBuilder,
+        request: impl Fn(&Client) -> RequestBuilder,
         timeout: Duration,
     ) -> Result<(Bytes, bool), PeerError> {
-        if let Some(credential) = self.credential() {
-            request = request.header(header::AUTHORIZATION, credential);
-        }
-        let response = request.timeout(timeout).send().await?;
+        let headers: HeaderMap =
+            self.credential().map(|it| (header::AUTHORIZATION, it)).into_iter().collect();
+        let response =
+            self.connection.send(|client| request(client).headers(headers.clone()).timeout(timeout)).await?;
         let (status, is_named) = (response.status(), self.check_name(response.headers())?);
         let body = http::read_bounded(response, self.max_reply_bytes).await?;
         if !status.is_success() {

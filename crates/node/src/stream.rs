@@ -6,33 +6,23 @@ use bytes::Bytes;
 use futures::{Sink, SinkExt, Stream, StreamExt, future::OptionFuture};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    net::TcpStream,
     sync::mpsc,
     time::{sleep, timeout},
 };
-use tokio_tungstenite::{
-    Connector, client_async_tls_with_config,
-    tungstenite::{
-        Message,
-        client::IntoClientRequest,
-        http::{HeaderValue, header::AUTHORIZATION},
-        protocol::WebSocketConfig,
-    },
-};
+use tokio_tungstenite::tungstenite::{Message, http::HeaderValue, protocol::WebSocketConfig};
 use veilpay_protocol::{
     Class,
     stream::{MAX_MESSAGE_BYTES, Subscription},
     wire,
 };
+use veilpay_transport::websocket;
 
-use crate::{Account, Meter, Peer, PeerError, Refusal, time_share::CpuBudget, tls};
+use crate::{Account, Meter, Peer, PeerError, Refusal, time_share::CpuBudget};
 
 /// An end that has had nothing to say for this long sends an empty message.
 const HEARTBEAT: Duration = Duration::from_secs(3);
 /// A stream that is silent for this long is dead. It is long, so that a very slow link still works.
 const SILENCE: Duration = Duration::from_secs(15);
-/// The kernel tries a silent address ever more rarely, which would delay the end of a partition.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(300);
 /// The default of 128 KiB is cleared before every read.
 pub(crate) const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -124,25 +114,17 @@ impl Peer {
         credential: Option<HeaderValue>,
     ) -> Result<(Outbox<S>, Inbox<S::Push>), PeerError> {
         let open = async {
-            let url = format!("{}{}", self.url().replacen("http", "ws", 1), S::path(class));
-            let mut request = url.into_client_request()?;
-            request.headers_mut().extend(credential.map(|credential| (AUTHORIZATION, credential)));
-            let uri = request.uri();
-            let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("wss") { 443 } else { 80 });
-            let address = format!("{}:{port}", uri.host().unwrap_or_default());
-            let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-            socket.set_nodelay(true)?;
+            let url = format!("{}{}", self.url(), S::path(class)).parse()?;
             let config = WebSocketConfig::default()
                 .read_buffer_size(READ_BUFFER_BYTES)
                 .max_write_buffer_size(MAX_UNSENT_BYTES)
                 .max_message_size(Some(MAX_MESSAGE_BYTES))
                 .max_frame_size(Some(MAX_MESSAGE_BYTES));
-            let tls = Connector::Rustls(tls::client_config());
-            Ok(client_async_tls_with_config(request, socket, Some(config), Some(tls)).await?)
+            websocket::connect(&url, credential, config).await
         };
         let (socket, reply) =
             timeout(SILENCE, open).await.map_err(|_| PeerError::Timeout)?.map_err(PeerError::NoStream)?;
-        self.check_name(reply.headers())?;
+        self.check_name(&reply)?;
         Ok(split(
             socket,
             None,

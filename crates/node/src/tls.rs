@@ -1,81 +1,68 @@
-//! TLS between parties. Messages are signed or sealed anyway; TLS hides who asks for what.
+//! A server's certificate, which is renewed while it runs.
 
 use std::{
-    path::Path,
-    sync::{Arc, LazyLock, OnceLock},
+    sync::{Arc, Weak},
+    thread,
+    time::Duration,
 };
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
-    crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    ServerConfig,
+    pki_types::{PrivateKeyDer, pem::PemObject},
+    server::{ClientHello, ResolvesServerCert},
+    sign::CertifiedKey,
 };
+use veilpay_transport::tls::{application_protocols, provider, read_certificates};
+pub use veilpay_transport::tls::{client_config, trust};
 
 use crate::TlsFiles;
 
-/// Whom to trust is a property of the process, so that no client can be built without it.
-static CLIENT: OnceLock<Arc<ClientConfig>> = OnceLock::new();
-static ROOTS: LazyLock<Mutex<RootCertStore>> = LazyLock::new(|| Mutex::new(system_roots()));
+const REREAD_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Makes every client of this process trust the authorities in a PEM file, beside the system's and any that
-/// were added before. It must be called before the first client is built.
-pub fn trust(ca_file: &Path) -> Result<()> {
-    let mut roots = ROOTS.lock();
-    ensure!(CLIENT.get().is_none(), "the trusted authorities were already chosen");
-    for certificate in read_certificates(ca_file)? {
-        roots.add(certificate).with_context(|| format!("bad certificate in {}", ca_file.display()))?;
+#[derive(Debug)]
+struct Certificate(Mutex<Arc<CertifiedKey>>);
+
+impl ResolvesServerCert for Certificate {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.lock().clone())
     }
-    Ok(())
-}
-
-/// The configuration for outgoing connections. It offers no application protocol.
-pub fn client_config() -> Arc<ClientConfig> {
-    CLIENT.get_or_init(|| trusting(ROOTS.lock().clone())).clone()
 }
 
 pub(crate) fn server_config(files: &TlsFiles) -> Result<Arc<ServerConfig>> {
-    let key = PrivateKeyDer::from_pem_file(&files.key)
-        .with_context(|| format!("cannot read a private key from {}", files.key.display()))?;
+    let certificate = Arc::new(Certificate(Mutex::new(read(files)?)));
+    let (files, renewed) = (files.clone(), Arc::downgrade(&certificate));
+    thread::Builder::new().name("certificate".into()).spawn(move || renew(&files, &renewed))?;
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(read_certificates(&files.certificate)?, key)
-        .context("the TLS certificate and key do not belong together")?;
+        .with_cert_resolver(certificate);
     config.alpn_protocols = application_protocols();
     Ok(Arc::new(config))
 }
 
-pub(crate) fn application_protocols() -> Vec<Vec<u8>> {
-    vec![b"h2".to_vec(), b"http/1.1".to_vec()]
+/// It has a thread of its own, so that no handshake waits for a disk. A renewal replaces the two files one after the
+/// other, so a pair that cannot be used leaves the last one in place.
+fn renew(files: &TlsFiles, certificate: &Weak<Certificate>) {
+    let mut has_warned = false;
+    loop {
+        thread::sleep(REREAD_INTERVAL);
+        let Some(certificate) = certificate.upgrade() else { return };
+        match read(files) {
+            Ok(pair) => (*certificate.0.lock(), has_warned) = (pair, false),
+            Err(_) if has_warned => {}
+            Err(error) => {
+                tracing::warn!("keeping the last TLS certificate: {error:#}");
+                has_warned = true;
+            }
+        }
+    }
 }
 
-fn trusting(roots: RootCertStore) -> Arc<ClientConfig> {
-    let builder = ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()
-        .expect("ring supports the default protocol versions");
-    Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
-}
-
-fn system_roots() -> RootCertStore {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    roots
-}
-
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
-    ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
-    Ok(certificates)
-}
-
-#[allow(
-    deprecated,
-    reason = "ring lacks post-quantum key exchange, but so does the cipher that it would protect"
-)]
-fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+fn read(files: &TlsFiles) -> Result<Arc<CertifiedKey>> {
+    let key = PrivateKeyDer::from_pem_file(&files.key)
+        .with_context(|| format!("cannot read a private key from {}", files.key.display()))?;
+    let pair = CertifiedKey::from_der(read_certificates(&files.certificate)?, key, &provider());
+    Ok(Arc::new(pair.context("the TLS certificate and key do not belong together")?))
 }

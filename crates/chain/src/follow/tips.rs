@@ -9,7 +9,6 @@ use futures::{SinkExt, StreamExt};
 use serde_json::json;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
 use tracing::{debug, info, warn};
 
@@ -79,9 +78,7 @@ async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) 
 
 async fn subscribe(rpc: &Rpc, new_head: &Notify) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
     let endpoint = rpc.url();
-    let url = endpoint.as_str().replacen("http", "ws", 1);
-    let tls = Connector::Rustls(veilpay_node::tls::client_config());
-    let connect = tokio_tungstenite::connect_async_tls_with_config(url, None, true, Some(tls));
+    let connect = veilpay_transport::websocket::connect(endpoint, None, Default::default());
     let (mut socket, _) = timeout(SUBSCRIPTION_SILENCE, connect).await??;
     let call = json!({ "jsonrpc": "2.0", "id": 0, "method": "eth_subscribe", "params": ["newHeads"] });
     socket.send(Message::text(call.to_string())).await?;

@@ -105,7 +105,7 @@ impl Rpc {
     /// Takes one URL, or several with commas between them. Makes no connection yet, so it fails only on a malformed URL.
     pub fn new(url: impl AsRef<str>) -> Result<Self, RpcError> {
         let replicas = Replicas::parse(url.as_ref())?;
-        let http = veilpay_node::http::builder()
+        let http = veilpay_transport::http::builder()
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()?;

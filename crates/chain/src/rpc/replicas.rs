@@ -34,7 +34,7 @@ impl Replicas {
         };
         let urls = list.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
         let mut with_login = urls.iter().filter(|url| !url.username().is_empty() || url.password().is_some());
-        (with_login.try_for_each(|url| veilpay_node::cleartext::check(url, "the ledger's password")))
+        (with_login.try_for_each(|url| veilpay_transport::cleartext::check(url, "the ledger's password")))
             .map_err(|exposed| RpcError::Unreachable(exposed.to_string()))?;
         Ok(Self { current: AtomicUsize::new(rand::random::<usize>() % urls.len()), urls })
     }

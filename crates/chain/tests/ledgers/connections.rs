@@ -19,7 +19,7 @@ type Callers = Arc<Mutex<HashSet<SocketAddr>>>;
 
 /// A client of a proxy that swallows calls whose parameter is [`NEVER`], and every connection that the proxy saw.
 async fn through_a_proxy(ledger: Rpc) -> (Rpc, Callers) {
-    let (callers, http) = (Callers::default(), veilpay_node::http::client());
+    let (callers, http) = (Callers::default(), veilpay_transport::http::client());
     let seen = callers.clone();
     let serve = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, Json(call): Json<Value>| {
         seen.lock().insert(caller);

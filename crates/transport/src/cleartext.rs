@@ -41,7 +41,7 @@ pub fn check_committees(network: &Network) -> Result<(), Exposed> {
 }
 
 /// Whether a connection with this address may carry a secret without TLS.
-pub(crate) fn is_private_link(other_end: IpAddr) -> bool {
+pub fn is_private_link(other_end: IpAddr) -> bool {
     other_end.to_canonical().is_loopback() || *IS_NETWORK_TRUSTED
 }
 

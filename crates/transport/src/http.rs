@@ -1,0 +1,127 @@
+//! HTTP clients. Build every one here, so that it trusts the configured authorities.
+
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use reqwest::{Client, ClientBuilder, RequestBuilder, Response, redirect};
+
+use crate::tls;
+
+/// For so long, a server that refused HTTP/2 is called with HTTP/1.1. It may only have been restarting.
+const HTTP1_FOR: Duration = Duration::from_secs(60);
+
+/// Why a call brought no whole reply.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    /// Its time-out passed.
+    #[error("no reply in time")]
+    Timeout,
+    /// There was no connection, or it broke.
+    #[error("unreachable: {0}")]
+    Unreachable(#[source] reqwest::Error),
+    /// The reply has more bytes than this limit.
+    #[error("the reply exceeds {0} bytes")]
+    TooLarge(usize),
+}
+
+impl From<reqwest::Error> for CallError {
+    fn from(error: reqwest::Error) -> Self {
+        if error.is_timeout() { Self::Timeout } else { Self::Unreachable(error) }
+    }
+}
+
+/// A builder with TLS set up. It follows no redirect, since the servers that it calls are not trusted.
+///
+/// It speaks HTTP/1.1 with TLS as without, so a call that times out takes its connection with it. With HTTP/2
+/// only the stream would end, and a connection that has silently died would be used for ever.
+pub fn builder() -> ClientBuilder {
+    builder_offering(vec![b"http/1.1".to_vec()])
+}
+
+fn builder_offering(protocols: Vec<Vec<u8>>) -> ClientBuilder {
+    let mut tls = (*tls::client_config()).clone();
+    tls.alpn_protocols = protocols;
+    Client::builder()
+        .tls_backend_preconfigured(tls)
+        .no_proxy()
+        .redirect(redirect::Policy::none())
+        .tcp_nodelay(true)
+        .connect_timeout(Duration::from_secs(10))
+        // Below the servers' idle limit, so that a request never races their closing of the connection.
+        .pool_idle_timeout(Duration::from_secs(30))
+}
+
+/// A client for any HTTP server.
+pub fn client() -> Client {
+    builder().build().expect("the client's settings are constant")
+}
+
+/// A client that carries all its requests to a server on one HTTP/2 connection, as suits calls that wait.
+/// Pings find a connection that has silently died, which would otherwise swallow every later request.
+pub fn multiplexed_client() -> Client {
+    builder_offering(tls::application_protocols())
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(4 << 20)
+        .http2_initial_connection_window_size(16 << 20)
+        .http2_keep_alive_interval(Duration::from_secs(5))
+        .http2_keep_alive_timeout(Duration::from_secs(15))
+        .build()
+        .expect("the client's settings are constant")
+}
+
+/// A [`multiplexed_client`] for one server, which falls back on HTTP/1.1 if a proxy there speaks nothing else.
+#[derive(Debug)]
+pub struct Connection {
+    http2: Client,
+    http1: OnceLock<Client>,
+    spoken: Mutex<Spoken>,
+}
+
+/// What the server last answered in.
+#[derive(Clone, Copy, Debug)]
+enum Spoken {
+    Unknown,
+    Http2,
+    Http1 { since: Instant },
+}
+
+impl Default for Connection {
+    fn default() -> Self {
+        Self { http2: multiplexed_client(), http1: OnceLock::new(), spoken: Mutex::new(Spoken::Unknown) }
+    }
+}
+
+impl Connection {
+    /// Sends the request that `build` makes. It may be sent twice, so it must be safe to repeat.
+    pub async fn send(&self, build: impl Fn(&Client) -> RequestBuilder) -> Result<Response, CallError> {
+        let by_http1 = || Box::pin(build(self.http1.get_or_init(client)).send());
+        let spoken = *self.spoken.lock();
+        if matches!(spoken, Spoken::Http1 { since } if since.elapsed() < HTTP1_FOR) {
+            return Ok(by_http1().await?);
+        }
+        let reply = build(&self.http2).send().await;
+        *self.spoken.lock() = if reply.is_ok() { Spoken::Http2 } else { Spoken::Unknown };
+        match reply {
+            Err(error) if !matches!(spoken, Spoken::Http2) && !error.is_connect() && !error.is_timeout() => {
+                let reply = by_http1().await?;
+                *self.spoken.lock() = Spoken::Http1 { since: Instant::now() };
+                Ok(reply)
+            }
+            reply => Ok(reply?),
+        }
+    }
+}
+
+/// Reads a reply's body, giving up as soon as it exceeds `limit_bytes`.
+pub async fn read_bounded(mut response: Response, limit_bytes: usize) -> Result<Bytes, CallError> {
+    let mut body = BytesMut::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > limit_bytes {
+            return Err(CallError::TooLarge(limit_bytes));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body.freeze())
+}

@@ -1,0 +1,6 @@
+//! The calling side of every connection. It has no server in it, so clients can depend on it.
+
+pub mod cleartext;
+pub mod http;
+pub mod tls;
+pub mod websocket;
