@@ -59,7 +59,9 @@ fn configure_nodes(net: &Localnet, dir: &Path) {
         let config = format!(
             "network = 'network.toml'\nidentity = {identity:?}\ndata = '{role}'\nlisten = '127.0.0.1:0'"
         );
-        fs::write(dir.join(format!("{role}.toml")), config).unwrap();
+        let ledger =
+            if role == "keynode" { format!("\nledger = '{}'", net.network().ledger) } else { String::new() };
+        fs::write(dir.join(format!("{role}.toml")), config + &ledger).unwrap();
     }
 }
 
