@@ -262,6 +262,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`no-request-on-record`](bugs/no-request-on-record.md) | A worker was told that nobody had asked, when an outsider had read their pay. |  | Fixed |
 | [`false-revocation`](bugs/false-revocation.md) | Revoking a mistyped address looked like success. | Y22 | Fixed |
 | [`sample-auditor`](bugs/sample-auditor.md) | A real firm was offered an auditor whose key is public. | Y20 | Fixed |
+| [`stop-hides-pay`](bugs/stop-hides-pay.md) | Stop returns to the file picker in silence, and everyone is paid. | C18 | Fixed |
 
 ## Reads
 
@@ -320,6 +321,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [Cryptography in the browser](browser-cryptography.md) | 2027-01-04 | |
 | [Inputs of format 2](input-format-2.md) | 2027-01-08 | |
 | [Dealings that anyone can verify](verifiable-dealings.md) | 2027-01-08 | |
+| [Running payroll's rules in the browser as WebAssembly](rules-in-webassembly.md) | 2027-01-08 | |
 
 ## Measuring
 

@@ -5,6 +5,7 @@ import { shortHex } from './format.ts'
 import { browserWallet, type Session, sampleSession, walletSession } from './session.ts'
 import type { SampleAccount, Site } from './site.ts'
 import { useTask } from './ui/hooks.ts'
+import { mayLeave } from './ui/leaving.ts'
 import { Avatar, Card, Failure } from './ui/parts.tsx'
 
 type Props = {
@@ -48,7 +49,7 @@ export function SignIn({ site, title, accounts, children }: Props) {
           <div class="row">
             <Avatar name={site.nameOf(session.address)} />
             <strong title={session.address}>{site.nameOf(session.address)}</strong>
-            <button type="button" class="quiet" onClick={signIn.reset}>
+            <button type="button" class="quiet" onClick={() => mayLeave() && signIn.reset()}>
               Sign out
             </button>
           </div>

@@ -14,6 +14,7 @@ const PAGES = [
     path: '#/worker',
     name: 'Worker',
     Page: WorkerPage,
+    hasSignIn: true,
     pitch:
       'Open your payslips, take an advance, and see which outsiders have asked to read your data.',
   },
@@ -21,6 +22,7 @@ const PAGES = [
     path: '#/employer',
     name: 'Employer',
     Page: EmployerPage,
+    hasSignIn: true,
     pitch: 'Hire and pay from a CSV file, read the totals, and let an auditor in or out.',
   },
   {
@@ -58,7 +60,10 @@ function App({ site }: { site: Site }) {
   const [hash, setHash] = useState(location.hash)
   useEffect(() => addEventListener('hashchange', () => setHash(location.hash)), [])
   const page = PAGES.find(({ path }) => hash.startsWith(path))
-  const Page = page?.Page ?? Home
+  // A page that one signs in to lives on out of sight, so that a look at another stops no pay run.
+  const [visited] = useState(new Set<(typeof PAGES)[number]>())
+  if (page) visited.add(page)
+  const alive = [...visited].filter((each) => each === page || each.hasSignIn)
 
   return (
     <>
@@ -77,9 +82,16 @@ function App({ site }: { site: Site }) {
           </nav>
         </div>
       </header>
-      <main>
-        <Page site={site} />
-      </main>
+      {!page && (
+        <main>
+          <Home site={site} />
+        </main>
+      )}
+      {alive.map(({ path, Page }) => (
+        <main key={path} hidden={path !== page?.path}>
+          <Page site={site} />
+        </main>
+      ))}
     </>
   )
 }

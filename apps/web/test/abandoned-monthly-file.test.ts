@@ -1,13 +1,13 @@
 /** A firm without bonuses pays the same file every month, and one month's run is abandoned half paid. */
 
 import { veilActions } from '@veilpay/sdk'
-import { type Hex, zeroHash } from 'viem'
+import { type Hex, stringToHex } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { artifact } from '../../../sdk/test/support/localnet.ts'
-import { PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
 import { fingerprintKey, keyRequest } from '../src/payroll/fingerprint.ts'
-import { card, press, see, upload } from './support/browser.ts'
+import { approve, card, press, see, upload, uploadFor } from './support/browser.ts'
+import { bonusesIn } from './support/rules.ts'
 import { browser, net, startForTest } from './support/stage.ts'
 
 test("those whom an abandoned run paid are named, even if the file is also last month's", async () => {
@@ -27,19 +27,25 @@ test("those whom an abandoned run paid are named, even if the file is also last 
   await page.goto('/#/employer')
   await press(page, `Continue as ${net.sample.employer.name}`)
   const payRun = card(page, 'Pay run')
-  await upload(payRun, 'january.csv', fileOf(staff))
-  await press(payRun, /Encrypt and pay/)
+  await uploadFor('2027-02', payRun, 'february.csv', fileOf(staff))
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, 'Run 2 is final')
 
-  // February is the same file. Its first batch pays one worker, and then it is abandoned.
+  // March is the same file. Its first batch pays one worker, and then it is abandoned.
   const key = fingerprintKey(
     await employer.signTypedData(keyRequest(net.network.chainId, firm.address)),
   )
-  const file = key.payFile(parseCsv(fileOf(staff), PAY_LAYOUT).rows)(3)
+  const file = key.payFile(bonusesIn(fileOf(staff)).rows)(3)
   const { input } = await employer.encryptInput({ app: firm.address, value: 0n, limbs: 4 })
-  const start = { checkedRun: 2, period: 0, periodName: zeroHash, despiteChange: false }
+  const start = {
+    checkedRun: 2,
+    period: 0,
+    periodName: stringToHex('2027-03', { size: 32 }),
+    despiteChange: false,
+  }
   await send('payFromFile', [3, file, start, staff.slice(0, 1), [input]])
   await send('abandonRun', [3])
+  await payRun.getByLabel('Period').clear()
 
   const reviewOf = async (name: string, workers: Hex[]) => {
     await upload(payRun, name, fileOf(workers))
@@ -50,20 +56,20 @@ test("those whom an abandoned run paid are named, even if the file is also last 
   }
   const warning = /Run 3, .* paid 1 worker of this file \(line 2\). It was abandoned/
   expect(await reviewOf('most.csv', staff.slice(0, 3))).toMatch(warning)
-  expect(await reviewOf('february.csv', staff)).toMatch(warning)
+  expect(await reviewOf('march.csv', staff)).toMatch(warning)
 
-  await upload(payRun, 'february.csv', fileOf(staff))
+  await upload(payRun, 'march.csv', fileOf(staff))
   await payRun.getByLabel('Pay the rest in run 4').check()
-  await press(payRun, `Encrypt and pay ${staff.length - 1} workers`)
+  await approve(payRun, `Encrypt and pay ${staff.length - 1} workers`)
   await see(payRun, 'Run 4 is final')
   const paid = await employer.readContract({ ...firm, functionName: 'arePaid', args: [4, staff] })
   expect(paid).toEqual(staff.map((_, i) => i > 0))
 
-  // The same file pays March, but only once.
-  await payRun.getByLabel('Period').fill('March')
-  await upload(payRun, 'march.csv', fileOf(staff))
+  // The same file pays April, but only once.
+  await payRun.getByLabel('Period').fill('April 2027')
+  await upload(payRun, 'april.csv', fileOf(staff))
   await payRun.getByLabel('Start run 5').check()
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, 'Run 5 is final')
   await upload(payRun, 'corrected.csv', fileOf(staff.slice(1)))
   await see(payRun, 'Nobody is paid twice for a period')

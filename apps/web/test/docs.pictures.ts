@@ -4,7 +4,7 @@ import type { Page } from 'playwright-core'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { onTestFinished, test } from 'vitest'
 import { inRepository, type Person, startLocalnet } from '../../../sdk/test/support/localnet.ts'
-import { card, launch, PHONE, press, see, upload } from './support/browser.ts'
+import { approve, card, launch, PHONE, press, see, upload, uploadFor } from './support/browser.ts'
 
 const DESKTOP = { viewport: { width: 1200, height: 760 } }
 
@@ -43,8 +43,13 @@ test('a payday with two operators and two key nodes down', async () => {
   await see(worker, '$150.00 advanced')
 
   const everyone = [...net.sample.workers.map(({ key }) => privateKeyToAddress(key)), ...hired]
-  await upload(card(employer, 'Pay run'), 'pay.csv', file('address,bonus', everyone, 250))
-  await press(employer, /Encrypt and pay/)
+  await uploadFor(
+    '2027-02',
+    card(employer, 'Pay run'),
+    'pay.csv',
+    file('address,bonus', everyone, 250),
+  )
+  await approve(employer, /Encrypt and pay/)
   await see(employer, 'Run 2 is final')
   await press(employer, 'Open totals')
   await press(employer, `Show the salary of ${ada.name}`)

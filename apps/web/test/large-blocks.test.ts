@@ -5,7 +5,7 @@ import { type Hex, parseEther } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { SHAPE } from '../../../sdk/test/support/localnet.ts'
-import { card, press, see, upload } from './support/browser.ts'
+import { approve, card, press, see, uploadFor, week } from './support/browser.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 /** Two of these are within one sender's share of a block. */
@@ -47,7 +47,7 @@ test.each([
   await press(employer, `Continue as ${net.sample.employer.name}`)
   const payRun = card(employer, 'Pay run')
   const line = `${privateKeyToAddress(paid?.key as Hex)},${blocks + 1}`
-  await upload(payRun, 'pay.csv', `address,bonus\n${line}`)
+  await uploadFor(week(), payRun, 'pay.csv', `address,bonus\n${line}`)
   await see(payRun, 'pay.csv')
   const advances: Locator[] = []
   for (const { name } of borrowers) {
@@ -60,7 +60,7 @@ test.each([
   }
 
   await stuffBlocks(blocks)
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   for (const advance of advances) await press(advance, 'Take advance')
   expect(await Promise.all([payRun, ...advances].map(outcomeOf))).toEqual([
     expect.stringMatching(/^Run \d is final/),

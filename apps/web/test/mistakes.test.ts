@@ -2,12 +2,12 @@
 
 import { veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
-import { type Hex, zeroHash } from 'viem'
+import { type Hex, stringToHex, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { artifact } from '../../../sdk/test/support/localnet.ts'
 import { formatMicros } from '../src/format.ts'
-import { card, press, see, upload } from './support/browser.ts'
+import { approve, card, press, see, upload, uploadFor } from './support/browser.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 const employer = () =>
@@ -54,12 +54,12 @@ startForFile()
 
 test("a file that equals last month's has no run chosen for it, and confirming says that nobody was paid", async () => {
   const payRun = card(await asEmployer(), 'Pay run')
-  const choose = () => upload(payRun, 'pay.csv', payFile(staff()))
-  await choose()
-  await press(payRun, /Encrypt and pay/)
+  const choose = (period: string) => uploadFor(period, payRun, 'pay.csv', payFile(staff()))
+  await choose('2027-02')
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, 'Run 2 is final')
 
-  await choose()
+  await choose('')
   await see(payRun, 'has already paid this very file')
   expect(await payRun.locator('button.primary').isDisabled()).toBe(true)
   await payRun.getByLabel('Confirm run 2').check()
@@ -97,7 +97,12 @@ test('a half-paid run must be abandoned before another file, which is not paid t
   await send('payFromFile', [
     3,
     file,
-    { checkedRun: 2, period: 0, periodName: zeroHash, despiteChange: false },
+    {
+      checkedRun: 2,
+      period: 0,
+      periodName: stringToHex('2027-03', { size: 32 }),
+      despiteChange: false,
+    },
     [first],
     [await encrypt(0n, 4)],
   ])
@@ -113,7 +118,8 @@ test('a half-paid run must be abandoned before another file, which is not paid t
   await see(payRun, 'Run 3 was abandoned, with 2 of its 3 workers unpaid')
 
   await upload(payRun, 'one.csv', payFile([third]))
-  await press(payRun, 'Encrypt and pay 1 worker')
+  await payRun.getByLabel('Pay the rest in run 4').check()
+  await approve(payRun, 'Encrypt and pay 1 worker')
   await see(payRun, 'Run 4 is final')
   await upload(payRun, 'most.csv', payFile([first, second]))
   await see(payRun, /Run 3, .* paid 1 worker of this file \(line 2\). It was abandoned/)

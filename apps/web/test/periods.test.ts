@@ -8,9 +8,19 @@ import { encodeFunctionData, type Hex, stringToHex, toHex, zeroHash } from 'viem
 import { privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, test } from 'vitest'
 import { artifact } from '../../../sdk/test/support/localnet.ts'
-import { PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
 import { type FingerprintKey, fingerprintKey, keyRequest } from '../src/payroll/fingerprint.ts'
-import { card, installWallet, press, see, spoilLastInput, upload } from './support/browser.ts'
+import {
+  approve,
+  card,
+  installWallet,
+  press,
+  see,
+  spoilLastInput,
+  upload,
+  week,
+} from './support/browser.ts'
+import { useFirmWithoutPeriods } from './support/firms.ts'
+import { bonusesIn } from './support/rules.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 let key: FingerprintKey
@@ -32,7 +42,7 @@ async function send(functionName: string, args: unknown[]) {
 
 /** The batch that begins a run, and its new period, by paying the first of a file's workers. */
 function firstBatch(run: number, workers: Hex[], name = '', fingerprints = key) {
-  const file = fingerprints.payFile(parseCsv(fileOf(...workers), PAY_LAYOUT).rows)(run)
+  const file = fingerprints.payFile(bonusesIn(fileOf(...workers)).rows)(run)
   const periodName = stringToHex(name, { size: 32 })
   const start = { checkedRun: run - 1, period: run, periodName, despiteChange: false }
   return [run, file, start, workers.slice(0, 1), [noBonus]]
@@ -60,6 +70,7 @@ async function openCard() {
 }
 
 startForFile()
+beforeAll(useFirmWithoutPeriods)
 
 beforeAll(async () => {
   ;[ann, bob, cy] = net.sample.workers.map(({ key }) => privateKeyToAddress(key)) as [Hex, Hex, Hex]
@@ -82,7 +93,7 @@ test("a review reads a worker's record once, since a block's state is soon gone"
         reads++
     await route.fulfill({ json })
   })
-  await review([bob], 'october')
+  await review([bob], week('october'))
   await payRun.page().unrouteAll({ behavior: 'wait' })
   expect(reads).toBe(1)
 })
@@ -100,9 +111,9 @@ test('a corrected file is said to pay again whom a run before the latest has pai
   await begin([cy])
   const { payRun, review } = await openCard()
   const earlier = new RegExp(`Run ${run}, of [^.]* paid 1 of them`)
-  expect(await review([ann, bob])).toMatch(earlier)
+  expect(await review([ann, bob], week('again'))).toMatch(earlier)
   await press(payRun, 'Cancel')
-  expect(await review([ann, cy])).toMatch(earlier)
+  expect(await review([ann, cy], week('again'))).toMatch(earlier)
 })
 
 test('a correction that equals an older file does not hide the run that it corrects', async () => {
@@ -111,7 +122,7 @@ test('a correction that equals an older file does not hide the run that it corre
     key.payFile(rows.map((row) => ({ ...row, cents: { bonus: 100n } })))
   const { run } = await begin([ann], '', { ...key, payFile })
   const { review } = await openCard()
-  const text = await review([ann])
+  const text = await review([ann], week('again'))
   expect(text).toContain('has already paid this very file')
   expect(text).toMatch(new RegExp(`Run ${run}, of [^.]* was the last to pay 1 worker`))
 })
@@ -147,7 +158,7 @@ test('a rest is not paid unasked to one who was paid since, or in another year',
   expect(text).toContain(`A new tax year was started since run ${run}`)
   expect(await payRun.getByRole('radio', { checked: true }).count()).toBe(0)
   await payRun.getByLabel('Pay the rest').check()
-  await press(payRun, 'Encrypt and pay 1 worker')
+  await approve(payRun, 'Encrypt and pay 1 worker')
   await see(payRun, `Run ${run + 2} is final`)
 })
 
@@ -159,7 +170,7 @@ test("the rest of a file is that of its own run, although another's was abandone
   const { payRun, review } = await openCard()
   const text = await review([ann, cy, bob])
   await payRun.getByLabel('Pay the rest').first().check()
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, `Run ${run + 2} is final`)
   const call = { ...firm(), functionName: 'arePaid', args: [run + 2, [ann, cy, bob]] }
   expect(await employer().readContract(call)).toEqual([false, true, true])
@@ -176,7 +187,7 @@ test('of two unpaid rests none is chosen for a cut file, and either can be paid'
   await see(payRun, 'cut.csv')
   expect(await payRun.getByRole('radio', { checked: true }).count()).toBe(0)
   await payRun.getByLabel(`for the period of run ${run}.`).check()
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, `Run ${run + 2} is final`)
   const call = { ...firm(), functionName: 'runOf', args: [run + 2] }
   expect(await employer().readContract(call)).toMatchObject({ period: run })
@@ -216,16 +227,16 @@ test('an abandoned rest does not hide who was paid since the first abandoned run
 
 test('a run that paid the same file for another period is not reported as this one', async () => {
   const { payRun, review } = await openCard()
-  expect(await review([cy], '2027-2')).toContain('It is for the period 2027-2.')
+  expect(await review([cy], '2027-2')).toContain('It is for 2027-02-01 to 2027-02-28')
   const { run } = await begin([cy], '2027-01')
   await payRun.getByLabel(`Start run ${run}`).check()
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, `Run ${run} paid this file for another period`)
 })
 
 test("a period's name that is forgotten or lacks a zero does not pay it again", async () => {
   const { payRun, review } = await openCard()
-  expect(await review([bob, cy])).toContain('This firm names its periods')
+  expect(await review([bob, cy])).toContain('A new run needs its period')
   expect(await payRun.getByRole('radio').count()).toBe(0)
   await press(payRun, 'Cancel')
   expect(await review([bob, cy], '2027-1')).toContain('Nobody is paid twice for a period')
@@ -239,7 +250,7 @@ test("no rest pays again whom the file's own abandoned run has paid", async () =
   const { payRun, review } = await openCard()
   await review([ann, bob])
   await payRun.getByLabel('Pay the rest').first().check()
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, `Run ${run + 2} is final`)
   const call = { ...firm(), functionName: 'arePaid', args: [run + 2, [ann, bob]] }
   expect(await employer().readContract(call)).toEqual([false, true])
@@ -253,7 +264,7 @@ test('a rest names the rejected bonus of a worker whom it leaves out', async () 
   const { payRun, review } = await openCard()
   await review([bob, cy])
   await payRun.getByLabel(`for the period of run ${run}.`).check()
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, new RegExp(`run ${run + 1} is paid and final|Run ${run + 1} is final`))
   expect(await payRun.innerText()).toContain(
     `The bonus of ${bob}: run ${run} paid the salary alone`,
@@ -282,7 +293,9 @@ test('an earlier error does not hide the rejected bonus that abandoning names', 
   await send('payFromFile', firstBatch(run, [bob, ann], 'hidden').with(4, [input]))
   const { payRun } = await openCard()
   const page = payRun.page()
-  await page.evaluate("File.prototype.text = () => Promise.reject(new Error('Unreadable file'))")
+  await page.evaluate(
+    "File.prototype.arrayBuffer = () => Promise.reject(new Error('Unreadable file'))",
+  )
   await upload(payRun, 'pay.csv', '')
   await see(payRun, 'Unreadable file')
   page.once('dialog', (dialog) => dialog.accept())
@@ -301,7 +314,7 @@ test('a cut file names the rejected bonus of a run that was abandoned unseen', a
   const { payRun, review } = await openCard()
   await review([ann], 'unseen')
   await payRun.getByRole('radio').first().check()
-  await payRun.locator('button.primary').click()
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, `The bonus of ${cy}: run ${run} paid the salary alone`)
 })
 
@@ -337,7 +350,7 @@ test('totals of a part of a run say so, also in a copy that an auditor keeps', a
   await see(page, `May read run ${run}`)
 
   await review([ann, bob], 'august')
-  await press(payRun, 'Encrypt and pay 1 worker')
+  await approve(payRun, 'Encrypt and pay 1 worker')
   await see(payRun, `Run ${run} is final`)
   await page.getByRole('option', { name: `Run ${run} · 2 workers` }).waitFor({ state: 'attached' })
   expect.soft(await openTotals(page)).toEqual({ isMarked: false, unpaid: '0' })
@@ -346,6 +359,7 @@ test('totals of a part of a run say so, also in a copy that an auditor keeps', a
   await auditor.goto('/#/employer')
   await press(auditor, `Continue as ${net.sample.auditor.name}`)
   expect(await openTotals(auditor)).toEqual({ isMarked: true, unpaid: '1' })
+  await see(auditor, 'has paid 1 more since this copy was granted')
 })
 
 async function openCardWithFaultyWallet() {
@@ -362,14 +376,14 @@ test('a rejected bonus in the last batch does not hide one that nobody stayed to
   await send('payFromFile', firstBatch(run, [ann, bob], 'twice').with(4, [input]))
   const { payRun } = await openCardWithFaultyWallet()
   await upload(payRun, 'pay.csv', fileOf(ann, bob))
-  await press(payRun, 'Encrypt and pay 1 worker')
+  await approve(payRun, 'Encrypt and pay 1 worker')
   await see(payRun, `The bonus of ${bob}: run ${run}`)
   expect(await payRun.innerText()).toContain(`The bonus of ${ann}: run ${run}`)
 })
 
 test('a bonus is said to have counted as zero only once its batch is final', async () => {
   const { page, payRun } = await openCardWithFaultyWallet()
-  await payRun.getByLabel('Period').fill('september')
+  await payRun.getByLabel('Period').fill(week('september'))
   await upload(payRun, 'pay.csv', `${fileOf(ann)}500`)
   await payRun.getByLabel('Start run').check()
 
@@ -384,7 +398,7 @@ test('a bonus is said to have counted as zero only once its batch is final', asy
     }
     await route.fulfill({ json })
   })
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   await see(payRun, /paid the salary alone|Waiting for the blocks to become final/)
   expect(await payRun.innerText()).not.toContain('paid the salary alone')
   await page.unrouteAll({ behavior: 'wait' })
@@ -393,7 +407,7 @@ test('a bonus is said to have counted as zero only once its batch is final', asy
 
 test('a salary that is rejected while the file lies open is not paid as zero', async () => {
   const { payRun, review } = await openCard()
-  await review([bob], 'october')
+  await review([bob], week('october'))
   const latest = await read('latestRun')
   const { input } = await employer().encryptInput({ app: ann, value: 100n, limbs: 4 })
   const { blockNumber } = await send('setSalary', [await read('termsVersion'), bob, input])
@@ -401,7 +415,7 @@ test('a salary that is rejected while the file lies open is not paid as zero', a
     .poll(async () => (await employer().getBlock({ blockTag: 'finalized' })).number)
     .toBeGreaterThanOrEqual(blockNumber)
   await payRun.getByLabel('Start run').check()
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   const outcome = payRun.locator('.notice.good, .notice.bad')
   expect(await outcome.innerText()).toContain('Line 2: The network rejected this salary')
   expect(await read('latestRun')).toBe(latest)
@@ -410,7 +424,7 @@ test('a salary that is rejected while the file lies open is not paid as zero', a
 test('the correction of a rejected salary counts only once it is final', async () => {
   const { payRun, review } = await openCard()
   const { blockNumber } = await send('setSalary', [await read('termsVersion'), bob, noBonus])
-  expect(await review([bob], 'october')).not.toContain('rejected this salary')
+  expect(await review([bob], week('october'))).not.toContain('rejected this salary')
   await payRun.getByLabel('Start run').waitFor()
   const final = await employer().getBlock({ blockTag: 'finalized' })
   expect(final.number).toBeGreaterThanOrEqual(blockNumber)
@@ -427,16 +441,16 @@ test('a salary that is rejected while its batch waits is named, and not paid as 
   await press(page, 'Connect wallet')
   const payRun = card(page, 'Pay run')
   const run = (await read('latestRun')) + 1
-  await payRun.getByLabel('Period').fill('november')
+  await payRun.getByLabel('Period').fill(week('november'))
   await upload(payRun, 'pay.csv', `${fileOf(ann)}7`)
   await payRun.getByLabel('Start run').check()
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   const outcome = payRun.locator('.notice.good, .notice.bad')
   expect(await outcome.innerText()).toContain(
     `The salary of ${ann}: run ${run} paid the bonus alone`,
   )
 
-  await payRun.getByLabel('Period').fill('december')
+  await payRun.getByLabel('Period').fill(week('december'))
   await upload(payRun, 'pay.csv', `${fileOf(ann)}8`)
   await see(payRun, 'pay.csv')
   expect(await payRun.innerText()).toContain(`Run ${run} paid the bonus alone`)
@@ -450,7 +464,7 @@ test('a salary that was paid as zero is named, although it was set again since',
     await send('setSalary', [await read('termsVersion'), worker, noBonus])
   const { payRun, review } = await openCard()
   await review([ann, bob])
-  await press(payRun, 'Encrypt and pay 1 worker')
+  await approve(payRun, 'Encrypt and pay 1 worker')
   const outcome = await payRun.locator('.notice.good, .notice.bad').innerText()
   expect(outcome).toContain(`The salary of ${ann}: run ${run} paid the bonus alone`)
   expect(outcome).not.toContain(bob)
@@ -459,7 +473,7 @@ test('a salary that was paid as zero is named, although it was set again since',
 test('a batch is judged again if its first receipt was of a block that did not last', async () => {
   await send('setSalary', [await read('termsVersion'), ann, noBonus])
   const { page, payRun } = await openCardWithFaultyWallet()
-  await payRun.getByLabel('Period').fill('reorganized')
+  await payRun.getByLabel('Period').fill(week('reorganized'))
   await upload(payRun, 'pay.csv', `${fileOf(ann)}600`)
   await payRun.getByLabel('Start run').check()
 
@@ -475,7 +489,7 @@ test('a batch is judged again if its first receipt was of a block that did not l
     }
     await route.fulfill({ json })
   })
-  await press(payRun, /Encrypt and pay/)
+  await approve(payRun, /Encrypt and pay/)
   const outcome = await payRun.locator('.notice.good, .notice.bad').innerText()
   await page.unrouteAll({ behavior: 'wait' })
   expect(outcome).toContain(`The bonus of ${ann}`)
@@ -524,7 +538,7 @@ test('a rejected salary that another program has paid twice is named before the 
   await send('setSalary', [await read('termsVersion'), bob, input])
   const runs = [await begin([bob], 'unchecked-one'), await begin([bob], 'unchecked-two')]
   const { review } = await openCard()
-  const text = await review([bob], 'checked')
+  const text = await review([bob], week('checked'))
   expect(text).toContain('The network rejected this salary')
   for (const { run } of runs) expect(text).toContain(`Run ${run} paid the bonus alone`)
 })
@@ -539,7 +553,7 @@ test('that salary is named although the ledger has lost its input', async () => 
         reply.result = null
     await route.fulfill({ json })
   })
-  const text = await review([bob], 'forgotten')
+  const text = await review([bob], week('forgotten'))
   await payRun.page().unrouteAll({ behavior: 'wait' })
   expect(text).toContain('The network rejected this salary')
 })
@@ -575,14 +589,14 @@ test.each([
       }
       await route.fulfill({ json })
     })
-    await payRun.getByLabel('Period').fill(period)
+    await payRun.getByLabel('Period').fill(week(period))
     await upload(payRun, 'pay.csv', fileOf(bob))
     await see(payRun, `did not show the salary of ${bob}`)
 
     const { run } = await begin([bob], `first-${period}`)
-    await review([bob], period)
+    await review([bob], week(period))
     await payRun.getByLabel('Start run').check()
-    await press(payRun, /Encrypt and pay/)
+    await approve(payRun, /Encrypt and pay/)
     const outcome = await payRun.locator('.notice.good, .notice.bad').innerText()
     await payRun.page().unrouteAll({ behavior: 'wait' })
     expect(outcome).toContain(`Run ${run + 1} is final`)
@@ -628,7 +642,7 @@ test('a read that is refused for now is not taken for lost history', async () =>
         Object.assign(reply, { result: undefined, error: { code: -32007, message: 'slow down' } })
     await route.fulfill({ json })
   })
-  await payRun.getByLabel('Period').fill('limited')
+  await payRun.getByLabel('Period').fill(week('limited'))
   await upload(payRun, 'pay.csv', fileOf(bob))
   await see(payRun, /pay\.csv|RPC Request failed/)
   const text = await payRun.innerText()
@@ -653,7 +667,7 @@ test("salaries are verified although a block's reads never all reach a fresh bac
     }
     await route.fulfill({ json })
   })
-  await payRun.getByLabel('Period').fill('balanced')
+  await payRun.getByLabel('Period').fill(week('balanced'))
   await upload(payRun, 'pay.csv', fileOf(bob))
   await see(payRun, /pay\.csv|did not show/)
   const text = await payRun.innerText()
@@ -667,6 +681,6 @@ test('a file is reviewed only once the abandonment of the latest run is final', 
   const begun = await begin([ann, bob], 'given-up')
   await expect.poll(final).toBeGreaterThanOrEqual(begun.blockNumber)
   const { blockNumber } = await send('abandonRun', [begun.run])
-  await review([bob], 'after')
+  await review([bob], week('after'))
   expect(await final()).toBeGreaterThanOrEqual(blockNumber)
 })

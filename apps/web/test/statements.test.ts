@@ -6,9 +6,9 @@ import { privateKeyToAccount } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { exactDollars, formatMicros } from '../src/format.ts'
 import type { Amounts } from '../src/payroll/contract.ts'
-import { PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
 import { fingerprintKey, keyRequest } from '../src/payroll/fingerprint.ts'
 import { isShown, linesOf } from '../src/payroll/statement.ts'
+import { bonusesIn } from './support/rules.ts'
 
 const vectors = JSON.parse(
   readFileSync(new URL('../../../vectors/payroll.json', import.meta.url), 'utf8'),
@@ -73,7 +73,7 @@ test('pay files have the fingerprints of the vectors, which are equal only for t
   const made = []
   for (const { key, chain_id, payroll, run, csv, fingerprint } of vectors.pay_files) {
     const signature = await privateKeyToAccount(key).signTypedData(keyRequest(chain_id, payroll))
-    const file = fingerprintKey(signature).payFile(parseCsv(csv, PAY_LAYOUT).rows)(run)
+    const file = fingerprintKey(signature).payFile(bonusesIn(csv).rows)(run)
     expect(file.fingerprint).toBe(fingerprint)
     made.push(file.fingerprint)
   }

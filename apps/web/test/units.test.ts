@@ -22,9 +22,9 @@ import {
   type Snapshot,
 } from '../src/network/overview.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
-import { HIRE_LAYOUT, PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
 import { idempotencyKeys } from '../src/payroll/idempotency.ts'
 import { findLeaks } from './support/leaks.ts'
+import { bonusesIn, hiresIn } from './support/rules.ts'
 
 test.each<[string, Abi]>([
   ['Payroll', payrollAbi],
@@ -86,7 +86,7 @@ describe('a CSV file is taken or refused as on the command line', () => {
 
   test.each(sheets)('$name', ({ kind, lines, rows, refused = [] }) => {
     for (const ending of ['\n', '\r\n', '\r']) {
-      const read = parseCsv(lines.join(ending), kind === 'hire' ? HIRE_LAYOUT : PAY_LAYOUT)
+      const read = (kind === 'hire' ? hiresIn : bonusesIn)(lines.join(ending))
       expect(read.problems).toEqual(
         refused.map(([line, words]) => ({ line, message: expect.stringContaining(words) })),
       )

@@ -34,8 +34,7 @@ function Books({ session }: { session: Session }) {
   if (!firm) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
   // An auditor may open only the copies that were made for it, and never the firm's own sums.
   const copies = firm.auditors.get(getAddress(session.address))
-  const runs = firm.runs.map((run) => ({ ...run, ...copies?.get(run.run) }))
-  const totals = <TotalsCard session={session} firm={{ ...firm, runs }} vault={vault} />
+  const totals = <TotalsCard session={session} firm={firm} copies={copies} vault={vault} />
   if (!isAddressEqual(firm.employer, session.address)) {
     return (
       <>

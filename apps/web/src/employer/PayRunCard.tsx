@@ -1,19 +1,23 @@
-import type { Quota } from '@veilpay/sdk'
+import type { Progress, Quota } from '@veilpay/sdk'
 import { useEffect, useState } from 'preact/hooks'
-import { formatCents, plural } from '../format.ts'
-import { abandonRun, completeRun, judgeAbandoned, type Tally } from '../payroll/batches.ts'
-import { downloadCsv } from '../payroll/csv.ts'
+import { plural } from '../format.ts'
+import { abandonRun, completeRun, judgeAbandoned } from '../payroll/batches.ts'
 import type { Firm } from '../payroll/firm.ts'
-import { type Choice, isUnfinished, type PayPlan, planPay, recentRuns } from '../payroll/plan.ts'
+import { type Choice, type PayPlan, planPay } from '../payroll/plan.ts'
+import { type PayReview, readBonuses } from '../payroll/rules.ts'
+import { isUnfinished, recentRuns } from '../payroll/runs.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
+import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
+import { downloadCsv } from '../ui/download.ts'
 import { usePoll, useTask } from '../ui/hooks.ts'
 import { Card, explain, Failure, Notice } from '../ui/parts.tsx'
-import { BatchProgress, FilePicker, Problems } from './batch.tsx'
+import { BatchProgress, FilePicker, Outcome, Problems, readSheet, useSending } from './batch.tsx'
 import { payments, QuotaWarning } from './QuotaCard.tsx'
+import { Approval, Figures, microsOf } from './Review.tsx'
 
 type Props = { session: Session; firm: Firm; quota?: Quota }
-type Reviewed = PayPlan & { fileName: string; period: string }
+type Reviewed = PayPlan & { fileName: string }
 
 /** Whoever abandoned this run may not have stayed to see what became of its amounts. */
 function RejectedIn({ session, run }: { session: Session; run: number }) {
@@ -26,8 +30,8 @@ function RejectedIn({ session, run }: { session: Session; run: number }) {
 }
 
 export function PayRunCard({ session, firm, quota }: Props) {
-  const review = useTask<Reviewed>()
-  const payment = useTask<string, Tally>()
+  const review = useTask<Reviewed, Progress>()
+  const payment = useSending()
   const abandoning = useTask<unknown>()
   const [latest] = usePoll(() => recentRuns(session, 1), POLL_MS, [session]).data ?? []
   const [period, setPeriod] = useState('')
@@ -35,16 +39,18 @@ export function PayRunCard({ session, firm, quota }: Props) {
 
   const pick = (file: File) => {
     payment.reset()
-    review.start(async () => ({
-      ...(await planPay(session, await file.text(), period)),
-      fileName: file.name,
-      period: period.trim(),
-    }))
+    review.start(async (onProgress, signal) => {
+      const sheet = await readSheet(file, readBonuses)
+      return {
+        ...(await planPay(session, sheet, period, { onProgress, signal })),
+        fileName: file.name,
+      }
+    })
   }
   const pay = (choice: Choice) => {
     review.reset()
-    payment.start(async (report, signal) => {
-      await completeRun(session, choice, report, signal)
+    payment.start(async (control) => {
+      await completeRun(session, choice, control)
       if (choice.kind === 'confirm')
         return `Nobody was paid now. Run ${choice.run} is final, and had paid this file before.`
       const whom = `${choice.rows.length === plan?.rows.length ? "The file's" : 'Its'} ${plural(choice.rows.length, 'worker')}`
@@ -71,15 +77,15 @@ export function PayRunCard({ session, firm, quota }: Props) {
   if (payment.busy) {
     return (
       <Card title="Pay run">
-        <BatchProgress tally={payment.status} onStop={payment.reset} />
+        <BatchProgress sending={payment} />
       </Card>
     )
   }
   return (
     <Card title="Pay run" aside={template}>
-      <Failure error={review.error ?? payment.error} />
+      <Failure error={review.error} />
       <Failure error={abandoning.error} />
-      {payment.result && <Notice tone="good">{payment.result}</Notice>}
+      <Outcome sending={payment} done="paid" />
       {latest && isUnfinished(latest) && !plan && !payment.result && (
         <Notice tone="warn">
           <p>
@@ -108,16 +114,24 @@ export function PayRunCard({ session, firm, quota }: Props) {
       )}
       {plan && plan.problems.length > 0 && <Problems {...plan} />}
       {plan && plan.problems.length === 0 ? (
-        <Review plan={plan} quota={quota} onPay={pay} onCancel={review.reset} />
+        <PlanReview plan={plan} quota={quota} onPay={pay} onCancel={review.reset} />
       ) : (
         <>
-          <input
-            aria-label="Period"
-            placeholder="Period, such as 2027-01 (public)"
-            value={period}
-            disabled={review.busy}
-            onInput={(event) => setPeriod(event.currentTarget.value)}
-          />
+          <label class="stack tight muted">
+            Period: a month, a week or two dates. It is public.
+            <input
+              placeholder="2027-01, 2027-W05 or 2027-01-01..2027-01-15"
+              value={period}
+              disabled={review.busy}
+              onInput={(event) => setPeriod(event.currentTarget.value)}
+            />
+          </label>
+          {review.busy && (
+            <p class="muted">
+              Holding the file against earlier runs, the salaries and the treasury…
+            </p>
+          )}
+          {review.status && <DecryptionSteps progress={review.status} />}
           <FilePicker label="Choose or drop a pay file" columns="address,bonus" onPick={pick} />
         </>
       )}
@@ -153,17 +167,16 @@ type ReviewProps = {
   onCancel: () => void
 }
 
-function Review({ plan, quota, onPay, onCancel }: ReviewProps) {
-  const { fileName, period, rows, choices, note } = plan
+function PlanReview({ plan, quota, onPay, onCancel }: ReviewProps) {
+  const { fileName, rows, choices, note } = plan
   const [chosen, setChosen] = useState(choices.find(isPlain))
-  const bonuses = rows.reduce((sum, { cents }) => sum + (cents.bonus ?? 0n), 0n)
   const isInDoubt = !choices.some(isPlain)
-  const unpaid = (chosen?.unpaid ?? rows).length
+  const shown = chosen ?? (choices.length === 1 ? choices[0] : undefined)
+  const unpaid = (shown?.unpaid ?? rows).length
   return (
     <>
       <p>
-        <strong>{fileName}</strong> has {plural(rows.length, 'worker')}, and {formatCents(bonuses)}{' '}
-        in bonuses. {period && `It is for the period ${period}.`}
+        <strong>{fileName}</strong> has {plural(rows.length, 'worker')}.
       </p>
       {note && <Notice tone={isInDoubt ? 'warn' : 'info'}>{note}</Notice>}
       {choices.map((choice) => (
@@ -182,20 +195,35 @@ function Review({ plan, quota, onPay, onCancel }: ReviewProps) {
           </span>
         </label>
       ))}
+      {shown?.review && <Summary {...shown.review.summary} />}
       <QuotaWarning quota={quota} work={payments(unpaid)} />
-      <div class="row">
-        <button
-          type="button"
-          class="primary"
-          disabled={!chosen}
-          onClick={() => chosen && onPay(chosen)}
-        >
-          {unpaid > 0 ? `Encrypt and pay ${plural(unpaid, 'worker')}` : 'Confirm that it is final'}
-        </button>
-        <button type="button" onClick={onCancel}>
-          Cancel
-        </button>
-      </div>
+      <Approval
+        review={shown?.review}
+        action={
+          unpaid > 0 ? `Encrypt and pay ${plural(unpaid, 'worker')}` : 'Confirm that it is final'
+        }
+        onSend={chosen && (() => onPay(chosen))}
+        onCancel={onCancel}
+      />
+    </>
+  )
+}
+
+function Summary({ period, year, salaries, bonuses, total, treasury }: PayReview['summary']) {
+  const days = period?.dates ? `${period.dates.first} to ${period.dates.last}` : period?.name
+  const lines = {
+    Salaries: microsOf(salaries),
+    Bonuses: microsOf(bonuses),
+    'Gross pay': microsOf(total),
+    'Treasury now': microsOf(treasury),
+    'Treasury afterwards': microsOf(treasury) - microsOf(total),
+  }
+  return (
+    <>
+      <p>
+        It is for <strong>{days ?? 'a period with no name'}</strong>, in tax year {year}.
+      </p>
+      <Figures lines={lines} total="Gross pay" />
     </>
   )
 }

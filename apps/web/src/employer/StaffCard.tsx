@@ -1,8 +1,9 @@
 import type { Progress, Quota } from '@veilpay/sdk'
 import { plural } from '../format.ts'
-import { completeHire, settledRoster, type Tally } from '../payroll/batches.ts'
-import { HIRE_LAYOUT, type Problem, parseCsv, type Row } from '../payroll/csv.ts'
+import { completeHire, settledRoster } from '../payroll/batches.ts'
 import type { Firm } from '../payroll/firm.ts'
+import { reviewNewcomers } from '../payroll/review.ts'
+import { type HireReview, type Problem, type Row, readHires } from '../payroll/rules.ts'
 import { differences, type Roster } from '../payroll/terms.ts'
 import type { Session } from '../session.ts'
 import { Amount } from '../ui/Amount.tsx'
@@ -10,8 +11,9 @@ import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { useTask } from '../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../ui/parts.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
-import { BatchProgress, FilePicker, Problems } from './batch.tsx'
+import { BatchProgress, FilePicker, Outcome, Problems, readSheet, useSending } from './batch.tsx'
 import { QuotaWarning } from './QuotaCard.tsx'
+import { Approval, Figures, microsOf } from './Review.tsx'
 
 const MAX_WORKERS_SHOWN = 200
 
@@ -53,40 +55,51 @@ export function StaffCard({ session, firm, vault, quota }: Props) {
   )
 }
 
-type HirePlan = { fileName: string; rows: Row[] } & Roster
+type HirePlan = { fileName: string; rows: Row[]; review?: HireReview } & Roster
 
 function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
   const review = useTask<HirePlan>()
-  const hire = useTask<string, Tally>()
+  const hire = useSending()
   const plan = review.result
 
   const pick = (file: File) => {
     hire.reset()
     review.start(async (_, signal) => {
-      const { rows, problems } = parseCsv(await file.text(), HIRE_LAYOUT)
-      const roster = await settledRoster(session, rows, signal)
-      return { fileName: file.name, rows, ...roster, problems: [...problems, ...roster.problems] }
+      const sheet = await readSheet(file, readHires)
+      const roster = await settledRoster(session, sheet.rows, signal)
+      const problems = [...sheet.problems, ...roster.problems]
+      const review = problems.length > 0 ? undefined : await reviewNewcomers(session, sheet, roster)
+      return { fileName: file.name, rows: sheet.rows, ...roster, problems, review }
     })
   }
   const start = (plan: HirePlan) => {
     const { newcomers, employed } = plan
     review.reset()
-    hire.start(async (report, signal) => {
-      await completeHire(session, plan, report, signal)
+    hire.start(async (control) => {
+      await completeHire(session, plan, control)
       const rest =
         employed.length > 0 ? ` The terms of the other ${employed.length} did not change.` : ''
       return `Hired ${plural(newcomers.length, 'worker')}.${rest}`
     })
   }
 
-  if (hire.busy) return <BatchProgress tally={hire.status} onStop={hire.reset} />
-  if (plan?.problems.length === 0) {
+  if (hire.busy) return <BatchProgress sending={hire} />
+  if (plan?.review) {
+    const { summary } = plan.review
     const limits = plan.newcomers.filter(({ cents }) => cents.limit !== undefined)
     return (
       <>
         <p>
           <strong>{plan.fileName}</strong> has {plural(plan.newcomers.length, 'new worker')}.
         </p>
+        {plan.newcomers.length > 0 && (
+          <Figures
+            lines={{
+              'Salaries for each period': microsOf(summary.salaries),
+              'Credit limits': microsOf(summary.limits),
+            }}
+          />
+        )}
         {plan.dismissed.length > 0 && (
           <Notice tone="warn">
             This takes back workers who were dismissed:{' '}
@@ -95,26 +108,19 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
         )}
         {plan.employed.length > 0 && <PresentTerms session={session} {...plan} />}
         <QuotaWarning quota={quota} work={{ inputs: plan.newcomers.length + limits.length }} />
-        <div class="row">
-          <button
-            type="button"
-            class="primary"
-            disabled={plan.newcomers.length === 0}
-            onClick={() => start(plan)}
-          >
-            Encrypt and hire
-          </button>
-          <button type="button" onClick={review.reset}>
-            Cancel
-          </button>
-        </div>
+        <Approval
+          review={plan.review}
+          action="Encrypt and hire"
+          onSend={plan.newcomers.length > 0 ? () => start(plan) : undefined}
+          onCancel={review.reset}
+        />
       </>
     )
   }
   return (
     <>
-      <Failure error={review.error ?? hire.error} />
-      {hire.result && <Notice tone="good">{hire.result}</Notice>}
+      <Failure error={review.error} />
+      <Outcome sending={hire} done="hired" />
       {review.busy && (
         <p class="muted">Reading the ledger, and waiting for any earlier hire to become final…</p>
       )}

@@ -1,24 +1,25 @@
 import { useState } from 'preact/hooks'
 import { isAddressEqual } from 'viem'
 import { exactDollars, formatCount, plural } from '../format.ts'
-import { downloadCsv } from '../payroll/csv.ts'
-import type { Firm } from '../payroll/firm.ts'
+import type { Figures, Firm } from '../payroll/firm.ts'
 import { linesOf } from '../payroll/statement.ts'
 import type { Session } from '../session.ts'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
+import { downloadCsv } from '../ui/download.ts'
 import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { Statement } from '../ui/Statement.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
 
-type Props = { session: Session; firm: Firm; vault: Vault }
+type Props = { session: Session; firm: Firm; copies?: Map<number, Figures>; vault: Vault }
 
-export function TotalsCard({ session, firm: { runs, employer }, vault }: Props) {
+export function TotalsCard({ session, firm: { runs, employer }, copies, vault }: Props) {
   const [chosenRun, setChosenRun] = useState<number>()
   const opener = useOpener(session, vault, {
     isOutsider: !isAddressEqual(employer, session.address),
   })
-  const run = runs.find(({ run }) => run === chosenRun) ?? runs[0]
-  if (!run) {
+  const present =
+    runs.find(({ run }) => run === chosenRun) ?? runs.find(({ run }) => copies?.has(run)) ?? runs[0]
+  if (!present) {
     return (
       <Card title="Totals">
         <p class="muted">Nobody has been paid yet.</p>
@@ -26,6 +27,8 @@ export function TotalsCard({ session, firm: { runs, employer }, vault }: Props) 
     )
   }
 
+  const run = { ...present, ...copies?.get(present.run) }
+  const paidSince = present.workersPaid - run.workersPaid
   const treasury = { name: 'treasury', label: 'Treasury after this run', isDeduction: false }
   const lines = [
     // Totals do not say what was repaid, and a zero would claim that nothing was.
@@ -49,6 +52,7 @@ export function TotalsCard({ session, firm: { runs, employer }, vault }: Props) 
         {runs.map(({ run, workersPaid }) => (
           <option key={run} value={run}>
             Run {run} · {plural(workersPaid, 'worker')}
+            {copies?.has(run) && ' · granted'}
           </option>
         ))}
       </select>
@@ -77,6 +81,12 @@ export function TotalsCard({ session, firm: { runs, employer }, vault }: Props) 
         <Notice tone="warn">
           These totals leave out {formatCount(unpaid)} of the {plural(run.size, 'worker')} of run{' '}
           {run.run}, whom it had not paid when they were made.
+        </Notice>
+      )}
+      {paidSince > 0 && (
+        <Notice tone="warn">
+          Run {run.run} has paid {formatCount(paidSince)} more since this copy was granted. Ask the
+          employer to grant it again.
         </Notice>
       )}
       <Statement columns={[lines]} />

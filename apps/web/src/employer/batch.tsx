@@ -1,11 +1,19 @@
 /** What hiring and paying share: choosing a file, its problems, and the progress of its rows. */
 
+import { useState } from 'preact/hooks'
 import { formatCount, plural } from '../format.ts'
-import type { Tally } from '../payroll/batches.ts'
-import type { Problem } from '../payroll/csv.ts'
-import { Meter, Notice } from '../ui/parts.tsx'
+import { type Control, StoppedError, type Tally } from '../payroll/batches.ts'
+import { loadRules, type Problem, type Sheet } from '../payroll/rules.ts'
+import { useTask } from '../ui/hooks.ts'
+import { useLeaveGuard } from '../ui/leaving.ts'
+import { Failure, Meter, Notice } from '../ui/parts.tsx'
 
 const MAX_PROBLEMS_SHOWN = 50
+
+export async function readSheet(file: File, read: (bytes: Uint8Array) => Sheet): Promise<Sheet> {
+  const [bytes] = await Promise.all([file.arrayBuffer(), loadRules()])
+  return read(new Uint8Array(bytes))
+}
 
 export function FilePicker(props: {
   label: string
@@ -57,28 +65,81 @@ const DOING: Record<Tally['doing'], string> = {
   finalizing: 'Waiting for the blocks to become final…',
 }
 
-export function BatchProgress({ tally, onStop }: { tally?: Tally; onStop: () => void }) {
-  if (!tally) return <p class="muted">Reading the ledger…</p>
-  const { doing, total, onLedger, final } = tally
+type Sending = ReturnType<typeof useSending>
+
+/** The task of sending a file's batches. Stopping does not end it: it still has to say what took effect. */
+export function useSending() {
+  const task = useTask<string>()
+  const [tally, setTally] = useState<Tally>()
+  const [stopper, setStopper] = useState<AbortController>()
+  useLeaveGuard(task.busy)
+  const start = (work: (control: Control) => Promise<string>) => {
+    const next = new AbortController()
+    setStopper(next)
+    setTally(undefined)
+    task.start((_, signal) => work({ report: setTally, signal, stop: next.signal }))
+  }
+  const stop = () => {
+    stopper?.abort()
+    setStopper(undefined)
+  }
+  return { ...task, start, stop, tally, isStopped: !stopper }
+}
+
+export function BatchProgress({ sending: { tally, stop, isStopped } }: { sending: Sending }) {
+  const doing = tally ? DOING[tally.doing] : 'Reading the ledger…'
   return (
     <div class="stack tight" role="status">
       <div class="row apart">
-        <span>{DOING[doing]}</span>
-        <button type="button" class="quiet" onClick={onStop}>
+        <span>{isStopped ? 'Stopping…' : doing}</span>
+        <button type="button" class="quiet" disabled={isStopped} onClick={stop}>
           Stop
         </button>
       </div>
-      <Meter
-        total={total}
-        parts={[
-          ['good', final],
-          ['info', onLedger - final],
-        ]}
-      />
+      {tally && (
+        <Meter
+          total={tally.total}
+          parts={[
+            ['good', tally.final],
+            ['info', tally.onLedger - tally.final],
+          ]}
+        />
+      )}
       <span class="muted">
-        {formatCount(onLedger)} of {formatCount(total)} on the ledger, {formatCount(final)} final.
-        If you stop or close this page, choose the same file to go on.
+        {tally &&
+          `${formatCount(tally.onLedger)} of ${formatCount(tally.total)} on the ledger, ${formatCount(tally.final)} final. `}
+        {isStopped
+          ? 'A batch that was sent cannot be called back, so the page waits to see what it did. If your wallet is still asking, refuse it.'
+          : 'If you stop or close this page, choose the same file to go on.'}
       </span>
     </div>
+  )
+}
+
+/** However the work ended, this says how many it has `done`. */
+export function Outcome({ sending, done }: { sending: Sending; done: 'paid' | 'hired' }) {
+  const { result, error, tally, isStopped } = sending
+  if (error instanceof StoppedError) {
+    return (
+      <Notice tone="warn">
+        Stopped, with {formatCount(error.done)} of {plural(error.total, 'worker')} {done}. Nothing
+        else is on its way. Choose the same file to go on.
+      </Notice>
+    )
+  }
+  return (
+    <>
+      <Failure error={error} />
+      {Boolean(error && tally?.onLedger) && tally && (
+        <p class="muted">
+          Before this, at least {formatCount(tally.onLedger)} of {plural(tally.total, 'worker')} had
+          been {done}.
+        </p>
+      )}
+      {result && isStopped && (
+        <Notice tone="warn">It was too late to stop: the last batch had been sent.</Notice>
+      )}
+      {result && <Notice tone="good">{result}</Notice>}
+    </>
   )
 }

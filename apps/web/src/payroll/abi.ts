@@ -15,6 +15,7 @@ export const payrollAbi = parseAbi([
   'struct Hire { address worker; bytes salary; bytes limit; }',
 
   'function treasury() view returns (bytes32)',
+  'function year() view returns (uint16)',
   'function rates() view returns (uint16 federal, uint16 state, uint16 social, uint16 retirement)',
   'function members(uint256 first, uint256 count) view returns (Member[] page)',
   'function recentRuns(uint256 count) view returns (uint32[] numbers, Run[] records)',

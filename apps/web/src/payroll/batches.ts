@@ -3,7 +3,7 @@
  * interrupted, in any browser or on the command line, goes on by simply being started again.
  */
 
-import { getNewestBlock, type NewestTag, readNewest, untilFound } from '@veilpay/sdk'
+import { getNewestBlock, readNewest, untilFound } from '@veilpay/sdk'
 import {
   type Address,
   type Hash,
@@ -15,18 +15,18 @@ import {
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { checkAmounts, encryptCents, finalized, included, nextPoll, payrollOf } from './contract.ts'
-import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
 import { logsIn, receiptOf } from './logs.ts'
 import { refuseAny, rejectionsOf, salariesPaidAsZero } from './rejections.ts'
+import type { Row } from './rules.ts'
+import { type AreDone, remaining } from './runs.ts'
 import { type Roster, recordsOf, rejectedSalaries, sortWorkers } from './terms.ts'
 
 /** Hiring or paying a worker takes up to 695,000 gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
-const ACCOUNTS_PER_CALL = 500
 
 export type Job = {
-  areDone: (workers: Address[], at: { blockHash: Hash }) => Promise<readonly boolean[]>
+  areDone: AreDone
   /** Encrypts a batch, and returns the way to send it. */
   prepare: (rows: Row[]) => Promise<() => Promise<Hash>>
   /** Those of its final batches, whoever sent them, but for the transactions that are `accepted`. */
@@ -41,6 +41,8 @@ export type PlannedRun = {
   rows: Row[]
   /** The runs that paid the rows of its file which it leaves out, and abandoned ones of its period. */
   otherRuns: { run: number; paidAt: number }[]
+  /** Fails if the run would no longer do what the employer was shown. */
+  checkReview?: (signal: AbortSignal) => Promise<void>
 }
 
 export type Tally = {
@@ -48,6 +50,24 @@ export type Tally = {
   total: number
   onLedger: number
   final: number
+}
+
+export type Control = {
+  report: (tally: Tally) => void
+  /** The page is gone, so nobody waits for the outcome. */
+  signal: AbortSignal
+  /** The user wants no more batches. One that was sent cannot be called back, so it is seen through. */
+  stop: AbortSignal
+}
+
+/** Says how far the work got for good. Nothing of it is still on its way. */
+export class StoppedError extends Error {
+  constructor(
+    readonly done: number,
+    readonly total: number,
+  ) {
+    super(`Stopped after ${done} of ${total}.`)
+  }
 }
 
 export function employment(session: Session): Pick<Job, 'areDone'> {
@@ -105,22 +125,6 @@ function paying(session: Session, planned: PlannedRun, signal: AbortSignal): Job
   }
 }
 
-/** The rows that the ledger does not show as done. */
-export async function remaining(
-  { ledger }: Session,
-  job: Pick<Job, 'areDone'>,
-  rows: Row[],
-  blockTag: NewestTag,
-): Promise<Row[]> {
-  const groups: Address[][] = []
-  for (let start = 0; start < rows.length; start += ACCOUNTS_PER_CALL)
-    groups.push(rows.slice(start, start + ACCOUNTS_PER_CALL).map(({ worker }) => worker))
-  const done = await readNewest(ledger, blockTag, async (at) =>
-    (await Promise.all(groups.map((workers) => job.areDone(workers, at)))).flat(),
-  )
-  return rows.filter((_, i) => !done[i])
-}
-
 /**
  * Returns when every row is final, with the transactions whose amounts were seen to be accepted.
  * A batch that a reorganization drops is sent again.
@@ -129,8 +133,7 @@ async function complete(
   session: Session,
   job: Job,
   rows: Row[],
-  report: (tally: Tally) => void,
-  signal: AbortSignal,
+  { report, signal, stop }: Control,
 ) {
   const total = rows.length
   const accepted = new Map<Hash, TransactionReceipt>()
@@ -138,10 +141,18 @@ async function complete(
     signal.throwIfAborted()
     const unsent = await remaining(session, job, unsettled, 'latest')
     const counts = { total, onLedger: total - unsent.length, final: total - unsettled.length }
-    if (unsent.length > 0) {
+    if (unsent.length > 0 && stop.aborted) {
+      report({ doing: 'finalizing', ...counts })
+      // A batch that a reorganization has dropped may come back, and the count must not miss it.
+      const last = [...accepted.values()].at(-1)
+      if (last) await finalized(session, last)
+      const left = await remaining(session, job, unsettled, 'finalized')
+      if (left.length > 0) throw new StoppedError(total - left.length, total)
+    } else if (unsent.length > 0) {
       report({ doing: 'encrypting', ...counts })
       const send = await job.prepare(unsent.slice(0, BATCH_SIZE))
       signal.throwIfAborted()
+      if (stop.aborted) continue
       report({ doing: 'sending', ...counts })
       const receipt = await included(session, send)
       // Whatever spoiled this batch would spoil the next.
@@ -183,9 +194,9 @@ export async function settledRoster(session: Session, rows: Row[], signal: Abort
 export async function completeHire(
   session: Session,
   reviewed: Roster & { rows: Row[] },
-  report: (tally: Tally) => void,
-  signal: AbortSignal,
+  control: Control,
 ) {
+  const { signal } = control
   const { rows, newcomers } = reviewed
   // The file may have lain open while the rates or the staff changed.
   const now = await settledRoster(session, rows, signal)
@@ -199,7 +210,7 @@ export async function completeHire(
   }
 
   const job = hiring(session, now.netRate, reviewed)
-  const accepted = await complete(session, job, newcomers, report, signal)
+  const accepted = await complete(session, job, newcomers, control)
   // Whoever is employed counts as done, even if another file hired them between two batches.
   const logs = [...accepted.values()].flatMap(({ logs }) => logs)
   const hired = parseEventLogs({ abi: payrollAbi, eventName: 'Hired', logs })
@@ -214,19 +225,17 @@ export async function completeHire(
 }
 
 /** Returns only if every row was paid for good, in this run, with the bonus that it gives. */
-export async function completeRun(
-  session: Session,
-  planned: PlannedRun,
-  report: (tally: Tally) => void,
-  signal: AbortSignal,
-) {
+export async function completeRun(session: Session, planned: PlannedRun, control: Control) {
+  const { signal } = control
   const { run, file, start, rows, otherRuns } = planned
   const job = paying(session, planned, signal)
   // The file may have lain open while a salary was set.
-  const [problem] = await rejectedSalaries(session, await remaining(session, job, rows, 'latest'))
+  const due = await remaining(session, job, rows, 'latest')
+  const [problem] = await rejectedSalaries(session, due)
   if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
+  if (due.length > 0) await planned.checkReview?.(signal)
 
-  const accepted = await complete(session, job, rows, report, signal)
+  const accepted = await complete(session, job, rows, control)
   const tip = await getNewestBlock(session.ledger, 'finalized')
   const [{ read }, at] = [payrollOf(session), { blockHash: tip.hash }]
   const record = await untilFound(() => read.runOf([run], at))

@@ -79,7 +79,7 @@ export const REFUSALS: Record<string, string> = {
   RunOfAnotherFile: 'Another file has begun this run in the meantime. Choose your file again.',
   RunOfAnotherPeriod:
     'This run was begun for another period in the meantime. Choose your file again.',
-  PeriodUnnamed: 'This firm names its periods. Name this one, and choose your file again.',
+  PeriodUnnamed: 'A new run needs its period. Enter it, and choose your file again.',
   PeriodBeforeChange: 'The year or the rates changed in the meantime. Choose your file again.',
   RunSuperseded: 'Another run has begun in the meantime. Choose your file again.',
   RunUnfinished: 'An earlier run is unfinished. Finish it, or abandon it.',

@@ -5,7 +5,7 @@
  */
 
 import { type Address, concat, type Hex, keccak256, slice, toHex } from 'viem'
-import type { Row } from './csv.ts'
+import type { Row } from './rules.ts'
 
 const FINGERPRINT_BYTES = 16
 /** These depend on the key alone. They tell "another file" from "another key, so nobody can say". */

@@ -1,6 +1,13 @@
 /** What the ledger says in public about a firm: who works there, its runs, debts and auditors. */
 
-import { type BlockId, getNewestBlock, type Handle, readNewest, untilFound } from '@veilpay/sdk'
+import {
+  type BlockId,
+  getNewestBlock,
+  type Handle,
+  type NewestTag,
+  readNewest,
+  untilFound,
+} from '@veilpay/sdk'
 import { type Address, BaseError, ContractFunctionZeroDataError, getAbiItem } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
@@ -8,7 +15,7 @@ import { type Amounts, isSet, numberRuns, payrollOf } from './contract.ts'
 import { followLogs, logsIn } from './logs.ts'
 
 /** A run's figures after one of its batches. */
-type Figures = { run: number; workersPaid: number; totals: Amounts; treasury: Handle }
+export type Figures = { run: number; workersPaid: number; totals: Amounts; treasury: Handle }
 /** `size` counts the workers of its file, and is 0 if it names none. */
 export type Run = Figures & { size: number }
 
@@ -44,20 +51,23 @@ const events = [
   ...auditEvents,
 ] as const
 
+/** Everyone who was ever hired. Not all at one block, whose state a ledger keeps only briefly. */
+export async function readMembers(session: Session, tag: NewestTag) {
+  const { read } = payrollOf(session)
+  const members = []
+  for (let first = 0n; BigInt(members.length) === first; first += MEMBERS_PER_CALL)
+    members.push(
+      ...(await readNewest(session.ledger, tag, (at) =>
+        read.members([first, MEMBERS_PER_CALL], at),
+      )),
+    )
+  return members
+}
+
 /** The firm at a final block, from the contract's state, so that no history is searched. */
 async function readSnapshot(session: Session, block: BlockId) {
   const { read } = payrollOf(session)
   const at = { blockHash: block.hash }
-  // A ledger keeps a block's state only briefly, and a large firm takes many calls. A page from a
-  // later block does as well, since applying an event that it already shows changes nothing.
-  const readPage = (first: bigint) =>
-    readNewest(session.ledger, 'finalized', (at) => read.members([first, MEMBERS_PER_CALL], at))
-  const readMembers = async () => {
-    const members = []
-    for (let first = 0n; BigInt(members.length) === first; first += MEMBERS_PER_CALL)
-      members.push(...(await readPage(first)))
-    return members
-  }
   const readAudits = async () =>
     logsIn(
       session,
@@ -68,7 +78,8 @@ async function readSnapshot(session: Session, block: BlockId) {
     )
   try {
     const [members, [numbers, records], audits] = await Promise.all([
-      readMembers(),
+      // A page from a later block does as well: applying an event that it shows changes nothing.
+      readMembers(session, 'finalized'),
       untilFound(() => read.recentRuns([RUNS_LISTED], at)),
       readAudits(),
     ])

@@ -5,7 +5,12 @@ import {
   MAX_FORK_BLOCKS,
   untilFound,
 } from '@veilpay/sdk'
-import { BlockNotFoundError, type Hash, TransactionReceiptNotFoundError } from 'viem'
+import {
+  BlockNotFoundError,
+  type Hash,
+  RpcRequestError,
+  TransactionReceiptNotFoundError,
+} from 'viem'
 import type { Site } from '../site.ts'
 
 const BLOCKS_PER_QUERY = 2000n
@@ -67,6 +72,12 @@ export async function logsIn<Log>(
     return untilFound(() => query({ blockHash }))
   }
   return (await Promise.all([...new Set(heights)].map(read))).flat()
+}
+
+/** Whether the ledger has said that it no longer has something. Any other failure may pass. */
+export function isLost(error: unknown): boolean {
+  if (error instanceof RpcRequestError) return /corrupt|damaged|pruned/i.test(error.details)
+  return error instanceof BlockNotFoundError || (error instanceof Error && isLost(error.cause))
 }
 
 export type Located = { transactionHash: Hash; blockHash: Hash }

@@ -1,16 +1,29 @@
 /** Which run a pay file belongs to. Only the run's fingerprint on the ledger can say. */
 
-import { getNewestBlock, readNewest, untilFound } from '@veilpay/sdk'
-import { type Hex, stringToHex, zeroHash } from 'viem'
+import { readNewest, untilFound, type WaitOptions } from '@veilpay/sdk'
+import { type Hex, zeroHash } from 'viem'
 import { plural } from '../format.ts'
 import type { Session } from '../session.ts'
-import { employment, type PlannedRun, remaining } from './batches.ts'
-import { nextPoll, numberRuns, payrollOf } from './contract.ts'
-import { PAY_LAYOUT, type Problem, parseCsv, type Row } from './csv.ts'
+import { employment, type PlannedRun } from './batches.ts'
+import { isSet, payrollOf } from './contract.ts'
 import { type FingerprintKey, fingerprintKey, keyRequest } from './fingerprint.ts'
+import { encodeName } from './periods.ts'
+import { type Books, openBooks, readHistory, reviewRun } from './review.ts'
+import type { PayReview, Problem, Row, Sheet } from './rules.ts'
+import {
+  isUnfinished,
+  paidFor,
+  paidIn,
+  periodOf,
+  type RunRecord,
+  remaining,
+  settledRuns,
+  unpaidIn,
+} from './runs.ts'
 import { recordsOf, rejectedSalaries } from './terms.ts'
 
-const RUNS_PER_CALL = 100
+const NEEDS_PERIOD =
+  'A new run needs its period, so that no day is paid twice. Cancel, and enter it first.'
 
 export type Choice = PlannedRun & {
   /**
@@ -20,6 +33,8 @@ export type Choice = PlannedRun & {
    */
   kind: 'start' | 'resume' | 'repeat' | 'rest' | 'confirm'
   unpaid: Row[]
+  /** Every choice that pays somebody has one. */
+  review?: PayReview
 }
 
 export type PayPlan = { rows: Row[]; problems: Problem[]; choices: Choice[]; note?: string }
@@ -33,108 +48,79 @@ async function keyOf(session: Session): Promise<FingerprintKey> {
   return key
 }
 
-/** Newest first. */
-export async function recentRuns(session: Session, count: number) {
-  const { read } = payrollOf(session)
-  const [numbers, records] = await readNewest(session.ledger, 'latest', (at) =>
-    read.recentRuns([BigInt(count)], at),
-  )
-  return numberRuns(numbers, records)
-}
+export async function planPay(
+  session: Session,
+  sheet: Sheet,
+  period: string,
+  options: WaitOptions,
+): Promise<PayPlan> {
+  const { rows } = sheet
+  const refuse = (problems: Problem[]): PayPlan => ({ rows, problems, choices: [] })
+  if (sheet.problems.length > 0) return refuse(sheet.problems)
 
-type RunRecord = Awaited<ReturnType<typeof recentRuns>>[number]
-
-/** Newest first. Past the firm's first run the contract lists run 0, which is empty or was seen. */
-async function allRuns(session: Session) {
-  const { read } = payrollOf(session)
-  const count = BigInt(RUNS_PER_CALL)
-  return readNewest(session.ledger, 'latest', async (at) => {
-    const runs = new Map<number, RunRecord>()
-    let [numbers, records] = await read.recentRuns([count], at)
-    for (;;) {
-      const known = runs.size
-      for (const run of numberRuns(numbers, records))
-        if (run.workersPaid > 0) runs.set(run.run, run)
-      const oldest = records.at(-1)
-      if (!oldest || runs.size < known + RUNS_PER_CALL) break
-      ;[numbers, records] = await read.runsFrom([oldest.previous, count], at)
-    }
-    return [...runs.values()].sort((a, b) => b.run - a.run)
-  })
-}
-
-/**
- * A new run names the latest that was checked, by its number. Until that run is final, a
- * reorganization could give the number to another file, or drop its abandonment.
- */
-async function settledRuns(session: Session) {
-  for (;;) {
-    const { number, hash: blockHash } = await getNewestBlock(session.ledger, 'finalized')
-    const runs = await allRuns(session)
-    const [latest] = runs
-    if (!latest || isUnfinished(latest)) return runs
-    const final = () => untilFound(() => payrollOf(session).read.runOf([latest.run], { blockHash }))
-    if (latest.paidAt <= number && (!latest.isAbandoned || (await final()).isAbandoned)) return runs
-    await nextPoll()
-  }
-}
-
-/** A period goes by the number of its first run. */
-const periodOf = ({ run, period }: RunRecord) => period || run
-
-/** As the command line writes it. Capitals do not count, and `2027-1` is `2027-01`. */
-function encodePeriod(text: string): Hex {
-  const name = text.replace(/\b\d\b/g, '0$&')
-  if (!/^[A-Za-z0-9-]{0,32}$/.test(name))
-    throw new Error("A period's name has up to 32 letters, digits and hyphens, such as 2027-01.")
-  return stringToHex(name.toLowerCase(), { size: 32 })
-}
-
-/** No other run can be paid while one is. */
-export const isUnfinished = ({ workersPaid, size, isAbandoned }: RunRecord) =>
-  workersPaid < size && !isAbandoned
-
-export async function planPay(session: Session, csv: string, period: string): Promise<PayPlan> {
-  const { rows, problems } = parseCsv(csv, PAY_LAYOUT)
+  const history = await readHistory(session, await settledRuns(session), period.trim())
+  const plan = await chooseRun(session, rows, history.runs, encodeName(history.typed?.name ?? ''))
   const strangers = new Set(await remaining(session, employment(session), rows, 'latest'))
-  const refuse = (among: Row[]): PayPlan => {
-    for (const { line } of among.filter((row) => strangers.has(row)))
-      problems.push({ line, message: 'This address does not work here. Hire it first.' })
-    return { rows, problems, choices: [] }
-  }
-  if (problems.length > 0) return refuse(rows)
-
-  const plan = await chooseRun(session, rows, encodePeriod(period.trim()))
+  const isStranger = (row: Row) => strangers.has(row)
   // Somebody who was paid and then dismissed must not keep the run from being finished.
-  const choices = plan.choices.filter(({ unpaid }) => !unpaid.some((row) => strangers.has(row)))
+  const choices = plan.choices.filter(({ unpaid }) => !unpaid.some(isStranger))
   const [first] = plan.choices
-  if (first && choices.length === 0) return refuse(first.unpaid)
-  const due = new Set(choices.flatMap(({ unpaid }) => unpaid))
-  problems.push(...(await rejectedSalaries(session, [...due])))
-  if (choices.length === plan.choices.length) return { rows, problems, choices, note: plan.note }
-  const lines = listLines(rows.filter((row) => strangers.has(row)))
-  const note = `${plan.note} A choice that would pay somebody who does not work here (${lines}) is not offered.`
-  return { rows, problems, choices, note }
+  if (first && choices.length === 0)
+    return refuse(await whyNotStaff(session, first.unpaid.filter(isStranger)))
+  const due = [...new Set(choices.flatMap(({ unpaid }) => unpaid))]
+  const rejected = await rejectedSalaries(session, due)
+  if (rejected.length > 0) return refuse(rejected)
+
+  let books: Books | undefined
+  for (const choice of choices.filter(({ unpaid }) => unpaid.length > 0)) {
+    const reviewWith = (books: Books) =>
+      reviewRun(session, sheet, history, books, choice.start.period)
+    books ??= await openBooks(session, due, options)
+    const shown = await reviewWith(books)
+    choice.review = shown
+    choice.checkReview = async (signal) => {
+      const now = await reviewWith(await openBooks(session, choice.unpaid, { signal }))
+      if (gistOf(now) !== gistOf(shown))
+        throw new Error(
+          'The staff, a salary, the treasury or the tax year changed after this review. Nothing was sent. Choose the file again.',
+        )
+    }
+  }
+  const note =
+    choices.length === plan.choices.length
+      ? plan.note
+      : `${plan.note} A choice that would pay somebody who does not work here (${listLines([...strangers])}) is not offered.`
+  return { rows, problems: [], choices, note }
+}
+
+/** The treasury may change, as long as that brings no finding. */
+const gistOf = ({ summary: { year, total }, findings }: PayReview) =>
+  JSON.stringify([year, total, findings])
+
+async function whyNotStaff(session: Session, rows: Row[]): Promise<Problem[]> {
+  return (await recordsOf(session, rows)).map(({ row: { line, worker }, salary }) => ({
+    line,
+    message: isSet(salary)
+      ? `${worker} was dismissed, and cannot be paid. Remove this line.`
+      : `${worker} has never worked here. Check the address against the staff list.`,
+  }))
 }
 
 async function chooseRun(
   session: Session,
   rows: Row[],
+  runs: RunRecord[],
   periodName: Hex,
 ): Promise<Pick<PayPlan, 'choices' | 'note'>> {
-  const [key, runs] = await Promise.all([keyOf(session), settledRuns(session)])
+  const key = await keyOf(session)
   const isNamed = periodName !== zeroHash
   const { read } = payrollOf(session)
-  const [named, namesPeriods, oldYear, oldRates] = await readNewest(
-    session.ledger,
-    'latest',
-    (at) =>
-      Promise.all([
-        read.periodNamed([periodName], at),
-        read.namesPeriods(at),
-        read.lastRunOfOldYear(at),
-        read.lastRunAtOldRates(at),
-      ]),
+  const [named, oldYear, oldRates] = await readNewest(session.ledger, 'latest', (at) =>
+    Promise.all([
+      read.periodNamed([periodName], at),
+      read.lastRunOfOldYear(at),
+      read.lastRunAtOldRates(at),
+    ]),
   )
   // A choice that pays for such a period is offered only with a sentence that says so.
   const isBeforeChange = (period: number) => period !== 0 && period <= Math.max(oldYear, oldRates)
@@ -180,7 +166,8 @@ async function chooseRun(
       otherRuns: toCheck(periodOf(record), paid),
     }
   }
-  if (!latest) return { choices: [begin('start', 0)] }
+  if (!latest)
+    return isNamed ? { choices: [begin('start', 0)] } : { note: NEEDS_PERIOD, choices: [] }
 
   const ofFile = runs.filter(({ run, fingerprint }) => fingerprint === fileOf(run).fingerprint)
   const own = ofFile.find((run) => !run.isAbandoned && (!isNamed || periodOf(run) === named))
@@ -208,7 +195,6 @@ async function chooseRun(
     if (isNamed || restOf === 0 || period === restOf) continue
     if ((await paidFor(session, period, runs, rows)).rest.length > 0) rivals.push(period)
   }
-  const lacksName = namesPeriods && !isNamed
   const paid = new Map<RunRecord, Row[]>()
   const rests: Choice[] = []
   const cautions: string[] = []
@@ -235,7 +221,7 @@ async function chooseRun(
         `${change} since run ${period} began its period. Whoever is paid for that period now is paid in the present year, at the present rates.`,
       )
     }
-    if (inPeriod.size > 0 || cautions.length > cautionsBefore || lacksName || rivals.length > 0)
+    if (inPeriod.size > 0 || cautions.length > cautionsBefore || !isNamed || rivals.length > 0)
       rests.push({ ...begin('rest', period, rest), otherRuns: toCheck(period, inPeriod) })
   }
 
@@ -254,12 +240,13 @@ async function chooseRun(
     const share = last.isAbandoned ? 'a part of ' : ''
     sentences.push(`${await describeRun(session, last)} has already paid ${share}this very file.`)
   }
-  if (sentences.length > 0 || lacksName) {
+  if (sentences.length > 0 || !isNamed) {
     const choices = own ? [await goOn('confirm', own), ...rests] : rests
     if (isNamed && paid.size > 0)
-      sentences.push('Nobody is paid twice for a period. To pay them once more, name another.')
-    else if (lacksName)
-      sentences.push('This firm names its periods. To pay for a new one, cancel and name it first.')
+      sentences.push(
+        "Nobody is paid twice for a period. A forgotten bonus belongs in the next period's file.",
+      )
+    else if (!isNamed) sentences.push(NEEDS_PERIOD)
     else if (!(isNamed && isBeforeChange(named))) {
       choices.push(begin('repeat', named))
       for (const [record, count] of await lastPayments(session, runs, rows)) {
@@ -293,18 +280,6 @@ async function lastPayments(session: Session, runs: RunRecord[], rows: Row[]) {
   return counts
 }
 
-/** Which of `rows` each run of a period has paid, and the rest. */
-async function paidFor(session: Session, period: number, runs: RunRecord[], rows: Row[]) {
-  const paid = new Map<RunRecord, Row[]>()
-  let rest = rows
-  for (const record of runs.filter((run) => period !== 0 && periodOf(run) === period)) {
-    const among = new Set(await paidIn(session, record, rest))
-    if (among.size > 0) paid.set(record, [...among])
-    rest = rest.filter((row) => !among.has(row))
-  }
-  return { paid, rest }
-}
-
 /** The runs that this file may be meant to finish, or may repeat unseen, with whom of it they paid. */
 async function doubtfulPayments(
   session: Session,
@@ -329,19 +304,6 @@ async function doubtfulPayments(
   }
   return doubts
 }
-
-async function paidIn(session: Session, record: RunRecord, rows: Row[]) {
-  const unpaid = new Set(await unpaidIn(session, record, rows))
-  return rows.filter((row) => !unpaid.has(row))
-}
-
-const unpaidIn = (session: Session, { run }: RunRecord, rows: Row[]) =>
-  remaining(
-    session,
-    { areDone: (workers, at) => payrollOf(session).read.arePaid([run, workers], at) },
-    rows,
-    'latest',
-  )
 
 async function describeRun({ ledger }: Session, { run, paidAt }: RunRecord) {
   const { timestamp } = await untilFound(() => ledger.getBlock({ blockNumber: BigInt(paidAt) }))

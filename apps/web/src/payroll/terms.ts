@@ -13,15 +13,14 @@ import {
   getAbiItem,
   type Hash,
   isAddressEqual,
-  RpcRequestError,
   TransactionReceiptNotFoundError,
 } from 'viem'
 import { formatCents, formatMicros } from '../format.ts'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { isSet, nextPoll, payrollOf } from './contract.ts'
-import type { Problem, Row } from './csv.ts'
-import { logsIn } from './logs.ts'
+import { isLost, logsIn } from './logs.ts'
+import type { Problem, Row } from './rules.ts'
 
 const RECORDS_AT_ONCE = 100
 
@@ -116,12 +115,6 @@ const verdicts = new Map<Hash, boolean>()
 type Salary = { worker: Address; salary: Hash; salarySetAt: bigint; paidAt: bigint }
 
 const wasPaid = ({ salarySetAt, paidAt }: Omit<Salary, 'salary'>) => paidAt > salarySetAt
-
-/** Whether the ledger has said that it no longer has something. Any other failure may pass. */
-function isLost(error: unknown): boolean {
-  if (error instanceof RpcRequestError) return /corrupt|damaged|pruned/i.test(error.details)
-  return error instanceof BlockNotFoundError || (error instanceof Error && isLost(error.cause))
-}
 
 /**
  * Adds the verdicts on salaries that were set in one block. Whatever names a handle is right on any

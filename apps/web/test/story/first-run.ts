@@ -4,7 +4,7 @@ import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { exactDollars, formatMicros } from '../../src/format.ts'
 import { payrollAbi } from '../../src/payroll/abi.ts'
-import { card, press, see, tableOf, upload } from '../support/browser.ts'
+import { approve, card, press, see, tableOf, upload, uploadFor } from '../support/browser.ts'
 import {
   ANN,
   asEmployer,
@@ -28,11 +28,15 @@ test('a bad file is refused by line number, and nothing is sent', async () => {
   const known = privateKeyToAddress(net.sample.workers[0]?.key as Hex)
   const lines = ['address,bonus', `${known},1`, '0x12,1', `${known},2`, `${ANN.address},3`]
   await upload(payRun, 'bad.csv', lines.join('\n'))
-  await see(payRun, 'bad.csv has 3 problems')
+  await see(payRun, 'bad.csv has 2 problems')
   expect(await payRun.getByRole('listitem').allInnerTexts()).toEqual([
     'Line 3: "0x12" is not an address.',
-    'Line 4: This worker is already on line 2.',
-    'Line 5: This address does not work here. Hire it first.',
+    `Line 4: ${known} is already on line 2.`,
+  ])
+  await uploadFor('2027-02', payRun, 'better.csv', lines.with(2, '').with(3, '').join('\n'))
+  await see(payRun, 'better.csv has 1 problem')
+  expect(await payRun.getByRole('listitem').allInnerTexts()).toEqual([
+    `Line 5: ${ANN.address} has never worked here. Check the address against the staff list.`,
   ])
   expect(browser.traffic.filter(({ text }) => text.includes('eth_sendRawTransaction'))).toEqual([])
 })
@@ -60,9 +64,9 @@ test('an interrupted run resumes, and pays everyone once', async () => {
       resolve((await (await route.fetch()).json()).result)
     }),
   )
-  await upload(card(page, 'Pay run'), 'pay.csv', PAY_FILE)
+  await uploadFor('2027-02', card(page, 'Pay run'), 'pay.csv', PAY_FILE)
   await page.getByLabel('Start run 2').check()
-  await press(page, 'Encrypt and pay 45 workers')
+  await approve(page, 'Encrypt and pay 45 workers')
   const hash = await firstBatchSent
   await page.goto('about:blank')
   await page.unrouteAll({ behavior: 'ignoreErrors' })
@@ -72,7 +76,7 @@ test('an interrupted run resumes, and pays everyone once', async () => {
   await see(page, 'Run 2 was interrupted')
   await upload(card(page, 'Pay run'), 'pay.csv', PAY_FILE)
   await see(page, '15 of 45 are already paid')
-  await press(page, 'Encrypt and pay 30 workers')
+  await approve(page, 'Encrypt and pay 30 workers')
   await see(page, 'Run 2 is final')
 
   const payments = await ledger().getContractEvents({

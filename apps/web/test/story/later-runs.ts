@@ -6,6 +6,7 @@ import { formatMicros } from '../../src/format.ts'
 import { payrollAbi } from '../../src/payroll/abi.ts'
 import {
   answerAsStale,
+  approve,
   card,
   press,
   type Quirks,
@@ -13,6 +14,7 @@ import {
   spoilLastInput,
   tableOf,
   upload,
+  uploadFor,
 } from '../support/browser.ts'
 import {
   type ANN,
@@ -53,14 +55,14 @@ test("next month's file starts a new run after a hire, and no browser pays it ag
   await press(page, 'Encrypt and hire')
   await see(page, 'Hired 1 worker.')
 
-  const february = `address,bonus\n${BEN.address},\n${newcomer},`
-  await upload(card(page, 'Pay run'), 'february.csv', february)
-  await press(page, /Encrypt and pay/)
+  const march = `address,bonus\n${BEN.address},\n${newcomer},`
+  await uploadFor('2027-03', card(page, 'Pay run'), 'march.csv', march)
+  await approve(page, /Encrypt and pay/)
   await see(page, /Run \d is final/)
   expect([await runsPaid(BEN.address), await runsPaid(newcomer)]).toEqual([[2, 3], [3]])
 
   const other = await asEmployer()
-  await upload(card(other, 'Pay run'), 'february.csv', february)
+  await upload(card(other, 'Pay run'), 'march.csv', march)
   await see(other, 'has already paid this very file')
   await other.getByLabel('Confirm run 3').check()
   await card(other, 'Pay run').locator('button.primary').click()
@@ -84,11 +86,11 @@ test('totals that repay an advance add up as shown, and do not show it', async (
 test('a rejected bonus stops the run and is named, and only the same file goes on with it', async () => {
   const quirks: Quirks = { selected: BEN.address }
   const page = await withWallet('/#/employer', net.sample.employer.key, quirks)
-  const march = PAY_FILE.split('\n').toSpliced(1, 1).slice(0, 17).join('\n')
+  const april = PAY_FILE.split('\n').toSpliced(1, 1).slice(0, 17).join('\n')
   const [fifteenth, sixteenth] = STAFF.slice(15) as [typeof ANN, typeof ANN]
   const pay = async () => {
-    await upload(card(page, 'Pay run'), 'march.csv', march)
-    await press(page, 'Encrypt and pay 16 workers')
+    await uploadFor('2027-04', card(page, 'Pay run'), 'april.csv', april)
+    await approve(page, 'Encrypt and pay 16 workers')
   }
   await pay()
   await see(page, 'The wallet no longer offers')
@@ -101,12 +103,12 @@ test('a rejected bonus stops the run and is named, and only the same file goes o
 
   const other = card(await asEmployer(), 'Pay run')
   await see(other, 'Run 4 was interrupted')
-  await upload(other, 'changed.csv', march.replace(dollars(BEN.bonus), '1'))
+  await upload(other, 'changed.csv', april.replace(dollars(BEN.bonus), '1'))
   await see(other, 'has paid only 15 of its 16 workers')
   expect(await other.locator('button.primary').isDisabled()).toBe(true)
   await press(other, 'Cancel')
-  await upload(other, 'march.csv', march)
-  await press(other, 'Encrypt and pay 1 worker')
+  await uploadFor('2027-04', other, 'april.csv', april)
+  await approve(other, 'Encrypt and pay 1 worker')
   await see(other, new RegExp(`The bonus of ${fifteenth.address}.*All else in run 4 is paid`, 's'))
   expect([await runsPaid(fifteenth.address), await runsPaid(sixteenth.address)]).toEqual([
     [2, 4],
@@ -127,8 +129,8 @@ test('a rejected salary is named, when hiring and when the file is chosen again'
   await see(page, `${newcomer} has a salary of $0.00, and the file says $100.00`)
 
   const payRun = card(page, 'Pay run')
-  await upload(payRun, 'april.csv', `address,bonus\n${newcomer},`)
-  await payRun.getByText('april.csv').waitFor()
+  await uploadFor('2027-05', payRun, 'may.csv', `address,bonus\n${newcomer},`)
+  await payRun.getByText('may.csv').waitFor()
   expect(await payRun.innerText()).toContain('Line 2: The network rejected this salary')
 })
 
@@ -161,10 +163,10 @@ test('a stale backend keeps no auditor from being revoked', async () => {
 test('a stale backend does not make a run that was just paid seem to be of another file', async () => {
   const page = await asEmployer()
   const payRun = card(page, 'Pay run')
-  await upload(payRun, 'may.csv', `address,bonus\n${BEN.address},5`)
-  await payRun.getByText('may.csv').waitFor()
+  await uploadFor('2027-06', payRun, 'june.csv', `address,bonus\n${BEN.address},5`)
+  await payRun.getByText('june.csv').waitFor()
   await answerAsStale(page, net, ['runOf(uint32)'])
-  await press(payRun, 'Encrypt and pay 1 worker')
+  await approve(payRun, 'Encrypt and pay 1 worker')
   expect(await payRun.getByText(/is final\.|another file, and not/).innerText()).toContain(
     'is final',
   )
@@ -191,7 +193,7 @@ test('an employer sees the quota, is warned before a file that it would not cove
   await see(card(page, 'Quota'), 'of 600 core-seconds')
   const lines = net.sample.workers.slice(0, 2).map(({ key }) => `${privateKeyToAddress(key)},1.23`)
   const file = ['address,bonus', ...lines].join('\n')
-  await upload(card(page, 'Pay run'), 'two.csv', file)
+  await uploadFor('2027-07', card(page, 'Pay run'), 'two.csv', file)
   await see(page, 'two.csv has 2 workers')
   expect(await page.getByText('Nothing is refused').count()).toBe(0)
 
@@ -209,7 +211,7 @@ test('an employer sees the quota, is warned before a file that it would not cove
   await see(card(page, 'Quota'), 'Covers 1 payment now')
   await see(card(page, 'Pay run'), 'This takes 0.56 core-seconds, and the quota has 0.3.')
   await page.getByLabel(/Start run/).check()
-  await press(page, 'Encrypt and pay 2 workers')
+  await approve(page, 'Encrypt and pay 2 workers')
   await see(page, "The file's 2 workers can open a payslip")
   await see(card(page, 'Quota'), 'Covers 0 payments now')
 

@@ -16,6 +16,7 @@ export async function launch(net: Localnet) {
     encoding: 'utf8',
   }).trim()
   const browser = await chromium.launch({ executablePath })
+  const sampleFirm = net.sample.payroll
   const traffic: { url: string; text: string }[] = []
 
   /** A page in a fresh profile, which lasts as long as the test and may throw no error. */
@@ -27,6 +28,9 @@ export async function launch(net: Localnet) {
       const parts = [request.url(), JSON.stringify(request.headers()), request.postData()]
       traffic.push({ url: request.url(), text: parts.join('\n') })
     })
+    // A test may have put another firm in the sample's place.
+    if (net.sample.payroll !== sampleFirm)
+      await context.route('/sample.json', (route) => route.fulfill({ json: net.sample }))
     const page = await context.newPage()
     const surprises: string[] = []
     page.on('pageerror', (error) => surprises.push(error.message))
@@ -124,6 +128,26 @@ export const upload = (within: Locator, name: string, text: string) =>
   within
     .locator('input[type=file]')
     .setInputFiles({ name, mimeType: 'text/csv', buffer: Buffer.from(text) })
+
+const weeks = new Map<string, string>()
+
+/** A period of the sample firm's tax year, the same for each label, and later for each new one. */
+export function week(label = `${weeks.size}`): string {
+  if (!weeks.has(label)) weeks.set(label, `2027-W${10 + weeks.size}`)
+  return weeks.get(label) as string
+}
+
+export async function uploadFor(period: string, payRun: Locator, name: string, text: string) {
+  await payRun.getByLabel('Period').fill(period)
+  await upload(payRun, name, text)
+}
+
+/** Says yes to the review's doubts, such as staff who are left out, if it has any. */
+export async function approve(within: Page | Locator, name: string | RegExp) {
+  await within.getByRole('button', { name }).waitFor()
+  for (const box of await within.getByLabel('I have checked').all()) await box.check()
+  await press(within, name)
+}
 
 /** A table's body, as its row headings and the cells beside each. */
 export async function tableOf(within: Locator): Promise<Record<string, string[]>> {

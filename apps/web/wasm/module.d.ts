@@ -1,0 +1,90 @@
+/* tslint:disable */
+/* eslint-disable */
+
+/**
+ * See [`sheet::bonuses`].
+ */
+export function bonuses(file: Uint8Array | number[]): string;
+
+/**
+ * See [`rules::choose_period`].
+ */
+export function choose_period(typed: string, year: number, earlier: string): string;
+
+/**
+ * See [`EarlierPeriod::chosen`].
+ */
+export function chosen(earlier: string, year: number): string;
+
+/**
+ * See [`sheet::hires`].
+ */
+export function hires(file: Uint8Array | number[]): string;
+
+/**
+ * See [`rules::is_contract`].
+ */
+export function is_contract(code: Uint8Array | number[]): boolean;
+
+/**
+ * See [`rules::review_hire`].
+ */
+export function review_hire(sheet: string, facts: string): string;
+
+/**
+ * See [`rules::review_pay`].
+ */
+export function review_pay(sheet: string, facts: string): string;
+
+/**
+ * See [`rules::rivals`].
+ */
+export function rivals(period: string, year: number, earlier: string): string;
+
+/**
+ * See [`Period::spellings`]. What was typed is among them, if it can be a name.
+ */
+export function spellings(typed: string): string;
+
+export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembly.Module;
+
+export interface InitOutput {
+    readonly memory: WebAssembly.Memory;
+    readonly bonuses: (a: number, b: number) => [number, number, number, number];
+    readonly choose_period: (a: number, b: number, c: number, d: number, e: number) => [number, number, number, number];
+    readonly chosen: (a: number, b: number, c: number) => [number, number, number, number];
+    readonly hires: (a: number, b: number) => [number, number, number, number];
+    readonly is_contract: (a: number, b: number) => number;
+    readonly review_hire: (a: number, b: number, c: number, d: number) => [number, number, number, number];
+    readonly review_pay: (a: number, b: number, c: number, d: number) => [number, number, number, number];
+    readonly rivals: (a: number, b: number, c: number, d: number, e: number) => [number, number, number, number];
+    readonly spellings: (a: number, b: number) => [number, number, number, number];
+    readonly __wbindgen_externrefs: WebAssembly.Table;
+    readonly __wbindgen_malloc: (a: number, b: number) => number;
+    readonly __wbindgen_free: (a: number, b: number, c: number) => void;
+    readonly __externref_table_dealloc: (a: number) => void;
+    readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;
+    readonly __wbindgen_start: () => void;
+}
+
+export type SyncInitInput = BufferSource | WebAssembly.Module;
+
+/**
+ * Instantiates the given `module`, which can either be bytes or
+ * a precompiled `WebAssembly.Module`.
+ *
+ * @param {{ module: SyncInitInput }} module - Passing `SyncInitInput` directly is deprecated.
+ *
+ * @returns {InitOutput}
+ */
+export function initSync(module: { module: SyncInitInput } | SyncInitInput): InitOutput;
+
+/**
+ * If `module_or_path` is {RequestInfo} or {URL}, makes a request and
+ * for everything else, calls `WebAssembly.instantiate` directly.
+ *
+ * @param {{ module_or_path: InitInput | Promise<InitInput> }} module_or_path - Passing `InitInput` directly is deprecated.
+ *
+ * @returns {Promise<InitOutput>}
+ */
+export default function __wbg_init (module_or_path?: { module_or_path: InitInput | Promise<InitInput> } | InitInput | Promise<InitInput>): Promise<InitOutput>;

@@ -1,0 +1,13 @@
+# stop-hides-pay: Stop returned to the file picker in silence, and everyone was paid
+
+**State:** fixed
+
+**Found by.** An independent review of b170554.
+
+**How it showed.** A clerk pressed Stop at "0 of 4 on the ledger". The page showed the file picker again, and all four were paid. Hiring did the same. So did signing out, a reload, and a look at the Network page.
+
+**Cause.** Stop threw away the task, and with it the only thing that could report on a batch that the wallet had already sent.
+
+**Fix.** Stop now only keeps the next batch from being sent. The page waits until what was sent is final, and says how many are paid or hired, or that it was too late. An error half way says how many were done before it. Signing out or leaving asks first, and a run goes on while another page is shown.
+
+**Test.** `apps/web/test/review.test.ts`: `a stop that comes too late…` and `a stop says how many are hired…`. Each presses Stop while the wallet holds a batch.
