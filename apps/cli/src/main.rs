@@ -115,7 +115,9 @@ fn main() -> ExitCode {
             }
         }
     };
-    run().map_or_else(|error| exit::report(&error, output), |()| ExitCode::SUCCESS)
+    let ended = run();
+    veilpay_node::flush_logs();
+    ended.map_or_else(|error| exit::report(&error, output), |()| ExitCode::SUCCESS)
 }
 
 #[cfg(test)]

@@ -54,6 +54,7 @@ pub fn keep_stop_signals_pending() -> io::Result<CancellationToken> {
 pub fn start_again() -> io::Error {
     // An upgrade may have replaced the file. Otherwise its path is better, since that names the process.
     let path = env::current_exe().ok().filter(|path| path.exists());
+    crate::flush_logs();
     Command::new(path.unwrap_or_else(|| "/proc/self/exe".into())).args(env::args_os().skip(1)).exec()
 }
 

@@ -11,6 +11,8 @@ use axum::{Router, routing::get};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tracing_subscriber::EnvFilter;
 
+use crate::log_queue::{flush_logs, queued_stderr};
+
 const BUCKETS_S: [f64; 14] = [0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 1., 2., 5., 8., 10., 20., 60., 300.];
 
 static PROMETHEUS: LazyLock<PrometheusHandle> = LazyLock::new(|| {
@@ -31,13 +33,20 @@ static PROMETHEUS: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     handle
 });
 
-/// Logs to standard error: text for a terminal, otherwise one JSON object a line.
+/// Logs to standard error: text for a terminal, otherwise one JSON object a line. No line waits to be written,
+/// so call [`flush_logs`] before the process ends.
 /// `VEILPAY_LOG` overrides `default_filter`, as in `VEILPAY_LOG=info,veilpay_operator=debug`.
 pub fn init_logs(default_filter: &str) {
     let filter = EnvFilter::try_from_env("VEILPAY_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
-    // A full disk must not turn each log line into a failure of its own.
-    let logs =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        flush_logs();
+        report_panic(panic);
+    }));
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(queued_stderr)
+        .log_internal_errors(false);
     // An error means that logging is already set up, as it is from a process's second test on.
     let _ = if stderr().is_terminal() { logs.try_init() } else { logs.json().flatten_event(true).try_init() };
 }

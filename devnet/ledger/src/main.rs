@@ -9,8 +9,10 @@ use veilpay_node::{Alarm, BadConfig};
 fn main() -> anyhow::Result<ExitCode> {
     veilpay_node::init_logs("warn,veilpay_ledger=info,openraft=off");
     veilpay_node::process::raise_open_file_limit();
+    let ended = veilpay_ledger::runtime()?.block_on(veilpay_ledger::run(Parser::parse()));
+    veilpay_node::flush_logs();
     // The codes are those of `veilpay ledger`.
-    let (code, error) = match veilpay_ledger::runtime()?.block_on(veilpay_ledger::run(Parser::parse())) {
+    let (code, error) = match ended {
         Err(error) if error.is::<BadConfig>() => (3, error),
         Err(error) if error.is::<Alarm>() => (7, error),
         ended => return ended.map(|()| ExitCode::SUCCESS),

@@ -46,7 +46,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 async fn main() -> ExitCode {
     veilpay_node::init_logs("error");
     process::raise_open_file_limit();
-    match run(Command::parse()).await {
+    let ended = run(Command::parse()).await;
+    veilpay_node::flush_logs();
+    match ended {
         Ok(outcome) => ExitCode::from(outcome as u8),
         Err(error) => {
             eprintln!("error: {error:#}");
