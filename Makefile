@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build demo bench mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-record test-web programs pages tools
+.PHONY: build demo bench bench-ledger mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
 
 # bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
 build: programs pages
@@ -18,6 +18,10 @@ demo: programs
 # Plays a scenario, checks every answer and writes a report. See scenarios/README.md.
 bench: programs
 	bin/veilpay-lab bench --scenario $(SCENARIO) --report $(REPORT)
+
+# Five minutes of a national payday's peak on three replicas of the ledger alone. See docs/ledger.md.
+bench-ledger: programs
+	target/release/veilpay-ledger-bench --report $(REPORT) $(FLAGS)
 
 # Plants real bugs in a scratch copy of the source, and shows that the checker catches each one.
 mutants:
@@ -38,7 +42,7 @@ payroll-under-faults: programs tools
 powercut: programs
 	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py power --nodes $$nodes || exit 1; done
 
-test: lint test-contracts test-alerts test-record test-rust test-web
+test: lint test-contracts test-alerts test-record test-rust test-web test-nginx
 
 lint:
 	cargo fmt --all --check
@@ -75,6 +79,10 @@ test-web: tools pages
 	tools/chromium.sh
 	npm run check
 	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npm test
+
+test-nginx: tools
+	cargo build --workspace --all-targets
+	deploy/nginx/test.sh target/debug/veilpay
 
 programs:
 	cargo build --locked --release --workspace

@@ -229,6 +229,9 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`up-discards-settings`](bugs/up-discards-settings.md) | `down` and `up` erased edits to `node.toml`, and forgot the network's pace. | D5 | Fixed |
 | [`worker-that-delivers-nothing`](bugs/worker-that-delivers-nothing.md) | An operator whose workers only sent heartbeats passed for one that computes. | D4, D6, D10 | Fixed |
 | [`restore-resends-lost-transactions`](bugs/restore-resends-lost-transactions.md) | After a ledger is restored, a lost grant can be brought back without its revocation. | Y22 | Fixed |
+| [`up-hangs`](bugs/up-hangs.md) | `veilpay up` waited in silence on a ledger that refused all receipts. |  | Fixed |
+| [`slow-disks-no-leader`](bugs/slow-disks-no-leader.md) | Replicas on slow disks held one failed election after another. |  | Fixed |
+| [`frozen-leader`](bugs/frozen-leader.md) | A leader whose file system froze never handed over. |  | Fixed |
 | [`funded-but-empty`](bugs/funded-but-empty.md) | `veilpay fund` said "Funded" and sent nothing, just after an account had spent its gas. |  | Fixed |
 | [`status-says-down`](bugs/status-says-down.md) | `veilpay status` called a healthy ledger down if it allowed five calls a second. | D4 | Fixed |
 | [`pages-give-up-before-finality`](bugs/pages-give-up-before-finality.md) | Where finality takes over two minutes, the pages could never open totals or take a first advance. |  | Fixed |
@@ -304,6 +307,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [A ledger that survives its leader](replicating-the-ledger.md) | 2027-01-04 | |
 | [Replicas that half fail](replicas-that-half-fail.md) | 2027-01-04 | |
 | [Nobody can hold up a block](sharing-the-producer.md) | 2027-01-04 | |
+| [Meeting other chains, wallets and proxies](other-chains-and-proxies.md) | 2027-01-08 | |
 | [Sharing the ledger's port](sharing-the-ledgers-port.md) | 2027-01-04 | |
 | [Following the ledger](following-the-ledger.md) | 2027-01-04 | |
 | [Sending transactions, and repeating commands](sending.md) | 2027-01-04 | |

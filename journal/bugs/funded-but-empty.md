@@ -11,3 +11,5 @@
 An account that was to fund itself beyond its balance was also called funded. That is now refused.
 
 **Test.** `an_account_that_has_just_spent_its_gas_is_funded_again`, which failed without the fix.
+
+**Attack.** In an independent review, two commands that raced just after the account was drained left exactly the amount that was asked for.

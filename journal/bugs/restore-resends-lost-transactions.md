@@ -27,3 +27,6 @@ Only the sender of the running transaction is raised. If every account were, no 
 
 **Tests.** `nobody_can_bring_back_a_transaction_that_a_restore_lost` was expected to fail, and now passes unchanged. `each_restore_of_one_copy_voids_what_was_signed_before_it_and_every_account_can_go_on` and
 `a_sender_that_outlives_a_restore_lands_each_transaction_once` are new. `a_restored_log_gets_no_transaction_at_a_height_that_was_lost` now asks for its nonce, and expects exactly the floor where it expected the old nonces.
+
+**Attack.** An independent review lost a grant, a revocation, a funding and a new account's first transaction, and restored the same copy eight times, killing the node 0.01 to 0.7 s into each restore. The auditor stayed refused, and the network went on.
+In six restores one of the six transactions that it sent again was answered with its hash. The reviewer took that for one which the copy had kept, and did not confirm it. The two changed tests were found as strict as before.

@@ -14,3 +14,5 @@ A ledger that gives no heights is now said not to answer. It was said to seal no
 **Cost.** An endpoint that answers every call with an error is reported after 11 s, and not 2. One that cannot be reached still takes under 2 s.
 
 **Test.** `a_ledger_that_allows_five_calls_a_second_or_fails_the_first_calls_passes_for_working`, which failed without the fix.
+
+**Attack.** An independent review read the change, and saw a stopped network reported in 1.5 s. It ran nothing behind a rate limit.

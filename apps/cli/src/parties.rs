@@ -95,6 +95,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
         );
     }
     let deployer = connect(&args.ledger, deployer).await?;
+    veilpay_chain::check_fitness(deployer.rpc()).await.map_err(|error| Exit::BadInput.because(error))?;
     output.progress("Deploying, and waiting for finality");
     let advice = "No network file was written. Run the same command again; this try has cost only gas";
     let deployment = send_within(args.timeout, advice, deployment::deploy(&deployer, &committee)).await?;

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
-use veilpay_chain::{Rpc, Tag};
+use veilpay_chain::{Rpc, Tag, without_logins};
 use veilpay_node::{Peer, PeerError, READY_FOR};
 
 use crate::{exit::Exit, local::NetworkArg, output::Output};
@@ -148,7 +148,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let running = nodes.any(|node| node.state != State::Down);
     output.result(&Status {
         working,
-        ledger_url: network.ledger,
+        ledger_url: without_logins(&network.ledger),
         ledger,
         replicas,
         contracts_verified,
@@ -223,7 +223,7 @@ impl Node {
     }
 
     async fn ask_replica(url: &str) -> Self {
-        Self::new(url, ledger::replica_state(url).await)
+        Self::new(&without_logins(url), ledger::replica_state(url).await)
     }
 }
 

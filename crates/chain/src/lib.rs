@@ -9,6 +9,7 @@
 
 mod access;
 mod finality;
+mod fitness;
 mod follow;
 mod receipts;
 mod rpc;
@@ -16,12 +17,13 @@ mod send;
 mod verify;
 
 pub use finality::{Backends, FinalHashes, Link, MAX_FORK_BLOCKS};
+pub use fitness::{Unfit, check_fitness};
 pub use follow::{
     FollowError, Follower, GasLimiter, Linked, LogBlock, Scope, Start, Tips, TxLog, Updates, Want, follow,
     follow_logs, warn_of_a_shorter_chain,
 };
 pub use receipts::{RawLog, RawReceipt, Receipts};
-pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag, until_found};
+pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag, until_found, without_logins};
 pub use send::{
     DEFAULT_MAX_FEE_GWEI, MAX_TX_GAS, Pending, Receipt, SendError, Sender, Status, Tx, Watcher, deploy,
     set_max_fee_gwei,

@@ -2,8 +2,9 @@
 //!
 //! A payday block holds 20,000 logs and every node reads all of them, so nothing here allocates for a log.
 
-use alloy_primitives::{Address, B256, Bytes, Log};
-use alloy_rlp::Decodable;
+use alloy_primitives::{Address, B256, Bloom, Bytes, Log, U8, U64};
+use alloy_rlp::{Decodable, Encodable};
+use serde::Deserialize;
 
 use crate::RpcError;
 
@@ -29,6 +30,34 @@ pub struct RawLog<'a> {
     topics: [B256; MAX_TOPICS],
     topic_count: usize,
     pub data: &'a [u8],
+}
+
+/// A receipt as `eth_getBlockReceipts` gives it, of any type: rollups have types of their own.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct JsonReceipt {
+    #[serde(rename = "type", default)]
+    kind: U8,
+    status: U8,
+    cumulative_gas_used: U64,
+    logs_bloom: Bloom,
+    logs: Vec<Log>,
+    /// An OP-stack deposit's root covers these two if it has both.
+    deposit_nonce: Option<U64>,
+    deposit_receipt_version: Option<U64>,
+}
+
+impl JsonReceipt {
+    pub fn encode(&self) -> Bytes {
+        let mut fields: Vec<&dyn Encodable> =
+            vec![&self.status, &self.cumulative_gas_used, &self.logs_bloom, &self.logs];
+        if let (Some(nonce), Some(version)) = (&self.deposit_nonce, &self.deposit_receipt_version) {
+            fields.extend([nonce as &dyn Encodable, version]);
+        }
+        let mut encoded = self.kind.to_be_bytes_trimmed_vec();
+        alloy_rlp::encode_list::<_, dyn Encodable>(&fields, &mut encoded);
+        encoded.into()
+    }
 }
 
 impl Receipts {

@@ -9,6 +9,7 @@
 //!
 //! `docs/ledger.md` describes the guarantees and the limits.
 
+mod account_history;
 mod args;
 mod block;
 mod chain;

@@ -23,6 +23,15 @@ pub struct Account {
 
 impl Account {
     pub const EMPTY: Self = Self { balance: U256::ZERO, nonce: 0, code_hash: KECCAK256_EMPTY };
+
+    /// Contracts keep their nonces.
+    pub fn raised_to(self, nonce_floor: u64) -> Self {
+        if self.code_hash == KECCAK256_EMPTY {
+            Self { nonce: self.nonce.max(nonce_floor), ..self }
+        } else {
+            self
+        }
+    }
 }
 
 /// The values that one block wrote.
@@ -115,9 +124,7 @@ impl<'a> State<'a> {
 
     /// The account with the nonce that its next transaction must have.
     pub fn sender(&self, address: Address) -> Result<Account, StoreError> {
-        let account = self.account(address)?;
-        let floor = if account.code_hash == KECCAK256_EMPTY { self.nonce_floor()? } else { 0 };
-        Ok(Account { nonce: account.nonce.max(floor), ..account })
+        Ok(self.account(address)?.raised_to(self.nonce_floor()?))
     }
 
     pub fn nonce_floor(&self) -> Result<u64, StoreError> {

@@ -6,11 +6,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use alloy_primitives::{B256, Bloom};
+use alloy_primitives::{Address, B256, Bloom};
 use parking_lot::Mutex;
 
+use crate::account_history::{AccountHistory, Overwritten};
 use crate::block::Block;
 use crate::finality::{Progress, Rules};
+use crate::state::Account;
 use crate::store::{IndexSnapshot, LogReader, StoreError};
 
 /// Final blocks that stay in memory, for followers that are a little late and for calls at their state.
@@ -32,6 +34,7 @@ pub struct View {
     /// Consecutive and never empty. The first is the last block in `index`.
     recent: VecDeque<Arc<Block>>,
     index: IndexSnapshot,
+    account_history: AccountHistory,
     log: LogReader,
     old_blocks: Arc<Mutex<VecDeque<Arc<Block>>>>,
     progress: Progress,
@@ -40,7 +43,14 @@ pub struct View {
 impl View {
     pub fn new(rules: Rules, last_indexed: Arc<Block>, index: IndexSnapshot, log: LogReader) -> Self {
         let progress = Progress::new(rules, last_indexed.number());
-        Self { recent: [last_indexed].into(), index, log, old_blocks: Arc::default(), progress }
+        Self {
+            recent: [last_indexed].into(),
+            index,
+            account_history: AccountHistory::default(),
+            log,
+            old_blocks: Arc::default(),
+            progress,
+        }
     }
 
     pub fn rules(&self) -> Rules {
@@ -113,6 +123,13 @@ impl View {
         cache.push_front(block.clone());
         cache.truncate(CACHED_OLD_BLOCKS);
         Ok(Some(block))
+    }
+
+    /// As [`State::sender`](crate::state::State::sender), after a block that is older than all in memory.
+    pub fn older_sender(&self, address: Address, number: u64) -> Result<Option<Account>, StoreError> {
+        let depth = self.indexed().saturating_sub(number) as usize;
+        let Some((account, floor)) = self.account_history.account(address, depth) else { return Ok(None) };
+        Ok(Some(account.map_or_else(|| self.index.account(address), Ok)?.raised_to(floor)))
     }
 
     /// The block as the log holds it, if it has been written.
@@ -194,7 +211,8 @@ impl View {
     }
 
     /// `index` must include the block that [`Self::next_to_index`] named, and no later one.
-    pub fn mark_indexed(&mut self, index: IndexSnapshot) {
+    pub fn mark_indexed(&mut self, index: IndexSnapshot, overwritten: Overwritten) {
+        self.account_history.push(overwritten);
         self.recent.pop_front();
         self.index = index;
     }

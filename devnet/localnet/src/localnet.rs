@@ -39,6 +39,7 @@ impl Localnet {
 
         // Not the advertised URL: set-up must work whatever a test puts in front of the ledger.
         let rpc = Rpc::new(plan.direct_ledger_url())?;
+        veilpay_chain::check_fitness(&rpc).await?;
         let watcher = Watcher::start(rpc.clone()).await.context("cannot reach the ledger")?;
         let funder = Sender::new(&watcher, Arc::new(plan.funder().clone()));
 
@@ -52,6 +53,12 @@ impl Localnet {
             }
             tracing::info!("deploying the contracts");
             deployment::deploy(&funder, &committee).await
+        };
+        let set_up = async {
+            tokio::select! {
+                deployment = set_up => deployment,
+                error = watcher.blinded() => Err(error).context("the ledger keeps refusing a block's receipts"),
+            }
         };
         let deployment = tokio::time::timeout(PATIENCE, set_up).await.with_context(|| {
             format!("the ledger has not made the network's transactions final after {PATIENCE:?}")

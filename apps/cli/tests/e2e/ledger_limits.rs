@@ -59,3 +59,16 @@ async fn an_account_that_has_just_spent_its_gas_is_funded_again() {
     // No transfer from itself can raise an account's balance.
     assert!(top_up(&spender, &accounts, ether + U256::ONE).await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_says_why_it_cannot_start_on_a_ledger_that_refuses_all_receipts() {
+    let net =
+        TestNet::start(Options { operators: 1, operator_quorum: 1, gateways: 1, ..Options::small() }).await;
+    let broken = proxy::start(net.rpc().clone(), |method, _| match method.ends_with("Receipts") {
+        true => Handling::Fail(-32603, "the store is broken"),
+        false => Handling::Forward,
+    });
+    let up = format!("up --foreground --dir other --funder funder.key --ledger {}", broken.await.url());
+    let ran = veilpay(net.plan().dir(), &up).await;
+    assert!(ran.code != 0 && ran.stderr.lines().last().unwrap().contains("the store is broken"), "{ran:?}");
+}

@@ -1,14 +1,15 @@
 //! Keeps track of the ledger's head and finalized block.
 //!
 //! Tips are always read over HTTP. A `newHeads` subscription only says when to read them, so one that is
-//! missing or has silently died costs a polling interval and nothing else.
+//! missing or has silently died costs a polling interval and nothing else. While it works, polling begins only when
+//! the next block is overdue.
 
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
 use serde_json::json;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_tungstenite::tungstenite::Message;
 use tracing::{debug, info, warn};
 
@@ -39,7 +40,10 @@ pub(super) async fn watch_tips(rpc: &Rpc, tips: &watch::Sender<Option<Tips>>) {
 
 async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) {
     let (mut pause, mut is_reachable, mut moved_at) = (POLL_INTERVAL, true, Instant::now());
-    let mut warned_at = None;
+    let (mut warned_at, mut was_announced) = (None, false);
+    // The shorter of the last two, since one may have been an outage.
+    let mut block_gaps = [Duration::ZERO; 2];
+    let mut next_block_due = moved_at;
     loop {
         pause = (pause * 2).min(POLL_INTERVAL);
         let leave = rpc.leaver();
@@ -61,6 +65,12 @@ async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) 
                 if before != Some(now) {
                     let only_head_moved = before.is_some_and(|before| before.finalized == now.finalized);
                     pause = if only_head_moved { FIRST_RECHECK } else { POLL_INTERVAL };
+                    if before.is_some_and(|before| before.head != now.head) {
+                        block_gaps = [block_gaps[1], moved_at.elapsed()];
+                        let gap =
+                            if was_announced { block_gaps[0].min(block_gaps[1]) } else { Duration::ZERO };
+                        next_block_due = Instant::now() + gap;
+                    }
                     tips.send_replace(Some(now));
                     moved_at = Instant::now();
                 }
@@ -72,7 +82,11 @@ async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) 
             leave();
             moved_at = Instant::now();
         }
-        let _ = timeout(pause, new_head.notified()).await;
+        let from = if pause == POLL_INTERVAL { next_block_due.max(Instant::now()) } else { Instant::now() };
+        was_announced = timeout_at(from + pause, new_head.notified()).await.is_ok();
+        if was_announced {
+            next_block_due = Instant::now();
+        }
     }
 }
 

@@ -2,8 +2,6 @@
 
 use std::sync::atomic::Ordering;
 
-use alloy_consensus::ReceiptEnvelope;
-use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Log, U64, U128, U256};
 use alloy_sol_types::SolCall;
 use futures::future::try_join_all;
@@ -12,7 +10,7 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use super::{Header, Rpc, RpcError, off_thread, until_found};
-use crate::receipts::Receipts;
+use crate::receipts::{JsonReceipt, Receipts};
 
 /// Which state of the ledger a call reads. There is no height, since a stale backend may have another block there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,16 +118,20 @@ impl Rpc {
         let mut is_refused_for_good = false;
         if self.endpoint.has_raw_receipts.load(Ordering::Relaxed) {
             match until_found(|| self.request::<Vec<Bytes>>("debug_getRawReceipts", params.clone())).await {
-                Ok(raw) => return off_thread(move || Receipts::checked(raw, root)).await,
+                Ok(raw) => match off_thread(move || Receipts::checked(raw, root)).await {
+                    Ok(receipts) => return Ok(receipts),
+                    // Some clients wrap them in another encoding.
+                    Err(_) => is_refused_for_good = true,
+                },
                 Err(error @ RpcError::Rejected(_)) => is_refused_for_good = !error.is_transient(),
                 Err(error) => return Err(error),
             }
         }
-        let receipts: Vec<ReceiptEnvelope> =
+        let receipts: Vec<JsonReceipt> =
             until_found(|| self.request("eth_getBlockReceipts", params.clone())).await?;
-        let encode = |receipt: &ReceiptEnvelope| receipt.encoded_2718().into();
         let receipts =
-            off_thread(move || Receipts::checked(receipts.iter().map(encode).collect(), root)).await?;
+            off_thread(move || Receipts::checked(receipts.iter().map(JsonReceipt::encode).collect(), root))
+                .await?;
         // Only now is it clear that the refusal was of the method, and not of a block that has gone.
         if is_refused_for_good {
             self.endpoint.has_raw_receipts.store(false, Ordering::Relaxed);

@@ -12,8 +12,6 @@ use super::{Rpc, RpcError, Tag, until_found};
 use crate::finality::{Backends, Link};
 
 const BY_NUMBER: &str = "eth_getBlockByNumber";
-/// Hosted endpoints refuse longer batches.
-const HEADERS_PER_BATCH: usize = 100;
 
 /// The parts of a block that come without its receipts.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -181,12 +179,8 @@ impl Backends for Calls<'_> {
 
     async fn at_heights(&self, numbers: RangeInclusive<u64>) -> Result<Vec<Link>, RpcError> {
         let params: Vec<_> = numbers.map(|number| json!([U64::from(number), false])).collect();
-        let mut links = Vec::new();
-        for params in params.chunks(HEADERS_PER_BATCH) {
-            let headers = self.0.batch::<Header>(BY_NUMBER, params.to_vec()).await?;
-            links.extend(headers.iter().flatten().map(Header::link));
-        }
-        Ok(links)
+        let headers = self.0.batch::<Header>(BY_NUMBER, params).await?;
+        Ok(headers.iter().flatten().map(Header::link).collect())
     }
 
     async fn by_hash(&self, hash: B256) -> Result<Link, RpcError> {

@@ -24,6 +24,7 @@ pub use eth::Tag;
 use headers::Furthest;
 pub use headers::Header;
 use in_flight::InFlight;
+pub use replicas::without_logins;
 use replicas::{Heard, Replicas};
 
 use crate::{FinalHashes, MAX_FORK_BLOCKS};
@@ -34,6 +35,8 @@ const MIN_PATIENCE: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a silent cut each pooled connection costs a read its patience, so none is kept for long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Erigon and hosted endpoints refuse longer batches.
+const MAX_BATCH_CALLS: usize = 100;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// Longer replies are parsed on a blocking thread, so that a full block never stalls the runtime.
 const INLINE_PARSE_BYTES: usize = 16 << 10;
@@ -162,10 +165,19 @@ impl Rpc {
     where
         T: DeserializeOwned + Send + 'static,
     {
+        let mut params = params.into_iter();
+        let parts = std::iter::from_fn(|| {
+            Some(params.by_ref().take(MAX_BATCH_CALLS).collect::<Vec<_>>()).filter(|part| !part.is_empty())
+        });
+        let parts: Vec<_> = parts.map(|part| self.short_batch(method, part)).collect();
+        Ok(futures::future::try_join_all(parts).await?.into_iter().flatten().collect())
+    }
+
+    async fn short_batch<T>(&self, method: &str, params: Vec<Value>) -> Result<Vec<Option<T>>, RpcError>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
         let count = params.len();
-        if count == 0 {
-            return Ok(Vec::new());
-        }
         let calls = params.into_iter().enumerate().map(|(id, params)| message(id, method, params)).collect();
         let mut replies: Vec<Envelope<T>> = self.post(method, &Value::Array(calls)).await?;
         replies.sort_by_key(|reply| reply.id);

@@ -30,7 +30,8 @@ impl Replicas {
     /// From one URL, or several with commas between them.
     pub fn parse(list: &str) -> Result<Self, RpcError> {
         let parse = |url: &str| {
-            Url::parse(url).map_err(|error| RpcError::Unreachable(format!("bad URL {url}: {error}")))
+            Url::parse(url)
+                .map_err(|error| RpcError::Unreachable(format!("bad URL {}: {error}", without_logins(url))))
         };
         let urls = list.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
         let mut with_login = urls.iter().filter(|url| !url.username().is_empty() || url.password().is_some());
@@ -55,6 +56,15 @@ impl Replicas {
     fn leave(&self, index: usize) {
         self.current.compare_exchange(index % self.len(), (index + 1) % self.len(), Relaxed, Relaxed).ok();
     }
+}
+
+/// A list of URLs as it may be shown. It works on the text, since a URL that does not parse is shown too.
+pub fn without_logins(urls: &str) -> String {
+    let shown = |url: &str| match url.split_once("://").zip(url.rsplit_once('@')) {
+        Some(((scheme, _), (_, host))) => format!("{scheme}://{host}"),
+        None => url.into(),
+    };
+    urls.split(',').map(shown).collect::<Vec<_>>().join(",")
 }
 
 /// A reply that has begun to arrive.
@@ -198,4 +208,15 @@ fn asks_for_the_present(call: &Value) -> bool {
     let names_a_hash = [0, 1].iter().any(|&at| call["params"][at]["blockHash"].is_string());
     let method = call["method"].as_str().unwrap_or_default();
     method.starts_with("eth_") && !timeless.contains(&method) && !names_a_hash
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_password_is_shown() {
+        assert_eq!(without_logins("https://me:p@ss@a:1/x,http://b"), "https://a:1/x,http://b");
+        assert!(!Rpc::new("https://me:hunter2@a:999999").unwrap_err().to_string().contains("hunter2"));
+    }
 }

@@ -61,7 +61,8 @@ impl Account {
         tx: &Tx,
         status: &watch::Sender<Status>,
     ) -> Result<(), SendError> {
-        let market = shared.market();
+        let mut market = shared.market();
+        market.priority_fee_wei = market.priority_fee_wei.max(tx.least_tip_wei);
         market.check()?;
         let rpc = &shared.rpc;
         let mut next = self.next.lock().await;
@@ -109,7 +110,7 @@ impl Account {
         tx: &Tx,
         market: Market,
     ) -> Result<Fees, SendError> {
-        let full_cost_wei = tx.max_cost_wei(market.fees());
+        let full_cost_wei = tx.max_cost_wei(market.fees_for(tx.gas_limit()));
         let mut balance_wei = funds_wei.unwrap_or_default();
         // The latest balance takes one call, but may be a stale backend's.
         for tag in [Tag::Latest, Tag::Head] {
@@ -117,7 +118,8 @@ impl Account {
                 balance_wei = rpc.balance(self.address(), tag).await?;
             }
         }
-        let fees = if balance_wei >= full_cost_wei { market.fees() } else { market.without_tip().fees() };
+        let fees =
+            if balance_wei >= full_cost_wei { market } else { market.without_tip() }.fees_for(tx.gas_limit());
         let cost_wei = tx.max_cost_wei(fees);
         let left_wei = balance_wei.checked_sub(cost_wei);
         *funds_wei = Some(left_wei.ok_or(SendError::InsufficientFunds { balance_wei, cost_wei })?);

@@ -11,6 +11,8 @@ pub const DEFAULT_MAX_FEE_GWEI: u64 = 200;
 /// An endpoint suggests the tip that recent blocks paid, which one transfer of a stranger can set. So a suggestion
 /// is followed only up to this part of the cap, until the transaction is [held up](Market::after).
 const CAP_PER_TIP: u128 = 20;
+/// By default geth refuses a transaction whose gas may cost more than one ether.
+const GETH_FEE_CAP_WEI: u128 = 10u128.pow(18);
 const WEI_PER_GWEI: u128 = 1_000_000_000;
 
 static MAX_FEE_GWEI: AtomicU64 = AtomicU64::new(DEFAULT_MAX_FEE_GWEI);
@@ -44,6 +46,14 @@ impl Market {
     pub fn fees(self) -> Fees {
         let priority_wei = self.tip_wei();
         self.offer(Fees { max_wei: self.base_fee_wei * BASE_FEE_HEADROOM + priority_wei, priority_wei })
+    }
+
+    /// With less headroom, if that keeps a large transaction within what geth accepts.
+    pub fn fees_for(self, gas_limit: u64) -> Fees {
+        let fees = self.fees();
+        let lean =
+            Fees { max_wei: fees.max_wei.min(GETH_FEE_CAP_WEI / u128::from(gas_limit.max(1))), ..fees };
+        if self.has_outgrown(lean) || lean.max_wei < lean.priority_wei { fees } else { lean }
     }
 
     /// A stranger can move the suggested tip, so an account that cannot afford it goes by this market.
@@ -146,6 +156,17 @@ mod tests {
             let most_wei =
                 if base_fee_wei < 80 * WEI_PER_GWEI { 10 * WEI_PER_GWEI } else { base_fee_wei * 3 / 2 };
             assert!(paid_wei <= most_wei, "{fees:?} at {base_fee_wei}");
+        }
+    }
+
+    #[test]
+    fn a_full_batch_stays_within_geths_cap_for_as_long_as_that_can_pay_for_the_next_block() {
+        for base_fee_wei in (0..=52).map(|gwei| gwei * WEI_PER_GWEI) {
+            let market =
+                Market { base_fee_wei, priority_fee_wei: WEI_PER_GWEI, max_fee_gwei: 200, tip_doublings: 0 };
+            let fees = market.fees_for(1 << 24);
+            assert!(fees.max_wei << 24 <= 10u128.pow(18) && !market.has_outgrown(fees), "{fees:?}");
+            assert_eq!(market.fees_for(100_000), market.fees());
         }
     }
 

@@ -76,6 +76,8 @@ impl Account {
                 None if may_be_missing => self.fill(shared, nonce, bid, None).await?,
                 Some((true, fees, rejections)) => {
                     let must_outbid = bumps > 0 && rejections > 0 && fees.max_wei < bid.max_wei;
+                    let gas_limit = shared.outbox.lock().get(slot).map(|entry| entry.tx.gas_limit());
+                    let bid = gas_limit.filter(|_| bumps == 0).map_or(bid, |gas| market.fees_for(gas));
                     let must_raise = market.has_outgrown(fees) || must_outbid;
                     let raised = market.replacing(fees, bid).filter(|_| must_raise);
                     if let Some(fees) = raised {

@@ -20,6 +20,7 @@ pub struct Tx {
     pub(super) gas: Option<u64>,
     pub(super) spare_gas: u64,
     pub(super) nonce: Option<u64>,
+    pub(super) least_tip_wei: u128,
     pub(super) is_once: bool,
     pub(super) is_probe: bool,
     pub(super) has_known_widths: bool,
@@ -94,9 +95,15 @@ impl Tx {
         Self { nonce: Some(nonce), ..self }
     }
 
-    /// Does nothing but use up a nonce.
+    /// Offers this tip even while the ledger suggests less.
+    pub fn tip_at_least(self, least_tip_wei: u128) -> Self {
+        Self { least_tip_wei, ..self }
+    }
+
+    /// Does nothing but use up a nonce. It goes to an address that nobody holds, since the account itself may have
+    /// been given code (EIP-7702), which would run.
     pub fn filler(account: Address) -> Self {
-        Self::transfer(account, U256::ZERO).gas(TRANSFER_GAS)
+        Self::transfer(Address::from_word(alloy_primitives::keccak256(account)), U256::ZERO).gas(TRANSFER_GAS)
     }
 
     /// The object that `eth_call` and `eth_estimateGas` take.
@@ -113,7 +120,7 @@ impl Tx {
         (U256::from(self.gas_limit()) * U256::from(fees.max_wei)).saturating_add(self.value_wei)
     }
 
-    fn gas_limit(&self) -> u64 {
+    pub(super) fn gas_limit(&self) -> u64 {
         self.gas.expect("the sender sets a gas limit before it signs")
     }
 

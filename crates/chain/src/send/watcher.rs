@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256};
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ use crate::{FollowError, Header, Linked, Rpc, RpcError, Start, Updates};
 
 const PRIORITY_FEE_REFRESH_BLOCKS: u64 = 64;
 const CONCURRENT_REPAIRS: usize = 16;
+const BLINDED_AFTER: Duration = Duration::from_secs(15);
 
 /// One view of the chain that any number of [`Sender`](super::Sender)s share. It stops with its last user.
 #[derive(Clone)]
@@ -30,6 +32,9 @@ pub(super) struct Shared {
     pub chain_id: u64,
     market: Mutex<Market>,
     halted: SetOnce<FollowError>,
+    /// Since when the receipts of each block have been refused. Any that arrive clear it.
+    refused_since: Mutex<HashMap<B256, Instant>>,
+    blinded: SetOnce<RpcError>,
 }
 
 /// A block with the receipts of our own transactions.
@@ -65,6 +70,8 @@ impl Watcher {
             repairs: Semaphore::new(CONCURRENT_REPAIRS),
             chain_id,
             halted: SetOnce::new(),
+            refused_since: Mutex::default(),
+            blinded: SetOnce::new(),
             market: Mutex::new(Market {
                 base_fee_wei: head.base_fee_per_gas.into(),
                 priority_fee_wei,
@@ -84,6 +91,12 @@ impl Watcher {
         &self.0.rpc
     }
 
+    /// Returns the error with which the ledger has long refused a block's receipts. The watcher goes on asking, but
+    /// until it has them it learns the outcome of no transaction.
+    pub async fn blinded(&self) -> RpcError {
+        self.0.blinded.wait().await.clone()
+    }
+
     /// Returns if the ledger breaks finality, after which nothing is sent any more.
     pub async fn halted(&self) -> FollowError {
         self.0.halted.wait().await.clone()
@@ -93,6 +106,18 @@ impl Watcher {
 impl Shared {
     pub fn market(&self) -> Market {
         *self.market.lock()
+    }
+
+    fn note_receipts(&self, header: &Header, failure: Option<&RpcError>) {
+        let mut refused_since = self.refused_since.lock();
+        let Some(error) = failure.filter(|it| !matches!(it, RpcError::Unreachable(_) | RpcError::TimedOut))
+        else {
+            return refused_since.clear();
+        };
+        let since = refused_since.entry(header.hash).or_insert_with(Instant::now);
+        if since.elapsed() >= BLINDED_AFTER && self.blinded.set(error.clone()).is_ok() {
+            tracing::error!(block = header.number, %error, "the ledger keeps refusing a block's receipts");
+        }
     }
 
     /// If the ledger does not answer, the last value has to do.
@@ -112,10 +137,9 @@ async fn load(shared: Weak<Shared>, rpc: Rpc, header: Header) -> Result<OurBlock
     };
     let mut receipts = Vec::new();
     if nonces.iter().any(Option::is_some) {
-        let mut gas_before = 0;
-        for ((receipt, nonce), &transaction) in
-            rpc.receipts(&header).await?.iter().zip(nonces).zip(&header.transactions)
-        {
+        let (all, mut gas_before) = (rpc.receipts(&header).await, 0);
+        shared.upgrade().inspect(|shared| shared.note_receipts(&header, all.as_ref().err()));
+        for ((receipt, nonce), &transaction) in all?.iter().zip(nonces).zip(&header.transactions) {
             let receipt = receipt?;
             let gas_used = receipt.cumulative_gas.saturating_sub(gas_before);
             gas_before = receipt.cumulative_gas;

@@ -5,6 +5,7 @@ mod connections;
 mod failing_over;
 mod following;
 mod harness;
+mod other_clients;
 mod proxy;
 mod recovering;
 mod restored;

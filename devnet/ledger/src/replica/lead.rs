@@ -57,6 +57,13 @@ impl Replica {
         let deposed = metrics.wait_until(|now| {
             now.vote != vote || now.last_quorum_acked.is_some_and(|at| at.elapsed() > CUT_OFF_AFTER)
         });
+        // An engine that waits for a frozen disk to save a new vote reports nothing.
+        let outvoted = async {
+            while self.term() <= vote.leader_id.term {
+                sleep(5 * RETRY_PAUSE).await;
+            }
+        };
+        let deposed = async { tokio::select! { _ = deposed => {}, () = outvoted => {} } };
         tokio::select! {
             ended = &mut producer => ended??,
             _ = deposed => {

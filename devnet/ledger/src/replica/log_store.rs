@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 
+use super::election_pause::ElectionPause;
 use super::log_files::{Change, HardState, LogFiles};
 use super::types::{Entry, LogId, Proposal, Snapshot, Types, Vote};
 use crate::chain::Chain;
@@ -41,6 +42,7 @@ pub struct LogStore {
     memory: Arc<Mutex<Memory>>,
     /// Bounded by the engine, which sends little more until it hears that the last was written.
     writes: mpsc::UnboundedSender<Write>,
+    pub election_pause: ElectionPause,
 }
 
 pub struct LogWriter {
@@ -66,7 +68,11 @@ impl LogStore {
     pub fn open(folder: &Path, genesis: B256) -> io::Result<(Self, LogWriter)> {
         let (files, state, entries) = LogFiles::open(folder, genesis)?;
         let (sender, writes) = mpsc::unbounded_channel();
-        let store = Self { memory: Arc::new(Mutex::new(Memory { state, entries })), writes: sender };
+        let store = Self {
+            memory: Arc::new(Mutex::new(Memory { state, entries })),
+            writes: sender,
+            election_pause: ElectionPause::default(),
+        };
         Ok((store, LogWriter { files: Arc::new(files), writes }))
     }
 
@@ -171,6 +177,7 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let _saving = self.election_pause.while_saving_a_vote();
         self.change_durably(|Memory { state, .. }| {
             state.vote = *vote;
             vec![Change::State(*state)]

@@ -4,6 +4,7 @@
 //! chain until a majority has it on disk, so a change of leader never replaces one.
 
 mod copies;
+mod election_pause;
 mod forward;
 mod lead;
 mod log_files;
@@ -155,6 +156,9 @@ impl Replica {
     pub async fn run(self: Arc<Self>, node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
         let logs = self.rejoin().await?;
         *self.heard_of.lock() = Some(logs);
+        for peer in self.peers.0.clone() {
+            tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(peer.try_a_large_call()));
+        }
         // The engine takes it for granted that the block log has all that its snapshot covers.
         self.recover_through(self.store.state().snapshot.head_sequence).await;
         self.start_over_if_all_entries_are_lost(logs).await?;
@@ -180,6 +184,7 @@ impl Replica {
         };
         tokio::select! {
             ended = watch_engine => ended,
+            ended = self.store.election_pause.watch(|| self.campaign_if_eligible(raft)) => ended,
             ended = self.keep_asking(raft) => ended,
             ended = self.fetch_forgotten_blocks() => ended,
             ended = self.lead(&node, interval) => ended,

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
@@ -14,7 +15,7 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
-use reqwest::{Client, Url};
+use reqwest::{Client, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Semaphore};
@@ -34,6 +35,8 @@ pub const BULKY: Duration = Duration::from_secs(5);
 const OVERDUE: Duration = Duration::from_millis(200);
 /// The silence that then follows lasts long enough for the others to elect a new one.
 const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(3 * super::ELECTION_TIMEOUT_MS.1);
+/// Just above what nginx takes by default.
+const TRIAL_BYTES: usize = (1 << 20) + 1;
 const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
 /// Of each kind that clients cause.
 const MAX_CALLS_IN_FLIGHT: usize = 64;
@@ -91,6 +94,8 @@ pub struct Peer {
     /// For the replicas' own calls, which are few.
     client: Client,
     for_clients: Arc<ClientTraffic>,
+    /// The size of the last call that was too large, whose repeats are not reported.
+    refused_bytes: Arc<AtomicUsize>,
 }
 
 /// Calls that are made on behalf of clients, each of which holds a connection. They have a pool of their own, so that
@@ -116,6 +121,7 @@ impl Peer {
             seat,
             url: url.join(PATH)?,
             silence: Arc::default(),
+            refused_bytes: Arc::default(),
             reach,
             inbox,
             secret,
@@ -136,10 +142,32 @@ impl Peer {
             Request::Copy(..) => (client, Some(copies.acquire().await?)),
             _ => (&self.client, None),
         };
-        let body = postcard::to_stdvec(request)?;
+        Ok(postcard::from_bytes(&self.post(client, postcard::to_stdvec(request)?, patience).await?)?)
+    }
+
+    /// So that a proxy's limit on the size of a body is reported now, and not by the first large block.
+    pub async fn try_a_large_call(self) {
+        let Ok(mut ping) = postcard::to_stdvec(&Request::Ping) else { return };
+        ping.resize(TRIAL_BYTES, 0);
+        self.post(&self.client, ping, BULKY).await.ok();
+    }
+
+    async fn post(&self, client: &Client, body: Vec<u8>, patience: Duration) -> anyhow::Result<Bytes> {
+        let bytes = body.len();
         let timeout = patience + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S);
         let call = client.post(self.url.clone()).bearer_auth(self.secret).timeout(timeout).body(body);
-        Ok(postcard::from_bytes(&call.send().await?.error_for_status()?.bytes().await?)?)
+        let response = call.send().await?;
+        if response.status() == StatusCode::PAYLOAD_TOO_LARGE
+            && self.refused_bytes.swap(bytes, Relaxed) != bytes
+        {
+            tracing::error!(
+                url = %self.url,
+                bytes,
+                "a proxy before this replica refuses large calls (status 413), so a large block stops the chain; \
+                 lift its limit, in nginx with `client_max_body_size 0`"
+            );
+        }
+        Ok(response.error_for_status()?.bytes().await?)
     }
 
     async fn append(

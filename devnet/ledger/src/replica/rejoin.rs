@@ -157,6 +157,7 @@ impl Replica {
 
     pub(super) fn campaign_if_eligible(&self, raft: &Raft) {
         let (switches, is_eligible) = (raft.runtime_config(), self.may_elect(Some(self.store.last_log_id())));
+        let is_eligible = is_eligible && !self.store.election_pause.is_on();
         // Touching the switch wakes the engine, whose report would bring us here again.
         if switches.is_elect_enabled() != is_eligible {
             switches.elect(is_eligible);

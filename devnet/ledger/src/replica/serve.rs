@@ -65,7 +65,10 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         Request::PreVote(request) | Request::Vote(request) if !replica.may_elect(request.last_log_id) => {
             encode(VoteResponse::<super::Types>::new(replica.store.state().vote, None, false))
         }
-        Request::PreVote(request) => encode(replica.engine()?.pre_vote(request).await?),
+        Request::PreVote(request) => {
+            ensure!(!replica.store.election_pause.is_on(), "the last election may still succeed");
+            encode(replica.engine()?.pre_vote(request).await?)
+        }
         Request::Vote(request) => encode(replica.engine()?.vote(request).await?),
         Request::HandOver(request) => {
             // The engine would campaign even with elections turned off.

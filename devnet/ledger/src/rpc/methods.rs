@@ -19,6 +19,7 @@ use crate::limits::BLOCK_GAS;
 use crate::node::Node;
 use crate::producer::Inbox;
 use crate::replica::Replica;
+use crate::state::State;
 use crate::view::View;
 
 const MAX_FEE_HISTORY_BLOCKS: u64 = 1_024;
@@ -83,7 +84,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
         return found.finish();
     }
     let view = &*node.chain.view();
-    let account = || Ok::<_, RpcError>(tags::state(view, call.param(1)?)?.1.sender(call.param(0)?)?);
+    let account = || tags::sender(view, call.param(0)?, call.param(1)?);
     let named_block = || tags::block(view, call.param(0)?);
     match call.method.as_str() {
         "web3_clientVersion" => answer(concat!(env!("CARGO_PKG_NAME"), "/", env!("CARGO_PKG_VERSION"))),
@@ -99,7 +100,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
 
         "eth_getBalance" => answer(account()?.balance),
         "eth_getTransactionCount" => answer(U64::from(account()?.nonce)),
-        "eth_getCode" => answer(tags::state(view, call.param(1)?)?.1.code(account()?.code_hash)?),
+        "eth_getCode" => answer(State::latest(view).code(account()?.code_hash)?),
         "eth_getStorageAt" => {
             let value: U256 = tags::state(view, call.param(2)?)?.1.slot(call.param(0)?, call.param(1)?)?;
             answer(B256::from(value))

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::Address;
 
 use super::error::RpcError;
 use crate::block::Block;
-use crate::state::State;
+use crate::state::{Account, State};
 use crate::view::View;
 
 /// The open block is private to the producer, so `pending` is `latest`.
@@ -33,6 +34,15 @@ pub fn state(view: &View, id: Option<BlockId>) -> Result<(&Block, State<'_>), Rp
     let number = number.ok_or_else(RpcError::unknown_block)?;
     let found = view.recent_block(number).map(Arc::as_ref).zip(State::after(view, number));
     found.ok_or_else(|| RpcError::not_found(format!("state is kept only from block {} on", view.indexed())))
+}
+
+/// An account, which is known for more blocks than the rest of the state.
+pub fn sender(view: &View, address: Address, id: Option<BlockId>) -> Result<Account, RpcError> {
+    let older = number(view, id.unwrap_or_default())?.map(|number| view.older_sender(address, number));
+    match older.transpose()?.flatten() {
+        Some(account) => Ok(account),
+        None => Ok(state(view, id)?.1.sender(address)?),
+    }
 }
 
 fn number(view: &View, id: BlockId) -> Result<Option<u64>, RpcError> {

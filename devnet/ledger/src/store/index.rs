@@ -25,7 +25,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::known_slots::KnownSlots;
 use super::log::Salt;
 use super::{Location, StoreError};
+use crate::account_history::Overwritten;
 use crate::block::Block;
+use crate::nonce_floor;
 use crate::state::Account;
 
 const CACHE_BYTES: u64 = 1 << 30;
@@ -148,7 +150,7 @@ impl Index {
         }
     }
 
-    pub fn apply(&self, block: &Block) -> Result<(), StoreError> {
+    pub fn apply(&self, block: &Block) -> Result<Overwritten, StoreError> {
         let location = block.location.get().ok_or_else(|| StoreError::corrupt("block is not in the log"))?;
         let number = block.number();
         let mut rows = vec![
@@ -170,6 +172,11 @@ impl Index {
         }
 
         let before = self.snapshot();
+        let accounts = block.state.accounts.keys().map(|&address| Ok((address, before.account(address)?)));
+        let overwritten = Overwritten {
+            accounts: accounts.collect::<Result<_, StoreError>>()?,
+            nonce_floor: before.slot(nonce_floor::SLOT.0, nonce_floor::SLOT.1)?.saturating_to(),
+        };
         let mut sum: u64 = before
             .get(Table::Checksum, &[])?
             .ok_or_else(|| StoreError::corrupt("the index has no checksum"))?;
@@ -185,7 +192,8 @@ impl Index {
 
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         rows.into_iter().for_each(|(key, value)| batch.insert(&self.keyspace, key, value));
-        Ok(batch.commit()?)
+        batch.commit()?;
+        Ok(overwritten)
     }
 }
 

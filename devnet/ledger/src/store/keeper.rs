@@ -106,7 +106,7 @@ pub async fn keep_indexed(chain: Chain, index: Index, args: Args) -> anyhow::Res
         let (chain, index) = (chain.clone(), index.clone());
         let apply = move || {
             let Some(block) = block else { return Ok(()) };
-            index.apply(&block).map(|()| chain.update(|view| view.mark_indexed(index.snapshot())))
+            index.apply(&block).map(|old| chain.update(|view| view.mark_indexed(index.snapshot(), old)))
         };
         match spawn_blocking(apply).await? {
             Err(error) if args.replicas.is_empty() => {

@@ -149,8 +149,8 @@ fn adopt(view: &mut View, index: &Index, block: Arc<Block>) -> anyhow::Result<()
     view.extend(vec![block.clone()]).context("replaying the block log")?;
     view.mark_written(&block);
     while let Some(old) = view.next_to_index().cloned() {
-        index.apply(&old)?;
-        view.mark_indexed(index.snapshot());
+        let overwritten = index.apply(&old)?;
+        view.mark_indexed(index.snapshot(), overwritten);
     }
     Ok(())
 }

@@ -1,6 +1,8 @@
 //! The node as its clients see it: over its ports, and across crashes.
 
 #[cfg(target_os = "linux")]
+mod bad_disks;
+#[cfg(target_os = "linux")]
 mod clocks;
 mod crowding;
 mod damage;
@@ -18,4 +20,5 @@ mod replicas;
 mod rpc;
 mod stuffing;
 mod tools;
+mod wallets;
 mod witness;

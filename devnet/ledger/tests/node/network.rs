@@ -43,6 +43,14 @@ impl Network {
         Self::launch(site, false).await
     }
 
+    /// `library` is `frozen_disk` or `slow_disk`.
+    #[cfg(target_os = "linux")]
+    pub async fn with_disks_from(library: &str) -> Self {
+        let site = Site::new();
+        site.build_library(library);
+        Self::launch(site, false).await
+    }
+
     /// With links too.
     pub async fn with_clocks_that_can_be_fast() -> Self {
         let site = Site::new();
@@ -82,9 +90,12 @@ impl Network {
             self.block_ms.to_string(),
         ];
         let mut command = limitable();
-        for (library, variable, flag) in
-            [("hung_disk.so", "HUNG_DISK", "hung"), ("fast_clock.so", "FAST_CLOCK", "fast")]
-        {
+        for (library, variable, flag) in [
+            ("hung_disk.so", "HUNG_DISK", "hung"),
+            ("frozen_disk.so", "HUNG_DISK", "hung"),
+            ("slow_disk.so", "SLOW_DISK", "slow"),
+            ("fast_clock.so", "FAST_CLOCK", "fast"),
+        ] {
             if self.site.path(library).exists() {
                 command.env("LD_PRELOAD", self.site.path(library));
                 command.env(variable, self.site.path(&format!("{flag}{seat}")));

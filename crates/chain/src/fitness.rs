@@ -1,0 +1,38 @@
+//! Finds out, before anything is deployed, whether a chain can host Veilpay.
+
+use alloy_primitives::{Bytes, U256, bytes};
+use serde_json::json;
+
+use crate::{Rpc, RpcError, Tag};
+
+/// A constructor that reads transient storage, and returns `block.number`.
+const PROBE: Bytes = bytes!("5f5c50435f5260205ff3");
+
+/// What a ledger lacks.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("this ledger cannot host Veilpay, which needs {need}: {found}")]
+pub struct Unfit {
+    need: &'static str,
+    found: String,
+}
+
+/// Fails only on the ledger's own word. One that is down or busy passes, and fails whatever is tried next.
+pub async fn check_fitness(rpc: &Rpc) -> Result<(), Unfit> {
+    let judge = |need, error: RpcError| match error.is_transient() {
+        true => Ok(()),
+        false => Err(Unfit { need, found: error.to_string() }),
+    };
+    let Ok(head) = rpc.header(Tag::Head).await else { return Ok(()) };
+    if let Err(error) = rpc.header(Tag::Finalized).await {
+        return judge("the `finalized` tag", error);
+    }
+    match rpc.read_state::<U256>("eth_call", json!({ "data": PROBE }), head.tag()).await {
+        Ok(number) if number == U256::from(head.number) => Ok(()),
+        // As on Arbitrum. Contracts store it as the height at which clients then look for their logs.
+        Ok(number) => Err(Unfit {
+            need: "contracts to see the chain's own height",
+            found: format!("in block {}, `block.number` is {number}", head.number),
+        }),
+        Err(error) => judge("Cancun's EVM, and calls at a block's hash", error),
+    }
+}
