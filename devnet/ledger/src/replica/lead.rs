@@ -63,7 +63,9 @@ impl Replica {
                 sleep(5 * RETRY_PAUSE).await;
             }
         };
-        let deposed = async { tokio::select! { _ = deposed => {}, () = outvoted => {} } };
+        let deposed = async {
+            tokio::select! { _ = deposed => {}, () = outvoted => {} }
+        };
         tokio::select! {
             ended = &mut producer => ended??,
             _ = deposed => {

@@ -1,0 +1,71 @@
+//! The timed part: every worker is paid once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use veilpay_payroll::contract::{self, Payroll};
+
+use crate::firms::{Batch, noise};
+use crate::followers::Followers;
+
+/// Flat out, so many payments wait at once: more than two blocks hold.
+const IN_FLIGHT: usize = 40_000;
+
+pub struct Outcome {
+    pub payments: usize,
+    pub payments_per_s: f64,
+    /// For each payment, from when it was due until its block appeared.
+    pub waits_s: Vec<f64>,
+    pub gas: u64,
+}
+
+/// With a `rate`, each batch is due at its time, whatever became of those before. Fails unless everyone is paid.
+pub async fn pay(
+    batches: Vec<Batch>,
+    rate: Option<f64>,
+    tip_wei: u128,
+    followers: &Followers,
+) -> Result<Outcome> {
+    let in_flight = Arc::new(Semaphore::new(rate.map_or(IN_FLIGHT, |_| Semaphore::MAX_PERMITS)));
+    let (start, mut payments, mut tasks) = (Instant::now(), 0, JoinSet::new());
+    for Batch { employer, payroll, workers } in batches {
+        let permit = in_flight.clone().acquire_many_owned(workers.len() as u32).await?;
+        let due =
+            rate.map_or_else(Instant::now, |rate| start + Duration::from_secs_f64(payments as f64 / rate));
+        if due > Instant::now() {
+            sleep_until(due).await;
+        }
+        payments += workers.len();
+        tasks.spawn(async move {
+            let tx = contract::pay(payroll, 1, workers.iter().map(|&worker| (worker, noise())));
+            let receipt = employer.send(tx.tip_at_least(tip_wei)).await?.included().await?;
+            drop(permit);
+            let paid = contract::events::<Payroll::Paid>(payroll, &receipt.logs).map(|paid| paid.worker);
+            ensure!(
+                paid.eq(workers.iter().copied()),
+                "{} paid other workers than it named",
+                receipt.transaction
+            );
+            Ok((receipt.block.number, due, workers.len(), receipt.gas_used))
+        });
+    }
+
+    let mut landed = tasks.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+    landed.sort_unstable();
+    let mut waits_s = Vec::with_capacity(payments);
+    for &(height, due, count, _) in &landed {
+        waits_s.extend(std::iter::repeat_n((followers.seen_at(height).await? - due).as_secs_f64(), count));
+    }
+    // The first and the last block had only a part of their interval.
+    let (first, last) =
+        landed.first().zip(landed.last()).map(|(one, other)| (one.0, other.0)).context("no load")?;
+    ensure!(last > first + 1, "the run is too short to have a rate");
+    let whole: usize = landed.iter().filter(|it| first < it.0 && it.0 < last).map(|it| it.2).sum();
+    let took = followers.seen_at(last - 1).await? - followers.seen_at(first).await?;
+    let gas = landed.iter().map(|it| it.3).sum();
+    Ok(Outcome { payments, payments_per_s: whole as f64 / took.as_secs_f64(), waits_s, gas })
+}
