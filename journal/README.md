@@ -25,6 +25,14 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`abandoned-monthly-file`](bugs/abandoned-monthly-file.md) | The usual monthly file hides the warning about an abandoned run. | Y6 | Fixed |
 | [`only-20-named`](bugs/only-20-named.md) | After an abandoned run, the clerk cannot learn who was paid. | Y6 | Fixed |
 | [`year-inside-run`](bugs/year-inside-run.md) | The rest of a run is booked in another tax year, or at other rates. | Y10, Y23 | Fixed |
+| [`columns-dropped`](bugs/columns-dropped.md) | Columns that hold money are ignored without a word. | Y2 | Fixed |
+| [`second-salary`](bugs/second-salary.md) | A correction pays the whole salary again. | Y4 | Fixed |
+| [`month-paid-twice`](bugs/month-paid-twice.md) | Each spelling of a month pays it once more. | Y4 | Fixed |
+| [`staff-left-out`](bugs/staff-left-out.md) | Staff who are missing from a pay file are never named. | Y2 | Fixed |
+| [`wrong-tax-year`](bugs/wrong-tax-year.md) | Pay for January is booked in the year before. | Y23 | Fixed |
+| [`paid-from-nothing`](bugs/paid-from-nothing.md) | A run is "Paid" from an empty treasury. | Y11 | Fixed |
+| [`pay-to-nobody`](bugs/pay-to-nobody.md) | An address without a key can be hired and paid. | Y18 | Fixed |
+| [`split-amount`](bugs/split-amount.md) | An unquoted 1,250.50 pays a bonus of 1. | Y2 | Fixed |
 | [`negative-net`](bugs/negative-net.md) | Another client can make a net pay negative, and erase a debt. | Y14, Y15 | Fixed |
 | [`hire-undoes-dismissal`](bugs/hire-undoes-dismissal.md) | A repeated `hire` takes back a worker who is dismissed meanwhile. | Y17 | Fixed |
 | [`hire-file-left-open`](bugs/hire-file-left-open.md) | The page takes back a worker who is dismissed while a hire file lies open, and says that nothing changed. | Y17 | Fixed |
@@ -348,6 +356,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [What was admitted or suspected, and had no test](admitted-and-suspected.md) | 2027-01-05 | |
 | [Checking the ported tests](checking-the-ported-tests.md) | 2027-01-05 | |
 | [First use](first-use.md) | 2027-01-04 | |
+| [Reviewing a run before it is sent](reviewing-a-run.md) | 2027-01-08 | |
 | [The second review](second-review.md) | 2027-01-04 | |
 | [The third review](third-review.md) | 2027-01-05 | |
 | [Damaging the ledger's files at random](damaging-the-ledgers-files.md) | 2027-01-05 | |

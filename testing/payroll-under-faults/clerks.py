@@ -59,6 +59,7 @@ class RashOffice(Office):
                 file = self.write(dice, ["address,bonus,name", *map(",".join, rows)])
                 probe = {"firm": firm.index, "doubt": doubt, "tries": []}
                 words = ["payroll", "pay", file, "--run", firm.run + 1000, "--again", "--payroll", firm.address]
+                words += ["--period", "2024-01", "--yes"]
                 self.try_once(probe, [*words, "--key", self.keys[firm.employer], "--network", self.network_file], 40, None)
                 self.record["doubtful_files"].append(probe)
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use veilpay_client::Client;
 use veilpay_localnet::Localnet;
 use veilpay_node::{identity_file, whole_file};
-use veilpay_payroll::{Cents, Employer, Worker, contract::Rates, sheet};
+use veilpay_payroll::{Cents, Employer, PayOptions, Worker, contract::Rates, sheet};
 use veilpay_protocol::{Address, Identity};
 
 /// In the network's folder.
@@ -67,11 +67,16 @@ impl Sample {
         Ok(())
     }
 
-    /// Pays everyone from `pay.csv`.
+    /// Pays everyone from `pay.csv`, for the month that has the number of `run`.
     pub async fn pay(&self, run: u32) -> Result<()> {
         let rows =
             sheet::bonuses(&self.write_sheet("pay.csv", "bonus", |person| dollars(person.bonus))?)?.rows;
-        self.employer.pay(run, &rows, |_| ()).await?;
+        // A run that has begun keeps its period, and the first release gave it none.
+        let is_new = self.employer.firm().summary().await?.latest_run < run;
+        let period = is_new.then(|| format!("{YEAR}-{run:02}"));
+        let plan =
+            self.employer.plan_pay(run, &rows, &PayOptions { period, ..PayOptions::default() }).await?;
+        self.employer.pay_as_planned(&plan, |_| ()).await?;
         Ok(())
     }
 

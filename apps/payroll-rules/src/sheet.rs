@@ -12,7 +12,10 @@ use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 
 pub use crate::unused::Column;
-use crate::{AMOUNT_LIMBS, AmountError, Cents, unused::is_label};
+use crate::{
+    AMOUNT_LIMBS, AmountError, Cents,
+    unused::{is_label, is_quantity},
+};
 
 /// A file that was read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,7 +241,7 @@ impl<'a> Cells<'a> {
             && (is_thousands || is_decimals);
         // A limit of 500 after a salary of 900 is in its place, and so is department 205.
         let next = self.header[column + 1];
-        let is_in_place = match self.used[column + 1] || next.eq_ignore_ascii_case("salary") {
+        let is_in_place = match self.used[column + 1] || is_quantity(next) {
             true => group == "0" || !group.starts_with('0'),
             false => group == "0" || (is_label(next) && cents.is_none() && group != "000"),
         };

@@ -30,6 +30,10 @@ const LABELS: [&str; 24] = [
     "employee",
 ];
 
+/// A header that has one of these in it announces amounts.
+const QUANTITIES: [&str; 9] =
+    ["salary", "limit", "bonus", "hours", "rate", "commission", "overtime", "amount", "total"];
+
 /// A column that is not used.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
@@ -68,6 +72,12 @@ pub(crate) fn is_label(header: &str) -> bool {
     let lower = header.to_lowercase().replace('#', " #");
     let last = lower.rsplit(|it: char| !it.is_alphanumeric() && it != '#').find(|word| !word.is_empty());
     last.is_some_and(|word| LABELS.contains(&word)) || header.ends_with("Id") || header.ends_with("eID")
+}
+
+/// Whether a header is one such as `Regular hours`.
+pub(crate) fn is_quantity(header: &str) -> bool {
+    let lower = header.to_lowercase();
+    QUANTITIES.iter().any(|word| lower.contains(word))
 }
 
 /// Such as `160`, `(1.250,50 €)`, `USD 800` or `25/hr`, and not a date, an address or a sentence.

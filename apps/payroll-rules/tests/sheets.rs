@@ -81,6 +81,7 @@ fn an_amount_that_a_comma_cuts_in_two_is_refused_although_the_cells_add_up() {
         ("pay", "bonus,note", "\"1,250.50\",", vec![125_050]),
         ("pay", "bonus,dept", "100,205", vec![10_000]),
         ("hire", "salary,limit", "900,500.00", vec![90_000, 50_000]),
+        ("hire", "salary,limit,bonus", "900,100,1", vec![90_000, 10_000]),
         ("hire", "salary,limit", "900,0", vec![90_000, 0]),
     ] {
         assert_eq!(read(kind, header, cells), Ok(vec![(2, worker, cents)]));

@@ -25,7 +25,7 @@ mod generated {
 pub use generated::{
     PayRuns::{PayFile, Payslip, Rates, Run, Start},
     Payroll,
-    Staff::{Amounts, Hire, Worker as WorkerRecord},
+    Staff::{Amounts, Hire, Member, Worker as WorkerRecord},
 };
 
 pub use veilpay_payroll_rules::AMOUNT_LIMBS;

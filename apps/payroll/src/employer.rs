@@ -5,8 +5,10 @@
 //! done, so nobody is left out on the word of a block that a reorganization then replaces.
 
 mod credit;
+mod periods;
 mod quota;
 mod readers;
+mod review;
 mod runs;
 mod salaries;
 mod terms;
@@ -174,7 +176,8 @@ impl Employer {
         }
     }
 
-    /// Pays a file that may have been paid before, for another period. See [`plan_pay`](Self::plan_pay).
+    /// Pays a new period without a name or a review, for tests. Real pay takes [`plan_pay`](Self::plan_pay),
+    /// [`review_pay`](Self::review_pay) and [`pay_as_planned`](Self::pay_as_planned).
     pub async fn pay(
         &self,
         run: u32,

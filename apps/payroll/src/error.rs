@@ -1,5 +1,6 @@
 use alloy_primitives::Address;
 use veilpay_chain::{Revert, RpcError, SendError};
+use veilpay_payroll_rules::PeriodError;
 
 use crate::{AmountError, Cents, Micros, Rejection, contract::Payroll::PayrollErrors, sheet::SheetError};
 
@@ -13,6 +14,8 @@ pub enum Error {
     Sheet(#[from] SheetError),
     #[error(transparent)]
     Amount(#[from] AmountError),
+    #[error("nothing was sent: the period {0}")]
+    Period(PeriodError),
     #[error(
         "{0} is not a genuine payroll of this network; give the address on the line `Payroll` of \
          `veilpay payroll create`"
@@ -33,7 +36,7 @@ pub enum Error {
          and new pay needs a new run"
     )]
     RunOfRest(u32),
-    #[error("nothing was sent: this firm names its periods, so give `--period`")]
+    #[error("nothing was sent: new pay must say which days it is for, so give `--period`, such as 2027-01")]
     PeriodUnnamed,
     #[error(
         "nothing was sent: this would pay for the period that run {period} began, and {change} since. \
@@ -178,6 +181,12 @@ impl Error {
     }
 }
 
+impl From<PeriodError> for Error {
+    fn from(error: PeriodError) -> Self {
+        Self::Period(error)
+    }
+}
+
 impl From<RpcError> for Error {
     fn from(error: RpcError) -> Self {
         match error {
@@ -215,8 +224,10 @@ fn over_limit(asked: Cents, headroom: Micros) -> String {
 fn how_to_pay_anew(abandoned: &[u32]) -> String {
     let flags: Vec<_> = abandoned.iter().map(|run| format!("--despite-run {run}")).collect();
     match flags.is_empty() {
-        true => "To pay these once more on purpose, name another `--period`".into(),
-        false => format!("If this is new pay for all of them, give `{}`", flags.join(" ")),
+        true => {
+            "Every period pays a whole salary, so a forgotten bonus belongs in the next period's file".into()
+        }
+        false => format!("If this is new pay for all of them, give `{}` and its `--period`", flags.join(" ")),
     }
 }
 

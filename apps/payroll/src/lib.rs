@@ -30,5 +30,7 @@ pub use idempotency::When;
 pub use payslips::Payslips;
 pub use rejection::Rejection;
 pub use statement::{LatestRun, Payslip, Split, Summary, Taxes, Totals};
-pub use veilpay_payroll_rules::{AmountError, Cents, Micros, PeriodName, Rate, sheet};
+pub use veilpay_payroll_rules::{
+    AmountError, Cents, Micros, Period, PeriodName, Rate, Review, Verdict, sheet,
+};
 pub use worker::{Advance, AdvanceStep, Worker};

@@ -46,7 +46,7 @@ test.each([
   await veilpay(worker, given.line)
   if (given.owed === 0) {
     writeFileSync(join(dir, 'pay.csv'), `address,bonus\n${privateKeyToAddress(key)},1`)
-    await veilpay(net.sample.employer, 'payroll pay pay.csv --run 2')
+    await veilpay(net.sample.employer, 'payroll pay pay.csv --run 2 --period 2027-02 --yes')
   }
 
   const page = await browser.newPage()

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use veilpay_payroll::{
-    Cents, Firm, PeriodName, Rate,
+    Cents, Firm, Rate,
     contract::{DEFAULT_BATCH, MAX_BATCH, Rates},
 };
 use veilpay_protocol::Address;
 
-use super::{AtFirm, Party, ReferenceArg};
+use super::{AtFirm, Party, ReferenceArg, review::ReviewArgs};
 use crate::exit::Exit;
 
 #[derive(Subcommand)]
@@ -55,7 +55,7 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Hire the workers of a CSV file. If interrupted, run it again
+    /// Review a CSV file and hire its workers. If interrupted, run it again
     Hire {
         /// With the columns address, salary and optionally limit, in dollars for each run
         file: PathBuf,
@@ -65,29 +65,25 @@ pub enum Command {
         #[arg(long)]
         rehire: bool,
         #[command(flatten)]
+        review: ReviewArgs,
+        #[command(flatten)]
         quota: QuotaArg,
         #[command(flatten)]
         batch: BatchArg,
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Pay the workers of a CSV file. If interrupted, run it again: nobody is paid twice in a run, or for a period
+    /// Review a CSV file and pay its workers. If interrupted, run it again: nobody is paid twice for a day
     Pay {
         /// With the columns address and bonus, in dollars. An empty bonus is zero
         file: PathBuf,
-        /// The number of this pay run. The same number and file resume it. A new number with another file pays
-        /// everyone a whole salary anew, even if that file only corrects an earlier one
+        /// The number of this pay run. The same number and file resume it
         #[arg(long, value_parser = value_parser!(u32).range(1..))]
         run: u32,
-        // Off by default. Gain: the contract refuses to pay anyone twice for the name, even from a corrected
-        // file. Not measured. Why off: the name is public, and a firm that has given one must name every
-        // later period. Turn on: from the first run of a firm that pays by the calendar. See
-        // journal/bugs/paid-twice.md.
-        /// What the run pays for, such as 2027-01. The name is public. Nobody is paid twice for a period, so a
-        /// correction needs a name of its own. A firm that has named one period must name each new one [default: a
-        /// new period, unless an abandoned run has left one open]
-        #[arg(long, value_name = "NAME")]
-        period: Option<PeriodName>,
+        /// The days that one whole salary is paid for: 2027-01, 2027-W05 or 2027-01-01..2027-01-15. They are public.
+        /// Required, unless the run resumes or finishes a period that has begun
+        #[arg(long, value_name = "DATES")]
+        period: Option<String>,
         // Off by default. Gain: the same file pays just those whom an abandoned run left unpaid. Not
         // measured. Why off: it leaves workers out, and only the clerk knows whether a rest or new pay is
         // meant. Turn on: to finish a period after `abandon`. See journal/bugs/only-20-named.md and
@@ -120,6 +116,8 @@ pub enum Command {
         /// Pay for a period that began in an earlier tax year or under other rates. The present ones apply
         #[arg(long)]
         despite_change: bool,
+        #[command(flatten)]
+        review: ReviewArgs,
         #[command(flatten)]
         quota: QuotaArg,
         #[command(flatten)]

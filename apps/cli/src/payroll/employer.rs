@@ -68,20 +68,27 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Treasury { at } => {
             output.result(&Treasury { treasury: at.employer().await?.treasury().await? })
         }
-        Command::Hire { file, rehire, quota, batch, at } => {
-            let rows = read(&file, sheet::hires)?.rows;
+        Command::Hire { file, rehire, review, quota, batch, at } => {
+            let sheet = read(&file, sheet::hires)?;
+            let rows = &sheet.rows;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             if quota.check_quota && !rehire {
-                employer.refuse_rehire(&rows).await?;
+                employer.refuse_rehire(rows).await?;
             }
-            let shortfall = employer.shortfall_of_hiring(&rows).await?;
+            let shortfall = employer.shortfall_of_hiring(rows).await?;
             if quota.check_quota {
                 return output.result(&Forecast { shortfall });
             }
             shortfall.inspect(|shortfall| output.warn(shortfall));
+            let found = employer.review_hire(&sheet).await?;
+            if review.dry_run {
+                employer.check_hire(rows, rehire).await?;
+                return review.settle(&found, output);
+            }
+            review.settle(&found, output)?;
             let outcome = match rehire {
-                true => employer.rehire(&rows, report).await?,
-                false => employer.hire(&rows, report).await?,
+                true => employer.rehire(rows, report).await?,
+                false => employer.hire(rows, report).await?,
             };
             output.result(&Counted { verb: "Hired", outcome })
         }
@@ -94,21 +101,29 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             again,
             despite_run,
             despite_change,
+            review,
             quota,
             batch,
             at,
         } => {
-            let rows = read(&file, sheet::bonuses)?.rows;
+            let sheet = read(&file, sheet::bonuses)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             let rest = rest || rest_of.is_some();
             let options =
                 PayOptions { period, rest, rest_of, again, despite_runs: despite_run, despite_change };
-            let plan = employer.plan_pay(run, &rows, &options).await?;
+            let plan = employer.plan_pay(run, &sheet.rows, &options).await?;
             let shortfall = employer.shortfall_of_paying(&plan).await?;
             if quota.check_quota {
                 return output.result(&Forecast { shortfall });
             }
             shortfall.inspect(|shortfall| output.warn(shortfall));
+            // Confirming a run opens nothing, so it works while key nodes are down.
+            if review.dry_run || !plan.is_done() {
+                review.settle(&employer.review_pay(&sheet, &plan).await?, output)?;
+            }
+            if review.dry_run {
+                return Ok(());
+            }
             output.result(&Counted { verb: "Paid", outcome: employer.pay_as_planned(&plan, report).await? })
         }
         Command::Totals { run, at } => {

@@ -2,6 +2,7 @@
 
 pub mod command;
 pub mod employer;
+mod review;
 mod revoke;
 pub mod worker;
 
@@ -85,7 +86,7 @@ impl AtFirm {
 /// The exit code that tells a script what to do about `error`.
 pub fn exit_of(error: &Error) -> Exit {
     match error {
-        Error::Sheet(_) | Error::Amount(_) | Error::NoPayroll(_) => Exit::BadInput,
+        Error::Sheet(_) | Error::Amount(_) | Error::Period(_) | Error::NoPayroll(_) => Exit::BadInput,
         Error::NoPayslip(_) | Error::EmptyRun | Error::NotDisclosed | Error::NoDebt(_) => Exit::Refused,
         Error::RunOfAnotherFile(_) | Error::RunSuperseded { .. } | Error::FileOfRun { .. } => Exit::BadInput,
         Error::RunOfAnotherPeriod(_) | Error::RunTooFarAhead { .. } | Error::NoRest => Exit::BadInput,

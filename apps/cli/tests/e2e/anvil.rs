@@ -47,7 +47,7 @@ async fn a_firm_of_sixty_needs_no_option_under_ethereums_cap_on_a_transactions_g
         let taxman = office.party("taxman");
         for command in [
             "hire all.csv",
-            "pay all.csv --run 1",
+            "pay all.csv --run 1 --period 2027-01",
             &format!("grant-tax {taxman} all.csv"),
             &format!("revoke {taxman}"),
         ] {

@@ -22,7 +22,7 @@ use crate::{
 async fn an_employer_is_not_denied_its_own_treasury_while_no_operator_answers() {
     let office = Office::open().await;
     office.hire_many(1).await;
-    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 1 --period 2027-01").await.succeeded();
     let head = async || office.net.rpc().header(Tag::Latest).await.unwrap().number;
     let paid_at = head().await;
     let is_old = async || (head().await > paid_at + 16).then_some(());
@@ -43,7 +43,7 @@ async fn an_employer_is_not_denied_its_own_treasury_while_no_operator_answers() 
 async fn the_treasury_opens_without_a_search_and_is_read_again_if_a_reorganization_replaces_it() {
     let office = Office::open().await;
     office.hire_many(1).await;
-    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 1 --period 2027-01").await.succeeded();
     route(&office, "no-logs.toml", |method, _| match method {
         "eth_getLogs" => Handling::ForwardThenFail(-32005, "too many logs"),
         _ => Handling::Forward,
@@ -74,7 +74,7 @@ async fn the_treasury_opens_without_a_search_and_is_read_again_if_a_reorganizati
 async fn a_grant_to_a_tax_authority_that_fails_half_way_says_that_some_is_granted() {
     let office = Office::open().await;
     office.hire_many(25).await;
-    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 1 --period 2027-01").await.succeeded();
     let taxman = office.party("taxman");
     let [first, last] = [1, 25].map(Address::with_last_byte);
     office.write("last.csv", format!("address,bonus\n{last},\n"));
@@ -98,7 +98,7 @@ async fn a_grant_to_a_tax_authority_that_fails_half_way_says_that_some_is_grante
         let call = Payroll::disclosedToCall { reader: taxman };
         let disclosed = || office.net.rpc().call(office.payroll.parse().unwrap(), &call, Tag::Latest);
         eventually("the first lands", async || (!disclosed().await.unwrap().is_zero()).then_some(())).await;
-        let ran = office.run("boss", "payroll pay last.csv --run 2").await;
+        let ran = office.run("boss", "payroll pay last.csv --run 2 --period 2027-02").await;
         is_paid.set(()).unwrap();
         ran.succeeded();
     };

@@ -18,7 +18,7 @@ use veilpay_payroll::contract::{self, Payroll};
 use veilpay_protocol::{Address, B256, Handle};
 
 use crate::support::{
-    command::{Ran, command, veilpay},
+    command::{Ran, command, veilpay, with_yes},
     network::TestNet,
 };
 
@@ -55,13 +55,13 @@ impl Office {
         fs::write(self.dir.path().join(name), text).unwrap();
     }
 
-    fn line(&self, party: &str, arguments: &str) -> String {
+    pub fn line(&self, party: &str, arguments: &str) -> String {
         let network = self.net.network_file();
         format!("{arguments} --key {party} --payroll {} --network {}", self.payroll, network.display())
     }
 
     pub async fn run(&self, party: &str, arguments: &str) -> Ran {
-        veilpay(self.dir.path(), &self.line(party, &format!("{arguments} --json"))).await
+        veilpay(self.dir.path(), &self.line(party, &with_yes(&format!("{arguments} --json")))).await
     }
 
     /// Hires workers at $1,000 a run, and writes `all.csv`, which gives each a bonus of $1.
@@ -104,8 +104,8 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     office.write("pay.csv", format!("address,bonus\n{ann},250\n{bob},\n"));
     office.run("boss", "payroll fund 20000").await.succeeded();
     office.run("boss", "payroll hire staff.csv").await.succeeded();
-    office.run("ann", "payroll pay pay.csv --run 1").await.failed(4, "the employer is");
-    office.run("boss", "payroll pay pay.csv --run 1").await.succeeded();
+    office.run("ann", "payroll pay pay.csv --run 1 --period 2027-01").await.failed(4, "the employer is");
+    office.run("boss", "payroll pay pay.csv --run 1 --period 2027-01").await.succeeded();
 
     assert_eq!(office.run("bob", "payslip").await.json()["amounts"]["net"], "1884.00628");
     let mut totals = office.run("boss", "payroll totals").await.json();
@@ -128,7 +128,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
         office.run("ann", "advance 300").await.json(),
         json!({ "drawn": "300.00", "when": "now", "headroom": "500.00" })
     );
-    office.run("boss", "payroll pay pay.csv --run 2 --again").await.succeeded();
+    office.run("boss", "payroll pay pay.csv --run 2 --period 2027-02 --again").await.succeeded();
     let second = office.run("ann", "payslip").await.json();
     assert_eq!((&second["amounts"]["net"], &second["balance"]), (&json!("2997.00"), &json!("6594.00")));
     assert_eq!(office.run("ann", "payslip --run 1").await.json()["amounts"]["net"], "3297.00");
@@ -155,7 +155,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     office.run("boss", "payroll hire back.csv --rehire").await.failed(3, "left a debt");
     office.run("boss", &format!("payroll close-debt {ann}")).await.succeeded();
     office.run("boss", "payroll hire back.csv --rehire").await.succeeded();
-    office.run("boss", "payroll pay back.csv --run 3").await.succeeded();
+    office.run("boss", "payroll pay back.csv --run 3 --period 2027-03").await.succeeded();
     let third = office.run("boss", "payroll totals").await.json();
     assert_eq!((&third["amounts"]["net"], &third["treasury"]), (&json!("62.80"), &json!("2699.98")));
 
@@ -185,12 +185,12 @@ async fn a_file_with_one_bad_line_pays_nobody() {
 
     office.write("large.csv", format!("address,bonus\n{ann},1\n{bob},50000000\n"));
     office
-        .run("boss", "payroll pay large.csv --run 1 --batch 1")
+        .run("boss", "payroll pay large.csv --run 1 --period 2027-01 --batch 1")
         .await
         .failed(3, "line 3: the bonus $50,000,000.00");
     office.write("stranger.csv", format!("address,bonus\n{ann},1\n{bob},1\n"));
     office
-        .run("boss", "payroll pay stranger.csv --run 1 --batch 1")
+        .run("boss", "payroll pay stranger.csv --run 1 --period 2027-01 --batch 1")
         .await
         .failed(3, &format!("line 3: {bob}"));
     assert_eq!(office.run("boss", "payroll show").await.json()["paid_in_latest_run"], 0);
@@ -201,7 +201,7 @@ async fn a_file_with_one_bad_line_pays_nobody() {
 async fn a_run_that_is_killed_and_reorganized_pays_everyone_once() {
     let office = Office::open().await;
     office.hire_many(60).await;
-    let pay = office.line("boss", "payroll pay all.csv --run 1 --batch 1");
+    let pay = office.line("boss", "payroll pay all.csv --run 1 --period 2027-01 --batch 1 --yes");
     let start = || {
         let mut child =
             command(office.dir.path(), &pay).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
@@ -224,7 +224,7 @@ async fn a_run_that_is_killed_and_reorganized_pays_everyone_once() {
     let last_words = progress.last();
     assert!(second.wait().unwrap().success(), "{last_words:?}");
 
-    let again = office.run("boss", "payroll pay all.csv --run 1").await.json();
+    let again = office.run("boss", "payroll pay all.csv --run 1 --period 2027-01").await.json();
     assert_eq!(again, json!({ "now": 0, "before": 60 }));
     let totals = office.run("boss", "payroll totals").await.json();
     assert_eq!((&totals["workers_paid"], &totals["treasury"]), (&json!(60), &json!("-60060.00")));
@@ -234,7 +234,10 @@ async fn a_run_that_is_killed_and_reorganized_pays_everyone_once() {
 async fn the_gas_formulas_cover_the_largest_batch_and_the_smallest() {
     let office = Office::open().await;
     office.hire_many(201).await;
-    assert_eq!(office.run("boss", "payroll pay all.csv --run 1 --batch 200").await.json()["now"], 201);
+    assert_eq!(
+        office.run("boss", "payroll pay all.csv --run 1 --period 2027-01 --batch 200").await.json()["now"],
+        201
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -247,6 +250,7 @@ async fn a_debt_that_is_larger_than_the_pay_is_repaid_in_instalments() {
     boss("hire greedy.csv").await.failed(3, "line 2: the limit $263.77 is more than the $263.76");
     office.write("staff.csv", format!("address,salary,limit,bonus\n{ann},4200,2000,\n"));
     boss("hire staff.csv").await.succeeded();
+    office.write("staff.csv", format!("address,bonus\n{ann},\n"));
     office.run("ann", "advance 2000").await.succeeded();
 
     for change in [format!("salary {ann} 420"), format!("limit {ann} 3000")] {
@@ -255,7 +259,7 @@ async fn a_debt_that_is_larger_than_the_pay_is_repaid_in_instalments() {
     boss("rates --federal 60 --state 0 --social 0 --retirement 0").await.failed(3, &format!("{ann}"));
     boss(&format!("limit {ann} 200")).await.succeeded();
     assert!(boss(&format!("salary {ann} 420")).await.succeeded().contains("repays 13%"));
-    boss("pay staff.csv --run 1").await.succeeded();
+    boss("pay staff.csv --run 1 --period 2027-01").await.succeeded();
     assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["net"], "3.76");
     boss(&format!("dismiss {ann}")).await.succeeded();
     let debt = boss(&format!("debt {ann}")).await.json();
@@ -265,6 +269,6 @@ async fn a_debt_that_is_larger_than_the_pay_is_repaid_in_instalments() {
     boss(&format!("close-debt {ann}")).await.succeeded();
     office.write("back.csv", format!("address,salary\n{ann},420\n"));
     boss("hire back.csv --rehire").await.succeeded();
-    boss("pay staff.csv --run 2 --again").await.succeeded();
+    boss("pay staff.csv --run 2 --period 2027-02 --again").await.succeeded();
     assert_eq!(office.run("ann", "payslip").await.json()["balance"], "2527.52");
 }

@@ -22,7 +22,7 @@ use crate::{
     employer::Office,
     proxy::Handling,
     repeats::{route, run_on},
-    runs::overtaken_by,
+    runs::{overtaken_by, write_file},
     support::{command::Ran, network::eventually},
 };
 
@@ -34,16 +34,24 @@ async fn a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice() {
     office.write("staff.csv", format!("address,salary,limit\n{ann},5000,800\n{bob},3000,\n"));
     office.write("january.csv", format!("address,bonus\n{ann},250\n"));
     boss("hire staff.csv").await.succeeded();
-    boss("pay january.csv --run 1").await.succeeded();
+    boss("pay january.csv --run 1 --period 2027-01").await.succeeded();
 
     office.write("corrected.csv", format!("address,bonus\n{ann},520\n"));
-    boss("pay corrected.csv --run 1").await.failed(3, "run 1 was begun with another file");
+    boss("pay corrected.csv --run 1 --period 2027-01").await.failed(3, "run 1 was begun with another file");
     office.write("february.csv", format!("address,bonus\n{ann},250\n{bob},\n"));
-    boss("pay february.csv --run 1").await.failed(3, "run 1 was begun with another file");
-    assert_eq!(boss("pay february.csv --run 3").await.json(), json!({ "now": 2, "before": 0 }));
-    boss("pay corrected.csv --run 2").await.failed(3, "run 3 has begun");
-    boss("pay january.csv --run 4").await.failed(3, "run 1 has paid 1 of the 1 workers of this very file");
-    assert_eq!(boss("pay january.csv --run 1").await.json(), json!({ "now": 0, "before": 1 }));
+    boss("pay february.csv --run 1 --period 2027-01").await.failed(3, "run 1 was begun with another file");
+    assert_eq!(
+        boss("pay february.csv --run 3 --period 2027-03").await.json(),
+        json!({ "now": 2, "before": 0 })
+    );
+    boss("pay corrected.csv --run 2 --period 2027-02").await.failed(3, "run 3 has begun");
+    boss("pay january.csv --run 4 --period 2027-04")
+        .await
+        .failed(3, "run 1 has paid 1 of the 1 workers of this very file");
+    assert_eq!(
+        boss("pay january.csv --run 1 --period 2027-01").await.json(),
+        json!({ "now": 0, "before": 1 })
+    );
 
     office.write("raise.csv", format!("address,salary,limit\n{bob},3000,\n{ann},5100,800\n"));
     let difference = format!("line 3: {ann} has a salary of $5,000.00, and the file says $5,100.00");
@@ -153,9 +161,9 @@ async fn a_half_paid_run_must_be_finished_or_abandoned_and_is_not_paid_twice_una
         .await
         .failed(3, &format!("line 2: {ann} was paid in run 1, which was abandoned"));
     boss("pay most.csv --run 3 --again").await.failed(3, "which was abandoned");
-    boss("pay most.csv --run 3 --despite-run 1").await.succeeded();
+    boss("pay most.csv --run 3 --despite-run 1 --period 2027-03").await.succeeded();
     boss("pay all.csv --run 4").await.failed(3, "run 1 has paid 1 of the 3 workers of this very file");
-    boss("pay all.csv --run 4 --again").await.succeeded();
+    boss("pay all.csv --run 4 --again --period 2027-04").await.succeeded();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -288,11 +296,12 @@ async fn pay_while_a_salary_is_rejected(office: &Office, is_corrected: bool) -> 
         if is_corrected {
             let bonus = client.encrypt(100, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
             let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(1, &rows);
-            send(contract::pay_from_file(payroll, 1, file, Default::default(), [(worker, bonus)])).await;
+            let start = Start { periodName: B256::right_padding_from(b"2027-01"), ..Start::default() };
+            send(contract::pay_from_file(payroll, 1, file, start, [(worker, bonus)])).await;
             set_salary(key.address()).await;
         }
     };
-    let ran = overtaken_by(office, "payroll pay all.csv --run 1", other, None).await;
+    let ran = overtaken_by(office, "payroll pay all.csv --run 1 --period 2027-01", other, None).await;
     (format!("the salary of {worker}: run 1 paid the bonus alone"), ran)
 }
 
@@ -301,13 +310,14 @@ async fn a_salary_that_is_rejected_while_its_run_is_sent_is_named_and_not_paid_a
     let office = Office::open().await;
     let (named, ran) = pay_while_a_salary_is_rejected(&office, false).await;
     ran.failed(4, &named);
-    for command in ["payroll pay all.csv --run 1", "payroll pay all.csv --run 2 --again"] {
+    for command in ["payroll pay all.csv --run 1", "payroll pay all.csv --run 2 --again --period 2027-02"] {
         office.run("boss", command).await.failed(4, &named);
     }
     assert_eq!(office.run("boss", "payroll show").await.json()["latest_run"], 1);
     office.run("boss", &format!("payroll salary {} 2000", Address::with_last_byte(1))).await.succeeded();
+    write_file(&office, "all.csv", &[1, 2], 1);
     office.run("boss", "payroll pay all.csv --run 1").await.failed(4, &named);
-    office.run("boss", "payroll pay all.csv --run 2 --again").await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 2 --again --period 2027-02").await.succeeded();
     assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-4004.00");
 }
 
@@ -398,7 +408,7 @@ async fn forget_the_past(office: &Office, lost: &'static str, handling: fn() -> 
 async fn a_rejected_salary_that_another_program_has_paid_twice_is_named_before_the_next_pay() {
     let office = Office::open().await;
     let worker = pay_a_rejected_salary_unchecked(&office, &[1, 2]).await;
-    let ran = office.run("boss", "payroll pay all.csv --run 3 --again").await;
+    let ran = office.run("boss", "payroll pay all.csv --run 3 --again --period 2027-03").await;
     for run in [1, 2] {
         assert!(
             ran.stderr.contains(&format!("the salary of {worker}: run {run} paid the bonus alone")),
@@ -414,13 +424,19 @@ async fn lost_history_holds_up_only_a_salary_that_was_never_paid() {
     let office = Office::open().await;
     office.hire_many(2).await;
     let pay = async |run: u32| {
-        run_on(&office, "forgetful.toml", "boss", &format!("payroll pay all.csv --run {run} --again")).await
+        run_on(
+            &office,
+            "forgetful.toml",
+            "boss",
+            &format!("payroll pay all.csv --run {run} --period 2027-{run} --again"),
+        )
+        .await
     };
     forget_the_past(&office, "eth_getTransactionReceipt", || Handling::Answer(Value::Null)).await;
     assert_ne!(pay(1).await.code, 0);
     assert_eq!(office.run("boss", "payroll show").await.json()["latest_run"], 0);
 
-    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 1 --period 2027-01").await.succeeded();
     pay(2).await.succeeded();
     forget_the_past(&office, "eth_getLogs", || Handling::Answer(json!([]))).await;
     pay(3).await.succeeded();
@@ -434,7 +450,7 @@ async fn a_read_that_is_refused_for_now_is_not_taken_for_lost_history() {
     let worker = pay_a_rejected_salary_unchecked(&office, &[1]).await;
     office.write("one.csv", format!("address,bonus\n{worker},2\n"));
     forget_the_past(&office, "eth_getTransactionReceipt", || Handling::Fail(-32007, "slow down")).await;
-    run_on(&office, "forgetful.toml", "boss", "payroll pay one.csv --run 2 --again")
+    run_on(&office, "forgetful.toml", "boss", "payroll pay one.csv --run 2 --again --period 2027-02")
         .await
         .failed(6, "slow down");
 }
@@ -453,7 +469,7 @@ async fn salaries_are_verified_although_a_blocks_reads_never_all_reach_a_fresh_b
         _ => Handling::Forward,
     })
     .await;
-    run_on(&office, "stale.toml", "boss", "payroll pay all.csv --run 1").await.succeeded();
+    run_on(&office, "stale.toml", "boss", "payroll pay all.csv --run 1 --period 2027-01").await.succeeded();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -462,7 +478,9 @@ async fn a_rejected_salary_that_was_paid_before_is_named_although_the_ledger_has
     let worker = pay_a_rejected_salary_unchecked(&office, &[1]).await;
     office.write("one.csv", format!("address,bonus\n{worker},2\n"));
     forget_the_past(&office, "eth_getTransactionReceipt", || Handling::Answer(Value::Null)).await;
-    let ran = run_on(&office, "forgetful.toml", "boss", "payroll pay one.csv --run 2 --again").await;
+    let ran =
+        run_on(&office, "forgetful.toml", "boss", "payroll pay one.csv --run 2 --again --period 2027-02")
+            .await;
     ran.failed(4, &format!("the salary of {worker}: set it again"));
 }
 

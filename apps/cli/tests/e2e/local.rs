@@ -82,7 +82,10 @@ async fn a_network_keeps_its_data_across_down_and_up() {
     let second = veilpay(dir, "up --json --block-ms 200 --pad-scale 0").await.json();
     assert_eq!(second["payroll"], payroll);
     assert_eq!(veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json(), payslip);
-    let pay = format!("payroll pay .veilpay/sample/pay.csv --run 2 --again {}", as_sample("employer"));
+    let pay = format!(
+        "payroll pay .veilpay/sample/pay.csv --run 2 --period 2027-02 --again {}",
+        as_sample("employer")
+    );
     let paid = veilpay(dir, &pay).await;
     assert_eq!((paid.code, paid.stderr.as_str()), (0, ""), "the sample firm has a quota");
     let next = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json();

@@ -35,6 +35,7 @@ mod quorums;
 mod quotas;
 mod registrar;
 mod repeats;
+mod review;
 mod revocations;
 mod runs;
 mod slow_copy;

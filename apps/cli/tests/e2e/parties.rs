@@ -166,8 +166,8 @@ async fn pay_one_worker(root: &Path) {
         .failed(4, "not grant on request");
     run(&format!("quota set {employer} --capacity 1 --refill 0 --key registrar.key")).await;
     let at_firm = format!("--payroll {payroll}");
-    run(&format!("payroll hire staff.csv {at_firm} --key deployer.key")).await;
-    run(&format!("payroll pay staff.csv --run 1 {at_firm} --key deployer.key")).await;
+    run(&format!("payroll hire staff.csv --yes {at_firm} --key deployer.key")).await;
+    run(&format!("payroll pay staff.csv --run 1 --period 2030-01 --yes {at_firm} --key deployer.key")).await;
     assert_eq!(run(&format!("payslip {at_firm} --key worker.key")).await["amounts"]["net"], "900.00");
     assert_eq!(run(&format!("quota show {payroll}")).await["quota"]["available_ms"], 1000 - 50 - 280);
 }

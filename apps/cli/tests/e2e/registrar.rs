@@ -7,6 +7,7 @@ use veilpay_chain::{Sender, Tag};
 use veilpay_client::{Bucket, HandleStage, Quotas};
 use veilpay_localnet::{NodeId, Options, Pad, PadMode, Registrar};
 use veilpay_node::identity_file;
+use veilpay_payroll::{Employer, Firm, PayOptions, sheet};
 use veilpay_protocol::{
     Address, BatchId, Operation, Tier,
     abi::{Checkpoints, Executor},
@@ -97,20 +98,31 @@ async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
     let away = [NodeId::operator(0), NodeId::operator(1)];
     away.iter().for_each(|&operator| net.pause(operator).unwrap());
     let as_boss = format!("--payroll {payroll} --key boss.key");
-    let hired = run(dir, &format!("payroll hire staff.csv {as_boss}")).await;
+    let hired = run(dir, &format!("payroll hire staff.csv --yes {as_boss}")).await;
     assert!(hired.stderr.starts_with("warning: This takes 0.1 core-seconds."), "{hired:?}");
     assert!(hired.stderr.contains("has no quota") && hired.succeeded().starts_with("Hired 2"));
 
     set("--capacity 0.4 --refill 0").await;
-    let pay = format!("payroll pay staff.csv --run 1 {as_boss} --json");
+    let pay = format!("payroll pay staff.csv --run 1 --period 2027-01 --yes {as_boss} --json");
     let forecast = run(dir, &format!("{pay} --check-quota")).await.json();
     assert_eq!(
         (&forecast["shortfall"]["cost_ms"], &forecast["shortfall"]["fits_in_s"]),
         (&json!(560), &json!(null))
     );
-    let paid = run(dir, &pay).await;
-    assert!(paid.stderr.contains("Waiting will not make it fit"), "{paid:?}");
-    assert_eq!(paid.json()["now"], 2, "checking paid nobody");
+    // The review waits for the salaries, so the library pays without one.
+    let waiting = run(dir, &format!("{pay} --timeout 2")).await;
+    assert!(
+        waiting.stderr.contains("Waiting will not make it fit") && [5, 6].contains(&waiting.code),
+        "{waiting:?}"
+    );
+    let client = veilpay_client::Client::connect(net.network().clone()).await.unwrap();
+    let firm = Firm::open(&client, net.watcher(), payroll.parse().unwrap()).await.unwrap();
+    let key = veilpay_node::identity_file::read(&dir.join("boss.key")).unwrap();
+    let employer = Employer::new(firm, key.into()).unwrap();
+    let rows = sheet::bonuses(&std::fs::read(dir.join("staff.csv")).unwrap()).unwrap().rows;
+    let options = PayOptions { period: Some("2027-01".into()), ..PayOptions::default() };
+    let plan = employer.plan_pay(1, &rows, &options).await.unwrap();
+    assert_eq!(employer.pay_as_planned(&plan, |_| ()).await.unwrap().now, 2, "checking paid nobody");
     assert_eq!(
         quota_of(dir, &payroll).await["available_ms"],
         400 - 280 - 50,
@@ -130,7 +142,7 @@ async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
     }
 
     run(dir, &format!("quota prices --add 1 --mul 2 --input 3 {AS_REGISTRAR}")).await.succeeded();
-    let next = format!("payroll pay staff.csv --run 2 --again {as_boss} --check-quota");
+    let next = format!("payroll pay staff.csv --run 2 --period 2027-02 --again {as_boss} --check-quota");
     assert_eq!(run(dir, &next).await.succeeded(), "The quota covers this.\n", "two payments now cost 68 ms");
 }
 

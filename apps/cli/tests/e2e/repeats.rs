@@ -21,7 +21,7 @@ use crate::{
     employer::Office,
     proxy::{self, Handling},
     support::{
-        command::{Ran, veilpay},
+        command::{Ran, veilpay, with_yes},
         network::{TestNet, eventually},
     },
 };
@@ -39,7 +39,7 @@ pub async fn route(
 
 pub async fn run_on(office: &Office, network: &str, party: &str, arguments: &str) -> Ran {
     let line = format!("{arguments} --json --key {party} --payroll {} --network {network}", office.payroll);
-    veilpay(office.dir.path(), &line).await
+    veilpay(office.dir.path(), &with_yes(&line)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -68,7 +68,7 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     let first = run_on(&office, "lossy.toml", "boss", "payroll fund 100000").await;
     office.run("boss", "payroll fund 100000").await.failed(3, "--reference");
     office.run("boss", "payroll hire staff.csv").await.succeeded();
-    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 1 --period 2027-01").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "98000.00");
     assert_eq!(first.json()["when"], "now");
 
@@ -88,7 +88,7 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
         office.run("ann", "advance 300").await.json(),
         json!({ "drawn": "300.00", "when": "before", "headroom": "200.00" })
     );
-    office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02 --again").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "196000.00");
 
     // Once a pay has followed, the same words may as well mean next month's money.
@@ -127,9 +127,9 @@ async fn a_repeated_command_says_that_it_is_done_and_changes_nothing() {
     office.write("staff.csv", format!("address,salary,bonus\n{ann},1000,\n"));
     office.run("boss", "payroll hire staff.csv").await.succeeded();
     office.run("boss", "payroll fund 5000 --restart").await.succeeded();
-    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 1 --period 2027-01").await.succeeded();
     office.run("boss", "payroll fund 5000 --restart").await.failed(3, "nothing was sent");
-    office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02 --again").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "3000.00");
     for change in [format!("payroll dismiss {ann}"), "payroll year 2028".into()] {
         office.run("boss", &change).await.succeeded();
@@ -149,7 +149,7 @@ async fn a_run_is_paid_although_the_pending_nonce_counts_transactions_that_were_
         _ => Handling::Forward,
     })
     .await;
-    let pay = run_on(&office, "gaps.toml", "boss", "payroll pay all.csv --run 1 --batch 1");
+    let pay = run_on(&office, "gaps.toml", "boss", "payroll pay all.csv --run 1 --period 2027-01 --batch 1");
     let paid = tokio::time::timeout(std::time::Duration::from_secs(90), pay).await.expect("it is stuck");
     assert_eq!(paid.json()["now"], 3);
 }
@@ -316,7 +316,7 @@ async fn a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some
         _ => Handling::Forward,
     })
     .await;
-    let pay = "payroll pay all.csv --run 1 --batch 1";
+    let pay = "payroll pay all.csv --run 1 --period 2027-01 --batch 1";
     let stopped = run_on(&office, "poor.toml", "boss", pay).await;
     let nonce = |tag| office.net.rpc().nonce(office.party("boss"), tag);
     assert_eq!(nonce(Tag::Finalized).await.unwrap(), nonce(Tag::Pending).await.unwrap());
@@ -340,7 +340,7 @@ async fn a_run_that_cannot_read_the_ledger_half_way_is_not_called_refused() {
         _ => Handling::Forward,
     })
     .await;
-    let pay = "payroll pay all.csv --run 1 --batch 1";
+    let pay = "payroll pay all.csv --run 1 --period 2027-01 --batch 1";
     run_on(&office, "failing.toml", "boss", pay).await.failed(8, "some workers may be done");
     assert_eq!(office.run("boss", pay).await.json(), json!({ "now": 2, "before": 1 }));
 }
@@ -389,7 +389,7 @@ async fn a_firm_is_not_called_created_while_its_sponsorship_is_displaced() {
 async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
     let office = Office::open().await;
     office.hire_many(1).await;
-    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 1 --period 2027-01").await.succeeded();
     let auditor = office.party("auditor");
     let grant = format!("payroll grant-auditor {auditor} --run 1");
     let held = held_up::<Payroll::grantAuditorCall>(&office, "boss", &grant).await;
@@ -406,7 +406,12 @@ async fn show_tells_of_no_payment_that_may_yet_be_dropped() {
     on_anvil(Options::small(), &[], async |net| {
         let office = Office::on(net).await;
         office.hire_many(1).await;
-        let held = held_up::<Payroll::payFromFileCall>(&office, "boss", "payroll pay all.csv --run 1").await;
+        let held = held_up::<Payroll::payFromFileCall>(
+            &office,
+            "boss",
+            "payroll pay all.csv --run 1 --period 2027-01",
+        )
+        .await;
         let calls = [
             ("evm_setIntervalMining", json!([0])),
             ("eth_sendRawTransaction", held),
@@ -498,7 +503,7 @@ async fn a_later_batch_of_a_rehire_that_is_held_up_does_not_outlive_a_dismissal(
 async fn an_auditors_grant_is_not_denied_for_totals_that_a_reorganization_replaced() {
     let office = office_with_reorganizations().await;
     office.hire_many(1).await;
-    let pay = "payroll pay all.csv --run 1";
+    let pay = "payroll pay all.csv --run 1 --period 2027-01";
     let dropped = held_up::<Payroll::payFromFileCall>(&office, "boss", pay).await;
     let kept = held_up::<Payroll::payFromFileCall>(&office, "boss", pay).await;
     let (rpc, control) =
@@ -531,7 +536,7 @@ async fn an_auditors_grant_is_not_denied_for_totals_that_a_reorganization_replac
 async fn a_tax_grant_is_not_denied_for_a_pay_that_lands_after_it_was_prepared() {
     let office = Office::open().await;
     office.hire_many(1).await;
-    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 1 --period 2027-01").await.succeeded();
     let (has_asked, is_paid) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::<()>::new()));
     let (asked, paid) = (has_asked.clone(), is_paid.clone());
     route(&office, "slow.toml", move |method, params| {
@@ -545,7 +550,7 @@ async fn a_tax_grant_is_not_denied_for_a_pay_that_lands_after_it_was_prepared() 
     .await;
     let pay = async {
         eventually("the grant is prepared", async || has_asked.load(SeqCst).then_some(())).await;
-        let ran = office.run("boss", "payroll pay all.csv --run 2 --again").await;
+        let ran = office.run("boss", "payroll pay all.csv --run 2 --period 2027-02 --again").await;
         is_paid.set(()).unwrap();
         ran.succeeded();
     };
@@ -559,7 +564,7 @@ async fn a_tax_grant_is_not_denied_for_a_pay_that_lands_after_it_was_prepared() 
 async fn the_employer_sees_a_deposit_at_once_and_a_reference_takes_one_amount() {
     let office = Office::open().await;
     office.hire_many(1).await;
-    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 1 --period 2027-01").await.succeeded();
     office.run("boss", "payroll fund 250000 --reference march").await.succeeded();
     office.run("boss", "payroll fund 25000 --reference march").await.failed(4, "another amount");
     let totals = office.run("boss", "payroll totals").await.json();

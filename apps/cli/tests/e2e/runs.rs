@@ -127,7 +127,12 @@ async fn a_run_can_be_finished_although_the_blocks_after_its_start_are_too_full_
 async fn two_clerks_who_give_one_file_two_run_numbers_pay_it_once() {
     let office = Office::open().await;
     office.hire_many(3).await;
-    let second = overtaken(&office, "payroll pay all.csv --run 2", &["payroll pay all.csv --run 1"]).await;
+    let second = overtaken(
+        &office,
+        "payroll pay all.csv --run 2 --period 2027-02",
+        &["payroll pay all.csv --run 1 --period 2027-01"],
+    )
+    .await;
     second.failed(4, "run 1 has begun meanwhile");
     assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-3003.00");
 }
@@ -144,7 +149,7 @@ async fn the_file_of_an_abandoned_run_is_not_paid_again_unasked_after_the_next_m
     office.write("rest.csv", format!("address,bonus\n{bob},7000\n"));
     boss("pay rest.csv --run 2").await.succeeded();
     office.write("february.csv", format!("address,bonus\n{ann},\n{bob},\n"));
-    boss("pay february.csv --run 3 --despite-run 1").await.succeeded();
+    boss("pay february.csv --run 3 --despite-run 1 --period 2027-03").await.succeeded();
 
     boss("pay january.csv --run 4").await.failed(3, "this very file");
     assert_eq!(boss("treasury").await.json()["treasury"], "-16000.00");
@@ -172,7 +177,7 @@ async fn a_file_is_recognized_however_many_runs_have_followed_it() {
     office.write("staff.csv", format!("address,salary\n{ann},1000\n{bob},1\n"));
     boss("hire staff.csv").await.succeeded();
     office.write("bonuses.csv", format!("address,bonus\n{ann},50000\n"));
-    boss("pay bonuses.csv --run 1").await.succeeded();
+    begin_run(&office, 0, "bonuses.csv", 1).await;
 
     // Runs for one worker each, such as corrections and last pays.
     let (payroll, key) = (office.payroll.parse().unwrap(), office.dir.path().join("boss"));
@@ -199,11 +204,13 @@ async fn a_file_is_recognized_however_many_runs_have_followed_it() {
 async fn no_run_number_ends_a_firms_payments_for_good() {
     let office = Office::open().await;
     office.hire_many(1).await;
-    office.run("boss", &format!("payroll pay all.csv --run {}", u32::MAX)).await;
+    office.run("boss", &format!("payroll pay all.csv --run {} --period 2027-02", u32::MAX)).await;
     office.write("next.csv", format!("address,bonus\n{},2\n", Address::with_last_byte(1)));
     let mut ran = Vec::new();
     for run in [1, u32::MAX] {
-        ran.push(office.run("boss", &format!("payroll pay next.csv --run {run} --again")).await);
+        ran.push(
+            office.run("boss", &format!("payroll pay next.csv --run {run} --period 2027-01 --again")).await,
+        );
     }
     assert!(ran.iter().any(|ran| ran.code == 0), "{ran:#?}");
 }
@@ -276,19 +283,19 @@ async fn a_firm_that_pays_one_file_every_month_is_still_warned_of_an_abandoned_r
     let office = Office::open().await;
     office.hire_many(3).await;
     let pay = async |flags: &str| office.run("boss", &format!("payroll pay all.csv {flags}")).await;
-    pay("--run 1").await.succeeded();
+    begin_run(&office, 0, "all.csv", 3).await;
     begin_run(&office, 1, "all.csv", 1).await;
     office.run("boss", "payroll abandon --run 2").await.succeeded();
 
     let named = format!("line 2: {} was paid in run 2, which was abandoned", Address::with_last_byte(1));
-    for flags in ["--run 3 --again", "--run 3 --again --period february"] {
+    for flags in ["--run 3 --again", "--run 3 --again --period 2027-02"] {
         pay(flags).await.failed(3, &named);
     }
     assert_eq!(pay("--run 3 --rest").await.json(), json!({ "now": 2, "before": 0, "left_out": 1 }));
     assert_eq!(pay("--run 3 --rest").await.json(), json!({ "now": 0, "before": 2, "left_out": 1 }));
     pay("--run 4 --rest").await.failed(3, "Nobody is paid twice for a period");
     pay("--run 4 --again").await.failed(3, "give `--despite-run 2`");
-    assert_eq!(pay("--run 4 --again --despite-run 2").await.json()["now"], 3);
+    assert_eq!(pay("--run 4 --again --despite-run 2 --period 2027-04").await.json()["now"], 3);
     assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-9009.00");
 }
 
@@ -298,20 +305,20 @@ async fn no_file_and_no_flag_pays_a_worker_twice_for_a_named_period() {
     office.hire_many(2).await;
     let pay = async |arguments: &str| office.run("boss", &format!("payroll pay {arguments}")).await;
     office.write("one.csv", format!("address,bonus\n{},7\n", Address::with_last_byte(1)));
-    pay("one.csv --run 1 --period January").await.succeeded();
-    pay("one.csv --run 1 --period february").await.failed(3, "run 1 pays for another period");
-    pay("one.csv --run 2 --period february").await.failed(3, "this very file");
-    pay("one.csv --run 2 --period february --again").await.succeeded();
+    pay("one.csv --run 1 --period January-2027").await.succeeded();
+    pay("one.csv --run 1 --period 2027-02").await.failed(3, "run 1 pays for another period");
+    pay("one.csv --run 2 --period 2027-02").await.failed(3, "this very file");
+    pay("one.csv --run 2 --period 2027-02 --again").await.succeeded();
 
-    pay("all.csv --run 3 --period january --again --despite-run 1").await.failed(3, "was paid in run 1");
-    let rest = pay("all.csv --run 3 --period january --rest").await;
+    pay("all.csv --run 3 --period 2027-01 --again --despite-run 1").await.failed(3, "was paid in run 1");
+    let rest = pay("all.csv --run 3 --period 2027-01 --rest").await;
     assert_eq!(rest.json(), json!({ "now": 1, "before": 0, "left_out": 1 }));
-    assert_eq!(pay("all.csv --run 4 --period january-correction --again").await.json()["now"], 2);
+    assert_eq!(pay("all.csv --run 4 --period 2027-03 --again").await.json()["now"], 2);
 }
 
-/// Next month's file is a changed file too, so a firm that names no period says which is meant by the run's number.
+/// Next month's file is a changed file too, so only its period says which is meant.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_corrected_file_is_new_pay_only_under_a_new_number_and_outside_an_abandoned_runs_period() {
+async fn a_corrected_file_is_new_pay_only_for_a_new_period_and_outside_an_abandoned_runs_period() {
     let office = Office::open().await;
     office.hire_many(2).await;
     let [first, second] = [1, 2].map(Address::with_last_byte);
@@ -325,9 +332,10 @@ async fn a_corrected_file_is_new_pay_only_under_a_new_number_and_outside_an_aban
     assert_eq!(pay(71, "--run 2 --rest").await.json()["now"], 1);
     pay(72, "--run 3 --again").await.failed(3, &format!("{second} was paid in run 2"));
 
-    assert_eq!(pay(73, "--run 3 --despite-run 1").await.json()["now"], 2);
+    assert_eq!(pay(73, "--run 3 --despite-run 1 --period 2027-02").await.json()["now"], 2);
     pay(74, "--run 3").await.failed(3, "pays everyone in its file a whole salary");
-    assert_eq!(pay(74, "--run 4").await.json()["now"], 2);
+    pay(74, "--run 4").await.failed(3, "give `--period`");
+    assert_eq!(pay(74, "--run 4 --period 2027-03").await.json()["now"], 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -339,9 +347,9 @@ async fn a_file_that_a_wallet_with_random_signatures_paid_is_not_paid_again_unas
     office.write("other.csv", format!("address,bonus\n{second},\n"));
     let start = Start { period: 1, ..Start::default() };
     begin_run_with(&Identity::generate(&mut rand::thread_rng()), &office, start, "bonus.csv", 1).await;
-    office.run("boss", "payroll pay other.csv --run 2").await.succeeded();
+    office.run("boss", "payroll pay other.csv --run 2 --period 2027-02").await.succeeded();
     office.run("boss", "payroll pay bonus.csv --run 3").await.failed(3, "cannot tell whether");
-    office.run("boss", "payroll pay bonus.csv --run 3 --again").await.succeeded();
+    office.run("boss", "payroll pay bonus.csv --run 3 --again --period 2027-03").await.succeeded();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -382,7 +390,7 @@ async fn a_rest_that_was_paid_under_another_name_is_not_paid_again_unasked() {
     boss("abandon --run 1").await.succeeded();
     let second = Address::with_last_byte(2);
     office.write("rest.csv", format!("address,bonus\n{second},1\n"));
-    boss("pay rest.csv --run 2 --period january").await.succeeded();
+    boss("pay rest.csv --run 2 --period 2027-01").await.succeeded();
     for flags in ["--rest", "--rest --again"] {
         boss(&format!("pay all.csv --run 3 {flags}"))
             .await
@@ -432,7 +440,7 @@ async fn a_run_that_paid_the_same_file_for_another_period_is_not_taken_for_done(
     office.run("boss", "payroll abandon --run 1").await.succeeded();
 
     // One clerk means the rest of January, and the other February.
-    let february = "payroll pay all.csv --run 2 --again --despite-run 1";
+    let february = "payroll pay all.csv --run 2 --again --despite-run 1 --period 2027-02";
     overtaken(&office, "payroll pay all.csv --run 2 --rest", &[february]).await.failed(4, "another period");
     pay("--run 2 --rest").await.failed(3, "another period");
     pay("--run 3 --rest --despite-run 1").await.succeeded();
@@ -448,7 +456,9 @@ async fn new_pay_is_not_taken_for_done_by_a_rest_that_left_nobody_out() {
     office.write("one.csv", format!("address,bonus\n{},\n", Address::with_last_byte(2)));
 
     let (rest, new_pay) = ("payroll pay one.csv --run 2", "payroll pay one.csv --run 2 --despite-run 1");
-    overtaken(&office, new_pay, &[rest]).await.failed(4, "another period");
+    let february = format!("{new_pay} --period 2027-02");
+    overtaken(&office, &february, &[rest]).await.failed(4, "another period");
+    office.run("boss", &february).await.failed(3, "pays for another period");
     office.run("boss", new_pay).await.failed(3, "pays only the rest");
     assert_eq!(office.run("boss", rest).await.json(), json!({ "now": 0, "before": 1 }));
 }
@@ -500,7 +510,7 @@ async fn a_monthly_file_that_was_abandoned_twice_pays_the_rest_that_is_named() {
 }
 
 /// Writes a pay file that gives each of these workers of [`Office::hire_many`] the same bonus.
-fn write_file(office: &Office, name: &str, workers: &[u8], bonus: u32) {
+pub fn write_file(office: &Office, name: &str, workers: &[u8], bonus: u32) {
     let rows = workers.iter().map(|&number| format!("{},{bonus}\n", Address::with_last_byte(number)));
     office.write(name, format!("address,bonus\n{}", rows.collect::<String>()));
 }
@@ -635,7 +645,7 @@ async fn the_refusal_of_two_rests_says_how_to_pay_anew_after_a_rest_was_abandone
     }
     let advice = "--despite-run 3 --despite-run 2";
     boss("pay new.csv --run 4").await.failed(3, advice);
-    assert_eq!(boss(&format!("pay new.csv --run 4 {advice}")).await.json()["now"], 1);
+    assert_eq!(boss(&format!("pay new.csv --run 4 {advice} --period 2027-03")).await.json()["now"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -686,7 +696,7 @@ async fn an_unfinished_run_does_not_make_a_deposit_from_before_the_last_pay_a_re
     office.hire_many(2).await;
     let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
     boss("fund 5000").await.succeeded();
-    boss("pay all.csv --run 1").await.succeeded();
+    begin_run(&office, 0, "all.csv", 2).await;
     boss("fund 6000 --reference second").await.succeeded();
     begin_run(&office, 1, "all.csv", 1).await;
     boss("fund 5000").await.failed(3, "--reference");
@@ -728,7 +738,7 @@ async fn a_firm_with_a_stray_name_an_unpaid_rest_and_a_new_year_can_pay_on_and_r
     boss("abandon --run 1").await.succeeded();
     office.write("one.csv", format!("address,bonus\n{},5\n", Address::with_last_byte(2)));
     let steps = [
-        ("pay one.csv --run 2 --period oops", Some(1)),
+        ("pay one.csv --run 2 --period 2027-12", Some(1)),
         ("year 2028 --despite-run 1", None),
         ("pay all.csv --run 3 --period 2028-1 --again --despite-run 1", Some(3)),
         ("pay all.csv --run 4 --rest --despite-run 1 --despite-change", Some(2)),
@@ -758,7 +768,7 @@ async fn an_abandoned_rest_does_not_hide_who_had_the_rest_under_another_name() {
     write_file(&office, "others.csv", &[3, 4], 1);
     begin_run(&office, 0, "all.csv", 1).await;
     boss("abandon --run 1").await.succeeded();
-    boss("pay second.csv --run 2 --period january").await.succeeded();
+    boss("pay second.csv --run 2 --period 2027-01").await.succeeded();
     abandon_a_rest(&office, 2, "others.csv").await;
 
     let second = format!("{} was paid after run 1", Address::with_last_byte(2));
@@ -780,7 +790,7 @@ async fn new_pay_is_not_taken_for_the_rest_of_a_period_that_was_abandoned_twice(
     abandon_a_rest(&office, 1, "rest.csv").await;
 
     for paid in [1, 0] {
-        assert_eq!(boss("pay new.csv --run 3 --despite-run 2").await.json()["now"], paid);
+        assert_eq!(boss("pay new.csv --run 3 --despite-run 2 --period 2027-03").await.json()["now"], paid);
     }
     // The third worker is still owed the first period.
     let rest = boss("pay all.csv --run 4 --rest-of 2 --despite-run 1 --despite-run 2").await;

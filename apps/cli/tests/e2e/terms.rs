@@ -34,6 +34,7 @@ async fn office_with_ann(limit: u32) -> (Office, Address) {
     office.net.fund(&[ann]).await.unwrap();
     office.write("staff.csv", format!("address,salary,limit,bonus\n{ann},4200,{limit},\n"));
     office.run("boss", "payroll hire staff.csv").await.succeeded();
+    office.write("staff.csv", format!("address,bonus\n{ann},\n"));
     (office, ann)
 }
 
@@ -100,7 +101,10 @@ async fn a_change_of_salary_that_is_cut_off_after_any_transaction_leaves_the_deb
             receipt.await.ok()?.is_object().then_some(())
         });
         run_until(&office, &network, &format!("payroll salary {ann} 5000"), lands).await;
-        office.run("boss", &format!("payroll pay staff.csv --run {run} --again")).await.succeeded();
+        office
+            .run("boss", &format!("payroll pay staff.csv --run {run} --period 2027-{run} --again"))
+            .await
+            .succeeded();
         assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["net"], net);
     }
 }
@@ -151,7 +155,7 @@ async fn an_employer_cannot_read_an_advance_from_a_pay_that_costs_it_nothing() {
     // This salary repays one percent of the debt.
     boss(&format!("limit {ann} 0")).await.succeeded();
     boss(&format!("salary {ann} 32")).await.succeeded();
-    boss("pay staff.csv --run 1").await.succeeded();
+    boss("pay staff.csv --run 1 --period 2027-01").await.succeeded();
     assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["repaid"], "12.3456");
     let totals = boss("totals").await;
     assert!(!totals.stdout.contains("12.3456"), "{totals:?}");
@@ -170,7 +174,10 @@ async fn an_advance_is_settled_on_a_network_of_forty_key_nodes() {
 async fn a_new_limit_and_a_dismissal_land_although_an_advance_settles_after_their_gas_was_estimated() {
     let (office, ann) = office_with_ann(2000).await;
     for (run, change) in [(1, format!("limit {ann} 1900")), (2, format!("dismiss {ann}"))] {
-        office.run("boss", &format!("payroll pay staff.csv --run {run} --again")).await.succeeded();
+        office
+            .run("boss", &format!("payroll pay staff.csv --run {run} --period 2027-{run} --again"))
+            .await
+            .succeeded();
         let (has_sent, is_drawn) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::<()>::new()));
         let (sent, drawn) = (has_sent.clone(), is_drawn.clone());
         let network = format!("slow-{run}.toml");
@@ -213,13 +220,13 @@ async fn no_client_can_make_a_net_pay_negative_and_have_the_debt_count_as_repaid
     office.run("ann", "advance 2000").await.succeeded();
 
     set_salary_unchecked(&office, ann, 42_000).await;
-    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 1 --period 2027-01").await.succeeded();
     let amounts = &office.run("ann", "payslip").await.json()["amounts"];
     assert_eq!((&amounts["net"], &amounts["repaid"]), (&json!("263.76"), &json!("0.00")));
 
     // The debt stands, and is repaid once a salary is proved to cover it.
     office.run("boss", &format!("payroll salary {ann} 4200")).await.succeeded();
-    office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02 --again").await.succeeded();
     assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["repaid"], "2000.00");
 }
 
@@ -229,7 +236,7 @@ async fn a_rise_of_the_rates_that_every_limit_fits_freezes_nobodys_credit() {
     let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
     office.run("ann", "advance 100").await.succeeded();
     boss("rates --federal 22 --state 5.1 --social 6.2 --retirement 4").await.succeeded();
-    boss("pay staff.csv --run 1").await.succeeded();
+    boss("pay staff.csv --run 1 --period 2027-01").await.succeeded();
 
     let repaid = office.run("ann", "payslip").await.json()["amounts"]["repaid"].clone();
     let next = office.run("ann", "advance 50").await;
@@ -267,7 +274,7 @@ async fn a_first_advance_and_a_pay_on_either_side_of_a_rise_of_the_rates_freeze_
     };
     run_until(&office, "slow.toml", rise, draw).await;
 
-    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 1 --period 2027-01").await.succeeded();
     let repaid = office.run("ann", "payslip").await.json()["amounts"]["repaid"].clone();
     let next = office.run("ann", "advance 50").await;
     assert_eq!((repaid, next.code), (json!("100.00"), 0), "{next:?}");

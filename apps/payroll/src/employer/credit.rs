@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Cents, Error, Micros, Rate,
-    contract::{AMOUNT_LIMBS, Payroll, Rates, WorkerRecord},
+    contract::{AMOUNT_LIMBS, Member, Payroll, Rates, WorkerRecord},
     cover::{Claim, Term},
     sheet::{Row, SheetError, Terms},
 };
@@ -149,7 +149,8 @@ impl Employer {
 
     async fn staff_with_credit(&self) -> Result<Vec<(Address, WorkerRecord)>, Error> {
         let mut found = Vec::new();
-        for accounts in self.members().await?.chunks(RECORDS_PER_QUERY) {
+        let members: Vec<_> = self.members().await?.iter().map(|member| member.account).collect();
+        for accounts in members.chunks(RECORDS_PER_QUERY) {
             let calls: Vec<_> = accounts.iter().map(|&account| Payroll::workerOfCall { account }).collect();
             let records = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
             let staff = accounts.iter().copied().zip(records);
@@ -159,13 +160,13 @@ impl Employer {
     }
 
     /// Everyone who was ever hired.
-    pub(super) async fn members(&self) -> Result<Vec<Address>, Error> {
+    pub(super) async fn members(&self) -> Result<Vec<Member>, Error> {
         let mut found = Vec::new();
         for first in (0..).step_by(MEMBERS_PER_QUERY) {
             let call =
                 Payroll::membersCall { first: U256::from(first), count: U256::from(MEMBERS_PER_QUERY) };
             let page = self.firm.view_final(call).await?;
-            found.extend(page.iter().map(|member| member.account));
+            found.extend(page.iter().cloned());
             if page.len() < MEMBERS_PER_QUERY {
                 break;
             }

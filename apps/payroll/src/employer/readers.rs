@@ -19,7 +19,8 @@ impl Employer {
     /// It takes a call for each worker.
     pub async fn readers(&self) -> Result<Vec<Address>, Error> {
         let audits = self.grants::<Payroll::AuditorGranted>(vec![self.firm.address()]).await?;
-        let taxes = self.grants::<Payroll::TaxAuthorityGranted>(self.members().await?).await?;
+        let members = self.members().await?.iter().map(|member| member.account).collect();
+        let taxes = self.grants::<Payroll::TaxAuthorityGranted>(members).await?;
         let ever = audits.iter().map(|it| it.auditor).chain(taxes.iter().map(|it| it.authority));
         let mut readers = Vec::new();
         for reader in ever.collect::<BTreeSet<_>>() {

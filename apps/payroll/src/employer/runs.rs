@@ -6,10 +6,11 @@ use alloy_primitives::{B256, U256};
 use alloy_sol_types::{SolError, SolEvent};
 use serde_json::json;
 use veilpay_chain::{Revert, RpcError};
+use veilpay_payroll_rules::{ChosenPeriod, EarlierPeriod, choose_period};
 
 use super::{Employer, salaries::SalaryCheck};
 use crate::{
-    Cents, Error, FingerprintKey, PeriodName, Rejection,
+    Cents, Error, FingerprintKey, Rejection,
     contract::{self, PayFile, Payroll, Run, Start},
     rejection::{Located, refuse_any},
     sheet::{Problem, Row, SheetError},
@@ -23,8 +24,8 @@ const RUNS_PER_QUERY: usize = 100;
 /// What the clerk has said of a new run. Each field answers one doubt, and leaves the others in force.
 #[derive(Clone, Debug, Default)]
 pub struct PayOptions {
-    /// What the run pays for. Without a name that is a new period, unless the latest one had a run abandoned.
-    pub period: Option<PeriodName>,
+    /// What the run pays for, as the clerk typed it. A run that goes on with a period needs none.
+    pub period: Option<String>,
     /// Leaves out whoever was paid for the period, which is that of an abandoned run unless it is named.
     pub rest: bool,
     /// With `rest` and no `period`: the abandoned run whose period is meant.
@@ -49,6 +50,22 @@ pub struct PayPlan {
     pub(super) left_out: usize,
     /// The runs that paid those, and the period's abandoned runs, whose bonuses nobody may have checked.
     pub(super) other_runs: Vec<u32>,
+    pub(super) period: Option<ChosenPeriod>,
+    pub(super) year: u16,
+    pub(super) earlier: Vec<EarlierPeriod>,
+    /// Each run that has begun, with its period.
+    runs: Vec<(u32, u32)>,
+}
+
+impl PayPlan {
+    /// Whether everyone in the file is paid, so that paying only confirms the run.
+    pub fn is_done(&self) -> bool {
+        self.due.is_empty()
+    }
+
+    pub(super) fn runs_of(&self, period: u32) -> impl Iterator<Item = u32> {
+        self.runs.iter().filter(move |it| it.1 == period).map(|it| it.0)
+    }
 }
 
 /// Every run with its number, from the one that began last.
@@ -65,8 +82,12 @@ impl Employer {
         self.wait_for_earlier_transactions().await?;
         let (runs, mut file) = (self.history().await?, self.fingerprint_key().pay_file(run, rows));
         let latest = runs.iter().map(|(number, _)| *number).max().unwrap_or(0);
-        let name = options.period.map_or(B256::ZERO, |name| name.0);
-        let named = self.period_named(options).await?;
+        let typed = options.period.as_deref();
+        let (year, earlier) =
+            tokio::try_join!(self.firm.view_final(Payroll::yearCall {}), self.earlier_periods(&runs, typed))?;
+        let chosen = typed.map(|typed| choose_period(typed, year, &earlier)).transpose()?;
+        let name = chosen.map_or(B256::ZERO, |period| period.name.0);
+        let named = self.period_named(name, options).await?;
 
         let record = runs.iter().find(|(number, _)| *number == run).map(|(_, record)| record);
         let period = match record {
@@ -139,22 +160,27 @@ impl Employer {
             return Err(Error::RunOfAnotherFile(run));
         }
         if now.workersPaid != 0 {
-            let is_misnamed = options.period.is_some() && self.period_named(options).await? != Some(period);
+            let is_misnamed =
+                options.period.is_some() && self.period_named(name, options).await? != Some(period);
             if is_misnamed || now.period(run) != period {
                 return Err(Error::RunOfAnotherPeriod(run));
             }
         }
         let start =
             Start { checkedRun: latest, period, periodName: name, despiteChange: options.despite_change };
-        Ok(PayPlan { run, file, start, due, left_out, other_runs })
+        let period = chosen.or_else(|| earlier.iter().find(|it| it.run == period)?.chosen(year));
+        let runs = runs.iter().map(|(run, record)| (*run, record.period(*run))).collect();
+        Ok(PayPlan { run, file, start, due, left_out, other_runs, period, year, earlier, runs })
     }
 
-    async fn period_named(&self, options: &PayOptions) -> Result<Option<u32>, Error> {
+    async fn period_named(&self, name: B256, options: &PayOptions) -> Result<Option<u32>, Error> {
         if let Some(run) = options.rest_of {
             let record = self.firm.view_final(Payroll::runOfCall { run }).await?;
             return if record.isAbandoned { Ok(Some(record.period(run))) } else { Err(Error::NoRest) };
         }
-        let Some(PeriodName(name)) = options.period else { return Ok(None) };
+        if name.is_zero() {
+            return Ok(None);
+        }
         Ok(Some(self.firm.view_final(Payroll::periodNamedCall { name }).await?).filter(|&run| run != 0))
     }
 
@@ -189,7 +215,7 @@ impl Employer {
             }
             // The count may be made up by others, and anyone who was ever hired may have been in the file.
             let members = self.members().await?.into_iter();
-            let mut left: Vec<_> = members.map(|worker| Row { line: 0, worker, value: () }).collect();
+            let mut left: Vec<_> = members.map(|it| Row { line: 0, worker: it.account, value: () }).collect();
             for &(other, _) in runs.iter().filter(|(other, it)| it.period(*other) == record.period(run)) {
                 (_, left) =
                     self.partition(&left, |workers| Payroll::arePaidCall { run: other, workers }).await?;

@@ -206,7 +206,7 @@ fn unless_lost<T>(read: Result<Vec<T>, RpcError>) -> Result<Vec<T>, RpcError> {
 }
 
 /// Whether the ledger has said that it no longer has something. Any other failure may pass.
-fn is_lost(error: &RpcError) -> bool {
+pub(super) fn is_lost(error: &RpcError) -> bool {
     matches!(error, RpcError::Missing)
         || matches!(error, RpcError::Rejected(it) if it.says(&["corrupt", "damaged", "pruned"]))
 }

@@ -23,6 +23,13 @@ pub fn command(dir: &Path, arguments: &str) -> Command {
     command
 }
 
+/// Says yes to the review of a file. Most tests pay from an empty treasury, or leave staff out, and each refusal that
+/// they expect must hold even so. `review.rs` tests what happens without a yes.
+pub fn with_yes(arguments: &str) -> String {
+    let is_reviewed = ["payroll pay ", "payroll hire "].iter().any(|it| arguments.starts_with(it));
+    format!("{arguments}{}", if is_reviewed { " --yes" } else { "" })
+}
+
 /// Compiles a C file, whose path starts at this crate, into a library in `dir` that a command can preload.
 pub fn build_library(source: &str, dir: &Path) -> PathBuf {
     let (source, library) = (Path::new(env!("CARGO_MANIFEST_DIR")).join(source), dir.join("shim.so"));

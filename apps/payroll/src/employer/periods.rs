@@ -1,0 +1,94 @@
+//! Finding the names of the periods that a firm has paid.
+//!
+//! The contract maps a name to its period, and cannot list the names. Each stands in the transaction that began its
+//! period. What is read there counts only once the final state confirms it, so the block's hash is not needed.
+
+use alloy_primitives::{B256, Bytes, U256};
+use alloy_sol_types::{SolCall, SolEvent};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use serde_json::json;
+use veilpay_chain::{RpcError, Tag, until_found};
+use veilpay_payroll_rules::{EarlierPeriod, Period, PeriodName};
+
+use super::{
+    Employer,
+    salaries::is_lost,
+    terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT},
+};
+use crate::{
+    Error,
+    contract::{Payroll, Run, events},
+    rejection::Located,
+};
+
+#[derive(Deserialize)]
+struct Transaction {
+    input: Bytes,
+}
+
+impl Employer {
+    /// The periods of `runs`. If a name cannot be read, the contract is asked about those that `typed` could clash with.
+    pub(super) async fn earlier_periods(
+        &self,
+        runs: &[(u32, Run)],
+        typed: Option<&str>,
+    ) -> Result<Vec<EarlierPeriod>, Error> {
+        let (has_names, old_year) = tokio::try_join!(
+            self.firm.view_final(Payroll::namesPeriodsCall {}),
+            self.firm.view_final(Payroll::lastRunOfOldYearCall {})
+        )?;
+        let firsts = runs.iter().filter(|(run, record)| record.period(*run) == *run);
+        let firsts: Vec<_> = firsts.map(|(run, record)| (*run, record.paidAt)).collect();
+        let periods = stream::iter(firsts).map(|(run, paid_at)| async move {
+            let name = match if has_names { self.name_of(run, paid_at).await } else { Ok(None) } {
+                Err(error) if is_lost(&error) => None,
+                name => name?,
+            };
+            Ok::<_, Error>(EarlierPeriod { run, name, is_of_this_year: run > old_year, paid: Vec::new() })
+        });
+        let mut periods: Vec<_> = periods.buffered(REQUESTS_IN_FLIGHT).try_collect().await?;
+
+        if let Some(typed) = typed.filter(|_| has_names && periods.iter().any(|it| it.name.is_none())) {
+            let mut guesses = typed.parse().map(Period::spellings).unwrap_or_default();
+            guesses.extend(typed.trim().parse::<PeriodName>());
+            for names in guesses.chunks(RECORDS_PER_QUERY) {
+                let calls: Vec<_> =
+                    names.iter().map(|name| Payroll::periodNamedCall { name: name.0 }).collect();
+                let runs = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
+                for (&name, run) in names.iter().zip(runs) {
+                    periods.iter_mut().filter(|it| it.run == run).for_each(|it| it.name = Some(name));
+                }
+            }
+        }
+        Ok(periods)
+    }
+
+    /// Goes back from the run's last batch, in `block`, since whoever resumes a run need not repeat its name.
+    async fn name_of(&self, run: u32, mut block: u32) -> Result<Option<PeriodName>, RpcError> {
+        let (rpc, firm) = (self.firm.rpc(), self.firm.address());
+        let topics = [Payroll::BatchPaid::SIGNATURE_HASH, B256::from(U256::from(run))];
+        while block != 0 {
+            let height = format!("{block:#x}");
+            let filter =
+                json!([{ "address": firm, "fromBlock": height, "toBlock": height, "topics": topics }]);
+            let batches = until_found(|| async {
+                let batches: Vec<Located> = rpc.request("eth_getLogs", filter.clone()).await?;
+                if batches.is_empty() { Err(RpcError::Missing) } else { Ok(batches) }
+            });
+            let first = batches.await?.swap_remove(0);
+            let read = || rpc.request("eth_getTransactionByHash", json!([first.transaction_hash]));
+            let Transaction { input } = until_found(read).await?;
+            let name =
+                Payroll::payFromFileCall::abi_decode(&input).map_or(B256::ZERO, |it| it.start.periodName);
+            if !name.is_zero()
+                && rpc.call(firm, &Payroll::periodNamedCall { name }, Tag::Finalized).await? == run
+            {
+                return Ok(Some(PeriodName(name)));
+            }
+            let mut earlier = events::<Payroll::BatchPaid>(firm, [&first.log]).map(|it| it.previousPaidAt);
+            block = earlier.find(|&earlier| earlier < block).ok_or(RpcError::Missing)?;
+        }
+        Ok(None)
+    }
+}

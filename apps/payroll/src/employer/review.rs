@@ -1,0 +1,116 @@
+//! Gathering the facts for the review of a file. The rules are in `veilpay-payroll-rules`.
+
+use std::collections::{HashMap, HashSet};
+
+use alloy_primitives::{Address, Bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+use veilpay_chain::{RpcError, Tag};
+use veilpay_payroll_rules::{
+    Employee, HireFacts, PayFacts, Review, is_contract, review_hire, review_pay, rivals,
+};
+use veilpay_protocol::MAX_REQUEST_HANDLES;
+
+use super::{
+    Employer, PayPlan,
+    salaries::SalaryCheck,
+    terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT},
+};
+use crate::{
+    Cents, Error,
+    contract::{Member, Payroll},
+    rejection::refuse_any,
+    sheet::{Row, Sheet, Terms},
+};
+
+impl Employer {
+    /// What hiring from `sheet` would do, and what may be wrong with that. Sends nothing.
+    pub async fn review_hire(&self, sheet: &Sheet<Terms>) -> Result<Review, Error> {
+        self.wait_for_earlier_transactions().await?;
+        let (employed, new) =
+            self.partition(&sheet.rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
+        let employed = employed.iter().map(|row| row.worker).collect();
+        Ok(review_hire(sheet, &HireFacts { employed, contracts: self.contracts_among(&new).await? }))
+    }
+
+    /// Fails as [`hire`](Self::hire) or [`rehire`](Self::rehire) would before sending anything.
+    pub async fn check_hire(&self, rows: &[Row<Terms>], is_rehire: bool) -> Result<(), Error> {
+        let new = self.newcomers(rows, &vec![if is_rehire { u64::MAX } else { 0 }; rows.len()]).await?;
+        self.refuse_uncovered_hires(&new).await.map(drop)
+    }
+
+    /// What paying `plan`, which was made from `sheet`, would do, and what may be wrong with that. Sends nothing.
+    pub async fn review_pay(&self, sheet: &Sheet<Cents>, plan: &PayPlan) -> Result<Review, Error> {
+        if plan.period.is_none() && plan.runs_of(plan.start.period).next().is_none() {
+            return Err(Error::PeriodUnnamed);
+        }
+        let mut members = self.members().await?;
+        members.retain(|member| !member.salary.is_zero());
+        let (salaries, treasury, contracts) = tokio::try_join!(
+            self.salaries_of(&plan.due, &members),
+            self.treasury(),
+            self.contracts_among(&plan.due)
+        )?;
+
+        let staff: Vec<_> = members.iter().map(|it| Row { line: 0, worker: it.account, value: () }).collect();
+        let rivals = plan.period.map(|period| rivals(&period, plan.year, &plan.earlier)).unwrap_or_default();
+        let mut earlier = plan.earlier.clone();
+        for period in earlier.iter_mut().filter(|period| rivals.contains(&period.run)) {
+            period.paid = self.paid_for(plan, period.run, &staff).await?;
+        }
+        // For the file's own rows the plan decides, since another process may have paid some of them since.
+        let due: HashSet<_> = plan.due.iter().map(|row| row.worker).collect();
+        let mut already_paid = self.paid_for(plan, plan.start.period, &staff).await?;
+        already_paid.extend(sheet.rows.iter().map(|row| row.worker));
+        already_paid.retain(|worker| !due.contains(worker));
+
+        let staff =
+            staff.iter().map(|it| Employee { worker: it.worker, salary: salaries.get(&it.worker).copied() });
+        let contracts = [contracts, vec![self.firm.address()]].concat();
+        let (period, year, staff) = (plan.period, plan.year, staff.collect());
+        Ok(review_pay(sheet, &PayFacts { period, year, treasury, staff, already_paid, earlier, contracts }))
+    }
+
+    /// Fails if one of them is zero only because the network rejected it.
+    async fn salaries_of(
+        &self,
+        due: &[Row<Cents>],
+        staff: &[Member],
+    ) -> Result<HashMap<Address, Cents>, Error> {
+        let wanted: HashSet<_> = due.iter().map(|row| row.worker).collect();
+        let staff: Vec<_> = staff.iter().filter(|member| wanted.contains(&member.account)).collect();
+        let mut requests = Vec::new();
+        for staff in staff.chunks(MAX_REQUEST_HANDLES) {
+            requests.push(async move {
+                let cents_of = self.open_each(staff.iter().map(|it| it.salary).collect()).await?;
+                Ok::<HashMap<_, _>, Error>(staff.iter().map(|it| (it.account, cents_of(it.salary))).collect())
+            });
+        }
+        let salaries = stream::iter(requests).buffer_unordered(REQUESTS_IN_FLIGHT).try_concat().await?;
+        let zeros: Vec<_> =
+            due.iter().filter(|row| salaries.get(&row.worker) == Some(&Cents(0))).cloned().collect();
+        refuse_any(SalaryCheck::new(self).rejected(&zeros).await?)?;
+        Ok(salaries)
+    }
+
+    async fn paid_for(&self, plan: &PayPlan, period: u32, staff: &[Row<()>]) -> Result<Vec<Address>, Error> {
+        let mut found = Vec::new();
+        for run in plan.runs_of(period) {
+            let (paid, _) = self.partition(staff, |workers| Payroll::arePaidCall { run, workers }).await?;
+            found.extend(paid.iter().map(|row| row.worker));
+        }
+        Ok(found)
+    }
+
+    async fn contracts_among<T>(&self, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
+        let mut found = Vec::new();
+        for rows in rows.chunks(RECORDS_PER_QUERY) {
+            let questions = rows.iter().map(|row| json!([row.worker, Tag::Latest])).collect();
+            let codes = self.firm.rpc().batch::<Bytes>("eth_getCode", questions).await?;
+            for (row, code) in rows.iter().zip(codes) {
+                found.extend(is_contract(&code.ok_or(RpcError::Missing)?).then_some(row.worker));
+            }
+        }
+        Ok(found)
+    }
+}
