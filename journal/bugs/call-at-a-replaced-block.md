@@ -26,3 +26,5 @@ Clients still make plain calls. They release nothing, and ask only at the head, 
 
 **Test.** `a_key_node_takes_no_verdict_from_another_block_than_it_named` has a real key node behind an endpoint that answers every call from its head. Without the comparison the node answers at once.
 `access_checks_of_any_size_agree_with_plain_calls_and_handles_are_derived_anew` holds the limits on size.
+
+**Attack.** An independent review found no node's check outside the probe, and by reading, nothing beyond the two blocks that look alike.

@@ -26,3 +26,6 @@ Nothing stops nine parties from naming the same endpoint, and a client still tru
 
 **Test.** `nothing_starts_that_would_trust_the_deployers_endpoint_with_shares_or_expose_a_secret`, and `access_checks_of_any_size_agree_with_plain_calls_and_handles_are_derived_anew`.
 The key node's ceremony tests now write the setting, with the endpoint that they used before.
+
+**Attack.** An independent review ran the real program, and found that a key node still took a plain `http` endpoint on another machine. Whoever is on that path could pose as it. That is now refused,
+and the test has the case. The review found the ceremony tests as strict as before. The impostor tests had been missed, and failed until their key node named a ledger too.

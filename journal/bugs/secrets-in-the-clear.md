@@ -26,3 +26,5 @@ set-up never works, and so does not last.
 
 **Test.** `nothing_starts_that_would_trust_the_deployers_endpoint_with_shares_or_expose_a_secret` has every refusal of the real program. `a_secret_goes_only_over_tls_or_loopback` has the URLs that
 only look local. The server's refusal is tested as a function, since a test has only loopback.
+
+**Attack.** An independent review did not get a secret across. It found that `status` and one error printed a password that was in a ledger's URL.

@@ -118,6 +118,8 @@ async fn nothing_starts_that_would_trust_the_deployers_endpoint_with_shares_or_e
     refuses("keynode --config key-00/other.toml", "a ledger endpoint of its own").await;
     configure(NodeId::key(0), &|config| config.ledger = Some(format!("http://me:secret@{far}")));
     refuses("keynode --config key-00/other.toml", "password would cross the network").await;
+    configure(NodeId::key(0), &|config| config.ledger = Some(format!("https://{far},http://{far}")));
+    refuses("keynode --config key-00/other.toml", "release shares would cross the network").await;
     assert!(Rpc::new(format!("https://me:secret@{far}")).is_ok());
 
     let mut network = Network::clone(net.network());

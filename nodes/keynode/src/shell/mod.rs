@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use veilpay_chain::{FollowError, Header, Rpc, RpcError, Tag, wait_until_verified};
-use veilpay_node::{BadConfig, Context};
+use veilpay_node::{BadConfig, Context, cleartext};
 use veilpay_protocol::BlockId;
 
 use crate::{Bounds, Sealer};
@@ -35,13 +35,18 @@ fn own_index(ctx: &Context) -> Result<usize> {
     Ok(index)
 }
 
-/// The endpoint decides what the node releases. The network file's would give its one owner every share.
+/// The endpoint decides what the node releases. The network file's would give its one owner every share, and one
+/// without TLS would give them to anyone on the path.
 fn own_ledger(ctx: &Context) -> Result<Rpc> {
-    let url = ctx.config().ledger.as_ref().context(
+    let url = ctx.config().ledger.as_ref().filter(|url| !url.trim().is_empty()).context(
         "a key node needs a ledger endpoint of its own, since it releases whatever that endpoint calls allowed; \
          add `ledger = \"URL\"` at the top of its node.toml",
     )?;
-    Ok(Rpc::new(url)?)
+    let rpc = Rpc::new(url)?;
+    for endpoint in rpc.each_endpoint() {
+        cleartext::check(endpoint.url(), "the access checks that release shares")?;
+    }
+    Ok(rpc)
 }
 
 /// Runs a key node until shutdown.
