@@ -274,6 +274,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`false-revocation`](bugs/false-revocation.md) | Revoking a mistyped address looked like success. | Y22 | Fixed |
 | [`sample-auditor`](bugs/sample-auditor.md) | A real firm was offered an auditor whose key is public. | Y20 | Fixed |
 | [`stop-hides-pay`](bugs/stop-hides-pay.md) | Stop returns to the file picker in silence, and everyone is paid. | C18 | Fixed |
+| [`disk-error-exits-3`](bugs/disk-error-exits-3.md) | A passing disk error ended a node with the code for a bad configuration. | D1 | Fixed |
 
 ## Reads
 

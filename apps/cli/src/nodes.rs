@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use rustix::io::Errno;
 use veilpay_node::{
-    CancellationToken, Context,
+    Alarm, CancellationToken, Context,
     process::{cancel_on_signal, keep_stop_signals_pending},
 };
 
@@ -40,7 +41,7 @@ pub struct RoleArgs {
 impl Command {
     pub fn run(self) -> Result<()> {
         veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn,openraft=off");
-        match self {
+        let ended = match self {
             Self::Operator(args) => run_operator(args),
             Self::Keynode(args) => run_role(args, "keynode", veilpay_keynode::run),
             Self::Gateway(args) => run_role(args, "gateway", veilpay_gateway::run),
@@ -50,8 +51,27 @@ impl Command {
                 run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))
             }
             Self::Ledger(args) => veilpay_ledger::runtime()?.block_on(veilpay_ledger::run(*args)),
-        }
+        };
+        ended.map_err(|error| if is_of_the_machine(&error) { Exit::Failed.because(error) } else { error })
     }
+}
+
+/// A disk that fails or is full may recover, and so may a shortage. A service manager must try such a node again, even
+/// if the error came while it read its configuration.
+fn is_of_the_machine(error: &anyhow::Error) -> bool {
+    let of_a_wrong_setting = [
+        Errno::NOENT,
+        Errno::ACCESS,
+        Errno::PERM,
+        Errno::NOTDIR,
+        Errno::ISDIR,
+        Errno::EXIST,
+        Errno::LOOP,
+        Errno::NAMETOOLONG,
+        Errno::INVAL,
+    ];
+    let errno = error.chain().find_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
+    errno.is_some_and(|errno| !of_a_wrong_setting.contains(&errno)) && !error.is::<Alarm>()
 }
 
 /// An operator may restart itself, so no signal to stop may reach the handler that other roles go by.
@@ -71,7 +91,8 @@ fn run_operator(args: RoleArgs) -> Result<()> {
 }
 
 fn run_role(args: RoleArgs, role: &'static str, run: impl AsyncFnOnce(Context) -> Result<()>) -> Result<()> {
-    let context = Context::load(&args.config, role).map_err(|error| Exit::BadInput.because(error))?;
+    let context = Context::load(&args.config, role)
+        .map_err(|error| if is_of_the_machine(&error) { error } else { Exit::BadInput.because(error) })?;
     let threads = context.config().io_threads.unwrap_or(IO_THREADS);
     let ended = run_until_stopped(threads, &context.shutdown, run(context.clone()));
     context.alarm().map_or(ended, |alarm| Err(Exit::Alarm.because(alarm)))

@@ -290,6 +290,11 @@ fn lock(data_dir: &Path) -> Result<File> {
     let file = fs::create_dir_all(data_dir)
         .and_then(|()| File::create(data_dir.join("node.lock")))
         .with_context(|| format!("cannot use the data folder {name}"))?;
-    file.try_lock().map_err(|_| anyhow!("another process is using the data folder {name}"))?;
-    Ok(file)
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(fs::TryLockError::WouldBlock) => Err(anyhow!("another process is using the data folder {name}")),
+        Err(fs::TryLockError::Error(error)) => {
+            Err(error).context(format!("cannot lock the data folder {name}"))
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod books;
 mod checkpoints;
 mod delays;
 mod direct;
+mod disk_errors;
 mod employer;
 mod endpoints;
 mod files;
