@@ -1,0 +1,162 @@
+//! A network whose committee is one operator, with its NATS server and its workers.
+
+use std::{fs, net::SocketAddr, path::Path, path::PathBuf, process::Command, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use tempfile::TempDir;
+use tokio::{net::TcpListener, time::sleep, time::timeout};
+use veilpay_chain::Rpc;
+use veilpay_localnet::{Localnet, NodeId, Options, Pad, PadMode, Plan, Process, ProcessGroup};
+use veilpay_node::{Peer, usage::Usage};
+
+use crate::feed::Feed;
+
+pub const OPERATOR: NodeId = NodeId::operator(0);
+const SLOTS_PER_WORKER: usize = 140;
+/// Only a bound on a hang.
+const PATIENCE: Duration = Duration::from_secs(3600);
+const POLL: Duration = Duration::from_millis(20);
+
+/// The part of `/v1/status` that every release has.
+#[derive(Clone, Copy, Deserialize)]
+pub struct Status {
+    pub ready: bool,
+    pub head: u64,
+    pub recorded_through: u64,
+    pub backlog: usize,
+    pub slots: usize,
+    pub running_jobs: usize,
+    pub evaluated: u64,
+    pub owed_pad_s: f64,
+}
+
+pub struct Site {
+    pub net: Localnet,
+    pub feed: Arc<Feed>,
+    pub operator: Peer,
+    slots: usize,
+    /// NATS, and then the workers.
+    helpers: Vec<Process>,
+    group: ProcessGroup,
+    dir: TempDir,
+}
+
+impl Site {
+    /// The operator starts without a pad.
+    pub async fn start(binary: PathBuf, slots: usize) -> Result<Self> {
+        let (dir, group) = (TempDir::with_prefix("veilpay-operator-")?, ProcessGroup::new()?);
+        let pad = Pad { mode: PadMode::Wait, slots, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 };
+        let committees = Options {
+            operators: 1,
+            operator_quorum: 1,
+            key_nodes: 1,
+            key_threshold: 1,
+            ..Options::default()
+        };
+        let options = Options { binary: binary.clone(), gateways: 1, pad, ..committees };
+        let mut plan = Plan::new(dir.path().join("network"), options)?;
+        let (listener, nats) = (TcpListener::bind("127.0.0.1:0").await?, plan.free_address()?);
+        let node = plan.node_mut(OPERATOR);
+        node.ledger_url = Some(format!("http://{}", listener.local_addr()?));
+        node.settings.insert("nats".into(), format!("url = 'nats://{nats}'").parse::<toml::Table>()?.into());
+        let feed = Feed::serve(listener, Rpc::new(plan.direct_ledger_url())?);
+        let helpers = helper_commands(&binary, nats, slots).into_iter();
+        let helpers = helpers
+            .map(|mut it| group.spawn(&mut it, &dir.path().join("workers.log")))
+            .collect::<Result<_>>()?;
+        let operator = Peer::new(plan.node(OPERATOR).direct_url());
+        Ok(Self { net: plan.start().await?, feed, operator, slots, helpers, group, dir })
+    }
+
+    /// Starts a second process of the same operator, on a folder of its own. It has the real pad from the start.
+    pub fn start_standby(&self) -> Result<(Peer, Process)> {
+        let (node, listen) = (self.net.plan().node(OPERATOR), self.net.plan().free_address()?);
+        let mut config: toml::Table = fs::read_to_string(node.config_file())?.parse()?;
+        config.extend([("listen".into(), listen.to_string().into()), ("data".into(), "standby".into())]);
+        let settings = config["operator"].as_table_mut().context("the operator has no settings")?;
+        settings.retain(|name, _| !name.ends_with("_ms"));
+        settings.insert("standby".into(), true.into());
+        let path = node.dir.join("standby.toml");
+        fs::write(&path, config.to_string())?;
+        let mut command = Command::new(&self.net.plan().options().binary);
+        let process = self
+            .group
+            .spawn(command.args(["operator", "--config"]).arg(path), &self.dir.path().join("standby.log"))?;
+        Ok((Peer::new(format!("http://{listen}")), process))
+    }
+
+    /// Restarts the operator with the real pad, and with nothing of its folder in the page cache.
+    pub async fn restart_cold(&self) -> Result<()> {
+        self.net.set_pad(
+            0,
+            Pad { mode: PadMode::Wait, slots: self.slots, add_ms: 5.0, mul_ms: 25.0, input_ms: 50.0 },
+        )?;
+        self.net.terminate(OPERATOR).await;
+        for path in self.files() {
+            let file = fs::File::open(path)?;
+            file.sync_all()?;
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+        self.net.start(OPERATOR)?;
+        status_when(&self.operator, |it| it.ready && it.slots == self.slots).await.map(drop)
+    }
+
+    /// Of the coordinator, of NATS, and of all workers together.
+    pub fn cpu_s(&self) -> [f64; 3] {
+        let mut helpers = self.helpers.iter().map(|it| Usage::of(it.pid()).unwrap_or_default().cpu_s);
+        [self.usage().cpu_s, helpers.next().unwrap_or(0.0), helpers.sum()]
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.net.pid(OPERATOR).and_then(Usage::of).unwrap_or_default()
+    }
+
+    pub fn bytes_kept(&self) -> u64 {
+        self.files().iter().filter_map(|path| Some(fs::metadata(path).ok()?.len())).sum()
+    }
+
+    /// What the coordinator has had written to the disk, less what it deleted before that happened.
+    pub fn bytes_written(&self) -> Option<u64> {
+        let text = fs::read_to_string(format!("/proc/{}/io", self.net.pid(OPERATOR)?)).ok()?;
+        let field = |name| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
+        field("write_bytes:")?.checked_sub(field("cancelled_write_bytes:")?)
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        let (mut files, mut paths) = (Vec::new(), vec![self.net.plan().node(OPERATOR).data_dir()]);
+        while let Some(path) = paths.pop() {
+            match fs::read_dir(&path) {
+                Ok(entries) => paths.extend(entries.flatten().map(|entry| entry.path())),
+                Err(_) => files.push(path),
+            }
+        }
+        files
+    }
+}
+
+fn helper_commands(binary: &Path, nats: SocketAddr, slots: usize) -> Vec<Command> {
+    let mut server = Command::new("nats-server");
+    server.args(["--addr", &nats.ip().to_string(), "--port", &nats.port().to_string()]);
+    let workers = slots.div_ceil(SLOTS_PER_WORKER);
+    let worker = |index| {
+        let (mut command, threads) = (Command::new(binary), (slots + index) / workers);
+        command.args(["worker", &format!("--nats={nats}"), &format!("--threads={threads}")]);
+        command
+    };
+    [server].into_iter().chain((0..workers).map(worker)).collect()
+}
+
+pub async fn status_when(operator: &Peer, holds: impl Fn(&Status) -> bool) -> Result<Status> {
+    let poll = async {
+        loop {
+            let reply = operator.get("/v1/status", Duration::from_secs(5)).await;
+            match reply.ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).filter(&holds) {
+                Some(status) => return status,
+                None => sleep(POLL).await,
+            }
+        }
+    };
+    timeout(PATIENCE, poll).await.context("the operator gets no further")
+}

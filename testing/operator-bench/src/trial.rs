@@ -1,0 +1,189 @@
+//! One network's life: hiring and a first payday without a pad, and then the payday that is measured.
+
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use tokio::{task::block_in_place, time::sleep};
+use veilpay_chain::Tag;
+use veilpay_node::Peer;
+use veilpay_protocol::{B256, BatchId, Tier, abi::KeyGeneration, wire::AskEndorsements};
+
+use crate::{
+    Args,
+    feed::receipt_of,
+    payroll::Payroll,
+    site::{OPERATOR, Site, Status, status_when},
+};
+
+/// The operator has this many blocks to fill its slots before rates are taken.
+const RAMP_BLOCKS: u64 = 3;
+const SAMPLE_EVERY: Duration = Duration::from_millis(37);
+
+/// The figures of a second payday.
+#[derive(Serialize)]
+pub struct Payday {
+    slots: usize,
+    seconds: usize,
+    offered_per_s: f64,
+    pub ops_per_s: f64,
+    pub slots_busy: f64,
+    least_backlog: usize,
+    most_backlog: usize,
+    pub overhead_us_per_op: f64,
+    coordinator_us_per_op: f64,
+    nats_us_per_op: f64,
+    workers_us_per_op: f64,
+    pub disk_bytes_per_handle: f64,
+    written_bytes_per_handle: Option<f64>,
+    pub peak_rss_mb: f64,
+}
+
+struct Round {
+    blocks: Range<u64>,
+    roots: Vec<B256>,
+    operations: usize,
+}
+
+struct Trial {
+    site: Site,
+    payroll: Payroll,
+    handles: usize,
+}
+
+pub async fn payday(args: &Args, slots: usize, seconds: usize) -> Result<Payday> {
+    let mut trial = Trial::start(args, slots, seconds).await?;
+    trial.prepare(&[]).await?;
+    let round = trial.begin_round().await?;
+    let (site, cpu_before) = (&trial.site, trial.site.cpu_s());
+    let (mut samples, start) = (Vec::new(), Instant::now());
+    while let head = site.net.rpc().header(Tag::Latest).await?.number
+        && head < round.blocks.end
+    {
+        if head >= round.blocks.start + RAMP_BLOCKS {
+            samples.push((status_when(&site.operator, |_| true).await?, start.elapsed().as_secs_f64()));
+        }
+        sleep(SAMPLE_EVERY).await;
+    }
+    let evaluated = round.check(&site.operator).await?.evaluated;
+    ensure!(
+        evaluated >= round.operations as u64,
+        "it evaluated {evaluated} of {} operations",
+        round.operations
+    );
+
+    let (operations, cpu_after) = (round.operations as f64, site.cpu_s());
+    let cpu_us: [f64; 3] = std::array::from_fn(|at| (cpu_after[at] - cpu_before[at]) * 1e6 / operations);
+    let (peak_rss_mb, written) = (site.usage().peak_rss_mb, site.bytes_written());
+    site.net.terminate(OPERATOR).await;
+    let backlogs = || samples.iter().map(|(status, _)| status.backlog);
+    Ok(Payday {
+        slots,
+        seconds,
+        offered_per_s: operations / seconds as f64,
+        ops_per_s: slope(&samples, |it| it.evaluated as f64),
+        slots_busy: slope(&samples, |it| it.owed_pad_s) / slots as f64,
+        least_backlog: backlogs().min().unwrap_or(0),
+        most_backlog: backlogs().max().unwrap_or(0),
+        overhead_us_per_op: cpu_us.iter().sum(),
+        coordinator_us_per_op: cpu_us[0],
+        nats_us_per_op: cpu_us[1],
+        workers_us_per_op: cpu_us[2],
+        disk_bytes_per_handle: site.bytes_kept() as f64 / trial.handles as f64,
+        written_bytes_per_handle: written.map(|bytes| bytes as f64 / operations),
+        peak_rss_mb,
+    })
+}
+
+#[derive(Serialize)]
+pub struct Failover {
+    /// From the coordinator's death until the standby has a result of a job that it handed out itself.
+    pub failover_s: f64,
+    /// How far the standby's count of results was behind the dead coordinator's last, once it had taken over.
+    lost_results: u64,
+}
+
+/// `None` if this release has no standby.
+pub async fn failover(args: &Args, slots: usize, seconds: usize) -> Result<Option<Failover>> {
+    let mut trial = Trial::start(args, slots, seconds).await?;
+    let (standby, mut process) = trial.site.start_standby()?;
+    while tokio::time::timeout(Duration::from_secs(1), status_when(&standby, |it| it.ready)).await.is_err() {
+        if process.exit_status().is_some() {
+            return Ok(None);
+        }
+    }
+    trial.prepare(std::slice::from_ref(&standby)).await?;
+    let (round, site) = (trial.begin_round().await?, &trial.site);
+    let last = status_when(&site.operator, |it| it.head >= round.blocks.start + seconds as u64 / 2).await?;
+    ensure!(last.running_jobs > 0, "the standby was at work before the coordinator died");
+    let died = Instant::now();
+    // A machine that dies closes no connection.
+    site.net.pause(OPERATOR)?;
+    let taken_over = status_when(&standby, |it| it.running_jobs > 0).await?;
+    status_when(&standby, |it| it.evaluated > taken_over.evaluated).await?;
+    let failover_s = died.elapsed().as_secs_f64();
+    site.net.kill(OPERATOR);
+    round.check(&standby).await?;
+    Ok(Some(Failover { failover_s, lost_results: last.evaluated.saturating_sub(taken_over.evaluated) }))
+}
+
+impl Trial {
+    async fn start(args: &Args, slots: usize, seconds: usize) -> Result<Self> {
+        let site = Site::start(args.binary(), slots).await?;
+        let (rpc, network) = (site.net.rpc(), site.net.network());
+        let keys = rpc
+            .call(network.contracts.key_generation, &KeyGeneration::publicKeysCall {}, Tag::Latest)
+            .await?;
+        let payroll = Payroll::new(network, &keys, seconds, args.payments_per_s(), args.seed)?;
+        Ok(Self { site, payroll, handles: 0 })
+    }
+
+    async fn prepare(&mut self, standbys: &[Peer]) -> Result<()> {
+        for name in ["hiring", "the first payday"] {
+            eprintln!("  {name}");
+            let round = self.begin_round().await?;
+            for operator in [&self.site.operator].into_iter().chain(standbys) {
+                round.check(operator).await?;
+            }
+        }
+        eprintln!("  the second payday");
+        self.site.restart_cold().await
+    }
+
+    async fn begin_round(&mut self) -> Result<Round> {
+        let loads =
+            block_in_place(|| self.payroll.next_round(|it| (receipt_of(it.logs), it.root, it.operations)));
+        let first = self.site.net.rpc().header(Tag::Latest).await?.number + 3;
+        let (roots, operations) =
+            (Vec::from_iter(loads.iter().map(|it| it.1)), loads.iter().map(|it| it.2).sum());
+        self.site.feed.schedule(first, loads.into_iter().map(|it| it.0));
+        self.handles += operations;
+        Ok(Round { blocks: first..first + roots.len() as u64, roots, operations })
+    }
+}
+
+impl Round {
+    /// Waits until the round's checkpoints are final. Their roots cover every byte of every result.
+    async fn check(&self, operator: &Peer) -> Result<Status> {
+        let status = status_when(operator, |it| it.recorded_through >= self.blocks.end).await?;
+        for (block, root) in self.blocks.clone().zip(&self.roots) {
+            let call = AskEndorsements(vec![BatchId::new(block, Tier::Covered)]);
+            let signed = operator.call(&call, Duration::from_secs(60)).await?;
+            ensure!(
+                signed.first().map(|it| it.root) == Some(*root),
+                "the results of block {block} are wrong"
+            );
+        }
+        Ok(status)
+    }
+}
+
+/// By least squares, since a status may be a tenth of a second old.
+fn slope(samples: &[(Status, f64)], of: fn(&Status) -> f64) -> f64 {
+    let middle_s = samples.iter().map(|(_, at_s)| at_s).sum::<f64>() / samples.len() as f64;
+    let covariance: f64 = samples.iter().map(|(status, at_s)| (at_s - middle_s) * of(status)).sum();
+    covariance / samples.iter().map(|(_, at_s)| (at_s - middle_s).powi(2)).sum::<f64>()
+}
