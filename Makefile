@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build demo bench bench-ledger mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
+.PHONY: build demo bench bench-ledger bench-operator mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
 
 # bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
 build: programs pages
@@ -22,6 +22,10 @@ bench: programs
 # Five minutes of a national payday's peak on three replicas of the ledger alone. See docs/ledger.md.
 bench-ledger: programs
 	target/release/veilpay-ledger-bench --report $(REPORT) $(FLAGS)
+
+# Measures one operator at ten times payday's rush. See docs/operators.md.
+bench-operator: programs tools
+	target/release/veilpay-operator-bench --report $(REPORT) $(FLAGS)
 
 # Plants real bugs in a scratch copy of the source, and shows that the checker catches each one.
 mutants:

@@ -15,3 +15,5 @@ Failing whenever nothing was taken back was rejected: a repeat after an unknown 
 **Cost.** When nothing was taken back, the command line makes a call for each worker, since tax grants are listed by worker. The page names no tax authority.
 
 **Test.** `taking back from a mistyped address…` in `apps/web/test/false-answers.test.ts`, which failed without the fix, and `a_mistyped_revocation_fails_and_names_who_may_still_read`.
+
+**Attack.** An independent review tried the fix in a browser, on a running network, and found no wrong answer.

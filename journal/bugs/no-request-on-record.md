@@ -16,3 +16,5 @@ The page says that there is no request only when that search has ended. If the l
 The worker's and the employer's own requests through the ledger are no longer listed. The pages never make any.
 
 **Test.** Two in `apps/web/test/false-answers.test.ts`, which both failed without the fix, and `disclosures.test.ts`.
+
+**Attack.** An independent review tried the fix in a browser, on a running network, and found no wrong answer.

@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Test.** `a real firm is not offered the sample's auditor, and cannot grant to it`, in `apps/web/test/false-answers.test.ts`. It failed without the fix.
+
+**Attack.** An independent review tried the fix in a browser, on a running network, and found no wrong answer.
+The command line still grants to a sample account whose address is typed in, since it does not know the sample.

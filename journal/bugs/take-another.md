@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `"Take another" draws only the amount that the box shows`, in `apps/web/test/false-answers.test.ts`. It failed without the fix.
+
+**Attack.** An independent review tried the fix in a browser, on a running network, and found no wrong answer.

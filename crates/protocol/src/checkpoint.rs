@@ -53,8 +53,12 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(manifest: &[Vote]) -> Self {
+        Self::above(manifest.iter().map(|vote| leaf(vote.handle, vote.digest)).collect())
+    }
+
+    /// The top of a tree, from the roots of its subtrees. All but the last must have the same power of two of entries.
+    pub fn above(mut level: Vec<B256>) -> Self {
         let mut levels = Vec::new();
-        let mut level: Vec<_> = manifest.iter().map(|vote| leaf(vote.handle, vote.digest)).collect();
         while level.len() > 1 {
             let above = level
                 .chunks(2)
@@ -64,6 +68,11 @@ impl Tree {
         }
         levels.push(level);
         Self { levels }
+    }
+
+    /// Level by level, from the lowest.
+    pub fn nodes(&self) -> impl Iterator<Item = &B256> {
+        self.levels.iter().flatten()
     }
 
     /// Zero for an empty manifest, which is never recorded.

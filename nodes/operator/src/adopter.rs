@@ -8,10 +8,10 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
-use tokio::{sync::mpsc, time::sleep};
+use tokio::time::sleep;
 use veilpay_node::Peer;
 use veilpay_protocol::wire::{AskCiphertexts, MAX_ASK};
-use veilpay_scheduler::{PageSearch, Round};
+use veilpay_scheduler::{Computed, PageSearch, Round};
 
 use crate::{Operator, coordinator::Command};
 
@@ -27,7 +27,8 @@ pub async fn run(operator: &Operator) -> Infallible {
             continue;
         };
         let (peer, start) = (&operator.peers[peer], Instant::now());
-        let outcomes = join_all(searches.iter_mut().map(|it| adopt(&operator.commands, peer, it))).await;
+        let adopt = async |right| _ = operator.commands.send(Command::Adopt(right)).await;
+        let outcomes = join_all(searches.iter_mut().map(|it| copy(peer, it, &adopt))).await;
         let failure = outcomes.iter().find_map(|outcome| outcome.as_ref().err());
         if let Some(error) = failure {
             tracing::debug!(peer = peer.url(), "cannot adopt: {error:#}");
@@ -41,8 +42,12 @@ pub async fn run(operator: &Operator) -> Infallible {
     }
 }
 
-/// Returns how many handles it adopted.
-async fn adopt(commands: &mpsc::Sender<Command>, peer: &Peer, search: &mut PageSearch) -> Result<usize> {
+/// Gives `take` the ciphertexts that match the batch's root, and returns how many those were.
+pub async fn copy(
+    peer: &Peer,
+    search: &mut PageSearch,
+    mut take: impl AsyncFnMut(Vec<Computed>),
+) -> Result<usize> {
     let (mut adopted, start) = (0, Instant::now());
     while let Some(call) = search.next_call() {
         let page = peer.call(&call, CALL_TIMEOUT).await?;
@@ -51,7 +56,7 @@ async fn adopt(commands: &mpsc::Sender<Command>, peer: &Peer, search: &mut PageS
             let given = peer.call(&AskCiphertexts(handles.to_vec()), CALL_TIMEOUT).await?;
             let right = accepted.sift(handles, given);
             let complete = right.len() == handles.len();
-            _ = commands.send(Command::Adopt(right)).await;
+            take(right).await;
             ensure!(complete, "some of its ciphertexts are missing or wrong");
             adopted += handles.len();
         }
@@ -96,18 +101,17 @@ mod tests {
         let peer = Peer::new(format!("http://{}", server.address()));
         tokio::spawn(server.run(router, CancellationToken::new()));
 
-        let (commands, mut inbox) = mpsc::channel(8);
+        let mut adopted = Vec::new();
         let mut search = Sources::new(0, 1).begin_search(gap);
         // On a busy machine a search may be given up for slowness, and is then taken up again.
         let mut count = 0;
         while search.next_call().is_some() {
-            count += adopt(&commands, &peer, &mut search).await.unwrap();
+            count +=
+                copy(&peer, &mut search, async |copies| adopted.extend(copies.iter().map(|it| it.handle)))
+                    .await
+                    .unwrap();
         }
         assert_eq!(count, missing.len());
-        let mut adopted = Vec::new();
-        while let Ok(Command::Adopt(copies)) = inbox.try_recv() {
-            adopted.extend(copies.into_iter().map(|copy| copy.handle));
-        }
         adopted.sort();
         assert_eq!(adopted, missing);
     }

@@ -14,18 +14,15 @@ use veilpay_protocol::{
         AskVotes, Call, MAX_ASK, MAX_OPERANDS,
     },
 };
-use veilpay_scheduler::{Archive, MANIFESTS, ROOTS, Stage};
+use veilpay_scheduler::{Archive, Stage};
 
-use crate::{Operator, Status, catch_up, coordinator::Command, proofs::Prover, streams};
+use crate::{Operator, Status, catch_up, coordinator::Command, streams};
 
 /// Some seconds of direct reads, for each of which every key node wants a vote.
 pub const KEPT_DIGESTS: usize = 1 << 16;
 /// A key node that lags by less than this finds what the others asked for, and so catches up with them.
 pub const DIGEST_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_ENDORSEMENTS: usize = 256;
-/// The most leaves that one call may have hashed. A few seconds of payments use operands of dozens of batches.
-const LEAVES_PER_PROOFS: usize = 1 << 14;
-const LEAVES_PER_OPERANDS: usize = 1 << 17;
 
 /// Each kind of call has its own threads and accounts, so a caller that has overdrawn one is still served the others.
 pub fn router(operator: Arc<Operator>) -> Router {
@@ -40,13 +37,12 @@ pub fn router(operator: Arc<Operator>) -> Router {
     // These wait for the coordinator, whose own time is not measured.
     let commands = TimeShare::new("commands", 2, |_| 1);
 
-    // A returning operator's votes wait for these, so they have threads and trees that no other call can take.
+    // A returning operator's votes wait for these, so they have threads that no other call can take.
     let operands =
         TimeShare::new("operands", 1, |seat| if matches!(seat, Some(Seat::Operator(_))) { 25 } else { 1 });
 
     let api = Api { operator: operator.clone() };
     let for_handles = api.clone();
-    let [for_proofs, for_operands] = [LEAVES_PER_PROOFS, LEAVES_PER_OPERANDS].map(Prover::new);
     streams::router(operator)
         .merge(api.reading(&lookups, |ask: &AskVotes| ask.0.len(), votes))
         .merge(api.reading(&lookups, |ask: &AskCiphertexts| ask.0.len(), ciphertexts))
@@ -56,7 +52,7 @@ pub fn router(operator: Arc<Operator>) -> Router {
             move |operator, AskProofs(handles)| {
                 check_knows(operator, &handles)?;
                 let is_whole = operator.store.is_whole();
-                let proofs = prove(operator, &for_proofs, &handles)?;
+                let proofs = Vec::from_iter(prove(operator, &handles)?.into_iter().map(|it| Some(it?.0)));
                 if is_whole || proofs.iter().all(Option::is_some) { Ok(proofs) } else { Err(backfilling()) }
             },
         ))
@@ -65,14 +61,10 @@ pub fn router(operator: Arc<Operator>) -> Router {
             &checkpoints,
             |_| 1,
             |operator, AskManifest { batch, page }| {
-                MANIFESTS.get(&operator.store, (batch, page)).map_err(Refusal::unavailable)
+                operator.store.packs().manifest_page(batch, page).map_err(Refusal::unavailable)
             },
         ))
-        .merge(api.reading(
-            &operands,
-            |ask: &AskOperands| ask.0.len(),
-            move |operator, call| proved_operands(operator, &for_operands, call),
-        ))
+        .merge(api.reading(&operands, |ask: &AskOperands| ask.0.len(), proved_operands))
         .merge(api.reading(&checkpoints, |_| 1, |operator, AskSettled| Ok(catch_up::settled(operator))))
         .answer_metered(&commands, move |account, call| for_handles.clone().locate(account, call))
         .route("/v1/status", get(async move || Json(current_status(&api.operator))))
@@ -138,8 +130,9 @@ fn check_knows(operator: &Operator, handles: &[Handle]) -> Result<(), Refusal> {
     if operator.status.lock().stage == Stage::Complete {
         return Ok(());
     }
-    let has =
-        |&handle| operator.store.row(handle).map_err(Refusal::unavailable)?.map(drop).ok_or_else(backfilling);
+    let has = |&handle| {
+        operator.store.value(handle).map_err(Refusal::unavailable)?.map(drop).ok_or_else(backfilling)
+    };
     handles.iter().try_for_each(has)
 }
 
@@ -159,30 +152,23 @@ fn ciphertexts(
     AskCiphertexts(handles): AskCiphertexts,
 ) -> Result<Vec<Option<Bytes>>, Refusal> {
     check_knows(operator, &handles)?;
-    handles.into_iter().map(|handle| ciphertext(operator, handle)).collect()
+    operator.store.values(&handles).map_err(Refusal::unavailable)
 }
 
-fn ciphertext(operator: &Operator, handle: Handle) -> Result<Option<Bytes>, Refusal> {
-    Ok(operator.store.row(handle).map_err(Refusal::unavailable)?.map(|row| row.ciphertext))
-}
-
-fn prove(
-    operator: &Operator,
-    prover: &Prover,
-    handles: &[Handle],
-) -> Result<Vec<Option<InclusionProof>>, Refusal> {
+fn prove(operator: &Operator, handles: &[Handle]) -> Result<Vec<Option<(InclusionProof, Bytes)>>, Refusal> {
     let is_unsettled = |batch| operator.recording.lock().is_unsettled(batch);
-    prover.prove(&operator.store, handles, is_unsettled).map_err(Refusal::unavailable)
+    handles
+        .iter()
+        .map(|&it| operator.store.packs().proved(it, is_unsettled).map_err(Refusal::unavailable))
+        .collect()
 }
 
 fn proved_operands(
     operator: &Operator,
-    prover: &Prover,
     AskOperands(handles): AskOperands,
 ) -> Result<<AskOperands as Call>::Reply, Refusal> {
     check_size(handles.len(), MAX_OPERANDS)?;
-    let proofs = prove(operator, prover, &handles)?.into_iter().zip(handles);
-    proofs.map(|(proof, handle)| Ok(proof.zip(ciphertext(operator, handle)?))).collect()
+    prove(operator, &handles)
 }
 
 fn endorsements(
@@ -191,8 +177,8 @@ fn endorsements(
 ) -> Result<Vec<Endorsement>, Refusal> {
     let Operator { ctx, store, .. } = operator;
     let endorse = |batch| {
-        let root = ROOTS.get(store, batch).map_err(Refusal::unavailable).transpose()?;
-        Some(root.map(|root| Endorsement::sign(&ctx.network, &ctx.identity, batch, root)))
+        let root = store.packs().complete(batch).map_err(Refusal::unavailable).transpose()?;
+        Some(root.map(|it| Endorsement::sign(&ctx.network, &ctx.identity, batch, it.root)))
     };
     batches.into_iter().filter_map(endorse).take(MAX_ENDORSEMENTS).collect()
 }

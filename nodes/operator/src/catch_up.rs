@@ -119,7 +119,7 @@ async fn old_blocks(operator: &Operator, numbers: &[u64]) -> Result<Vec<OldBlock
 }
 
 /// Waits out an unreachable ledger, which whoever watches its tips reports.
-async fn until_answered<T, F: Future<Output = Result<T, RpcError>>>(call: impl Fn() -> F) -> T {
+pub async fn until_answered<T, F: Future<Output = Result<T, RpcError>>>(call: impl Fn() -> F) -> T {
     loop {
         match call().await {
             Ok(answer) => return answer,

@@ -157,9 +157,7 @@ impl Coordinator {
 
     fn on_update(&mut self, update: &ChainUpdate) -> Result<()> {
         self.engine.apply(update)?;
-        // Key nodes' calls for proofs take this lock, so it is not held while the store is read.
-        let settled = self.operator.recording.lock().apply(update);
-        self.engine.on_settled(&settled)?;
+        self.operator.recording.lock().apply(update);
         if let ChainUpdate::Commit(block) = update {
             let handles = || block.batch(Tier::Covered).map(|computation| computation.result);
             self.operator

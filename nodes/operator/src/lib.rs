@@ -15,10 +15,9 @@ mod api;
 mod catch_up;
 mod checkpoints;
 mod coordinator;
-mod integrity;
 mod memo;
-mod proofs;
 mod recorder;
+mod repair;
 mod settings;
 mod status;
 mod store;
@@ -48,9 +47,8 @@ use veilpay_scheduler::{Recording, Subscriptions};
 
 use crate::{
     coordinator::{Command, Coordinator},
-    integrity::Integrity,
     memo::Memo,
-    store::Store,
+    store::{Integrity, Store},
 };
 pub use crate::{
     settings::{NatsSettings, PadMode, Settings},
@@ -149,12 +147,15 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         .operator_index(address)
         .with_context(|| format!("{address} is not an operator"))
         .context(BadConfig)?;
-    let store = Store::open(integrity, &ctx.network.label()).context("cannot open the store")?;
+    let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
+    let opening = open_store(integrity.clone(), ctx.network.label(), rpc.clone());
+    let Some(store) = told_to_stop.run_until_cancelled(opening).await else { return Ok(()) };
+    let store = store.context("cannot open the store")?;
     let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
     let (failures, mut failure) = mpsc::channel(1);
     let operator = Arc::new(Operator {
         index,
-        rpc: Rpc::new(&ctx.ledger_url).context(BadConfig)?,
+        rpc,
         peers: ctx.operators(),
         subscriptions: PerClass::new(|class| Mutex::new(Subscriptions::new(&ctx.network, class))),
         digests: Memo::new(api::DIGEST_LIFETIME, api::KEPT_DIGESTS, |_| 1),
@@ -173,12 +174,12 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         move || {
             // However the writer ends, nothing more can be saved.
             let _stop_all = stop_all;
-            store.write_behind()
+            store.run()
         }
     });
     let check = tokio::task::spawn_blocking({
         let operator = operator.clone();
-        move || operator.store.check().map_err(|error| operator.failures.try_send(error))
+        move || operator.store.check_tables().map_err(|error| operator.failures.try_send(error))
     });
     let outcome = tokio::select! {
         served = ctx.serve(api::router(operator.clone())) => served,
@@ -186,6 +187,7 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         () = integrity.damaged() => Ok(()),
         Some(error) = failure.recv() => Err(error).context("cannot read the store"),
         never = recorder::run(&operator) => match never {},
+        Err(error) = repair::run(&operator) => Err(error).context("cannot repair the store"),
         never = adopter::run(&operator) => match never {},
         never = catch_up::read_history(&operator) => match never {},
         () = reload_on(hangups, &operator) => Ok(()),
@@ -203,6 +205,15 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         told_to_stop.run_until_cancelled(check).await;
     }
     outcome
+}
+
+async fn open_store(integrity: Integrity, network: String, rpc: Rpc) -> Result<Store> {
+    let runtime = tokio::runtime::Handle::current();
+    let hash_of = move |block| runtime.block_on(catch_up::until_answered(|| rpc.final_header(block))).hash;
+    let open = move || {
+        store::migrate(&integrity, &network, hash_of).and_then(|()| Store::open(&integrity, &network))
+    };
+    tokio::task::spawn_blocking(open).await?
 }
 
 /// The coordinator reads the store and walks large graphs, so it has a thread of its own.

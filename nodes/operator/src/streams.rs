@@ -10,7 +10,7 @@ use veilpay_protocol::{
     Class, Digest, Handle, PerClass, Seat, SignedVotes, Vote,
     stream::{Results, WantResults},
 };
-use veilpay_scheduler::{Archive, MustClose, SubscriptionId};
+use veilpay_scheduler::{MustClose, SubscriptionId};
 
 use crate::Operator;
 
@@ -126,7 +126,7 @@ impl Stream {
 pub fn votes(operator: &Operator, handles: &[Handle]) -> io::Result<Vec<Vote>> {
     let (mut votes, now) = (Vec::new(), Instant::now());
     for &handle in handles {
-        let read = || Ok(operator.store.row(handle)?.map(|row| Digest::of(&row.ciphertext)));
+        let read = || Ok(operator.store.value(handle)?.map(|bytes| Digest::of(&bytes)));
         votes.extend(operator.digests.get(handle, now, read)?.map(|digest| Vote { handle, digest }));
     }
     Ok(votes)
@@ -135,9 +135,8 @@ pub fn votes(operator: &Operator, handles: &[Handle]) -> io::Result<Vec<Vote>> {
 fn ciphertexts(operator: &Operator, handles: Vec<Handle>) -> Result<Vec<(Handle, Bytes)>, Refusal> {
     let mut found = Vec::new();
     for handle in handles.into_iter().filter(|_| operator.ctx.is_serving()) {
-        found.extend(
-            operator.store.row(handle).map_err(Refusal::unavailable)?.map(|row| (handle, row.ciphertext)),
-        );
+        found
+            .extend(operator.store.value(handle).map_err(Refusal::unavailable)?.map(|bytes| (handle, bytes)));
     }
     Ok(found)
 }

@@ -5,8 +5,10 @@ use std::{fs, net::TcpListener};
 use tokio::time::sleep;
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{
-    Address, B256, Class, Committee, KeyNodeInfo, Network, OperatorInfo, Platform, stream::WantResults,
+    Address, B256, BlockId, Class, Committee, KeyNodeInfo, Network, OperatorInfo, Platform,
+    stream::WantResults,
 };
+use veilpay_scheduler::{Archive, Computed};
 
 use super::*;
 
@@ -36,7 +38,16 @@ async fn a_streams_read_that_fails_stops_the_operator_with_an_error_and_costs_no
     fs::write(path("node.toml"), format!("{files}\nlisten = '{listen}'")).unwrap();
     let ctx = Context::load(&path("node.toml"), "operator").unwrap();
     let (integrity, handle) = (Integrity::new(&ctx.data_dir.join("store")), Handle(B256::repeat_byte(1)));
-    Store::open(&integrity, &network.label()).unwrap().put_unreadable_row(handle);
+    let mut store = Store::open(&integrity, &network.label()).unwrap();
+    store.put(
+        BlockId { number: 1, hash: B256::ZERO }.into(),
+        false,
+        Computed { handle, ciphertext: Bytes::new() },
+    );
+    store.close();
+    store.run().unwrap();
+    drop(store);
+    let log = ctx.data_dir.join("values/loose/0");
 
     let shutdown = ctx.shutdown.clone();
     tokio::spawn(async move {
@@ -47,6 +58,7 @@ async fn a_streams_read_that_fails_stops_the_operator_with_an_error_and_costs_no
                 Err(_) => sleep(KEY_POLL).await,
             }
         };
+        fs::write(log, "").unwrap();
         outbox.send(WantResults { add: vec![handle], ..WantResults::default() }).await;
         sleep(PATIENCE).await;
         shutdown.cancel();

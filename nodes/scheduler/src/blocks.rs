@@ -1,22 +1,18 @@
-//! The blocks that still need something: to become final, to have their covered work done, or to be cleared away.
+//! The blocks that still need something: to become final, to have their covered work done, or to be packed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use veilpay_protocol::{Block, BlockId, Event, Handle, Program, ProgramId, Tier};
+use veilpay_protocol::{Block, BlockId, Event, Handle, Program, ProgramId};
 
-use crate::{Archive, Home, archive::DRAFTS, manifest::PartialManifest};
-
-/// What a dropped transaction computed is kept this many blocks past finality, in case it is sent again.
-const KEEP_ABANDONED_BLOCKS: u64 = 8;
+use crate::Home;
 
 /// A canonical block's covered operations, until they are final and computed.
 pub struct OpenBatch {
     pub block: BlockId,
-    pub manifest: PartialManifest,
+    /// In the order of its manifest.
+    pub handles: Vec<Handle>,
+    /// The nodes that it still waits for.
+    pub missing: usize,
     /// Made for this batch's chains, and discarded with it.
     pub partial_sums: Vec<Handle>,
     /// The committee has completed it, so peers have its ciphertexts.
@@ -27,32 +23,25 @@ struct Unfinalized {
     block: Arc<Block>,
     /// Where its best-effort programs are among its events.
     best_effort: Vec<usize>,
-    is_drafted_in_full: bool,
 }
 
 pub struct Blocks {
     pub open: BTreeMap<u64, OpenBatch>,
     pub finalized: u64,
     unfinalized: BTreeMap<u64, Unfinalized>,
-    /// Of any fork, and of earlier processes too.
-    drafts: BTreeSet<Home>,
+    /// Those whose covered batches are final and computed, until the archive has packed them.
+    pub packing: BTreeMap<u64, BlockId>,
 }
 
 impl Blocks {
-    pub fn new(archive: &impl Archive, finalized: u64) -> io::Result<Self> {
-        let drafts = DRAFTS.keys(archive)?.into_iter().collect();
-        Ok(Self { open: BTreeMap::new(), finalized, unfinalized: BTreeMap::new(), drafts })
+    pub fn new(finalized: u64) -> Self {
+        Self { open: BTreeMap::new(), finalized, unfinalized: BTreeMap::new(), packing: BTreeMap::new() }
     }
 
-    /// Call it before any row is given this block for its home.
-    pub fn commit(&mut self, archive: &mut impl Archive, block: &Arc<Block>) {
-        let handles: Vec<_> = block.batch(Tier::Covered).map(|computation| computation.result).collect();
-        if !handles.is_empty() && self.drafts.insert(block.id().into()) {
-            DRAFTS.put(archive, block.id().into(), &handles);
-        }
+    pub fn commit(&mut self, block: &Arc<Block>) {
         let is_best_effort = |event: &Event| matches!(event, Event::Program(it) if it.id.is_some());
         let best_effort = (0..block.events.len()).filter(|&at| is_best_effort(&block.events[at])).collect();
-        let entry = Unfinalized { block: block.clone(), best_effort, is_drafted_in_full: false };
+        let entry = Unfinalized { block: block.clone(), best_effort };
         self.unfinalized.insert(block.number, entry);
     }
 
@@ -73,52 +62,25 @@ impl Blocks {
     }
 
     /// Takes out a best-effort program of a block that is not final, for its operations to be computed early.
-    pub fn promote(&mut self, archive: &mut impl Archive, id: ProgramId) -> Option<(Home, Program)> {
-        let entry = self.unfinalized.get_mut(&id.block)?;
+    pub fn promote(&self, id: ProgramId) -> Option<(Home, Program)> {
+        let entry = self.unfinalized.get(&id.block)?;
         let home = entry.block.id().into();
-        if !std::mem::replace(&mut entry.is_drafted_in_full, true) {
-            self.drafts.insert(home);
-            DRAFTS.put(archive, home, &entry.block.computations().map(|it| it.result).collect());
-        }
         match &entry.block.events[*entry.best_effort.get(id.index as usize)?] {
             Event::Program(program) => Some((home, program.clone())),
             _ => None,
         }
     }
 
-    /// A row's home is stale if its block was reverted, whether or not this process saw that happen. An abandoned
-    /// block keeps its draft for as long as any row names it, and a final block has none.
-    pub fn is_canonical(&self, home: Home) -> bool {
-        match self.unfinalized.get(&home.number) {
-            Some(entry) => Home::from(entry.block.id()) == home,
-            None => home.number <= self.finalized && !self.drafts.contains(&home),
-        }
+    /// Whether this block is on the chain, and is not final or has covered work that is not packed.
+    pub fn holds(&self, home: Home) -> bool {
+        let unfinalized = self.unfinalized.get(&home.number).map(|entry| entry.block.id());
+        let open = self.open.get(&home.number).map(|open| open.block);
+        unfinalized.or(open).or(self.packing.get(&home.number).copied()).map(Home::from) == Some(home)
     }
 
-    /// Takes the block's covered batch out if it is final and complete.
+    /// Takes the block's covered batch out to be packed, if it is final and complete.
     pub fn close(&mut self, block: u64) -> Option<OpenBatch> {
-        let done = block <= self.finalized && self.open.get(&block)?.manifest.is_complete();
-        done.then(|| self.open.remove(&block)).flatten()
-    }
-
-    pub fn drop_draft(&mut self, archive: &mut impl Archive, block: Home) {
-        if self.drafts.remove(&block) {
-            DRAFTS.remove(archive, block);
-        }
-    }
-
-    /// Drops the ciphertexts of handles that only long-abandoned blocks emitted.
-    pub fn reclaim(&mut self, archive: &mut impl Archive) -> io::Result<()> {
-        while let Some(&block) = self.drafts.first()
-            && block.number + KEEP_ABANDONED_BLOCKS <= self.finalized
-        {
-            for handle in DRAFTS.require(archive, block)? {
-                if archive.row(handle)?.is_some_and(|row| row.home == block) {
-                    archive.remove_row(handle);
-                }
-            }
-            self.drop_draft(archive, block);
-        }
-        Ok(())
+        let done = block <= self.finalized && self.open.get(&block)?.missing == 0;
+        done.then(|| self.open.remove(&block))?.inspect(|open| _ = self.packing.insert(block, open.block))
     }
 }

@@ -37,11 +37,12 @@ impl Priority {
     }
 }
 
-/// A place in a manifest that waits for a node's digest.
+/// What is not complete until a node is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Entry {
-    Covered { block: u64, index: u32 },
-    BestEffort { program: ProgramId, index: u32 },
+    /// A block's covered batch.
+    Covered(u64),
+    BestEffort(ProgramId),
 }
 
 pub struct Node {
@@ -82,9 +83,7 @@ impl Node {
     }
 
     pub fn is_listed_in(&self, covered_block: u64) -> bool {
-        self.entries
-            .iter()
-            .any(|entry| matches!(entry, Entry::Covered { block, .. } if *block == covered_block))
+        self.entries.contains(&Entry::Covered(covered_block))
     }
 }
 

@@ -14,7 +14,8 @@ mod engine;
 mod graph;
 mod history;
 mod job;
-mod manifest;
+#[cfg(feature = "testing")]
+mod memory;
 #[cfg(feature = "testing")]
 pub mod plain;
 mod policy;
@@ -23,14 +24,15 @@ mod recording;
 mod shortcut;
 mod subscriptions;
 
-pub use archive::{Archive, Home, MANIFESTS, MemoryArchive, ROOTS, Row, SETTLED, Table};
+pub use archive::{Archive, CompleteBatch, Home, Listing, Place, Row, SETTLED, Table};
 pub use catch_up::{
     Accepted, CatchUp, CheckedOperands, Gap, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,
 };
 pub use engine::{Counters, Engine};
 pub use history::OldBlock;
 pub use job::{Computed, Job, JobId, Step};
-pub use manifest::{CompleteBatch, Record, batches_listing, whole_manifest};
-pub use policy::{Capacity, Costs, LanePolicy, Policy};
-pub use recording::Recording;
+#[cfg(feature = "testing")]
+pub use memory::MemoryArchive;
+pub use policy::{Capacity, CostClass, Costs, LanePolicy, Policy};
+pub use recording::{Record, Recording};
 pub use subscriptions::{MustClose, SubscriptionId, Subscriptions};

@@ -10,10 +10,25 @@ use veilpay_protocol::{
     checkpoint::Endorsement,
 };
 
-use crate::{CompleteBatch, Record};
+use crate::CompleteBatch;
 
 /// A submission that has not appeared after this many blocks is made again.
 const RESUBMIT_BLOCKS: u64 = 12;
+
+/// A checkpoint on the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// The block that holds it.
+    pub holder: u64,
+    pub root: B256,
+}
+
+impl Record {
+    /// Which block holds a final record no longer matters.
+    pub(crate) fn long_final(root: B256) -> Self {
+        Self { holder: 0, root }
+    }
+}
 
 /// A batch, until it is complete here and its record is final. A best-effort batch may wait for days, and has no
 /// duty until it is complete.
@@ -70,8 +85,7 @@ impl Recording {
         })
     }
 
-    /// Returns the complete batches whose records have turned out to be final.
-    pub fn apply(&mut self, update: &ChainUpdate) -> Vec<BatchId> {
+    pub fn apply(&mut self, update: &ChainUpdate) {
         match update {
             ChainUpdate::Commit(block) => {
                 self.head = block.number;
@@ -97,10 +111,9 @@ impl Recording {
             }
             ChainUpdate::Finalize(block) => {
                 self.finalized.push_back(*block);
-                return self.settle(block.number);
+                self.settle(block.number);
             }
         }
-        Vec::new()
     }
 
     pub fn completed(&mut self, batch: CompleteBatch) {
@@ -172,17 +185,16 @@ impl Recording {
         std::mem::take(&mut self.evidence)
     }
 
-    fn settle(&mut self, finalized: u64) -> Vec<BatchId> {
+    fn settle(&mut self, finalized: u64) {
         let done = self.duties.extract_if(.., |_, duty| {
             duty.record.is_some_and(|record| record.holder <= finalized && duty.root == Some(record.root))
         });
-        let done = done.map(|(batch, _)| batch).collect();
+        done.for_each(drop);
         let first_open =
             self.duties.keys().find(|it| it.tier() == Tier::Covered).map_or(u64::MAX, |it| it.block());
         while let Some(block) = self.finalized.pop_front_if(|block| block.number < first_open) {
             self.settled = Some(block);
         }
-        done
     }
 }
 

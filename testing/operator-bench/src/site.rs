@@ -1,6 +1,9 @@
 //! A network whose committee is one operator, with its NATS server and its workers.
 
-use std::{fs, net::SocketAddr, path::Path, path::PathBuf, process::Command, sync::Arc, time::Duration};
+use std::{
+    fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path, path::PathBuf, process::Command, sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
@@ -114,7 +117,7 @@ impl Site {
     }
 
     pub fn bytes_kept(&self) -> u64 {
-        self.files().iter().filter_map(|path| Some(fs::metadata(path).ok()?.len())).sum()
+        self.files().iter().filter_map(|path| Some(512 * fs::metadata(path).ok()?.blocks())).sum()
     }
 
     /// What the coordinator has had written to the disk, less what it deleted before that happened.

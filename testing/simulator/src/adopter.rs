@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Duration};
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_protocol::{BatchId, Digest, Handle, Tier, checkpoint::ManifestPage};
-use veilpay_scheduler::{MANIFESTS, PageSearch, Round};
+use veilpay_scheduler::{PageSearch, Round};
 
 use crate::{
     operator::FORGERY,
@@ -42,7 +42,7 @@ impl World {
 
     /// A liar forges some of the bytes, and gives either the true manifest or one that fits them.
     fn offer(&mut self, peer: usize, lies: bool, batch: BatchId) -> Offer {
-        let mut manifest = MANIFESTS.get(self.operators[peer].engine.archive(), (batch, 0)).unwrap();
+        let mut manifest = self.operators[peer].engine.archive().manifest_page(batch, 0);
         let listed = manifest.iter().flat_map(|manifest| &manifest.votes);
         let mut given: HashMap<_, _> =
             listed.filter_map(|it| Some((it.handle, self.stored(peer, it.handle)?))).collect();

@@ -164,7 +164,7 @@ impl World {
                 let row = row.unwrap_or_else(|| panic!("operator {index} has lost {handle}"));
                 self.check_ciphertext(handle, Digest::of(&row.ciphertext));
                 assert!(
-                    row.home.number <= self.ledger.finalized as u64,
+                    matches!(row.place, veilpay_scheduler::Place::Packed(batch) if batch.block() <= self.ledger.finalized as u64),
                     "operator {index} has no block for {handle}"
                 );
                 assert!(self.proof(index, handle, false).is_some(), "operator {index} cannot prove {handle}");

@@ -9,11 +9,10 @@ use veilpay_chain::Want::Final;
 use veilpay_keynode::{Action, Bounds, Caller, KeyNode, SubscriberId, WantChecker};
 use veilpay_protocol::{
     Class, Digest, Handle, Network, PerClass, RequestId, Signature,
-    checkpoint::{InclusionProof, Tree},
+    checkpoint::InclusionProof,
     stream::{Results, Shares, Want, WantResults, WantShares},
     wire::Answer,
 };
-use veilpay_scheduler::{batches_listing, whole_manifest};
 
 use crate::{
     ledger::Ledger,
@@ -227,11 +226,12 @@ impl World {
 
     pub fn proof(&self, operator: usize, handle: Handle, lies: bool) -> Option<(Handle, InclusionProof)> {
         let archive = self.operators[operator].engine.archive();
-        batches_listing(archive, handle).unwrap().into_iter().find_map(|batch| {
-            let manifest = whole_manifest(archive, batch).unwrap()?;
-            let index = manifest.iter().position(|entry| entry.handle == handle)?;
-            let digest = if lies { Digest::of(&FORGERY) } else { manifest[index].digest };
-            Some((handle, InclusionProof { batch, digest, path: Tree::new(&manifest).path(index) }))
-        })
+        let is_unsettled =
+            |proof: &InclusionProof| self.operators[operator].recording.is_unsettled(proof.batch);
+        let proof = archive.proofs(handle).min_by_key(is_unsettled)?;
+        Some((
+            handle,
+            InclusionProof { digest: if lies { Digest::of(&FORGERY) } else { proof.digest }, ..proof },
+        ))
     }
 }

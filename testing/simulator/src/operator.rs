@@ -7,7 +7,7 @@ use veilpay_protocol::{
     checkpoint::Endorsement,
 };
 use veilpay_scheduler::{
-    Capacity, Costs, Engine, LanePolicy, MemoryArchive, Policy, ROOTS, Recording, Stage, Subscriptions, plain,
+    Capacity, Costs, Engine, LanePolicy, MemoryArchive, Policy, Recording, Stage, Subscriptions, plain,
 };
 
 use crate::{
@@ -75,8 +75,9 @@ fn boot(
     index: usize,
     slots: u64,
     ageing_blocks: u64,
-    disk: Disk,
+    mut disk: Disk,
 ) -> (Engine<MemoryArchive>, Recording) {
+    disk.archive.packing_delay = index % 3;
     // Half of the operators have room for only a few best-effort programs.
     let best_effort_window_bytes = if slots.is_multiple_of(2) { 4000 } else { 1 << 20 };
     let policy = Policy {
@@ -144,8 +145,7 @@ impl World {
 
     pub fn operator_follows(&mut self, index: usize, update: &ChainUpdate) {
         self.operators[index].engine.apply(update).unwrap();
-        let settled = self.operators[index].recording.apply(update);
-        self.operators[index].engine.on_settled(&settled).unwrap();
+        self.operators[index].recording.apply(update);
         if let ChainUpdate::Commit(block) = update {
             for subscriptions in self.operators[index].subscriptions.iter_mut() {
                 subscriptions.on_block(block.batch(Tier::Covered).map(|computation| computation.result));
@@ -259,7 +259,7 @@ impl World {
             let lies = lies && self.operators[peer].conduct != Conduct::Besieges;
             let other = &self.operators[peer];
             let endorse = |batch| {
-                let root = ROOTS.get(other.engine.archive(), batch).unwrap()?;
+                let root = other.engine.archive().root(batch)?;
                 let root = if lies { B256::repeat_byte(1) } else { root };
                 Some(Endorsement::sign(&self.network, &other.identity, batch, root))
             };

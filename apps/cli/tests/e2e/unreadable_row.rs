@@ -9,7 +9,11 @@ use veilpay_chain::Tx;
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_operator::{Stage, Status};
-use veilpay_protocol::{Class, Operation, stream::WantResults};
+use veilpay_protocol::{
+    Class, Operation,
+    stream::WantResults,
+    wire::{AskCiphertexts, MAX_ASK},
+};
 
 use crate::support::{
     calculator::{Calculator, Step},
@@ -18,8 +22,10 @@ use crate::support::{
 };
 
 const OPERATOR: NodeId = NodeId::operator(0);
-/// Of 256 operations each: enough that the first leave the store's journal.
+/// Of 256 operations each: enough for several packs.
 const PROGRAMS: u64 = 640;
+/// A handle and one limb.
+const LEAST_VALUE_BYTES: u64 = 96;
 
 sol! {
     interface Executor {
@@ -48,7 +54,7 @@ async fn an_operator_that_cannot_read_its_store_does_not_report_success() {
     assert_eq!(calculator.read(&last).await, [7]);
     let data = net.plan().node(OPERATOR).data_dir();
     let is_of_values = |file: &PathBuf| {
-        file.parent().unwrap().ends_with("blobs") && fs::metadata(file).is_ok_and(|it| it.len() > 4 << 20)
+        file.parent().unwrap().ends_with("segments") && fs::metadata(file).is_ok_and(|it| it.len() > 4 << 20)
     };
     let file =
         eventually("values are flushed", async || files_under(&data).into_iter().find(is_of_values)).await;
@@ -71,14 +77,20 @@ async fn an_operator_that_cannot_read_its_store_does_not_report_success() {
         outbox.send(WantResults { add, ..WantResults::default() }).await;
         _ = tokio::time::timeout(Duration::from_secs(2), inbox.recv()).await;
     }
-    // It has no peer, so it computes everything again from the ledger.
+    // It has no peer, so it computes that pack and all later ones again from the ledger.
+    let spared = (1 << 20) / LEAST_VALUE_BYTES;
     let has_computed_all = async || {
         assert_eq!(net.exit_status(OPERATOR), None, "it ended by itself");
         let status = stranger.get("/v1/status", PATIENCE).await.ok()?;
         let status: Status = serde_json::from_slice(&status).unwrap();
-        (status.stage == Stage::Complete && status.evaluated > PROGRAMS * 256).then_some(())
+        (status.stage == Stage::Complete && status.evaluated > PROGRAMS * 256 - spared).then_some(())
     };
     eventually("it has its values back", has_computed_all).await;
+    let sample: Vec<_> = (0..PROGRAMS * 256).step_by(8).map(handle).collect();
+    for handles in sample.chunks(MAX_ASK) {
+        let values = stranger.call(&AskCiphertexts(handles.to_vec()), PATIENCE).await.unwrap();
+        assert!(values.iter().all(Option::is_some));
+    }
     assert_eq!(calculator.read(&last).await, [7]);
 }
 

@@ -10,7 +10,7 @@ mod load;
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, VecDeque},
     io,
     ops::Range,
     path::PathBuf,
@@ -21,10 +21,11 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use clap::Parser;
 use serde_json::json;
-use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Tier};
+use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Handle, Tier};
 use veilpay_scenario::{FINALITY_BLOCKS, Fault, Role, Scenario};
 use veilpay_scheduler::{
-    Archive, Capacity, Computed, Costs, Engine, JobId, LanePolicy, MANIFESTS, MemoryArchive, Policy, Row,
+    Archive, Capacity, CompleteBatch, Computed, Costs, Engine, Home, JobId, LanePolicy, Listing,
+    MemoryArchive, Place, Policy, Row,
 };
 
 use crate::load::{Load, Read, serial};
@@ -179,26 +180,47 @@ impl Finished {
 
 impl Archive for Finished {
     fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
-        let home = BlockId { number: 0, hash: B256::ZERO }.into();
-        Ok(self.has(handle).then(|| Row { home, listed_in: 0, rejected: false, ciphertext: Bytes::new() }))
+        Ok(self.has(handle).then(|| Row {
+            place: Place::Packed(BatchId(0)),
+            rejected: false,
+            ciphertext: Bytes::new(),
+        }))
     }
 
-    fn put_row(&mut self, handle: Handle, _: Row) {
-        let serial = serial(handle);
+    fn put(&mut self, _: Home, _: bool, value: Computed) {
+        let serial = serial(value.handle);
         self.handles.resize(self.handles.len().max(serial / 64 + 1), 0);
         self.handles[serial / 64] |= 1 << (serial % 64);
     }
 
-    fn remove_row(&mut self, _: Handle) {}
+    fn home(&self, _: Handle) -> Option<Home> {
+        None
+    }
+
+    fn homes(&self) -> BTreeSet<Home> {
+        BTreeSet::new()
+    }
+
+    fn discard(&mut self, _: Home) {}
+
+    fn pack(&mut self, listing: Listing) {
+        self.tables.pack(Listing { handles: Vec::new(), ..listing });
+    }
+
+    fn take_packed(&mut self) -> Vec<CompleteBatch> {
+        self.tables.take_packed()
+    }
+
+    fn is_packed(&self, _: BlockId, _: Tier) -> io::Result<bool> {
+        Ok(false)
+    }
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         self.tables.get(key)
     }
 
     fn set(&mut self, key: Vec<u8>, value: Option<Bytes>) {
-        if !MANIFESTS.owns(&key) {
-            self.tables.set(key, value);
-        }
+        self.tables.set(key, value);
     }
 
     fn keys(&self, prefix: &[u8]) -> io::Result<Vec<Vec<u8>>> {

@@ -5,18 +5,17 @@ use std::io;
 use alloy_primitives::map::HashSet;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
-use veilpay_protocol::{B256, BatchId, BlockId, Handle, ProgramId, Tier};
+use veilpay_protocol::{B256, BlockId, Handle, ProgramId, Tier};
 
 use crate::{
-    Archive, CompleteBatch, Home, ROOTS, Record,
-    archive::{BACKLOG, PROGRAMS, RESULTS},
-    manifest::Leaves,
+    Archive, Home, Listing, Record,
+    archive::{BACKLOG, PROGRAMS},
 };
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct StoredBatch {
     pub block: BlockId,
-    /// Both fall to zero when the batch is complete, and its programs are deleted.
+    /// Both fall to zero when the batch is packed, and its programs are deleted.
     pub programs: u32,
     pub operations: u64,
     /// The root of its checkpoint, once that is in a final block.
@@ -28,6 +27,8 @@ pub struct Batch {
     pub record: Option<Record>,
     /// Covered work waits for one of its programs.
     pub is_needed: bool,
+    /// In this process.
+    pub is_packed: bool,
     started: FixedBitSet,
     unfinished: u32,
 }
@@ -35,7 +36,14 @@ pub struct Batch {
 impl Batch {
     pub fn new(stored: StoredBatch) -> Self {
         let record = stored.recorded_root.map(Record::long_final);
-        Self { stored, record, is_needed: false, started: FixedBitSet::new(), unfinished: stored.programs }
+        Self {
+            stored,
+            record,
+            is_needed: false,
+            is_packed: false,
+            started: FixedBitSet::new(),
+            unfinished: stored.programs,
+        }
     }
 
     pub fn home(&self) -> Home {
@@ -60,28 +68,27 @@ impl Batch {
         self.unfinished == 0
     }
 
-    /// Joins the programs' results into the manifest, and deletes them.
-    pub fn hand_over(&mut self, archive: &mut impl Archive) -> io::Result<CompleteBatch> {
-        let (block, tier, record) = (self.stored.block, Tier::BestEffort, self.record);
-        if self.stored.programs == 0 {
-            let root = ROOTS.require(archive, BatchId::new(block.number, tier))?;
-            return Ok(CompleteBatch { block, tier, root, record });
+    /// It has no handles if an earlier process packed the batch.
+    pub fn listing(&self, archive: &impl Archive) -> io::Result<Listing> {
+        let (mut handles, mut listed) = (Vec::new(), HashSet::<Handle>::default());
+        for id in self.programs() {
+            let computations = PROGRAMS.require(archive, id)?.computations;
+            handles.extend(computations.iter().map(|it| it.result).filter(|&it| listed.insert(it)));
         }
-        let ids = (0..self.stored.programs).map(|index| ProgramId { block: block.number, index });
-        let (mut manifest, mut listed) = (Leaves::default(), HashSet::<Handle>::default());
-        for id in ids.clone() {
-            let Leaves { votes, repeats } = RESULTS.require(archive, id)?;
-            manifest.repeats.extend(repeats.into_iter().filter(|handle| !listed.contains(handle)));
-            manifest.votes.extend(votes.into_iter().filter(|vote| listed.insert(vote.handle)));
-        }
-        let complete = CompleteBatch::save(archive, block, tier, manifest)?;
+        Ok(Listing { block: self.stored.block, tier: Tier::BestEffort, handles })
+    }
+
+    pub fn on_packed(&mut self, archive: &mut impl Archive) {
+        let programs = self.programs();
         // In this order, a crash leaves no batch that lacks a program.
-        (self.stored.programs, self.stored.operations, self.started) = (0, 0, FixedBitSet::new());
-        BACKLOG.put(archive, block.number, &self.stored);
-        for id in ids {
-            PROGRAMS.remove(archive, id);
-            RESULTS.remove(archive, id);
-        }
-        Ok(CompleteBatch { record, ..complete })
+        (self.stored.programs, self.stored.operations) = (0, 0);
+        (self.started, self.is_packed) = (FixedBitSet::new(), true);
+        BACKLOG.put(archive, self.stored.block.number, &self.stored);
+        programs.for_each(|id| PROGRAMS.remove(archive, id));
+    }
+
+    fn programs(&self) -> impl Iterator<Item = ProgramId> + use<> {
+        let block = self.stored.block.number;
+        (0..self.stored.programs).map(move |index| ProgramId { block, index })
     }
 }

@@ -18,15 +18,14 @@ use std::{
 };
 
 use alloy_primitives::map::HashMap;
-use veilpay_protocol::{Address, B256, BatchId, Block, Handle, Program, ProgramId, Tier};
+use veilpay_protocol::{Address, B256, Block, Handle, Program, ProgramId, Tier};
 
 pub use self::batch::StoredBatch;
 use self::{batch::Batch, rotation::Rotation};
 use crate::{
-    Archive, CompleteBatch, Home, Record,
-    archive::{BACKLOG, PROGRAMS, RESULTS},
+    Archive, Home, Record,
+    archive::{BACKLOG, PROGRAMS},
     graph::node_bytes,
-    manifest::{PartialManifest, Resolved, note_recorded},
 };
 
 /// After a restart the rotation is rebuilt from disk, this much with each block.
@@ -45,7 +44,8 @@ struct Running {
     app: Address,
     half: Half,
     bytes: u64,
-    results: PartialManifest,
+    results: Vec<Handle>,
+    missing: usize,
 }
 
 /// What a covered program finds when it builds on a best-effort one.
@@ -69,7 +69,7 @@ pub struct Backlog {
     /// By [`Half`].
     running_bytes: [u64; 2],
     window_bytes: u64,
-    /// Batches whose last program has finished, and which have not been handed over yet.
+    /// Batches whose last program has finished, and which the archive has not been given yet.
     complete: BTreeSet<u64>,
     /// Batches whose record may yet be reverted, or which are incomplete in spite of it.
     recorded: BTreeSet<u64>,
@@ -131,16 +131,11 @@ impl Backlog {
     }
 
     /// The same for a block that was skipped, and whose checkpoint may have come and gone unseen.
-    pub fn defer_old(
-        &mut self,
-        archive: &mut impl Archive,
-        block: &Block,
-        record: Option<Record>,
-    ) -> io::Result<()> {
+    pub fn defer_old(&mut self, archive: &mut impl Archive, block: &Block, record: Option<Record>) {
         self.defer(archive, block);
-        let Some(record) = record else { return Ok(()) };
+        let Some(record) = record else { return };
         self.on_record(block.number, record);
-        self.keep_final_record(archive, block.number)
+        self.keep_final_record(archive, block.number);
     }
 
     /// Older batches than those of this block have all been deferred. `None` if no block is left out.
@@ -156,7 +151,7 @@ impl Backlog {
             self.on_record(block, record);
         }
         for block in self.recorded.clone() {
-            self.keep_final_record(archive, block)?;
+            self.keep_final_record(archive, block);
         }
         let mut read_bytes = 0;
         while read_bytes < RESCAN_BYTES_PER_BLOCK
@@ -252,39 +247,41 @@ impl Backlog {
         self.batches[&id.block].home()
     }
 
-    /// Takes a program into the window. `results` lists its handles, with the digests that were at hand.
-    pub fn start(
-        &mut self,
-        archive: &mut impl Archive,
-        id: ProgramId,
-        program: &Program,
-        results: PartialManifest,
-    ) {
+    /// Takes a program into the window. So many of its results are `missing`.
+    pub fn start(&mut self, id: ProgramId, program: &Program, missing: usize) {
+        let results = program.computations.iter().map(|it| it.result).collect();
         let bytes = program_bytes(program);
         self.batch_mut(id).start(id.index);
         let half = if id == self.oldest { Half::InOrder } else { Half::InTurn };
         self.running_bytes[half as usize] += bytes;
         self.rotation.on_started(program.app, bytes);
-        self.running.insert(id, Running { app: program.app, half, bytes, results });
-        self.finish_if_done(archive, id);
+        self.running.insert(id, Running { app: program.app, half, bytes, results, missing });
+        self.finish_if_done(id);
     }
 
-    pub fn fill(&mut self, archive: &mut impl Archive, id: ProgramId, index: u32, resolved: Resolved) {
-        self.running
-            .get_mut(&id)
-            .expect("a program runs while a result is missing")
-            .results
-            .fill(index, resolved);
-        self.finish_if_done(archive, id);
+    pub fn fill(&mut self, id: ProgramId) {
+        self.running.get_mut(&id).expect("a program runs while a result is missing").missing -= 1;
+        self.finish_if_done(id);
     }
 
-    /// A batch that is complete. Each is handed over once in each process, until its record is final.
-    pub fn take_complete(&mut self, archive: &mut impl Archive) -> io::Result<Option<CompleteBatch>> {
-        let Some(block) = self.complete.pop_first() else { return Ok(None) };
-        let batch = self.batches.get_mut(&block).expect("a batch stays until it is handed over");
-        let complete = batch.hand_over(archive)?;
-        self.keep_final_record(archive, block)?;
-        Ok(Some(complete))
+    /// Has one complete batch packed. That is done once in each process, until its record is final.
+    pub fn pack_one(&mut self, archive: &mut impl Archive) -> io::Result<()> {
+        if let Some(block) = self.complete.pop_first() {
+            archive.pack(self.batches[&block].listing(archive)?);
+        }
+        Ok(())
+    }
+
+    /// Returns the batch's checkpoint, if it has one.
+    pub fn on_packed(&mut self, archive: &mut impl Archive, block: u64) -> Option<Record> {
+        let batch = self.batches.get_mut(&block).expect("a batch stays until it is packed");
+        batch.on_packed(archive);
+        batch.record.inspect(|_| self.keep_final_record(archive, block))
+    }
+
+    /// Whether this block's batch is here.
+    pub fn holds(&self, home: Home) -> bool {
+        self.batches.get(&home.number).is_some_and(|batch| batch.home() == home)
     }
 
     /// The batches that the committee has recorded and this operator has not finished, with their roots. Those
@@ -307,25 +304,24 @@ impl Backlog {
     }
 
     pub fn has_unfinished(&self, blocks: RangeInclusive<u64>) -> bool {
-        self.batches.range(blocks).any(|(_, batch)| !batch.is_complete())
+        self.batches.range(blocks).any(|(_, batch)| !batch.is_packed)
     }
 
     /// The programs of this block that are not finished, and the handles of those that are in the window.
     pub fn unfinished(&self, block: u64) -> Vec<(ProgramId, Option<Vec<Handle>>)> {
         let batch = &self.batches[&block];
         let ids = (0..batch.stored.programs).map(|index| ProgramId { block, index });
-        let with_handles = ids.map(|id| (id, self.running.get(&id).map(|it| it.results.handles().collect())));
+        let with_handles = ids.map(|id| (id, self.running.get(&id).map(|it| it.results.clone())));
         with_handles.filter(|(id, handles)| Option::is_some(handles) || !batch.is_started(id.index)).collect()
     }
 
-    fn finish_if_done(&mut self, archive: &mut impl Archive, id: ProgramId) {
-        if !self.running[&id].results.is_complete() {
+    fn finish_if_done(&mut self, id: ProgramId) {
+        if self.running[&id].missing > 0 {
             return;
         }
-        let Some(Running { app, half, bytes, results }) = self.running.remove(&id) else { return };
-        RESULTS.put(archive, id, &results.leaves);
+        let Some(Running { app, half, bytes, results, .. }) = self.running.remove(&id) else { return };
         self.running_bytes[half as usize] -= bytes;
-        self.operations -= results.leaves.votes.len() as u64;
+        self.operations -= results.len() as u64;
         self.rotation.on_finished(app, bytes);
         if self.batch_mut(id).finish_one() {
             self.complete.insert(id.block);
@@ -333,18 +329,16 @@ impl Backlog {
     }
 
     /// A restart does not see a final record again, so it is written down, until the batch needs nothing more.
-    fn keep_final_record(&mut self, archive: &mut impl Archive, block: u64) -> io::Result<()> {
-        let Some(batch) = self.batches.get_mut(&block) else { return Ok(()) };
-        let Some(record) = batch.record.filter(|it| it.holder <= self.finalized) else { return Ok(()) };
-        if batch.is_complete() && !self.complete.contains(&block) {
-            note_recorded(archive, BatchId::new(block, Tier::BestEffort))?;
+    fn keep_final_record(&mut self, archive: &mut impl Archive, block: u64) {
+        let Some(batch) = self.batches.get_mut(&block) else { return };
+        let Some(record) = batch.record.filter(|it| it.holder <= self.finalized) else { return };
+        if batch.is_packed {
             BACKLOG.remove(archive, block);
             self.batches.remove(&block);
             self.recorded.remove(&block);
         } else if batch.stored.recorded_root.replace(record.root).is_none() {
             BACKLOG.put(archive, block, &batch.stored);
         }
-        Ok(())
     }
 
     fn waiting_from(&self, from: ProgramId) -> Option<ProgramId> {

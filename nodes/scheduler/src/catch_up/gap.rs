@@ -34,7 +34,8 @@ pub struct PageSearch {
 }
 
 impl PageSearch {
-    pub(crate) fn new(Gap { batch, root, missing }: Gap, first_page: u32) -> Self {
+    /// It begins at `first_page`.
+    pub fn new(Gap { batch, root, missing }: Gap, first_page: u32) -> Self {
         Self {
             batch,
             root,

@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, io};
 use veilpay_protocol::{Address, BatchId, Handle, Program, ProgramId, Tier};
 
 use super::{Engine, GAPS_AT_ONCE, follow::Origin};
-use crate::{
-    Archive, Gap, Home, archive::PROGRAMS, backlog::Standing, graph::Entry, manifest::PartialManifest,
-    policy::CostClass,
-};
+use crate::{Archive, Gap, Home, archive::PROGRAMS, backlog::Standing, graph::Entry, policy::CostClass};
 
 /// Nothing is handed out while programs are read, so each call reads at most about this many operations.
 const OPERATIONS_PER_FILL: usize = 2048;
@@ -41,13 +38,11 @@ impl<A: Archive> Engine<A> {
 
     fn start(&mut self, id: ProgramId, program: &Program) -> io::Result<()> {
         let origin = Origin { home: self.backlog.home(id), sponsor: program.sponsor, tier: Tier::BestEffort };
-        let mut results = PartialManifest::new(id.block);
+        let mut missing = 0;
         for computation in &program.computations {
-            let entry = Entry::BestEffort { program: id, index: results.next_index() };
-            results.push(computation.result, self.admit(computation, origin, Some(entry))?);
+            missing += usize::from(self.admit(computation, origin, Some(Entry::BestEffort(id)))?);
         }
-        results.forget_proved_repeats(&self.archive)?;
-        self.backlog.start(&mut self.archive, id, program, results);
+        self.backlog.start(id, program, missing);
         Ok(())
     }
 
@@ -63,7 +58,7 @@ impl<A: Archive> Engine<A> {
                 history.need(id, sponsor);
                 continue;
             }
-            let (home, program) = match self.blocks.promote(&mut self.archive, id) {
+            let (home, program) = match self.blocks.promote(id) {
                 Some(not_final) => not_final,
                 None => match self.backlog.need(id) {
                     Standing::Finished => continue,
@@ -134,7 +129,7 @@ impl<A: Archive> Engine<A> {
         let mut missing = Vec::new();
         for computation in &program.computations {
             let handle = computation.result;
-            if self.graph.is_pending(handle) || self.claim_row(computation, home)?.is_none() {
+            if self.graph.is_pending(handle) || !self.claim(computation, home)? {
                 self.graph.expect(handle, home, CostClass::of(&computation.operation));
                 missing.push(handle);
             }

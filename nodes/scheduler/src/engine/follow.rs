@@ -4,18 +4,18 @@ use std::{io, sync::Arc};
 
 use alloy_primitives::map::HashSet;
 use smallvec::SmallVec;
-use veilpay_protocol::{
-    Address, BatchId, Block, ChainUpdate, Computation, Digest, Event, Handle, Program, Tier,
-};
+use veilpay_protocol::{Address, BatchId, Block, ChainUpdate, Computation, Event, Handle, Program, Tier};
 
 use super::Engine;
 use crate::{
-    Archive, Home, Record, Row,
+    Archive, Computed, Home, Record,
     blocks::OpenBatch,
     graph::{Entry, Node, Priority},
-    manifest::{PartialManifest, Resolved},
     policy::CostClass,
 };
+
+/// What a dropped transaction computed is kept this many blocks past finality, in case it is sent again.
+const KEEP_ABANDONED_BLOCKS: u64 = 8;
 
 /// Where an operation comes from, and whether it is paid for.
 #[derive(Clone, Copy)]
@@ -40,7 +40,7 @@ impl<A: Archive> Engine<A> {
     /// Best-effort programs cost nothing here. They stay in their block until it is final.
     fn commit(&mut self, block: &Arc<Block>) -> io::Result<()> {
         self.head = block.number;
-        self.blocks.commit(&mut self.archive, block);
+        self.blocks.commit(block);
         self.queue.advance(&self.graph, block.number);
         records(block, Tier::BestEffort)
             .for_each(|(recorded, record)| self.backlog.on_record(recorded, record));
@@ -69,33 +69,36 @@ impl<A: Archive> Engine<A> {
 
     /// Admits a block's covered operations. Unless it `may_compute` any, it has no use for what they build on.
     pub(super) fn open_batch(&mut self, block: &Block, may_compute: bool) -> io::Result<()> {
-        let (mut manifest, mut listed) = (PartialManifest::new(block.number), HashSet::<Handle>::default());
-        for program in covered(block) {
+        if block.batch(Tier::Covered).next().is_none() {
+            return Ok(());
+        }
+        let (mut handles, mut missing, mut listed) = (Vec::new(), 0, HashSet::<Handle>::default());
+        let is_packed = self.archive.is_packed(block.id(), Tier::Covered)?;
+        for program in covered(block).filter(|_| !is_packed) {
             if may_compute {
                 self.promote(&program.builds_on, program.sponsor)?;
             }
             let origin = Origin { home: block.id().into(), sponsor: program.sponsor, tier: Tier::Covered };
             for computation in program.computations.iter().filter(|it| listed.insert(it.result)) {
-                let entry = Entry::Covered { block: block.number, index: manifest.next_index() };
-                manifest.push(computation.result, self.admit(computation, origin, Some(entry))?);
+                missing +=
+                    usize::from(self.admit(computation, origin, Some(Entry::Covered(block.number)))?);
+                handles.push(computation.result);
                 self.queue.pay_again(&mut self.graph, computation.result);
             }
         }
-        if !listed.is_empty() {
-            let open =
-                OpenBatch { block: block.id(), manifest, partial_sums: Vec::new(), was_recorded: false };
-            self.blocks.open.insert(block.number, open);
-        }
+        let open =
+            OpenBatch { block: block.id(), handles, missing, partial_sums: Vec::new(), was_recorded: false };
+        self.blocks.open.insert(block.number, open);
         Ok(())
     }
 
-    /// Puts an operation into the graph, or returns its digest if it was computed before.
+    /// Puts an operation into the graph, unless it was computed before. Returns whether it is still to be done.
     pub(super) fn admit(
         &mut self,
         computation @ Computation { result: handle, operation }: &Computation,
         Origin { home, sponsor, tier }: Origin,
         entry: Option<Entry>,
-    ) -> io::Result<Option<Resolved>> {
+    ) -> io::Result<bool> {
         let (handle, mut may_be_ready, mut is_promoted) = (*handle, true, false);
         if let Some(node) = self.graph.get_mut(handle) {
             node.entries.extend(entry);
@@ -107,8 +110,8 @@ impl<A: Archive> Engine<A> {
                 self.expect_operands(operation, home, tier)?;
                 self.graph.rewrite(handle, operation.clone());
             }
-        } else if let Some(resolved) = self.claim_row(computation, home)? {
-            return Ok(Some(resolved));
+        } else if self.claim(computation, home)? {
+            return Ok(false);
         } else {
             self.expect_operands(operation, home, tier)?;
             self.next_position += 1;
@@ -148,23 +151,22 @@ impl<A: Archive> Engine<A> {
         if may_be_ready {
             self.queue.offer(&self.graph, handle);
         }
-        Ok(None)
+        Ok(true)
     }
 
-    /// Returns a computed handle's digest, and sees to it that its row lives at least as long as `home`.
-    pub(super) fn claim_row(
-        &mut self,
-        Computation { result: handle, operation }: &Computation,
-        home: Home,
-    ) -> io::Result<Option<Resolved>> {
-        let Some(row) = self.archive.row(*handle)? else { return Ok(None) };
-        let (digest, listed_in) = (Digest::of(&row.ciphertext), row.listed_in);
-        if row.home != home && (home.number < row.home.number || !self.blocks.is_canonical(row.home)) {
-            // A fetched operand came without its operation.
-            let rejected = CostClass::of(operation).is_rejected(&row.ciphertext);
-            self.archive.put_row(*handle, Row { home, rejected, ..row });
+    /// Whether the handle is computed. If so, its value will live at least as long as `home`.
+    pub(super) fn claim(&mut self, computation: &Computation, home: Home) -> io::Result<bool> {
+        let (handle, own) = (computation.result, self.archive.home(computation.result));
+        if own.is_some_and(|own| own == home || own.number <= home.number && self.is_live(own)) {
+            return Ok(true);
         }
-        Ok(Some(Resolved { digest, listed_in }))
+        let Some(ciphertext) = self.archive.values(&[handle])?.pop().flatten() else { return Ok(false) };
+        if own.is_some() {
+            // A fetched operand came without its operation.
+            let rejected = CostClass::of(&computation.operation).is_rejected(&ciphertext);
+            self.archive.put(home, rejected, Computed { handle, ciphertext });
+        }
+        Ok(true)
     }
 
     /// Whatever depends on a block's handles is in that block or a newer one, so nothing is left dangling.
@@ -176,7 +178,7 @@ impl<A: Archive> Engine<A> {
         for (recorded, _) in records(block, Tier::Covered) {
             let Some(open) = self.blocks.open.get_mut(&recorded) else { continue };
             open.was_recorded = false;
-            open.manifest.handles().for_each(|handle| self.queue.offer(&self.graph, handle));
+            open.handles.iter().for_each(|&handle| self.queue.offer(&self.graph, handle));
         }
         if let Some(history) = &mut self.history {
             history.records.retain(|_, record| record.holder != block.number);
@@ -185,8 +187,7 @@ impl<A: Archive> Engine<A> {
         let mut visited = HashSet::<Handle>::default();
         for computation in block.computations().filter(|it| visited.insert(it.result)) {
             let Some(node) = self.graph.get_mut(computation.result) else { continue };
-            node.entries
-                .retain(|entry| !matches!(entry, Entry::Covered { block: of, .. } if *of == block.number));
+            node.entries.retain(|entry| *entry != Entry::Covered(block.number));
             if node.home.number == block.number {
                 self.queue.refund(node);
                 self.graph.remove(computation.result);
@@ -201,13 +202,18 @@ impl<A: Archive> Engine<A> {
 
     fn finalize(&mut self, number: u64) -> io::Result<()> {
         for block in self.blocks.finalize(number) {
-            self.blocks.drop_draft(&mut self.archive, block.id().into());
             self.backlog.defer(&mut self.archive, &block);
             self.complete_if_done(block.number);
         }
         self.backlog.advance(&mut self.archive, self.blocks.finalized)?;
         // What only an abandoned block seems to emit may be of a skipped one too, and in use.
-        if self.history.is_some() { Ok(()) } else { self.blocks.reclaim(&mut self.archive) }
+        for home in self.archive.homes().into_iter().filter(|_| self.history.is_none()) {
+            let is_old = home == Home::UNREAD || home.number + KEEP_ABANDONED_BLOCKS <= self.blocks.finalized;
+            if is_old && !self.is_live(home) {
+                self.archive.discard(home);
+            }
+        }
+        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use veilpay_protocol::{B256, BatchId, Block, BlockId, Handle, Operation, Tier};
 
 use super::{Engine, GAPS_AT_ONCE, follow::Origin};
 use crate::{
-    Archive, Gap, Home, OldBlock, ROOTS, Record, Recording,
+    Archive, Gap, Home, OldBlock, Record, Recording,
     history::{History, Pending},
     policy::CostClass,
 };
@@ -63,14 +63,13 @@ impl<A: Archive> Engine<A> {
         // Anyone's program can have any block wanted, so its coming does not mean that there is room for its work.
         let is_to_hurry = may_hurry && history.hurry(number);
         let (is_for_page, mut needed) = (history.is_for_page(number), BTreeMap::new());
-        let is_to_complete = history.read_again(number)
-            && ROOTS.get(&self.archive, BatchId::new(number, Tier::Covered))?.is_none();
+        let is_packed = self.archive.is_packed(block.id(), Tier::Covered)?;
+        let is_to_complete = history.read_again(number) && !is_packed;
         if history.is_unread(number) {
             needed = history.read(number);
             let seen_later = history.records.remove(&BatchId::new(number, Tier::BestEffort));
             let record = old.best_effort_root.map(Record::long_final).or(seen_later);
-            self.blocks.drop_draft(&mut self.archive, home);
-            self.backlog.defer_old(&mut self.archive, block, record)?;
+            self.backlog.defer_old(&mut self.archive, block, record);
         }
         let is_hurried = history.hurried.contains(&number);
         if is_to_hurry || !is_hurried && (is_for_page || is_to_complete) {
@@ -84,7 +83,10 @@ impl<A: Archive> Engine<A> {
         }
         if is_for_page || is_to_complete {
             let mut missing = Vec::new();
-            for program in block.programs().filter(|program| !is_hurried && program.tier() == Tier::Covered) {
+            for program in block
+                .programs()
+                .filter(|program| !is_hurried && !is_packed && program.tier() == Tier::Covered)
+            {
                 missing.extend(self.expect(home, program)?);
             }
             let history = self.history.as_mut().expect("it has unread blocks");
@@ -121,7 +123,7 @@ impl<A: Archive> Engine<A> {
 
     fn is_saved_through(&self, block: u64) -> bool {
         self.blocks.open.range(..=block).next().is_none()
-            && self.closed.iter().all(|it| it.block.number > block)
+            && self.blocks.packing.range(..=block).next().is_none()
     }
 
     /// The oldest covered batches of the page that lack something.
@@ -162,10 +164,10 @@ impl<A: Archive> Engine<A> {
         }
         let is_all_saved = self.is_saved_through(self.skipped_through());
         let Some(history) = &mut self.history else { return Ok(()) };
-        let (open, closed, hurried) = (&self.blocks.open, &self.closed, history.hurried.clone());
+        let (open, packing, hurried) = (&self.blocks.open, &self.blocks.packing, history.hurried.clone());
         history.pop_while(|pending| {
             let block = pending.block.number;
-            let is_saved = !open.contains_key(&block) && closed.iter().all(|it| it.block.number != block);
+            let is_saved = !open.contains_key(&block) && !packing.contains_key(&block);
             // A hurried block may wait for the second reading, which begins only when the page is empty.
             hurried.contains(&block) || is_saved && pending.has_all(&self.graph)
         });
@@ -210,7 +212,7 @@ impl<A: Archive> Engine<A> {
 
     /// Whether a covered batch up to this block is recorded, and not complete here. Skipped blocks do not count.
     pub(crate) fn lacks_recorded_work(&self, through: u64) -> bool {
-        self.blocks.open.range(..=through).any(|(_, open)| open.was_recorded && !open.manifest.is_complete())
+        self.blocks.open.range(..=through).any(|(_, open)| open.was_recorded && open.missing > 0)
     }
 
     /// The same for best-effort batches, and for all work of the skipped blocks.

@@ -19,12 +19,11 @@ use bytes::Bytes;
 use veilpay_protocol::{Address, B256, BatchId, Digest, Handle, ProgramId, Tier, Vote, wire::HandleState};
 
 use crate::{
-    Archive, Capacity, CompleteBatch, Gap, JobId, Policy,
+    Archive, Capacity, CompleteBatch, Gap, Home, JobId, Listing, Place, Policy,
     backlog::Backlog,
-    blocks::{Blocks, OpenBatch},
+    blocks::Blocks,
     graph::{Graph, Priority},
     history::History,
-    manifest::note_recorded,
     queue::Queue,
 };
 
@@ -80,8 +79,6 @@ pub struct Engine<A> {
     next_position: u64,
     next_job: JobId,
     votes: Vec<Vote>,
-    /// Covered batches that are final and computed, and not saved yet.
-    closed: Vec<OpenBatch>,
     counters: Counters,
 }
 
@@ -89,7 +86,7 @@ impl<A: Archive> Engine<A> {
     /// Feed it the chain from after `settled`, a finalized block up to which `archive` has completed every covered batch.
     pub fn new(archive: A, settled: u64, capacity: Capacity, policy: Policy) -> io::Result<Self> {
         Ok(Self {
-            blocks: Blocks::new(&archive, settled)?,
+            blocks: Blocks::new(settled),
             backlog: Backlog::new(&archive, settled, policy.best_effort_window_bytes)?,
             history: None,
             lacking: Vec::new(),
@@ -110,7 +107,6 @@ impl<A: Archive> Engine<A> {
             next_position: 0,
             next_job: 0,
             votes: Vec::new(),
-            closed: Vec::new(),
             counters: Counters::default(),
         })
     }
@@ -125,7 +121,7 @@ impl<A: Archive> Engine<A> {
         if std::mem::replace(&mut self.is_catching_up, is_catching_up) && !is_catching_up {
             let recorded = self.blocks.open.values().filter(|open| open.was_recorded);
             recorded
-                .flat_map(|open| open.manifest.handles())
+                .flat_map(|open| open.handles.iter().copied())
                 .for_each(|it| self.queue.offer(&self.graph, it));
         }
     }
@@ -141,28 +137,20 @@ impl<A: Archive> Engine<A> {
         std::mem::take(&mut self.newly_promoted)
     }
 
-    /// The covered batches that were completed since the last call, and at most one best-effort batch.
+    /// The batches that were completed and packed since the last call.
     pub fn take_complete(&mut self) -> io::Result<Vec<CompleteBatch>> {
-        let save = |OpenBatch { block, manifest, .. }| {
-            let batch = CompleteBatch::save(&mut self.archive, block, Tier::Covered, manifest.leaves)?;
-            let record = self.history.as_mut().and_then(|history| history.records.remove(&batch.id()));
-            // A restart may resume after such a batch before any further block has become final.
-            if record.is_some_and(|record| record.holder <= self.blocks.finalized) {
-                note_recorded(&mut self.archive, batch.id())?;
-            }
-            Ok(CompleteBatch { record, ..batch })
-        };
-        let mut complete = self.closed.drain(..).map(save).collect::<io::Result<Vec<_>>>()?;
-        if let Some(batch) = self.backlog.take_complete(&mut self.archive)? {
-            self.forget_promoted(batch.block.number);
-            complete.push(batch);
+        self.backlog.pack_one(&mut self.archive)?;
+        let mut complete = self.archive.take_packed();
+        for batch in &mut complete {
+            batch.record = if batch.tier == Tier::Covered {
+                self.blocks.packing.remove(&batch.block.number);
+                self.history.as_mut().and_then(|history| history.records.remove(&batch.id()))
+            } else {
+                self.forget_promoted(batch.block.number);
+                self.backlog.on_packed(&mut self.archive, batch.block.number)
+            };
         }
         Ok(complete)
-    }
-
-    /// Call it with what [`Recording::apply`](crate::Recording::apply) returns.
-    pub fn on_settled(&mut self, batches: &[BatchId]) -> io::Result<()> {
-        batches.iter().try_for_each(|&batch| note_recorded(&mut self.archive, batch))
     }
 
     pub fn archive(&self) -> &A {
@@ -222,7 +210,7 @@ impl<A: Archive> Engine<A> {
     }
 
     fn missing(&self, block: u64) -> Vec<Handle> {
-        let handles = self.blocks.open.get(&block).into_iter().flat_map(|open| open.manifest.handles());
+        let handles = self.blocks.open.get(&block).into_iter().flat_map(|open| open.handles.iter().copied());
         handles.filter(|&handle| self.graph.get(handle).is_some()).collect()
     }
 
@@ -236,12 +224,14 @@ impl<A: Archive> Engine<A> {
                 (false, None) => HandleState::Waiting { block },
             });
         }
-        Ok(match self.archive.row(handle)? {
-            Some(row) if self.blocks.is_canonical(row.home) => HandleState::Computed {
-                block: row.home.number,
-                digest: Digest::of(&row.ciphertext),
-                rejected: row.rejected,
-            },
+        let with_block = self.archive.row(handle)?.and_then(|row| match row.place {
+            Place::Loose(home) => self.is_live(home).then_some((home.number, row)),
+            Place::Packed(batch) => Some((batch.block(), row)),
+        });
+        Ok(match with_block {
+            Some((block, row)) => {
+                HandleState::Computed { block, digest: Digest::of(&row.ciphertext), rejected: row.rejected }
+            }
             _ if self.backlog.operations() > 0 || self.blocks.holds_best_effort() => {
                 HandleState::Undetermined
             }
@@ -249,10 +239,16 @@ impl<A: Archive> Engine<A> {
         })
     }
 
+    /// Whether this block is on the chain and may yet pack its loose values. Those of any other home are left over: it was
+    /// abandoned, perhaps while the operator was down, or they are packed as well.
+    fn is_live(&self, home: Home) -> bool {
+        self.blocks.holds(home) || self.backlog.holds(home)
+    }
+
     fn complete_if_done(&mut self, block: u64) {
         if let Some(open) = self.blocks.close(block) {
             self.discard(&open.partial_sums);
-            self.closed.push(open);
+            self.archive.pack(Listing { block: open.block, tier: Tier::Covered, handles: open.handles });
         }
     }
 

@@ -8,10 +8,9 @@ use veilpay_protocol::{Digest, Handle, Vote};
 
 use super::Engine;
 use crate::{
-    Archive, Computed, Job, JobId, Row, Step,
+    Archive, Computed, Job, JobId, Step,
     archive::lost,
     graph::{Entry, Node},
-    manifest::Resolved,
     policy::CostClass,
     queue::Turn,
     shortcut::is_partial_sum,
@@ -167,13 +166,9 @@ impl<A: Archive> Engine<A> {
         if is_partial_sum(handle) {
             self.partial_sums.insert(handle, ciphertext);
         } else {
-            let (digest, listed_in) = (Digest::of(&ciphertext), home.number);
-            let rejected = cost.is_rejected(&ciphertext);
-            self.archive.put_row(handle, Row { home, listed_in, rejected, ciphertext });
-            self.votes.push(Vote { handle, digest });
-            if let Some(node) = &node {
-                node.entries.iter().for_each(|&entry| self.fill(entry, Resolved { digest, listed_in }));
-            }
+            self.votes.push(Vote { handle, digest: Digest::of(&ciphertext) });
+            self.archive.put(home, cost.is_rejected(&ciphertext), Computed { handle, ciphertext });
+            node.iter().flat_map(|node| &node.entries).for_each(|&entry| self.fill(entry));
         }
         let dependents = node.iter().flat_map(|node| &node.dependents);
         for &dependent in dependents.chain(expected.iter().flat_map(|expected| &expected.dependents)) {
@@ -182,17 +177,17 @@ impl<A: Archive> Engine<A> {
         Some(self.capacity.costs.of_class_us(cost))
     }
 
-    fn fill(&mut self, entry: Entry, resolved: Resolved) {
+    fn fill(&mut self, entry: Entry) {
         match entry {
-            Entry::Covered { block, index } => {
-                let open =
-                    self.blocks.open.get_mut(&block).expect("a batch is open while an entry is missing");
-                open.manifest.fill(index, resolved);
+            Entry::Covered(block) => {
+                self.blocks
+                    .open
+                    .get_mut(&block)
+                    .expect("a batch is open while an entry is missing")
+                    .missing -= 1;
                 self.complete_if_done(block);
             }
-            Entry::BestEffort { program, index } => {
-                self.backlog.fill(&mut self.archive, program, index, resolved)
-            }
+            Entry::BestEffort(program) => self.backlog.fill(program),
         }
     }
 }

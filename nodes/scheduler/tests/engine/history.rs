@@ -8,7 +8,7 @@ use veilpay_protocol::{
     Tier,
     wire::{HandleState, MAX_OPERANDS},
 };
-use veilpay_scheduler::{MemoryArchive, Policy, Recording, Round, Stage, batches_listing};
+use veilpay_scheduler::{MemoryArchive, Policy, Recording, Round, Stage};
 
 use crate::rig::{PEERS, Rig};
 
@@ -394,7 +394,7 @@ fn a_batch_that_is_completed_after_its_checkpoint_proves_its_repeats_at_once() {
             rig.next_job().into_iter().for_each(|job| rig.finish(job));
         });
         rig.take_complete();
-        let listing = batches_listing(rig.engine.archive(), handle).unwrap();
+        let listing = Vec::from_iter(rig.engine.archive().proofs(handle).map(|proof| proof.batch));
         assert!(listing.contains(&recorded), "{tier:?}: none of {listing:?} has a checkpoint");
     }
 }

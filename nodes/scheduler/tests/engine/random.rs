@@ -12,7 +12,7 @@ use std::{
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{B256, BatchId, Event, Handle, Network, Operation, Program, Tier, wire::HandleState};
-use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, Recording, Stage, batches_listing, plain};
+use veilpay_scheduler::{Job, MemoryArchive, Policy, Recording, Stage, plain};
 
 use crate::rig::Rig;
 
@@ -276,7 +276,7 @@ impl History {
             complete.iter().flat_map(|&it| self.handles(it).map(move |handle| (it, handle))).collect();
         for &(batch, handle) in &listed {
             let proves = |batch| listed.contains(&(batch, handle));
-            assert!(batches_listing(archive, handle).unwrap().into_iter().any(proves), "no proof in {batch}");
+            assert!(archive.proofs(handle).map(|proof| proof.batch).any(proves), "no proof in {batch}");
         }
     }
 
@@ -300,7 +300,7 @@ impl History {
     }
 
     fn is_complete(&self, batch: BatchId) -> bool {
-        ROOTS.get(self.rig.engine.archive(), batch).unwrap().is_some()
+        self.rig.engine.archive().root(batch).is_some()
     }
 }
 

@@ -69,12 +69,13 @@ async fn no_damage_to_its_files_makes_an_operator_answer_wrongly_or_lack_a_value
             fs::create_dir_all(data.join(file).parent().unwrap()).unwrap();
             fs::copy(pristine.join(file), data.join(file)).unwrap();
         }
-        let weight = |files: &Vec<PathBuf>| if is_journal(&files[0]) { 6 } else { 1 };
-        let is_of_values = |file: &&PathBuf| file.parent().unwrap().ends_with("blobs");
+        let is_of_values = |file: &&PathBuf| file.parent().unwrap().ends_with("segments");
+        let weight =
+            |files: &Vec<PathBuf>| if is_journal(&files[0]) || is_of_values(&&files[0]) { 6 } else { 1 };
         let (file, damage) = match trial {
             // The database loses the rest of that journal, unless it was flushed, and keeps what came later.
             0 => (kinds.iter().flatten().find(|file| is_journal(file)).unwrap(), Damage::ZeroedPage),
-            // The database opens, and panics when it looks for a value.
+            // The store opens, and finds out only when it looks for a value.
             _ if trial == trials => (kinds.iter().flatten().find(is_of_values).unwrap(), Damage::LostFolder),
             _ => (
                 kinds.choose_weighted(&mut rng, weight).unwrap().choose(&mut rng).unwrap(),
@@ -96,7 +97,7 @@ async fn no_damage_to_its_files_makes_an_operator_answer_wrongly_or_lack_a_value
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-/// Emits constants until the store has several journals and has flushed both keyspaces, and stops the operator.
+/// Emits constants until the store has written a part of its index, and stops the operator.
 async fn fill_store(net: &Localnet, user: &User, tier: Tier) -> Vec<Batch> {
     let (peer, data) = (callers(net, NodeId::operator(1)), net.plan().node(OPERATOR).data_dir());
     let (mut truth, mut constants) = (Vec::new(), 0u64..);
@@ -132,15 +133,11 @@ async fn fill_store(net: &Localnet, user: &User, tier: Tier) -> Vec<Batch> {
             }
             truth.push(Batch { id, root, pages });
         }
-        let is_large = || {
-            let kinds = by_kind(&data).into_keys();
-            let (journals, rest): (Vec<_>, Vec<_>) = kinds.partition(|kind| is_journal(kind));
-            journals.len() > 1 && rest.iter().filter(|kind| kind.ends_with("blobs")).count() == 2
-        };
+        let is_large = || by_kind(&data).into_keys().any(|kind| kind.starts_with("values/index"));
         if is_large() {
             net.terminate(OPERATOR).await;
             if is_large() {
-                assert!(!log(net).contains("the store is damaged"), "{}", log(net));
+                assert!(!log(net).contains("check the disk"), "{}", log(net));
                 return truth;
             }
             net.start(OPERATOR).unwrap();

@@ -1,8 +1,8 @@
-//! Whether the store still holds what was written to it.
+//! Whether the store's tables still hold what was written to them.
 //!
 //! `fjall` does not say. It cuts a damaged journal short, or starts a keyspace anew, without an error, and keeps what
 //! was written later. So every commit also saves a [`Checksum`] of all entries, and every start compares that with
-//! what can be read. A store that fails is condemned, and the next start begins with an empty one.
+//! what can be read. Tables that fail are condemned, and the next start begins with empty ones.
 
 use std::{
     error::Error,
@@ -159,7 +159,9 @@ impl Integrity {
         if !self.is_marked() {
             return Ok(false);
         }
-        tracing::warn!("discarding the damaged store; its values come back from peers, or from the ledger");
+        tracing::warn!(
+            "discarding the damaged store's tables; the ledger will be read again for what is missing"
+        );
         if self.folder.try_exists()? {
             fs::remove_dir_all(&self.folder)?;
         }

@@ -1,0 +1,190 @@
+//! The list of packs, in the order in which they were written. A pack exists once its entry is in this file.
+//!
+//! Entries have one length, so a start reads only the first and the last.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use alloy_primitives::keccak256;
+use anyhow::ensure;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use veilpay_node::{folder::create_whole, whole_file};
+use veilpay_protocol::{B256, BatchId, BlockId, wire};
+use veilpay_scheduler::CompleteBatch;
+
+use super::{
+    record::{CHECKSUM_BYTES, append_checksum, damage, has_checksum, is_damage, read_at},
+    refusal,
+};
+
+const ENTRY_BYTES: usize = 128;
+/// Raise it with any change to the files of values.
+const FORMAT: u8 = 1;
+const CATALOG: &str = "catalog";
+/// Holds the number of packs that the next start is to keep.
+const CUT: &str = "cut";
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    format: u8,
+    network: B256,
+    seed: u64,
+}
+
+/// Where one complete batch is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pack {
+    pub batch: BatchId,
+    pub block_hash: B256,
+    pub root: B256,
+    pub values: u32,
+    pub segment: u32,
+    pub offset: u64,
+    /// The length of its chunks, which its tree follows.
+    pub chunk_bytes: u64,
+    /// Of this pack and all before it.
+    pub newest_block: u64,
+}
+
+impl Pack {
+    pub fn complete(&self) -> CompleteBatch {
+        let block = BlockId { number: self.batch.block(), hash: self.block_hash };
+        CompleteBatch { block, tier: self.batch.tier(), root: self.root, record: None }
+    }
+}
+
+pub struct Catalog {
+    /// Drawn when the store was made. It keys every hash, and tells this store from any other.
+    pub seed: u64,
+    folder: PathBuf,
+    file: File,
+    end: Mutex<End>,
+}
+
+#[derive(Default)]
+struct End {
+    saved: u32,
+    unsaved: Vec<Pack>,
+    last: Option<Pack>,
+}
+
+impl Catalog {
+    /// Without its catalog's first entry nothing in `folder` can be read, so it is then begun anew.
+    pub fn open(folder: &Path, network: &str) -> anyhow::Result<Self> {
+        let open = || {
+            create_whole(folder, |draft| {
+                fs::create_dir_all(draft)?;
+                let header = Header { format: FORMAT, network: keccak256(network), seed: rand::random() };
+                fs::write(draft.join(CATALOG), encode(&header, 0))
+            })?;
+            let file = File::options().read(true).write(true).open(folder.join(CATALOG))?;
+            io::Result::Ok((read::<Header>(&file, 0, 0)?, file))
+        };
+        let (header, file) = match open() {
+            Err(error) if is_lost(&error) => {
+                tracing::error!(%error, "discarding the damaged store, whose catalog is lost");
+                fs::remove_dir_all(folder).and_then(|()| open())?
+            }
+            opened => opened?,
+        };
+        ensure!(header.format == FORMAT, refusal("it was written by another version"));
+        ensure!(header.network == keccak256(network), refusal("it belongs to another network"));
+        let catalog = Self { seed: header.seed, folder: folder.into(), file, end: Mutex::default() };
+        catalog.find_end()?;
+        Ok(catalog)
+    }
+
+    /// Drops the entries that a crash tore, and those that an earlier process gave up.
+    fn find_end(&self) -> io::Result<()> {
+        let cut = fs::read_to_string(self.folder.join(CUT)).ok().and_then(|text| text.parse().ok());
+        let mut saved =
+            (self.file.metadata()?.len() / ENTRY_BYTES as u64 - 1).min(cut.unwrap_or(u64::MAX)) as u32;
+        let mut last = None;
+        while saved > 0 && last.is_none() {
+            match read(&self.file, saved, self.seed) {
+                Err(error) if is_lost(&error) => saved -= 1,
+                entry => last = Some(entry?),
+            }
+        }
+        self.file.set_len(offset_of(saved + 1))?;
+        self.file.sync_all()?;
+        *self.end.lock() = End { saved, unsaved: Vec::new(), last };
+        cut.map_or(Ok(()), |_| fs::remove_file(self.folder.join(CUT)))
+    }
+
+    /// Has the next start forget this pack and all after it.
+    pub fn cut_at_next_start(&self, number: u32) -> io::Result<()> {
+        whole_file::replace(&self.folder.join(CUT), whole_file::PUBLIC, number.to_string().as_bytes())
+    }
+
+    pub fn len(&self) -> u32 {
+        let end = self.end.lock();
+        end.saved + end.unsaved.len() as u32
+    }
+
+    pub fn last(&self) -> Option<Pack> {
+        self.end.lock().last
+    }
+
+    pub fn get(&self, number: u32) -> io::Result<Pack> {
+        let unsaved = {
+            let end = self.end.lock();
+            number.checked_sub(end.saved).and_then(|at| end.unsaved.get(at as usize).copied())
+        };
+        unsaved.map_or_else(|| read(&self.file, number + 1, self.seed), Ok)
+    }
+
+    pub fn push(&self, pack: Pack) {
+        let mut end = self.end.lock();
+        end.unsaved.push(pack);
+        end.last = Some(pack);
+    }
+
+    /// Call it on the thread that pushes, once the packs themselves are synced.
+    pub fn sync(&self) -> io::Result<()> {
+        let (saved, unsaved) = {
+            let end = self.end.lock();
+            (end.saved, end.unsaved.clone())
+        };
+        if unsaved.is_empty() {
+            return Ok(());
+        }
+        let entries = unsaved
+            .iter()
+            .zip(saved + 1..)
+            .flat_map(|(pack, place)| encode(pack, self.seed ^ u64::from(place)));
+        self.file.write_all_at(&Vec::from_iter(entries), offset_of(saved + 1))?;
+        self.file.sync_data()?;
+        let mut end = self.end.lock();
+        end.saved += std::mem::take(&mut end.unsaved).len() as u32;
+        Ok(())
+    }
+}
+
+/// An error of the disk itself may pass, and is no reason to drop anything.
+pub fn is_lost(error: &io::Error) -> bool {
+    is_damage(error) && (error.raw_os_error().is_none() || error.kind() == io::ErrorKind::NotFound)
+}
+
+fn offset_of(place: u32) -> u64 {
+    u64::from(place) * ENTRY_BYTES as u64
+}
+
+fn encode(entry: &impl Serialize, salt: u64) -> Vec<u8> {
+    let mut bytes = wire::encode(entry);
+    assert!(bytes.len() + CHECKSUM_BYTES <= ENTRY_BYTES);
+    bytes.resize(ENTRY_BYTES - CHECKSUM_BYTES, 0);
+    append_checksum(&mut bytes, 0, salt);
+    bytes
+}
+
+fn read<T: DeserializeOwned>(file: &File, place: u32, seed: u64) -> io::Result<T> {
+    let bytes = read_at(file, offset_of(place), ENTRY_BYTES)?;
+    let entry = has_checksum(&bytes, seed ^ u64::from(place)).then(|| wire::decode(&bytes).ok());
+    entry.flatten().ok_or_else(|| damage(format!("entry {place} of the catalog is damaged")))
+}
