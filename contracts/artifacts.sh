@@ -22,6 +22,10 @@ for source in $sources; do
         node artifact.mjs "$out" "$(basename "$source")" "$name" "$fresh"
     done
 done
+# All modules of a firm as one interface.
+node artifact.mjs "$work/out" Firm.sol Firm "$fresh"
+rm "$fresh/Firm.bin"
+for module in "$fresh"/Firm[A-Z]*.abi.json; do rm "$module"; done
 
 # Handles, proofs and every existing network depend on the very bytes of these.
 for name in Executor Decryption AppRegistry; do

@@ -31,6 +31,12 @@ Two clerks cannot slip overlapping periods past each other: a run's first batch 
 - `pay` now needs the key nodes, and needs the salaries and the treasury to be computed. Before, it needed only the ledger. An outage, or a backlog in front of a firm without a quota, now delays the sending and not only the payslips. Confirming a finished run opens nothing.
 - Each earlier period takes three or four reads of the ledger, 32 at a time.
 
+## A payday from a spreadsheet
+
+Two files of 2,000 workers had a byte-order mark, CRLF, columns for an id, a name and a department, and amounts such as `"$4,200.00"`. Their reviews were clean.
+On a debug build with 4 operators and 4 key nodes, unpadded, on four busy cores, `--dry-run` took 0.9 to 1.3 s, hiring 28 s and paying 30 s.
+The totals, the treasury and every figure of all 2,000 payslips equalled decimal arithmetic done apart.
+
 ## Tests that changed
 
 The end-to-end tests and `payroll-under-faults` paid without periods and from empty treasuries. They now name each new period and say yes, so every refusal that they expect must hold despite a yes.

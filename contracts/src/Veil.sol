@@ -385,6 +385,28 @@ library Programs {
         return _operation(p, (INPUT << 8 | limbs) << 160 | uint160(msg.sender), 22);
     }
 
+    /// @notice Says for whom an input was encrypted, if that is not the caller. Derive that address
+    /// yourself: a caller who could name it could hand in somebody else's input.
+    /// @param end `p.code.length` as it was just after that input's `fromExternal`.
+    function bindSender(Program memory p, uint256 end, address sender) internal pure {
+        bytes memory code = p.code;
+        require(end > 22 && end <= code.length, NotParameters());
+        assembly ("memory-safe") {
+            let word := add(code, end)
+            mstore(word, or(shl(160, shr(160, mload(word))), shr(96, shl(96, sender))))
+        }
+    }
+
+    /// @notice The same for all inputs so far.
+    function bindSenders(Program memory p, address sender) internal pure {
+        bytes8 sizes = hex"1609050503050303";
+        for (uint256 position = 1; position < p.code.length;) {
+            uint8 step = uint8(p.code[position]);
+            position += uint8(sizes[step]);
+            if (step == INPUT) bindSender(p, position, sender);
+        }
+    }
+
     function asEint(Program memory p, uint64 value) internal pure returns (Term) {
         return _operation(p, CONSTANT << 64 | value, 9);
     }

@@ -272,7 +272,7 @@ abstract contract Network {
         }
     }
 
-    function _apply(Step memory step) private view returns (int256) {
+    function _apply(Step memory step) internal view virtual returns (int256) {
         if (step.op == Op.Input) {
             return step.input.length < 32 ? int256(0) : int128(int256(uint256(bytes32(step.input))));
         }

@@ -1,0 +1,171 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Veil} from "../Veil.sol";
+import {Signatures} from "../lib/Signatures.sol";
+import {State} from "./State.sol";
+import {Officers} from "./Types.sol";
+
+/// @notice A contract wallet, as ERC-1271 defines it.
+interface IERC1271 {
+    function isValidSignature(bytes32 hash, bytes calldata signature) external view returns (bytes4);
+}
+
+/// @title Acting by signature
+/// @notice The officers sign once for any number of prepared steps, such as the batches of a run.
+/// Anyone may then send those steps, each once and in any order, and can send nothing else. There is
+/// no other way to hire, pay or change a firm.
+abstract contract Approvals is State {
+    struct Approval {
+        /// @dev The root of a Merkle tree whose pairs are sorted. A leaf is the hash of a step's index
+        /// and of the hash of its calls' hashes.
+        bytes32 steps;
+        /// @dev What the steps were checked against. Any change but their own voids the rest of them.
+        uint64 termsVersion;
+        /// @dev In Unix seconds.
+        uint64 expiresAt;
+    }
+
+    struct Step {
+        uint32 index;
+        bytes32[] proof;
+        /// @dev Calls to this firm, which take effect in this order, or not at all.
+        bytes[] calls;
+    }
+
+    bytes32 private constant APPROVAL_TYPE =
+        keccak256("PayrollApproval(bytes32 steps,uint64 termsVersion,uint64 expiresAt)");
+    bytes32 private constant CALL_TYPE =
+        keccak256("PayrollCall(address signer,bytes call,uint256 nonce,uint64 expiresAt)");
+    bytes32 private constant OFFICE_TYPE =
+        keccak256("PayrollOffice(address employer,address approver,uint64 termsVersion)");
+
+    event StepDone(bytes32 indexed approval, uint32 index);
+    event ApprovalCancelled(bytes32 indexed approval);
+    event OfficersChanged(Officers officers);
+
+    error NotSignedBy(address signer);
+    error Expired();
+    error Cancelled();
+    error UnknownStep();
+    error InvalidOfficers();
+
+    /// @notice Takes an approved step. One that was taken already does nothing.
+    /// @param signatures The employer's, and the second approver's if the firm has one.
+    function execute(Approval calldata approval, bytes[2] calldata signatures, Step calldata step)
+        external
+    {
+        bytes32 id = Signatures.digest(keccak256(abi.encode(APPROVAL_TYPE, approval)));
+        require(_rootOf(step) == approval.steps, UnknownStep());
+        if (isDone(id, step.index)) return;
+        _checkBoth(_officers, id, signatures);
+
+        Progress storage progress = _progress[id];
+        require(!progress.isCancelled, Cancelled());
+        require(block.timestamp <= approval.expiresAt, Expired());
+        require(_termsVersion == approval.termsVersion + progress.changes, StaleTerms());
+        progress.done[step.index / 256] |= 1 << step.index % 256;
+        for (uint256 i; i < step.calls.length; ++i) {
+            _callAs(address(this), step.calls[i]);
+        }
+        progress.changes = _termsVersion - approval.termsVersion;
+        emit StepDone(id, step.index);
+    }
+
+    /// @notice Voids the steps of an approval that are not taken yet. Any one officer may.
+    /// @param id The hash that was signed.
+    function cancel(bytes32 id) external clerical {
+        _progress[id].isCancelled = true;
+        emit ApprovalCancelled(id);
+    }
+
+    /// @notice Makes a call to this firm for whoever signed it, who so needs no gas.
+    function relay(address signer, bytes calldata call, uint64 expiresAt, bytes calldata signature)
+        external
+    {
+        require(block.timestamp <= expiresAt, Expired());
+        bytes32 message =
+            keccak256(abi.encode(CALL_TYPE, signer, keccak256(call), _nonces[signer]++, expiresAt));
+        _checkSignature(signer, Signatures.digest(message), signature);
+        _callAs(signer, call);
+    }
+
+    /// @notice Changes the firm's keys. The new reader is granted the treasury and the firm's secret,
+    /// and can ask for the rest. An old one keeps what it was granted.
+    /// @param consents Signatures of the new employer and approver. Without them a mistyped address
+    /// would end the firm, and a stranger's firm could pose as anybody's.
+    function setOfficers(Officers calldata next, bytes[2] calldata consents) external approved {
+        require(next.employer != next.approver && next.reader != address(0), InvalidOfficers());
+        bytes32 message =
+            keccak256(abi.encode(OFFICE_TYPE, next.employer, next.approver, _termsVersion++));
+        _officers = next;
+        _checkBoth(_officers, Signatures.digest(message), consents);
+        _show(_treasury, next.reader);
+        _show(_profiles[address(this)].secret[0], next.reader);
+        _show(_profiles[address(this)].secret[1], next.reader);
+        emit OfficersChanged(next);
+    }
+
+    /// @notice Has another account's quota pay for the firm's work, once that account agrees.
+    function setSponsor(address sponsor) external approved {
+        Veil.nameSponsor(sponsor);
+    }
+
+    function isDone(bytes32 id, uint32 index) public view returns (bool) {
+        return _progress[id].done[index / 256] >> index % 256 & 1 == 1;
+    }
+
+    /// @notice What the next call that is relayed for `signer` must be signed with.
+    function nonceOf(address signer) external view returns (uint256) {
+        return _nonces[signer];
+    }
+
+    function _callAs(address actor, bytes calldata call) private {
+        address outer = _actor;
+        _actor = actor;
+        (bool succeeded, bytes memory reason) = address(this).call(call);
+        assembly ("memory-safe") {
+            if iszero(succeeded) { revert(add(reason, 32), mload(reason)) }
+        }
+        _actor = outer;
+    }
+
+    /// @dev An index has 32 bits, so no inner node can pass for a leaf.
+    function _rootOf(Step calldata step) private pure returns (bytes32 node) {
+        bytes32[] memory hashes = new bytes32[](step.calls.length);
+        for (uint256 i; i < hashes.length; ++i) {
+            hashes[i] = keccak256(step.calls[i]);
+        }
+        node = keccak256(abi.encode(step.index, keccak256(abi.encodePacked(hashes))));
+        for (uint256 i; i < step.proof.length; ++i) {
+            bytes32 other = step.proof[i];
+            node = keccak256(node < other ? abi.encode(node, other) : abi.encode(other, node));
+        }
+    }
+
+    function _checkBoth(Officers storage officers, bytes32 digest, bytes[2] calldata signatures)
+        private
+        view
+    {
+        _checkSignature(officers.employer, digest, signatures[0]);
+        address approver = officers.approver;
+        if (approver != address(0)) _checkSignature(approver, digest, signatures[1]);
+    }
+
+    /// @dev The key comes first, since an account that delegates by EIP-7702 has both a key and code.
+    function _checkSignature(address signer, bytes32 digest, bytes calldata signature)
+        private
+        view
+    {
+        require(signer != address(0) && signer != address(this), NotSignedBy(signer));
+        if (Signatures.signer(digest, signature) == signer) return;
+        // Without code, the precompile that echoes its input would seem to agree.
+        require(signer.code.length != 0, NotSignedBy(signer));
+        (bool succeeded, bytes memory answer) =
+            signer.staticcall(abi.encodeCall(IERC1271.isValidSignature, (digest, signature)));
+        require(
+            succeeded && bytes32(answer) == bytes32(IERC1271.isValidSignature.selector),
+            NotSignedBy(signer)
+        );
+    }
+}

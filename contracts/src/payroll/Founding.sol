@@ -1,0 +1,117 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Veil, eint} from "../Veil.sol";
+import {Releases} from "../upgrades/Releases.sol";
+import {Upgradeable} from "../upgrades/Upgradeable.sol";
+import {State} from "./State.sol";
+import {Officers, Rates, WHOLE} from "./Types.sol";
+
+/// @notice The part of the first release's Payroll that a move reads.
+interface IFirstPayroll {
+    struct Member {
+        address account;
+        /// @dev Unset for a worker who was dismissed.
+        eint salary;
+        eint owed;
+    }
+
+    function employer() external view returns (address);
+    function year() external view returns (uint16);
+    function termsVersion() external view returns (uint256);
+    function members(uint256 first, uint256 count) external view returns (Member[] memory);
+}
+
+/// @title Beginning a firm or moving an old one, and its rates and year
+abstract contract Founding is State, Upgradeable {
+    uint256 private constant MEMBERS_PER_CHECK = 1_000;
+
+    event RatesChanged(Rates rates);
+    event YearStarted(uint16 year);
+    /// @param firstDay The first that this firm may pay for.
+    event Moved(address indexed predecessor, uint16 firstDay);
+
+    error InvalidFounding();
+    error RatesAboveWholePay();
+    error YearNotNext(uint16 current);
+    error RunsDue();
+    error NotMoving();
+    error StillInOldFirm(address account);
+
+    /// @notice The rates of regular pay. They cannot change while a run is due.
+    function setRates(Rates calldata next) external approved {
+        _changeBetweenRuns();
+        _setRates(next);
+    }
+
+    /// @notice Each worker's year to date starts from zero at the next payment.
+    /// @dev There is no way back, so no year may be skipped by a slip.
+    function startYear(uint16 next) external approved {
+        require(next == uint256(_year) + 1, YearNotNext(_year));
+        _changeBetweenRuns();
+        emit YearStarted(_year = next);
+    }
+
+    /// @notice Notes that this firm has the predecessor's staff. A move that is run again then knows
+    /// that whoever is gone from the predecessor was dismissed by the move, and still works here.
+    function markStaffCopied() external approved {
+        _move.isStaffCopied = true;
+    }
+
+    /// @notice Checks that the next 1,000 members of the predecessor are dismissed, which is all that
+    /// stops it from paying. After the last, this firm can pay and lend, in the predecessor's tax year.
+    /// @param firstDay Everyone is paid for the days before it.
+    function finishMove(uint16 firstDay) external approved {
+        require(_isMoving, NotMoving());
+        IFirstPayroll old = IFirstPayroll(_move.predecessor);
+        uint64 version = uint64(old.termsVersion());
+        // Somebody who was checked may have been hired again.
+        if (version != _move.termsVersion) (_move.checked, _move.termsVersion) = (0, version);
+
+        IFirstPayroll.Member[] memory page = old.members(_move.checked, MEMBERS_PER_CHECK);
+        for (uint256 i; i < page.length; ++i) {
+            require(!page[i].salary.isInitialized(), StillInOldFirm(page[i].account));
+        }
+        _move.checked += uint24(page.length);
+        if (page.length == MEMBERS_PER_CHECK) return;
+
+        (_isMoving, _firstDay, _year) = (false, firstDay, old.year());
+        ++_termsVersion;
+        emit Moved(address(old), firstDay);
+    }
+
+    /// @dev The creator is the employer. A predecessor only restricts this firm, so it is for clients,
+    /// which add up the figures of both, to check that it is a genuine payroll.
+    /// @param arguments The rates, the year, the reader, and the predecessor or zero.
+    function _initialize(address decryption, Releases, bytes calldata arguments) internal override {
+        (Rates memory rates, uint16 year, address reader, address predecessor) =
+            abi.decode(arguments, (Rates, uint16, address, address));
+        _officers = Officers(Veil.creator(), address(0), reader);
+        require(year >= 1970 && reader != address(0), InvalidFounding());
+        if (predecessor != address(0)) {
+            require(IFirstPayroll(predecessor).employer() == _officers.employer, InvalidFounding());
+            (_move.predecessor, _isMoving) = (predecessor, true);
+        }
+        Veil.connect(decryption);
+        Veil.nameSponsor(_officers.employer);
+        _zero = Veil.asEint(0).allowThis();
+        _yearZero = _zero.neg().allowThis();
+        _runZero = _yearZero.neg().allowThis();
+        _setTreasury(_runZero.neg());
+        _setRates(rates);
+        emit YearStarted(_year = year);
+    }
+
+    /// @dev So all of a run has one year and one set of rates, and so has its reversal.
+    function _changeBetweenRuns() private {
+        require(_fundedRuns == _runCount, RunsDue());
+        ++_termsVersion;
+    }
+
+    function _setRates(Rates memory next) private {
+        uint256 withheld = uint256(next.federal) + next.state + next.social + next.retirement;
+        require(withheld <= WHOLE, RatesAboveWholePay());
+        _rates = next;
+        emit RatesChanged(next);
+    }
+}

@@ -1,0 +1,172 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Program, Term, eint} from "../Veil.sol";
+import {Bindings} from "./Bindings.sol";
+import {Debts} from "./Debts.sol";
+import {AMOUNT_LIMBS, Profile, Worker} from "./Types.sol";
+
+/// @title A firm's workers, their terms and their names
+abstract contract Staffing is Debts {
+    /// @notice In cents, encrypted for `Bindings.terms`.
+    struct Terms {
+        address account;
+        /// @dev For each period.
+        bytes salary;
+        bytes limit;
+    }
+
+    struct NewProfile {
+        /// @dev A worker, or the firm.
+        address account;
+        /// @dev Encrypted for `Bindings.profile`. If they are empty, the secret stays.
+        bytes[2] secret;
+        bytes text;
+    }
+
+    uint8 private constant SECRET_LIMBS = 8;
+
+    event Hired(address indexed account, eint salary, eint limit);
+    event TermsChanged(address indexed account, eint salary, eint limit);
+    event Dismissed(address indexed account);
+    event DebtClosed(address indexed account);
+    event ProfileChanged(address indexed account);
+
+    error NotHireable(address account);
+    error AlreadyEmployed(address account);
+    error StillOwes(address account);
+    error NoDebt(address account);
+
+    /// @notice Hires workers. An empty limit gives no credit. One who comes back keeps its history and keys.
+    /// @dev A debt must be closed first. A dismissal shows it to the employer, who could otherwise
+    /// read every advance at no cost, by dismissing and hiring in one block.
+    /// @param paidUntil New workers count as paid for the days before this one, as somebody is who
+    /// lost a key and had named no recovery. Mostly 0.
+    function hire(Terms[] calldata hires, uint16 paidUntil) external approved {
+        _beginChange(hires.length);
+        for (uint256 i; i < hires.length; ++i) {
+            address account = hires[i].account;
+            Worker storage worker = _workers[account];
+            require(!worker.isEmployed, AlreadyEmployed(account));
+            require(worker.advances == 0, StillOwes(account));
+            if (worker.salaries == 0) _enrol(account, paidUntil);
+            worker.isEmployed = true;
+            _setSalary(account, hires[i].salary);
+            if (hires[i].limit.length != 0) _setLimit(account, hires[i].limit);
+            else worker.limit = eint.wrap(0);
+            emit Hired(account, _salaryOf(account), worker.limit);
+        }
+    }
+
+    /// @notice Changes salaries and limits. One that is empty stays. What is drawn counts against a new
+    /// limit. Prove what a new salary covers first: until then it repays nothing of a debt.
+    function setTerms(Terms[] calldata changes) external approved {
+        _beginChange(changes.length);
+        for (uint256 i; i < changes.length; ++i) {
+            address account = changes[i].account;
+            Worker storage worker = _employed(account);
+            if (changes[i].salary.length != 0) _setSalary(account, changes[i].salary);
+            if (changes[i].limit.length != 0) _setLimit(account, changes[i].limit);
+            emit TermsChanged(account, _salaryOf(account), worker.limit);
+        }
+    }
+
+    /// @notice Ends pay and credit. A worker can still read every payslip. A debt that is not repaid in
+    /// full is charged to the treasury in full, and the firm may read it.
+    function dismiss(address[] calldata accounts) external approved {
+        _beginChange(accounts.length);
+        for (uint256 i; i < accounts.length; ++i) {
+            Worker storage worker = _employed(accounts[i]);
+            _checkNoRepaymentDue(accounts[i]);
+            worker.isEmployed = false;
+            _voidRequests(worker);
+            emit Dismissed(accounts[i]);
+            if (worker.advances != 0) _chargeDebt(accounts[i]);
+        }
+    }
+
+    /// @notice Ends a dismissed worker's debt, as it must before a new hire. The treasury stays
+    /// charged: money that the worker handed back is a deposit like any other.
+    function closeDebt(address account) external approved {
+        Worker storage worker = _workers[account];
+        require(!worker.isEmployed && worker.advances != 0, NoDebt(account));
+        (worker.advances, worker.shareOwed) = (0, 0);
+        emit DebtClosed(account);
+    }
+
+    /// @notice Stores profiles. A worker is granted the secret of its own. The firm's reader is granted
+    /// the firm's, from which a client derives all the others.
+    function setProfiles(NewProfile[] calldata profiles) external approved {
+        _beginChange(profiles.length);
+        for (uint256 i; i < profiles.length; ++i) {
+            NewProfile calldata next = profiles[i];
+            bool isFirms = next.account == address(this);
+            require(isFirms || _workers[next.account].salaries != 0, NotEmployed(next.account));
+            address reader = isFirms ? _officers.reader : _readerOf(next.account);
+            Profile storage profile = _profiles[next.account];
+            for (uint256 half; half < 2 && next.secret[0].length != 0; ++half) {
+                eint secret =
+                    _input(next.secret[half], SECRET_LIMBS, Bindings.profile(next.account));
+                profile.secret[half] = _keep(secret, reader);
+            }
+            profile.text = next.text;
+            emit ProfileChanged(next.account);
+        }
+    }
+
+    /// @notice Grants a reader that is new what the firm may read of these workers' terms and debts.
+    function showTerms(address[] calldata accounts) external clerical {
+        for (uint256 i; i < accounts.length; ++i) {
+            (Worker storage worker, address reader) = (_workers[accounts[i]], _officers.reader);
+            _show(_salaryOf(accounts[i]), reader);
+            _show(worker.limit, reader);
+            _show(worker.drawnUnder, reader);
+            if (!worker.isEmployed && worker.advances != 0) _show(worker.owed, reader);
+        }
+    }
+
+    function _beginChange(uint256 size) private {
+        _checkBatch(size);
+        ++_termsVersion;
+    }
+
+    function _enrol(address account, uint16 paidUntil) private {
+        bool isFree = account != address(0) && account != address(this);
+        require(isFree && _recovered[account] == address(0), NotHireable(account));
+        _members.push(account);
+        _workers[account].paidUntil = paidUntil;
+    }
+
+    function _setSalary(address account, bytes calldata input) private {
+        Worker storage worker = _workers[account];
+        if (worker.advances != 0) _voidRequests(worker);
+        _salaries[account][++worker.salaries] = _term(account, input);
+    }
+
+    function _setLimit(address account, bytes calldata input) private {
+        _checkNoRepaymentDue(account);
+        (Worker storage worker, eint limit) = (_workers[account], _term(account, input));
+        if (worker.advances != 0) {
+            // May go below zero, and then no draw can match it.
+            Program memory p;
+            Term raised = p.add(p.load(worker.headroom), p.load(limit));
+            worker.headroom =
+                _keep(p.runFor(p.sub(raised, p.load(worker.limit))), _readerOf(account));
+        }
+        worker.limit = limit;
+        _voidRequests(worker);
+    }
+
+    /// @dev Both sides may read every salary and every limit.
+    function _term(address account, bytes calldata input) private returns (eint) {
+        eint term = _input(input, AMOUNT_LIMBS, Bindings.terms(account));
+        return _keep(term, _readerOf(account)).allowReadForever(_officers.reader);
+    }
+
+    function _input(bytes calldata input, uint8 limbs, address sender) private returns (eint) {
+        Program memory p;
+        Term term = p.fromExternal(input, limbs);
+        p.bindSenders(sender);
+        return p.runFor(term);
+    }
+}

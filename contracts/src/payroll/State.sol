@@ -1,0 +1,223 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../Veil.sol";
+import {
+    Advance,
+    Claim,
+    Cover,
+    Officers,
+    Profile,
+    Rates,
+    Run,
+    WHOLE,
+    Worker,
+    Year
+} from "./Types.sol";
+
+/// @title All that a firm stores, and the checks that its modules share
+/// @dev No other contract of the firm declares a variable, so every module sees one layout. A later
+/// release only appends to this list, and to the structs that mappings hold.
+abstract contract State {
+    struct Progress {
+        bool isCancelled;
+        /// @dev How often the approval's own steps have raised the version of the terms.
+        uint64 changes;
+        mapping(uint256 group => uint256 bits) done;
+    }
+
+    struct KeyUse {
+        uint64 blockNumber;
+        bytes16 amount;
+    }
+
+    struct Funding {
+        eint basis;
+        eint free;
+    }
+
+    struct Move {
+        /// @dev The firm of the first release that this one takes over from, or zero.
+        address predecessor;
+        /// @dev Its members who were seen dismissed, while its terms had this version.
+        uint24 checked;
+        uint64 termsVersion;
+        bool isStaffCopied;
+    }
+
+    uint256 internal constant MAX_BATCH = 200;
+
+    Officers internal _officers;
+    Rates internal _rates;
+    uint16 internal _year;
+    /// @dev Raised by every change that a prepared step may have been checked against.
+    uint64 internal _termsVersion;
+    /// @dev Runs are numbered from 1. Those up to `_fundedRuns` are paid, and the others are due.
+    uint24 internal _runCount;
+    uint24 internal _fundedRuns;
+    /// @dev While this is set, the predecessor may still pay.
+    bool internal _isMoving;
+    /// @dev The predecessor has paid everyone for the days before this one.
+    uint16 internal _firstDay;
+    Move internal _move;
+
+    /// @dev Deposits, less pay and what dismissed workers were advanced.
+    eint internal _treasury;
+    // Equal operations have equal handles. Starting each kind of sum from its own zero keeps, say,
+    // a first balance and a first year to date apart, so a grant of one is no grant of the other.
+    eint internal _zero;
+    eint internal _yearZero;
+    eint internal _runZero;
+
+    address[] internal _members;
+    mapping(address account => Worker) internal _workers;
+    /// @dev Every address that has recovered a worker.
+    mapping(address owner => address account) internal _recovered;
+    mapping(address account => mapping(uint256 number => eint)) internal _salaries;
+    mapping(address account => mapping(uint16 year => Year)) internal _years;
+    mapping(address account => mapping(uint256 group => uint256 bits)) internal _unpaidDays;
+    mapping(address account => mapping(bytes32 offCycle => bool)) internal _isPaidOffCycle;
+    /// @dev The firm's own is under its address.
+    mapping(address account => Profile) internal _profiles;
+
+    mapping(uint24 number => Run) internal _runs;
+    mapping(bytes32 period => mapping(bool isItemised => uint24 number)) internal _latestRunOf;
+    mapping(eint check => Funding) internal _fundings;
+
+    mapping(bytes32 approval => Progress) internal _progress;
+    mapping(address signer => uint256) internal _nonces;
+    mapping(address account => mapping(bytes16 reference_ => KeyUse)) internal _keyUses;
+
+    mapping(eint check => Claim) internal _claims;
+    mapping(eint pay => mapping(eint limit => Cover)) internal _covers;
+    mapping(eint check => Advance) internal _requests;
+
+    mapping(address outsider => eint[]) internal _disclosed;
+    mapping(address outsider => uint256) internal _revocations;
+    mapping(address outsider => mapping(bytes32 subject => uint256)) internal _disclosedAt;
+    mapping(address subject => uint64[]) internal _disclosureBlocks;
+
+    /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
+    address internal transient _actor;
+
+    error NotApproved();
+    error NotAnOfficer(address sender);
+    error NotTheWorker(address sender);
+    error NotEmployed(address account);
+    error BatchOutOfRange(uint256 size);
+    error LengthMismatch();
+    error StaleTerms();
+    error StillMoving();
+    error RepaymentDue(address account);
+
+    /// @dev For what only a step of an approval may do.
+    modifier approved() {
+        require(_sender() == address(this), NotApproved());
+        _;
+    }
+
+    /// @dev For what moves no money and shows nothing to outsiders, so that it needs no prompt.
+    modifier clerical() {
+        _checkClerk();
+        _;
+    }
+
+    function _sender() internal view returns (address) {
+        return msg.sender == address(this) ? _actor : msg.sender;
+    }
+
+    function _checkClerk() internal view {
+        address sender = _sender();
+        require(sender == address(this) || _isOfficer(sender), NotAnOfficer(sender));
+    }
+
+    function _isOfficer(address key) internal view returns (bool) {
+        return key != address(0)
+            && (key == _officers.reader || key == _officers.employer || key == _officers.approver);
+    }
+
+    /// @dev The worker's record, if the caller is its owner.
+    function _own(address account) internal view returns (Worker storage worker) {
+        worker = _workers[account];
+        require(worker.salaries != 0 && _sender() == _ownerOf(account), NotTheWorker(_sender()));
+    }
+
+    function _ownerOf(address account) internal view returns (address) {
+        return _workers[account].owner == address(0) ? account : _workers[account].owner;
+    }
+
+    function _readerOf(address account) internal view returns (address) {
+        return _workers[account].reader == address(0) ? account : _workers[account].reader;
+    }
+
+    /// @dev The worker that an address was hired as or has recovered, or zero.
+    function _accountOf(address owner) internal view returns (address) {
+        return _workers[owner].salaries != 0 ? owner : _recovered[owner];
+    }
+
+    function _employed(address account) internal view returns (Worker storage worker) {
+        worker = _workers[account];
+        require(worker.isEmployed, NotEmployed(account));
+    }
+
+    function _salaryOf(address account) internal view returns (eint) {
+        return _salaries[account][_workers[account].salaries];
+    }
+
+    /// @dev What the rates leave of a pay, in basis points.
+    function _netRate() internal view returns (uint16) {
+        Rates memory rates = _rates;
+        return WHOLE - rates.federal - rates.state - rates.social - rates.retirement;
+    }
+
+    /// @dev A reversal brings back what its payment repaid, so until then the debt must stay as it is.
+    function _checkNoRepaymentDue(address account) internal view {
+        require(_workers[account].repaidIn <= _fundedRuns, RepaymentDue(account));
+    }
+
+    /// @dev A request for an advance names the version, so none that is pending can settle now.
+    function _voidRequests(Worker storage worker) internal {
+        ++worker.creditVersion;
+    }
+
+    function _setTreasury(eint next) internal {
+        _treasury = _keep(next, _officers.reader);
+    }
+
+    /// @dev Readies a value for storage: the firm may use it later, and `reader` may read it for ever.
+    function _keep(eint value, address reader) internal returns (eint) {
+        return value.allowThis().allowReadForever(reader);
+    }
+
+    /// @dev Grants a stored value to a key that is new, unless the value is unset.
+    function _show(eint value, address reader) internal {
+        if (value.isInitialized()) value.allowReadForever(reader);
+    }
+
+    function _checkBatch(uint256 size) internal pure {
+        require(size != 0 && size <= MAX_BATCH, BatchOutOfRange(size));
+    }
+
+    function _isSame(eint a, eint b) internal pure returns (bool) {
+        return eint.unwrap(a) == eint.unwrap(b);
+    }
+
+    function _repeat(eint value, uint256 count) internal pure returns (eint[] memory list) {
+        list = new eint[](count);
+        for (uint256 i; i < count; ++i) {
+            list[i] = value;
+        }
+    }
+
+    function _slice(eint[] memory list, uint256 start, uint256 count)
+        internal
+        pure
+        returns (eint[] memory part)
+    {
+        require(start + count <= list.length, LengthMismatch());
+        part = new eint[](count);
+        assembly ("memory-safe") {
+            mcopy(add(part, 32), add(list, shl(5, add(start, 1))), shl(5, count))
+        }
+    }
+}

@@ -1,0 +1,167 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../Veil.sol";
+
+// Inputs are in cents. Everything derived from them is in micro-dollars (cents times basis points),
+// so nothing is ever rounded. A day is counted from 1970-01-01.
+
+/// @dev The width of every amount of one worker: up to $42,949,672.95.
+uint8 constant AMOUNT_LIMBS = 4;
+uint16 constant MICROS_PER_CENT = 10_000;
+/// @dev In basis points.
+uint16 constant WHOLE = 10_000;
+
+// A payslip, which its worker is granted as one list, is the six amounts, the worker's eight sums
+// and the bonus in cents. An itemised one goes on with the three extras, and their sums.
+// A run's books are its totals of the six amounts and the treasury. Itemised ones go on with the extras.
+
+// The six amounts. The four between these are the withholdings, in the order of `Rates`.
+uint256 constant GROSS = 0;
+uint256 constant NET = 5;
+uint256 constant AMOUNTS = 6;
+// A worker's sums: all net pay ever, the year's six amounts, and the year's bonuses in cents.
+uint256 constant BALANCE = 0;
+uint256 constant BONUSES = 7;
+uint256 constant SUMS = 8;
+// Garnishments, other deductions and reimbursements.
+uint256 constant EXTRAS = 3;
+uint256 constant TREASURY = 6;
+uint256 constant BOOKS = 7;
+
+/// @notice Public, in basis points of gross pay.
+struct Rates {
+    uint16 federal;
+    uint16 state;
+    uint16 social;
+    uint16 retirement;
+}
+
+/// @notice What a payment is for. Ordinary pay happens once for each worker and day.
+struct Period {
+    uint16 first;
+    uint16 last;
+    /// @dev Zero for ordinary pay. Any other pay happens once for each worker and reference, whatever
+    /// its days, and includes no salary.
+    bytes32 offCycle;
+}
+
+/// @notice The payments of one kind for one period, up to the funding that covers them.
+struct Run {
+    Rates rates;
+    uint16 year;
+    uint16 first;
+    uint16 last;
+    bool isItemised;
+    /// @dev The employer's own number for it, which means nothing here.
+    uint32 label;
+    /// @dev Less those that were reversed.
+    uint32 payments;
+    /// @dev The block of its latest `Booked`.
+    uint40 bookedAt;
+    bytes32 offCycle;
+    eint[BOOKS + EXTRAS] books;
+}
+
+/// @notice One payment, in one slot. With the run and the salary, a regular one gives every handle
+/// of its payslip.
+struct Entry {
+    /// @dev The hash in the bonus's handle. For an itemised payment, a hash of all its inputs' handles.
+    bytes25 inputs;
+    uint24 run;
+    /// @dev Which of the worker's salaries it paid, or 0 for none.
+    uint16 salary;
+    /// @dev The basis points of a debt that it repaid.
+    uint16 share;
+}
+
+/// @notice A worker's payments in one tax year.
+struct Year {
+    /// @dev The sums after the first `summed` entries. One that is unset is zero.
+    eint[SUMS + EXTRAS] sums;
+    uint16 summed;
+    mapping(uint256 index => Entry) entries;
+    mapping(uint256 index => eint) repayments;
+    mapping(uint256 index => bool) isReversed;
+}
+
+/// @notice Somebody who was ever hired. It goes by the address that was hired, even after a recovery.
+/// @dev The fields up to `reader` share one slot, which is the only one that a payment changes.
+struct Worker {
+    bool isEmployed;
+    /// @dev The year of the latest payment, and how many entries that year has.
+    uint16 year;
+    uint16 entries;
+    /// @dev How many salaries it has had. The last is the present one.
+    uint16 salaries;
+    /// @dev See `PaidDays`.
+    uint16 paidFrom;
+    uint16 paidUntil;
+    /// @dev The block of the latest `Paid` or `Reversed`, or 0.
+    uint40 paidAt;
+    /// @dev The advances that make up the debt. Zero if there is none.
+    uint16 advances;
+    /// @dev What no pay has withheld, in basis points of all that was drawn.
+    uint16 shareOwed;
+    /// @dev The highest run that repaid anything.
+    uint24 repaidIn;
+    /// @dev Requests for an advance that the firm's quota has paid for since the last pay.
+    uint8 sponsoredRequests;
+    /// @dev Raised by every change of headroom.
+    uint48 creditVersion;
+    /// @dev The key that is granted the worker's values. Zero for the address that was hired.
+    address reader;
+    /// @dev The key, or contract wallet, that acts for the worker. Zero likewise.
+    address owner;
+    /// @dev Who may become the owner. Only the owner names it.
+    address recovery;
+    /// @dev In cents. Unset if the worker has no credit.
+    eint limit;
+    /// @dev In cents. Like the next two, it has a meaning only while `advances` is not zero.
+    eint headroom;
+    /// @dev All that was drawn, whatever instalments were withheld.
+    eint owed;
+    /// @dev The limit under which the last advance was drawn. It bounds the debt, and the firm can read it.
+    eint drawnUnder;
+}
+
+/// @notice Names, and whatever else a client keeps about a worker or the firm.
+struct Profile {
+    /// @dev The halves of a secret of 128 bits.
+    eint[2] secret;
+    /// @dev Encrypted by the client, under that secret.
+    bytes text;
+}
+
+/// @notice Who runs a firm.
+struct Officers {
+    address employer;
+    /// @dev Must approve whatever the employer does. Zero if the firm asks for no second approval.
+    address approver;
+    /// @dev The key that is granted the firm's values. It approves nothing.
+    address reader;
+}
+
+/// @notice What `netRate` leaves of a pay is at least `share` of a limit. In basis points.
+struct Cover {
+    uint16 share;
+    uint16 netRate;
+}
+
+struct Claim {
+    /// @dev A salary, or the net of an itemised payment.
+    eint pay;
+    eint limit;
+    Cover cover;
+}
+
+/// @notice A request for an advance that is not settled.
+struct Advance {
+    address account;
+    uint48 creditVersion;
+    uint40 expiresAt;
+    bool isSponsored;
+    eint draw;
+    eint remainder;
+    bytes32 idempotencyKey;
+}

@@ -1,0 +1,179 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../Veil.sol";
+import {PaidDays} from "./PaidDays.sol";
+import {Sums} from "./Sums.sol";
+import {
+    EXTRAS,
+    Entry,
+    Officers,
+    Period,
+    Profile,
+    Rates,
+    Run,
+    SUMS,
+    Worker,
+    Year
+} from "./Types.sol";
+
+/// @title What anyone can read of a firm
+abstract contract Views is Sums {
+    struct Summary {
+        Officers officers;
+        Rates rates;
+        uint16 year;
+        uint64 termsVersion;
+        uint256 members;
+        uint24 runs;
+        /// @dev Later runs are due.
+        uint24 fundedRuns;
+        eint treasury;
+        address predecessor;
+        bool isMoving;
+        bool isStaffCopied;
+        /// @dev The first that ordinary pay may be for.
+        uint16 firstDay;
+    }
+
+    struct Member {
+        address account;
+        /// @dev Unset for a worker who was dismissed.
+        eint salary;
+        /// @dev Set only for a dismissed worker who left a debt.
+        eint owed;
+    }
+
+    /// @notice What a worker has had for one period.
+    struct Standing {
+        /// @dev Under any period. For off-cycle pay, all of its days or none.
+        uint16 daysPaid;
+        /// @dev The payment for this very period. Its run is 0 if there is none.
+        Entry entry;
+        uint16 index;
+    }
+
+    function summary() external view returns (Summary memory s) {
+        (s.officers, s.rates, s.year, s.termsVersion) = (_officers, _rates, _year, _termsVersion);
+        (s.members, s.runs, s.fundedRuns) = (_members.length, _runCount, _fundedRuns);
+        (s.treasury, s.predecessor) = (_treasury, _move.predecessor);
+        (s.isMoving, s.isStaffCopied, s.firstDay) = (_isMoving, _move.isStaffCopied, _firstDay);
+    }
+
+    /// @notice At most `count` of those who were ever hired, in that order, from position `first`.
+    function members(uint256 first, uint256 count) external view returns (Member[] memory page) {
+        uint256 left = _members.length - first;
+        page = new Member[](count < left ? count : left);
+        for (uint256 i; i < page.length; ++i) {
+            Member memory member = page[i];
+            Worker storage worker = _workers[member.account = _members[first + i]];
+            if (worker.isEmployed) member.salary = _salaryOf(member.account);
+            else if (worker.advances != 0) member.owed = worker.owed;
+        }
+    }
+
+    /// @notice For each address, the worker that it was hired as or has recovered, or zero.
+    function accountsOf(address[] calldata owners)
+        external
+        view
+        returns (address[] memory accounts)
+    {
+        accounts = new address[](owners.length);
+        for (uint256 i; i < owners.length; ++i) {
+            accounts[i] = _accountOf(owners[i]);
+        }
+    }
+
+    function workerOf(address account) external view returns (Worker memory worker, eint salary) {
+        (worker, salary) = (_workers[account], _salaryOf(account));
+        (worker.owner, worker.reader) = (_ownerOf(account), _readerOf(account));
+    }
+
+    /// @param number As an `Entry` gives it.
+    function salaryAt(address account, uint16 number) external view returns (eint) {
+        return _salaries[account][number];
+    }
+
+    function profilesOf(address[] calldata accounts) external view returns (Profile[] memory page) {
+        page = new Profile[](accounts.length);
+        for (uint256 i; i < accounts.length; ++i) {
+            page[i] = _profiles[accounts[i]];
+        }
+    }
+
+    function runOf(uint24 number) external view returns (Run memory) {
+        return _runs[number];
+    }
+
+    /// @notice A worker's payments in a year, in the order that they were made.
+    function entriesOf(address account, uint16 year)
+        external
+        view
+        returns (Entry[] memory entries, bool[] memory areReversed)
+    {
+        Year storage record = _years[account][year];
+        entries = new Entry[](_countEntries(account, year));
+        areReversed = new bool[](entries.length);
+        for (uint256 i; i < entries.length; ++i) {
+            (entries[i], areReversed[i]) = (record.entries[i], record.isReversed[i]);
+        }
+    }
+
+    /// @notice A worker's balance, and its six amounts and bonuses, after its last payment of a year.
+    /// Empty if there was none. Year 0 is the latest in which it was paid.
+    function sumsOf(address account, uint16 year) external view returns (eint[] memory sums) {
+        if (year == 0) year = _workers[account].year;
+        if (_years[account][year].entries[0].run != 0) return _sumsOf(account, year);
+    }
+
+    /// @notice A worker's garnishments, other deductions and reimbursements in a year.
+    function extrasOf(address account, uint16 year) external view returns (eint[] memory) {
+        return _storedSums(_years[account][year], SUMS, EXTRAS);
+    }
+
+    function standingsOf(Period calldata period, address[] calldata accounts)
+        external
+        view
+        returns (Standing[] memory page)
+    {
+        page = new Standing[](accounts.length);
+        uint256 until = uint256(period.last) + 1;
+        for (uint256 i; i < accounts.length; ++i) {
+            address account = accounts[i];
+            if (period.offCycle == 0) {
+                page[i].daysPaid = uint16(
+                    PaidDays.count(_workers[account], _unpaidDays[account], period.first, until)
+                );
+            } else if (_isPaidOffCycle[account][period.offCycle]) {
+                page[i].daysPaid = uint16(until - period.first);
+            }
+            if (page[i].daysPaid != 0) _findEntry(period, account, page[i]);
+        }
+    }
+
+    /// @dev From the latest payment back, which is mostly the one.
+    function _findEntry(Period calldata period, address account, Standing memory found)
+        private
+        view
+    {
+        for (uint16 year = _workers[account].year; year != 0 && year >= _runs[1].year; --year) {
+            Year storage record = _years[account][year];
+            for (uint16 index = _countEntries(account, year); index != 0;) {
+                Run storage run = _runs[record.entries[--index].run];
+                bool isFor = run.offCycle == period.offCycle
+                    && (period.offCycle != 0
+                        || run.first == period.first
+                        && run.last == period.last);
+                if (isFor && !record.isReversed[index]) {
+                    (found.entry, found.index) = (record.entries[index], index);
+                    return;
+                }
+            }
+        }
+    }
+
+    function _countEntries(address account, uint16 year) private view returns (uint16 count) {
+        if (year == _workers[account].year) return _workers[account].entries;
+        while (_years[account][year].entries[count].run != 0) ++count;
+    }
+}

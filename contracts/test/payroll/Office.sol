@@ -1,0 +1,542 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Committees} from "../../src/Committees.sol";
+import {eint} from "../../src/Veil.sol";
+import {Op} from "../../src/lib/Handles.sol";
+import {Approvals} from "../../src/payroll/Approvals.sol";
+import {Bindings} from "../../src/payroll/Bindings.sol";
+import {Coverage} from "../../src/payroll/Coverage.sol";
+import {Credit} from "../../src/payroll/Credit.sol";
+import {Firm} from "../../src/payroll/Firm.sol";
+import {Founding} from "../../src/payroll/Founding.sol";
+import {Payments} from "../../src/payroll/Payments.sol";
+import {Posting} from "../../src/payroll/Posting.sol";
+import {Reversals} from "../../src/payroll/Reversals.sol";
+import {Staffing} from "../../src/payroll/Staffing.sol";
+import {Treasury} from "../../src/payroll/Treasury.sol";
+import {Claim, Cover, NET, Period, Rates, Worker} from "../../src/payroll/Types.sol";
+import {Releases} from "../../src/upgrades/Releases.sol";
+import {Network} from "../support/Network.sol";
+import {Vm, vm} from "../support/Test.sol";
+import {Step, Trace} from "../support/Trace.sol";
+
+/// @dev A firm with Ann and Bob on its books. Its reader, and whoever sends its transactions, is the test.
+abstract contract Office is Network {
+    uint256 internal constant BOSS_KEY = 1;
+    uint256 internal constant ANN_KEY = 2;
+    address internal constant BOSS = 0x7E5F4552091A69125d5DfCb7b8C2659029395Bdf;
+    address internal constant ANN = 0x2B5AD5c4795c026514f8317c7a215E218DcCD6cF;
+    address internal constant BOB = address(0xb0b);
+    address internal constant OUTSIDER = address(0x0ddba11);
+    uint256 internal constant SALARY = 500_000;
+    uint256 internal constant LIMIT = 100_000;
+    /// @dev What the firm's rates leave of a cent, in micro-dollars.
+    int256 internal constant NET_RATE = 10_000 - 2_200 - 500 - 620 - 400;
+    /// @dev 2027-01-01.
+    uint16 internal constant NEW_YEAR = 20_819;
+    bytes4 internal constant UNKNOWN_SIGNER = Committees.UnknownSigner.selector;
+    // Where a payslip has these.
+    uint256 internal constant BALANCE_LINE = 6;
+    uint256 internal constant TO_DATE = 7;
+    uint256 internal constant BONUS_TO_DATE = 13;
+
+    Releases internal names;
+    Firm internal firm;
+    /// @dev The keys that sign approvals. Zero signs nothing.
+    uint256[2] internal signers;
+    /// @dev The latest that `_pay` made.
+    bytes internal lastPayment;
+    uint256 private _serial;
+    mapping(bytes32 handle => bool) private _isHonest;
+
+    function setUp() public virtual {
+        vm.recordLogs();
+        names = new Releases(_listOf("payroll"), _only(_deployModules()), "");
+        _found(address(0));
+        _hire(ANN, SALARY, LIMIT);
+        _hire(BOB, SALARY, 0);
+        _coverLimit();
+        _evaluate();
+    }
+
+    /// @dev From the bytes that ship, which also keeps them out of every test's own code.
+    function _deployModules() internal returns (address module) {
+        string[5] memory modules = ["Readers", "Staff", "Views", "Payments", "Office"];
+        for (uint256 i; i < modules.length; ++i) {
+            bytes memory code =
+                bytes.concat(_artifact(string.concat("Firm", modules[i])), abi.encode(module));
+            assembly {
+                module := create(0, add(code, 32), mload(code))
+            }
+        }
+    }
+
+    function _artifact(string memory name) internal view returns (bytes memory) {
+        return vm.parseBytes(vm.readFile(string.concat("artifacts/", name, ".bin")));
+    }
+
+    function _found(address predecessor) internal {
+        bytes memory code = _artifact("Proxy");
+        vm.prank(BOSS);
+        firm = Firm(appRegistry.create(code, _founding(predecessor), 0));
+        vm.prank(BOSS);
+        executor.setSponsorship(address(firm), true);
+        signers = [BOSS_KEY, 0];
+    }
+
+    function _founding(address predecessor) internal view returns (bytes memory) {
+        bytes memory own = abi.encode(Rates(2_200, 500, 620, 400), 2027, this, predecessor);
+        return abi.encode(decryption, names, bytes32("payroll"), own);
+    }
+
+    // Inputs
+
+    /// @dev It has a real input's length and tag, and counts only for this width and sender.
+    function _seal(uint256 value, uint8 limbs, address sender)
+        internal
+        returns (bytes memory input)
+    {
+        uint256 rounds = limbs > 4 ? 3 : limbs > 2 ? 2 : limbs - 1;
+        input = new bytes(96 * uint256(limbs) + 32 * (15 + 2 * rounds) + 80);
+        bytes32 noise = keccak256(abi.encode(++_serial));
+        assembly {
+            for { let end := mload(input) } gt(end, 31) { end := sub(end, 32) } {
+                mstore(add(input, end), noise)
+            }
+            mstore(add(input, 32), value)
+        }
+        bytes32 tag =
+            keccak256(abi.encode(block.chainid, executor, firm, sender, limbs, keccak256(input)));
+        input = bytes.concat(input, bytes8(tag));
+        _isHonest[eint.unwrap(_handleOf(input, limbs, sender))] = true;
+    }
+
+    function _sealAll(bytes[] memory plain, uint8 limbs, address sender)
+        internal
+        returns (bytes[] memory)
+    {
+        for (uint256 i; i < plain.length; ++i) {
+            plain[i] = _seal(uint256(bytes32(plain[i])), limbs, sender);
+        }
+        return plain;
+    }
+
+    function _handleOf(bytes memory input, uint8 limbs, address sender)
+        internal
+        view
+        returns (eint)
+    {
+        uint256 context = uint256(uint160(sender)) << 8 | limbs;
+        bytes32 hash =
+            keccak256(abi.encode(block.chainid, executor, firm, 0, keccak256(input), context));
+        return eint.wrap(bytes25(hash) | bytes32(uint256(limbs) << 48 | 255));
+    }
+
+    function _apply(Step memory step) internal view override returns (int256) {
+        return step.op == Op.Input && !_isHonest[step.result] ? int256(0) : super._apply(step);
+    }
+
+    // Approvals
+
+    /// @dev One approval of these steps. Returns the calldata that takes each, and the approval's id.
+    function _approve(bytes[] memory calls) internal returns (bytes[] memory steps, bytes32 id) {
+        // A tree that leans to one side: each leaf is paired with the root of all before it.
+        bytes32[] memory leaves = new bytes32[](calls.length);
+        bytes32[] memory roots = new bytes32[](calls.length);
+        for (uint256 i; i < calls.length; ++i) {
+            bytes32 leaf = leaves[i] = keccak256(
+                abi.encode(i, keccak256(abi.encode(keccak256(calls[i]))))
+            );
+            bytes32 left = i == 0 ? leaf : roots[i - 1];
+            roots[i] = i == 0
+                ? leaf
+                : keccak256(left < leaf ? abi.encode(left, leaf) : abi.encode(leaf, left));
+        }
+        Approvals.Approval memory approval = Approvals.Approval(
+            roots[calls.length - 1],
+            firm.summary().termsVersion,
+            uint64(block.timestamp + 1 days + ++_serial)
+        );
+        id = keccak256("PayrollApproval(bytes32 steps,uint64 termsVersion,uint64 expiresAt)");
+        id = _digest(address(firm), keccak256(abi.encode(id, approval)));
+        steps = new bytes[](calls.length);
+        for (uint32 i; i < calls.length; ++i) {
+            Approvals.Step memory step =
+                Approvals.Step(i, _proofOf(leaves, roots, i), _one(calls[i]));
+            steps[i] = abi.encodeCall(Approvals.execute, (approval, _signBoth(signers, id), step));
+        }
+    }
+
+    function _proofOf(bytes32[] memory leaves, bytes32[] memory roots, uint256 i)
+        private
+        pure
+        returns (bytes32[] memory)
+    {
+        bytes memory proof = i == 0 ? bytes("") : abi.encode(roots[i - 1]);
+        while (++i < leaves.length) proof = bytes.concat(proof, leaves[i]);
+        return Trace.words(proof);
+    }
+
+    function _signBoth(uint256[2] memory keys, bytes32 digest)
+        internal
+        pure
+        returns (bytes[2] memory both)
+    {
+        for (uint256 i; i < 2; ++i) {
+            if (keys[i] != 0) both[i] = _sign(keys[i], digest);
+        }
+    }
+
+    function _approved(bytes memory call) internal returns (bytes memory) {
+        (bytes[] memory steps,) = _approve(_one(call));
+        return steps[0];
+    }
+
+    function _do(bytes memory call) internal {
+        _send(_approved(call));
+    }
+
+    function _send(bytes memory data) internal {
+        (bool succeeded, bytes memory reason) = address(firm).call(data);
+        assembly {
+            if iszero(succeeded) { revert(add(reason, 32), mload(reason)) }
+        }
+    }
+
+    function _try(bytes memory data) internal returns (bool succeeded) {
+        (succeeded,) = address(firm).call(data);
+    }
+
+    /// @dev An approved call that reverts.
+    function _refuse(bytes memory call, bytes4 refusal) internal {
+        _fails(address(this), _approved(call), refusal);
+    }
+
+    function _fails(address sender, bytes memory data, bytes4 refusal) internal {
+        vm.prank(sender);
+        (bool succeeded, bytes memory reason) = address(firm).call(data);
+        vm.assertFalse(succeeded);
+        vm.assertEq(bytes32(bytes4(reason)), bytes32(refusal));
+    }
+
+    function _relayed(address signer, uint256 key, bytes memory call)
+        internal
+        view
+        returns (bytes memory)
+    {
+        bytes32 message =
+            keccak256("PayrollCall(address signer,bytes call,uint256 nonce,uint64 expiresAt)");
+        uint64 expiresAt = uint64(block.timestamp + 1 hours);
+        message = keccak256(
+            abi.encode(message, signer, keccak256(call), firm.nonceOf(signer), expiresAt)
+        );
+        bytes memory signature = _sign(key, _digest(address(firm), message));
+        return abi.encodeCall(Approvals.relay, (signer, call, expiresAt, signature));
+    }
+
+    // Staff
+
+    function _terms(address account, bytes memory salary, bytes memory limit)
+        internal
+        pure
+        returns (Staffing.Terms[] memory terms)
+    {
+        terms = new Staffing.Terms[](1);
+        terms[0] = Staffing.Terms(account, salary, limit);
+    }
+
+    function _term(address account, uint256 cents) internal returns (bytes memory) {
+        return _seal(cents, 4, Bindings.terms(account));
+    }
+
+    function _hiring(address account, uint256 salary, uint256 limit)
+        internal
+        returns (bytes memory)
+    {
+        bytes memory credit = limit == 0 ? bytes("") : _term(account, limit);
+        return abi.encodeCall(Staffing.hire, (_terms(account, _term(account, salary), credit), 0));
+    }
+
+    function _hire(address account, uint256 salary, uint256 limit) internal {
+        _do(_hiring(account, salary, limit));
+    }
+
+    function _dismissal(address account) internal pure returns (bytes memory) {
+        return abi.encodeCall(Staffing.dismiss, (_only(account)));
+    }
+
+    function _newLimit(uint256 cents) internal returns (bytes memory) {
+        return abi.encodeCall(Staffing.setTerms, (_terms(ANN, "", _term(ANN, cents))));
+    }
+
+    /// @dev Proves first that Ann's new salary covers `share` of the debt's limit, or of the present one.
+    function _setSalary(uint256 cents, uint16 share) internal {
+        Coverage.CoverProof memory proof;
+        proof.pay = _term(ANN, cents);
+        if (share != 0) {
+            _prove(_future(proof, Bindings.terms(ANN), Cover(share, _netRate())), proof);
+        }
+        _do(abi.encodeCall(Staffing.setTerms, (_terms(ANN, proof.pay, ""))));
+    }
+
+    function _setRates(uint16 federal, uint16 state, uint16 social, uint16 retirement) internal {
+        _do(abi.encodeCall(Founding.setRates, (Rates(federal, state, social, retirement))));
+    }
+
+    function _startYear(uint16 year) internal {
+        _fund();
+        _do(abi.encodeCall(Founding.startYear, (year)));
+    }
+
+    function _netRate() internal view returns (uint16) {
+        Rates memory rates = firm.summary().rates;
+        return 10_000 - rates.federal - rates.state - rates.social - rates.retirement;
+    }
+
+    function _ann() internal view returns (Worker memory worker) {
+        (worker,) = firm.workerOf(ANN);
+    }
+
+    // Payments
+
+    /// @dev A period of one day, counted from 2027-01-01.
+    function _day(uint256 number) internal pure returns (Period memory) {
+        return _days(number, number);
+    }
+
+    function _days(uint256 first, uint256 last) internal pure returns (Period memory) {
+        return Period(uint16(NEW_YEAR + first), uint16(NEW_YEAR + last), 0);
+    }
+
+    function _bonus(Period memory period, address account, uint256 cents)
+        internal
+        returns (Posting.Payment memory payment)
+    {
+        payment.account = account;
+        payment.inputs = _one(_seal(cents, 4, Bindings.pay(period, account)));
+    }
+
+    function _items(Period memory period, address account, uint32[8] memory cents, int256 bonus)
+        internal
+        returns (Posting.Payment memory payment)
+    {
+        (payment.account, payment.inputs) = (account, new bytes[](9));
+        for (uint256 i; i < 9; ++i) {
+            payment.inputs[i] = _seal(
+                i < 8 ? cents[i] : uint256(bonus + 2 ** 31), 4, Bindings.pay(period, account)
+            );
+        }
+    }
+
+    function _paying(Period memory period, Posting.Payment memory payment)
+        internal
+        pure
+        returns (bytes memory)
+    {
+        Posting.Payment[] memory payments = new Posting.Payment[](1);
+        payments[0] = payment;
+        return abi.encodeCall(Payments.pay, (period, payment.inputs.length != 1, 0, payments));
+    }
+
+    /// @dev The payslip is empty if the worker was skipped.
+    function _pay(Period memory period, Posting.Payment memory payment)
+        internal
+        returns (eint[] memory)
+    {
+        _evaluate();
+        lastPayment = abi.encode(payment);
+        _do(_paying(period, payment));
+        return _payslipIn(Payments.Paid.selector);
+    }
+
+    function _pay(uint256 day, address account, uint256 bonus) internal returns (eint[] memory) {
+        return _pay(_day(day), _bonus(_day(day), account, bonus));
+    }
+
+    function _last() internal view returns (Posting.Payment memory) {
+        return abi.decode(lastPayment, (Posting.Payment));
+    }
+
+    function _reverse(uint16 index, Posting.Payment memory payment)
+        internal
+        returns (eint[] memory)
+    {
+        _do(abi.encodeCall(Reversals.reverse, (index, payment)));
+        return _payslipIn(Reversals.Reversed.selector);
+    }
+
+    function _payslipIn(bytes32 topic) private returns (eint[] memory slip) {
+        bytes memory data = _event(topic);
+        if (data.length != 0) (,, slip) = abi.decode(data, (uint16, uint40, eint[]));
+    }
+
+    /// @dev Pays Ann her salary, and gives her net.
+    function _netOf(uint256 day) internal returns (int256) {
+        return _open(_pay(day, ANN, 0)[NET], ANN);
+    }
+
+    function _balance(address account) internal returns (int256) {
+        eint[] memory sums = firm.sumsOf(account, 0);
+        return sums.length == 0 ? int256(0) : _open(sums[0], account);
+    }
+
+    // The treasury
+
+    function _treasury() internal returns (int256) {
+        return _open(firm.summary().treasury, address(this));
+    }
+
+    function _newKey() internal returns (bytes32) {
+        return keccak256(abi.encode(++_serial));
+    }
+
+    function _depositing(bytes32 key, uint256 cents, bool isWhole) internal returns (bytes memory) {
+        return
+            abi.encodeCall(Treasury.deposit, (key, _seal(cents, 6, Bindings.deposit(key)), isWhole));
+    }
+
+    /// @dev Any carries leave the value right, and finding the honest ones takes the stand-in long.
+    function _requestFunding(uint256 free) internal returns (eint) {
+        bytes[] memory carries = _one(_seal(0, 7, Bindings.firm()));
+        return
+            firm.requestFunding(firm.summary().treasury, _seal(free, 8, Bindings.firm()), carries);
+    }
+
+    /// @dev Funds all that is due, and gives the micro-dollars that had to be deposited for that.
+    function _fund() internal returns (int256 deposited) {
+        int256 held = _treasury();
+        if (held < 0) {
+            _do(_depositing(_newKey(), uint256(deposited = (9_999 - held) / 10_000), false));
+        }
+        eint check = _requestFunding(uint256(held + (deposited *= 10_000)));
+        firm.finalizeFunding(check, _attest(check));
+    }
+
+    // Credit
+
+    /// @dev A claim about Ann's salary and limit.
+    function _present(uint16 share, uint16 netRate) internal view returns (Claim memory) {
+        (Worker memory ann, eint salary) = firm.workerOf(ANN);
+        return Claim(salary, ann.limit, Cover(share, netRate));
+    }
+
+    /// @dev The same for an input that the firm has not seen yet. Making its handle lets the test open it.
+    function _future(Coverage.CoverProof memory proof, address sender, Cover memory cover)
+        internal
+        returns (Claim memory)
+    {
+        Worker memory ann = _ann();
+        vm.prank(address(firm));
+        eint pay = eint.wrap(executor.input(proof.pay, sender, 4));
+        return Claim(pay, ann.advances == 0 ? ann.limit : ann.drawnUnder, cover);
+    }
+
+    function _coverLimit() internal {
+        Claim memory claim = _present(10_000, _netRate());
+        if (firm.shareCovered(claim.pay, claim.limit, _netRate()) < 10_000) {
+            _prove(claim, _blank());
+        }
+    }
+
+    function _blank() internal pure returns (Coverage.CoverProof memory proof) {}
+
+    function _prove(Claim memory claim, Coverage.CoverProof memory proof) internal {
+        eint check = _claim(address(this), claim, proof, uint256(_slackOf(claim)));
+        firm.confirmCover(check, _attest(check));
+    }
+
+    function _slackOf(Claim memory claim) internal returns (int256) {
+        return _valueOf(claim.pay) * int32(uint32(claim.cover.netRate)) - _valueOf(claim.limit)
+            * int32(uint32(claim.cover.share));
+    }
+
+    function _claim(
+        address sender,
+        Claim memory claim,
+        Coverage.CoverProof memory proof,
+        uint256 slack
+    ) internal returns (eint) {
+        int256[8] memory limbs = _times(_bytesOf(uint256(_valueOf(claim.pay))), claim.cover.netRate);
+        int256[8] memory owed = _times(_bytesOf(uint256(_valueOf(claim.limit))), claim.cover.share);
+        for (uint256 i; i < limbs.length; ++i) {
+            limbs[i] -= owed[i] + _bytesOf(slack)[i];
+        }
+        address prover = sender == ANN ? Bindings.worker(ANN) : Bindings.firm();
+        proof.carries = _sealAll(_carries(limbs, 6, 2), 5, prover);
+        proof.slack = _seal(slack, 6, prover);
+        vm.prank(sender);
+        return firm.claimCover(ANN, claim, proof);
+    }
+
+    function _request(uint256 draw, uint256 remainder)
+        internal
+        returns (Credit.AdvanceRequest memory request)
+    {
+        (request.account, request.idempotencyKey) = (ANN, _newKey());
+        (request.creditVersion, request.headroom) = firm.creditOf(ANN);
+        request.draw = _seal(draw, 4, Bindings.worker(ANN));
+        request.remainder = _seal(remainder, 4, Bindings.worker(ANN));
+    }
+
+    function _ask(Credit.AdvanceRequest memory request) internal returns (eint) {
+        _coverLimit();
+        vm.prank(ANN);
+        return firm.requestAdvance(request);
+    }
+
+    function _settle(eint check) internal {
+        firm.settleAdvance(check, _attest(check));
+    }
+
+    function _advance(uint256 draw, uint256 remainder) internal {
+        _settle(_ask(_request(draw, remainder)));
+    }
+
+    function _assertUnsettled(eint check, bytes4 refusal) internal {
+        _fails(OUTSIDER, abi.encodeCall(Credit.settleAdvance, (check, _attest(check))), refusal);
+    }
+
+    function _assertCannotDraw(bytes4 refusal) internal {
+        _fails(ANN, abi.encodeCall(Credit.requestAdvance, (_request(0, 0))), refusal);
+    }
+
+    function _headroom() internal returns (int256) {
+        (, eint headroom) = firm.creditOf(ANN);
+        return _open(headroom, ANN);
+    }
+
+    /// @dev What later pays have yet to take from Ann, or all of her debt once she is dismissed.
+    function _leftToRepay() internal returns (int256) {
+        Worker memory ann = _ann();
+        if (ann.advances == 0) return 0;
+        return _open(ann.owed, ann.reader) / 10_000
+            * int32(ann.isEmployed ? uint32(ann.shareOwed) : 10_000);
+    }
+
+    // Small things
+
+    /// @dev The data of the firm's latest such event since the last evaluation, or nothing.
+    function _event(bytes32 topic) internal returns (bytes memory data) {
+        (Vm.Log[] memory logs,) = _evaluate();
+        for (uint256 i; i < logs.length; ++i) {
+            if (logs[i].topics[0] == topic) data = logs[i].data;
+        }
+    }
+
+    function _assertGrantedAsOneList(eint[] memory list, address reader) internal view {
+        vm.assertEq(
+            executor.appThatGranted(reader, Trace.words(abi.encodePacked(list))), address(firm)
+        );
+    }
+
+    function _only(address account) internal pure returns (address[] memory list) {
+        list = new address[](1);
+        list[0] = account;
+    }
+
+    function _one(bytes memory item) internal pure returns (bytes[] memory list) {
+        list = new bytes[](1);
+        list[0] = item;
+    }
+}
