@@ -6,8 +6,11 @@ use std::path::Path;
 use alloy_primitives::map::{B256Map, HashSet};
 use alloy_primitives::{Address, B256, Bytes};
 
+use crate::partition::Part;
 use crate::replay::Replay;
-use crate::{DirectRequest, Entry, HistoryError, Opened, Record, Released, Violation, Watched, Way, storage};
+use crate::{
+    DirectRequest, Entry, HistoryError, Opened, Record, Released, Sample, Violation, Watched, Way, storage,
+};
 
 /// When each node was first seen to send one and the same thing.
 #[derive(Default)]
@@ -112,6 +115,8 @@ pub struct History {
     pub(crate) saved_ms: Option<u64>,
     pub(crate) certificates: Vec<Bytes>,
     pub(crate) manifests: BTreeMap<u64, Vec<B256>>,
+    /// Of a manifest whose root another part checks, only the digests of this part's handles are kept.
+    pub(crate) excerpts: BTreeMap<u64, Vec<B256>>,
 
     pub(crate) inputs: B256Map<i128>,
     /// The latest time that each request was made. That for a public value has the same id every time.
@@ -130,6 +135,7 @@ pub struct History {
     pub(crate) joined: BTreeMap<u8, u64>,
     /// The most by which any front's clock may be off.
     pub(crate) clock_error_ms: u64,
+    pub(crate) sample: Sample,
     pub(crate) votes: B256Map<Ballot>,
     pub(crate) endorsements: BTreeMap<u64, Ballot>,
     pub(crate) releases: B256Map<Release>,
@@ -148,8 +154,25 @@ impl History {
         Ok(history)
     }
 
+    pub(crate) fn of_part(part: Part) -> Self {
+        let mut history = Self::default();
+        history.ledger.part = part;
+        history
+    }
+
     pub fn add(&mut self, Entry { at_ms, record }: Entry) {
+        let part = &self.ledger.part;
         match record {
+            Record::Input { handle: key, .. }
+            | Record::Expected { handle: key, .. }
+            | Record::Asked { request: key, .. }
+            | Record::Answered { request: key, .. }
+            | Record::Refused { request: key, .. }
+            | Record::Withdrawn { request: key }
+            | Record::Signed { request: key, .. }
+            | Record::Direct(DirectRequest { id: key, .. })
+                if !part.has(&key) => {}
+
             Record::Input { handle, value } => _ = self.inputs.insert(handle, value),
             Record::Asked { request, reader, handles, entitled } => {
                 let mut ask = Ask { at_ms, reader, handles, entitled };
@@ -178,7 +201,7 @@ impl History {
                 self.clock_error_ms = self.clock_error_ms.max(clock_error_ms);
             }
             Record::Votes { operator, votes } => {
-                for (handle, digest) in votes {
+                for (handle, digest) in votes.into_iter().filter(|(handle, _)| part.has(handle)) {
                     self.votes.entry(handle).or_default().note(digest, operator, at_ms);
                 }
             }
@@ -186,7 +209,7 @@ impl History {
                 self.endorsements.entry(batch).or_default().note(root, operator, at_ms);
             }
             Record::Shares { key_node, finalized, tampered, released } => {
-                for shares in released {
+                for shares in released.into_iter().filter(|shares| part.has(&shares.request)) {
                     self.share_count += shares.digests.len().max(1) as u64;
                     let release = self.releases.entry(shares.request).or_default();
                     release.note(key_node, at_ms, finalized, shares);
@@ -220,7 +243,13 @@ impl History {
             }
             Record::Block(block) => self.ledger.apply(&block),
             Record::Certificate { calldata } => self.certificates.push(calldata),
-            Record::Manifest { batch, digests } => _ = self.manifests.insert(batch, digests),
+            Record::Manifest { batch, digests } => match self.ledger.emitted.get(&batch) {
+                Some(emitted) if emitted.all.is_none() => {
+                    _ = self.excerpts.insert(batch, emitted.excerpt(&digests))
+                }
+                _ => _ = self.manifests.insert(batch, digests),
+            },
+            Record::Sampled(sample) => self.sample = self.sample.max(sample),
             Record::Note { .. } | Record::Flushed => {}
             Record::Torn => self.torn_files += 1,
         }

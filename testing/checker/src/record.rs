@@ -5,7 +5,7 @@
 use alloy_primitives::{Address, B256, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::Violation;
+use crate::{Sample, Violation};
 
 /// A record and when it happened.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +81,8 @@ pub enum Record {
     Torn,
     /// Its writer came to the end of its work. A file without one may lack any number of frames.
     Flushed,
+    /// Some fronts record only this sample of the votes and shares.
+    Sampled(Sample),
 }
 
 /// One decrypted handle.

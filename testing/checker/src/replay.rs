@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::map::{B256Map, B256Set, HashSet};
+use alloy_primitives::map::{B256Map, B256Set};
 use alloy_primitives::{Address, B256};
 
 use crate::access::AccessList;
 use crate::events::Event;
+use crate::partition::Part;
 use crate::program::{Operation, Program};
 use crate::reference::{self, Step};
 use crate::{FinalBlock, Setup, Verdict, Violation};
@@ -23,17 +24,39 @@ pub struct Request {
     pub allowed: bool,
 }
 
+/// A batch's distinct handles, in order of first emission.
+pub struct Emitted {
+    /// All of them, if this part checks the batch's root.
+    pub all: Option<Vec<B256>>,
+    /// Those of this part, by their positions in the replay.
+    pub positions: Vec<u32>,
+    /// Where each of those stands among all.
+    places: Vec<u32>,
+    count: usize,
+}
+
+impl Emitted {
+    /// The digests that a manifest gives for `positions`.
+    pub fn excerpt(&self, manifest: &[B256]) -> Vec<B256> {
+        let places = self.places.iter().filter(|_| manifest.len() == self.count);
+        places.map(|&place| manifest[place as usize]).collect()
+    }
+}
+
+/// Each result that a batch emits, with its position if it is in this part.
+type Results = Vec<(B256, Option<u32>)>;
+
 #[derive(Default)]
 pub struct Replay {
+    pub part: Part,
     pub setup: Setup,
     pub hashes: BTreeMap<u64, B256>,
     /// Distinct handles in order of first emission, and the step behind each.
     pub handles: Vec<B256>,
     steps: Vec<Step>,
     pub positions: B256Map<u32>,
-    /// For each batch with operations, the positions of its distinct handles. Block n's batches are 2n, which
-    /// is covered, and 2n + 1, which is best effort.
-    pub emitted: BTreeMap<u64, Vec<u32>>,
+    /// Each batch with operations. Block n's batches are 2n, which is covered, and 2n + 1, which is best effort.
+    pub emitted: BTreeMap<u64, Emitted>,
     pub requests: B256Map<Request>,
     /// Requests that the contract turned down for want of access.
     pub denied: B256Set,
@@ -44,7 +67,7 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn apply(&mut self, block: &FinalBlock) {
+    fn check_link(&mut self, block: &FinalBlock) {
         let number = block.number;
         if let Some((&last, &hash)) = self.hashes.last_key_value()
             && (number.checked_sub(1), block.parent) != (Some(last), hash)
@@ -55,6 +78,13 @@ impl Replay {
             self.verdict
                 .found(Violation::Lost, || format!("block {number}'s receipts do not match its header"));
         }
+    }
+
+    pub fn apply(&mut self, block: &FinalBlock) {
+        let number = block.number;
+        if self.part.is_first() {
+            self.check_link(block);
+        }
         self.hashes.insert(number, block.hash);
 
         let (mut covered, mut best_effort) = (Vec::new(), Vec::new());
@@ -63,11 +93,18 @@ impl Replay {
             match event {
                 Event::Program { app, id, program } => {
                     let batch = if id == 0 { &mut covered } else { &mut best_effort };
-                    self.run(number, app, &program, batch);
+                    match program.results.first().map_or(self.part.is_first(), |first| self.part.has(first)) {
+                        true => self.run(number, app, &program, batch),
+                        false => batch.extend(program.results.iter().map(|&result| (result, None))),
+                    }
                 }
                 Event::GrantedForever { reader, handles } => {
-                    handles.into_iter().for_each(|handle| self.access.grant_forever(handle, reader, number));
+                    for handle in handles.into_iter().filter(|handle| self.part.has(handle)) {
+                        self.access.grant_forever(handle, reader, number);
+                    }
                 }
+                Event::Granted { handle: key, .. } | Event::Requested { id: key, .. }
+                    if !self.part.has(&key) => {}
                 Event::Granted { handle, account, grantor } => {
                     self.access.grant(handle, account, grantor, number)
                 }
@@ -81,13 +118,18 @@ impl Replay {
                 Event::Recorded { batch, root } => self.record(batch, root),
             }
         }
-        for (batch, mut emitted) in [(2 * number, covered), (2 * number + 1, best_effort)] {
-            let mut seen = HashSet::<u32>::default();
-            emitted.retain(|&position| seen.insert(position));
-            if !emitted.is_empty() {
-                self.emitted.insert(batch, emitted);
-            }
-        }
+        self.emit(2 * number, covered);
+        self.emit(2 * number + 1, best_effort);
+    }
+
+    fn emit(&mut self, batch: u64, mut results: Results) {
+        let mut seen = B256Set::with_capacity_and_hasher(results.len(), Default::default());
+        results.retain(|&(handle, _)| seen.insert(handle));
+        let Some((first, _)) = results.first() else { return };
+        let all = self.part.has(first).then(|| results.iter().map(|&(handle, _)| handle).collect());
+        let own = results.iter().zip(0..).filter_map(|(&(_, position), place)| Some((position?, place)));
+        let (positions, places) = own.unzip();
+        self.emitted.insert(batch, Emitted { all, positions, places, count: results.len() });
     }
 
     /// The plaintext of every handle, by position.
@@ -100,9 +142,10 @@ impl Replay {
     }
 
     /// Defines a program's results, and adds their positions to `batch`.
-    fn run(&mut self, block: u64, app: Address, program: &Program, batch: &mut Vec<u32>) {
+    fn run(&mut self, block: u64, app: Address, program: &Program, batch: &mut Results) {
         let Some(operations) = program.operations() else {
             let text = || format!("a program of {app} in block {block} does not decode");
+            batch.extend(program.results.iter().map(|&result| (result, None)));
             return self.verdict.found(Violation::Wrong, text);
         };
         for (Operation { op, lhs, rhs }, &result) in operations.into_iter().zip(&program.results) {
@@ -112,7 +155,7 @@ impl Replay {
                 self.verdict.found(Violation::Wrong, text);
             }
             let step = Step::decode(op, lhs, rhs, |handle| self.positions.get(&handle).copied());
-            batch.push(self.define(block, result, step.unwrap_or(Step::Broken)));
+            batch.push((result, Some(self.define(block, result, step.unwrap_or(Step::Broken)))));
         }
     }
 
@@ -152,7 +195,9 @@ impl Replay {
     }
 
     fn record(&mut self, batch: u64, root: B256) {
-        if let Some(before) = self.roots.insert(batch, root) {
+        if let Some(before) = self.roots.insert(batch, root)
+            && self.part.is_first()
+        {
             let violation = if before == root { Violation::Miscounted } else { Violation::Changed };
             self.verdict
                 .found(violation, || format!("batch {batch} was recorded as {before} and again as {root}"));

@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant, SystemTime};
 
-use crate::{Entry, Record};
+use crate::{Entry, Record, Sample};
 
 const EXTENSION: &str = "history";
 const VERSION: &[u8; 18] = b"veilpay history 3\n";
@@ -43,7 +43,10 @@ enum Command {
 
 /// Appends to one file of a history from a thread of its own. Clones share the file.
 #[derive(Clone, Debug)]
-pub struct Recorder(SyncSender<Command>);
+pub struct Recorder {
+    commands: SyncSender<Command>,
+    sample: Sample,
+}
 
 impl Recorder {
     /// Starts `<dir>/<name>.history`, which must not exist: it could end in half a frame.
@@ -53,7 +56,13 @@ impl Recorder {
         file.write_all(VERSION)?;
         let (sender, commands) = mpsc::sync_channel(QUEUE_ENTRIES);
         std::thread::Builder::new().name("history".into()).spawn(move || write(file, &commands))?;
-        Ok(Self(sender))
+        Ok(Self { commands: sender, sample: Sample::default() })
+    }
+
+    /// A recorder for the same file that keeps only a sample of the votes and shares, and says so there.
+    pub fn sampling(&self, sample: Sample) -> Self {
+        self.record(Record::Sampled(sample));
+        Self { sample, ..self.clone() }
     }
 
     pub fn record(&self, record: Record) {
@@ -62,16 +71,23 @@ impl Recorder {
 
     /// Records something that happened at an earlier [`now_ms`].
     pub fn record_at(&self, at_ms: u64, record: Record) {
+        let Some(record) = self.sample.thin(record) else { return };
         // The writer outlives every sender, and `flush` reports its failures.
-        let _ = self.0.send(Command::Append(Entry { at_ms, record }));
+        let _ = self.commands.send(Command::Append(Entry { at_ms, record }));
     }
 
     /// Returns once all that was recorded so far is in the file. Fails if anything ever was not written.
     /// A writer calls it when it has finished: a file that was never flushed counts as torn.
     pub fn flush(&self) -> io::Result<()> {
         self.record(Record::Flushed);
+        self.catch_up()
+    }
+
+    /// Like [`Self::flush`], for a writer that has more to come. The queue is bounded in records, so whoever writes large
+    /// ones calls this now and then.
+    pub fn catch_up(&self) -> io::Result<()> {
         let (done, result) = mpsc::sync_channel(1);
-        let _ = self.0.send(Command::Flush(done));
+        let _ = self.commands.send(Command::Flush(done));
         result.recv().map_err(io::Error::other)?
     }
 }

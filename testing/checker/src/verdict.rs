@@ -150,6 +150,32 @@ impl Verdict {
         self.not_checked.iter().map(|(gap, count)| format!("not checked: {count} {}", gap.text()))
     }
 
+    /// The verdict on two parts of a history together.
+    pub(crate) fn and(mut self, mut other: Self) -> Self {
+        // Whatever was found has an example.
+        for (violation, examples) in other.examples {
+            *self.violations.count_mut(violation) += *other.violations.count_mut(violation);
+            let kept = self.examples.entry(violation).or_default();
+            kept.extend(examples);
+            kept.truncate(EXAMPLES_OF_EACH);
+        }
+        self.delayed += other.delayed;
+        other.dissent.into_iter().for_each(|(who, count)| *self.dissent.entry(who).or_default() += count);
+        other.not_checked.into_iter().for_each(|(gap, count)| self.skipped(count, gap));
+        let (one, other) = (self.checked, other.checked);
+        self.checked = Checked {
+            blocks: one.blocks + other.blocks,
+            handles: one.handles + other.handles,
+            checkpoints: one.checkpoints + other.checkpoints,
+            requests: one.requests + other.requests,
+            direct_requests: one.direct_requests + other.direct_requests,
+            plaintexts: one.plaintexts + other.plaintexts,
+            votes: one.votes + other.votes,
+            shares: one.shares + other.shares,
+        };
+        self
+    }
+
     pub(crate) fn found(&mut self, violation: Violation, example: impl FnOnce() -> String) {
         *self.violations.count_mut(violation) += 1;
         let examples = self.examples.entry(violation).or_default();

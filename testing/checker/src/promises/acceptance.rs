@@ -8,7 +8,9 @@ use crate::certificate::{certificates, checkpoint_root};
 use crate::{Gap, History, Verdict, Violation};
 
 pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
-    signers(history, verdict);
+    if history.ledger.part.is_first() {
+        signers(history, verdict);
+    }
     let mut accepted = Accepted::new(history);
     accepted.by_checkpoints(verdict);
     accepted.by_votes(verdict);
@@ -86,24 +88,34 @@ impl<'a> Accepted<'a> {
         let (ledger, manifests) = (&self.history.ledger, &self.history.manifests);
         let mut unopened = 0;
         for (&batch, &root) in &ledger.roots {
-            let Some(positions) = ledger.emitted.get(&batch) else {
-                verdict
-                    .found(Violation::Lost, || format!("batch {batch} has a checkpoint but no operations"));
+            let Some(emitted) = ledger.emitted.get(&batch) else {
+                if ledger.part.is_first() {
+                    let text = || format!("batch {batch} has a checkpoint but no operations");
+                    verdict.found(Violation::Lost, text);
+                }
                 continue;
             };
-            for &position in positions {
+            for &position in &emitted.positions {
                 if *self.first_checkpoint[position as usize].get_or_insert(batch) != batch {
                     self.later_checkpoints.entry(position).or_default().push(batch);
                 }
             }
-            let handles = positions.iter().map(|&position| ledger.handles[position as usize]);
+            let Some(all) = &emitted.all else {
+                let early = || manifests.get(&batch).map(|manifest| emitted.excerpt(manifest));
+                let digests = self.history.excerpts.get(&batch).cloned().or_else(early).unwrap_or_default();
+                for (&position, digest) in emitted.positions.iter().zip(digests) {
+                    self.accept(ledger.handles[position as usize], digest, "a checkpoint", verdict);
+                }
+                continue;
+            };
+            let handles = all.iter().copied();
             let voted = || handles.clone().map(|handle| self.voted(handle)).collect::<Option<Vec<_>>>();
             let Some(digests) = manifests.get(&batch).cloned().or_else(voted) else {
                 unopened += 1;
                 continue;
             };
             let pairs = handles.zip(digests.iter().copied());
-            if digests.len() == positions.len() && checkpoint_root(pairs.clone()) == Some(root) {
+            if digests.len() == all.len() && checkpoint_root(pairs.clone()) == Some(root) {
                 pairs.for_each(|(handle, digest)| self.accept(handle, digest, "a checkpoint", verdict));
             } else {
                 let text =
@@ -136,8 +148,8 @@ impl<'a> Accepted<'a> {
         let ledger = &self.history.ledger;
         let mut counted = vec![false; ledger.handles.len()];
         let last_batch = self.history.drained_through.map_or(u64::MAX, |block| 2 * block + 1);
-        for (batch, positions) in ledger.emitted.range(..=last_batch) {
-            for position in positions.iter().map(|&position| position as usize) {
+        for (batch, emitted) in ledger.emitted.range(..=last_batch) {
+            for position in emitted.positions.iter().map(|&position| position as usize) {
                 let resolved = self.first_checkpoint[position].is_some() || self.digests[position].is_some();
                 if resolved || std::mem::replace(&mut counted[position], true) {
                     continue;
@@ -159,6 +171,9 @@ impl<'a> Accepted<'a> {
             for (digests, at_ms, key_node) in &release.digests {
                 for (&handle, &digest) in handles.iter().zip(digests) {
                     self.accept(handle, digest, "a key node", verdict);
+                    if !history.sample.has(&handle) {
+                        continue;
+                    }
                     let by_ms = at_ms + coverage.slack_ms;
                     let votes =
                         history.votes.get(&handle).map_or(0, |ballot| ballot.nodes_by(digest, by_ms).count());

@@ -72,6 +72,7 @@ pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
             .releases
             .get(id)
             .map_or(0, |shares| shares.usable.nodes_by(at_ms + coverage.slack_ms).count());
+        let sent = if history.sample.has(id) { sent } else { threshold };
         let took_part = (sent + coverage.unwatched_key_nodes).min(combined.unwrap_or(threshold));
         if took_part < threshold {
             verdict.found(Violation::UnderQuorum, || {

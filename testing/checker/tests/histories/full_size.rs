@@ -1,81 +1,126 @@
-//! How long a large history takes, for `docs/faults.md`. It asserts no speed.
+//! A history in the shape of a payday: many firms whose payments share blocks and checkpoints.
 
 use std::time::Instant;
+use std::{env, fs};
 
-use alloy_primitives::keccak256;
-use veilpay_checker::{History, Opened, Record, Recorder, Released, Watched, Way, check, checkpoint_root};
-use veilpay_protocol::Operation;
+use alloy_primitives::{B256, keccak256};
+use veilpay_checker::{
+    Entry, Gap, Opened, Record, Recorder, Verdict, check, check_folder, check_in_parts, checkpoint_root,
+};
 use veilpay_protocol::abi::Checkpoints;
+use veilpay_protocol::{Computation, Handle, Operation, Program};
 
 use crate::story::*;
 
-const BLOCKS: u64 = 400;
-const REQUESTS_IN_A_BLOCK: u64 = 1000;
+const PAYMENTS_IN_A_BLOCK: u64 = 200;
+const PAYMENTS_IN_A_TRANSACTION: u64 = 50;
+const OPERATIONS: usize = 27;
+const AMOUNTS: usize = 14;
+/// Which of a payment's amounts each request is for: the payslip, the statement, and two of the flood.
+const READS: [(usize, usize); 4] = [(0, 1), (1, AMOUNTS), (3, 4), (7, 8)];
+const UNRECORDED: [Gap; 4] =
+    [Gap::UnwatchedOperator, Gap::UnwatchedKeyNode, Gap::UnwatchedFinality, Gap::UnknownSigners];
 
-// Off by default. Gain: times the checker on a large history. No figure of it is in the journal. Why off: it
-// is a measurement, and needs a release build. Turn on: after a change to the checker's cost. No journal
-// entry covers it.
+/// The multiples of one input, the last of which goes into the firm's total.
+fn payment(serial: u64, total: Option<Handle>) -> Vec<Computation> {
+    let compute =
+        |operation: Operation| Computation { result: operation.handle(9, EXECUTOR, APP).unwrap(), operation };
+    let proof = (0..32).flat_map(|word| keccak256((32 * serial + word).to_be_bytes()).0);
+    let mut all = vec![compute(input(proof.collect()))];
+    let bonus = all[0].result;
+    for count in 1..OPERATIONS {
+        let other = total.filter(|_| count + 1 == OPERATIONS).unwrap_or(bonus);
+        all.push(compute(Operation::Add(all[count - 1].result, other)));
+    }
+    all
+}
+
+fn record_reads(serial: u64, amounts: &[B256], record: &mut impl FnMut(Record)) {
+    let value = |place: usize| i128::from(serial) * (place as i128 + 1);
+    for (place, &handle) in amounts.iter().enumerate() {
+        record(Record::Expected { handle, value: value(place), what: "a payslip".into() });
+    }
+    for (from, to) in READS {
+        let (request, handles) = (keccak256(&amounts[from][1..]), amounts[from..to].to_vec());
+        record(Record::Asked { request, reader: WORKER, handles, entitled: true });
+        let open = |place| Opened {
+            value: value(place),
+            digest: digest_of(amounts[place]),
+            key_nodes: (0..9).collect(),
+        };
+        record(Record::Answered { request, opened: (from..to).map(open).collect() });
+    }
+}
+
+fn payday(payments: u64, firms: u64, mut record: impl FnMut(Record)) {
+    record(Record::Setup(setup()));
+    let mut totals = vec![None; firms as usize];
+    for number in 1..=payments / PAYMENTS_IN_A_BLOCK {
+        let (mut logs, mut handles) = (Vec::new(), Vec::new());
+        for serial in number * PAYMENTS_IN_A_BLOCK..(number + 1) * PAYMENTS_IN_A_BLOCK {
+            let total = &mut totals[(serial / PAYMENTS_IN_A_TRANSACTION % firms) as usize];
+            let computations = payment(serial, *total);
+            *total = Some(computations[OPERATIONS - 1].result);
+            let results: Vec<_> = computations.iter().map(|it| it.result.0).collect();
+            let program = Program { app: APP, sponsor: APP, computations, ..Program::default() };
+            logs.extend([
+                log(EXECUTOR, &program.to_abi()),
+                grant_forever(results[..AMOUNTS].to_vec(), WORKER),
+            ]);
+            record(Record::Input { handle: results[0], value: serial.into() });
+            record_reads(serial, &results[..AMOUNTS], &mut record);
+            handles.extend(results);
+        }
+        let digests: Vec<_> = handles.iter().copied().map(digest_of).collect();
+        let root = checkpoint_root(handles.into_iter().zip(digests.iter().copied())).unwrap();
+        logs.push(log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2 * number, root }));
+        record(block(number, logs));
+        record(Record::Manifest { batch: 2 * number, digests });
+    }
+}
+
 #[test]
-#[ignore = "a measurement: run it with --release --ignored --nocapture"]
-fn two_million_operations_and_400_000_requests() {
+fn a_payday_that_is_checked_firm_by_firm_has_the_same_faults_as_the_whole() {
+    let (mut entries, mut answers) = (Vec::new(), 0);
+    payday(600, 5, |mut record| {
+        if let Record::Answered { opened, .. } = &mut record {
+            answers += 1;
+            match answers % 200 {
+                1 => opened[0].value += 1,
+                2 => opened[0].digest = B256::ZERO,
+                3 => return,
+                _ => {}
+            }
+        }
+        entries.push(Entry { at_ms: 0, record });
+    });
+    let split = check_in_parts(4_000, |visit| {
+        entries.iter().cloned().for_each(visit);
+        Ok(())
+    });
+    let whole = check(&entries.into_iter().collect());
+    let found = whole.violations;
+    assert_eq!([found.wrong, found.changed, found.unanswered, found.total()], [12, 12, 12, 36]);
+    assert_eq!(Verdict { examples: whole.examples.clone(), ..split.unwrap() }, whole);
+}
+
+// Off by default. Gain: times the checker on a whole payday. Why off: it needs a release build, minutes, and 7 GB of
+// disk. Turn on: after a change to the checker's cost. See journal/a-benchmark-for-the-whole-payday.md.
+#[test]
+#[ignore = "a measurement: run it with --release --ignored --nocapture, and PAYMENTS for another size"]
+fn a_whole_payday() {
+    let payments = env::var("PAYMENTS").map_or(1_500_000, |count| count.parse().unwrap());
     let dir = tempfile::tempdir().unwrap();
     let recorder = Recorder::create(dir.path(), "all").unwrap();
-    recorder.record(Record::Setup(setup()));
-    for node in (0..4).flat_map(|index| [Watched::Operator(index), Watched::KeyNode(index)]) {
-        recorder.record(Record::Watching { node, clock_error_ms: 0 });
-    }
-    for number in 1..=BLOCKS {
-        let (mut logs, mut handles, mut asked) = (Vec::new(), Vec::new(), Vec::new());
-        for serial in number * REQUESTS_IN_A_BLOCK..(number + 1) * REQUESTS_IN_A_BLOCK {
-            let first = compute(&mut logs, input(serial.to_be_bytes().repeat(16)));
-            recorder.record(Record::Input { handle: first.0, value: serial.into() });
-            let mut sum = first;
-            handles.push(first.0);
-            for _ in 0..4 {
-                sum = compute(&mut logs, Operation::Add(sum, first));
-                handles.push(sum.0);
-            }
-            let id = keccak256(serial.to_be_bytes());
-            logs.extend([grant(sum.0, APP), request(id, sum.0, false)]);
-            asked.push((id, sum.0, 5 * i128::from(serial)));
-        }
-        let root = checkpoint_root(handles.iter().map(|&handle| (handle, digest_of(handle)))).unwrap();
-        logs.push(log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2 * number, root }));
-        recorder.record(block(number, logs));
-        recorder.record(Record::Manifest {
-            batch: 2 * number,
-            digests: handles.into_iter().map(digest_of).collect(),
-        });
-
-        let votes: Vec<_> = asked.iter().map(|&(_, handle, _)| (handle, digest_of(handle))).collect();
-        (0..20).for_each(|operator| recorder.record(Record::Votes { operator, votes: votes.clone() }));
-        let shares = |&(request, handle, _): &_| Released {
-            request,
-            way: Way::Ledger,
-            block: number,
-            digests: vec![digest_of(handle)],
-        };
-        let released: Vec<_> = asked.iter().map(shares).collect();
-        for key_node in 0..13 {
-            recorder.record(Record::Shares {
-                key_node,
-                finalized: number,
-                tampered: false,
-                released: released.clone(),
-            });
-        }
-        for (request, handle, value) in asked {
-            recorder.record(Record::Asked { request, reader: WORKER, handles: vec![handle], entitled: true });
-            let opened = vec![Opened { value, digest: digest_of(handle), key_nodes: (0..9).collect() }];
-            recorder.record(Record::Answered { request, opened });
-        }
-    }
+    payday(payments, 3_000, |record| recorder.record(record));
     recorder.flush().unwrap();
 
     let started = Instant::now();
-    let verdict = check(&History::load(dir.path()).unwrap());
+    let verdict = check_folder(dir.path()).unwrap();
     let megabytes = dir.path().join("all.history").metadata().unwrap().len() >> 20;
-    println!("{verdict}{megabytes} MB, read and checked in {:.1?}", started.elapsed());
-    assert!(verdict.violations.total() == 0);
-    assert_eq!((verdict.checked.handles, verdict.checked.plaintexts), (2_000_000, 400_000));
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default();
+    println!("{verdict}{megabytes} MiB, read and checked in {:.1?}; {peak}", started.elapsed());
+    assert!(verdict.is_clean_but_for(&UNRECORDED));
+    assert_eq!((verdict.checked.handles, verdict.checked.plaintexts), (27 * payments, 16 * payments));
 }

@@ -3,5 +3,6 @@
 mod direct;
 mod doctored;
 mod full_size;
+mod sampled;
 mod stored;
 mod story;

@@ -7,6 +7,7 @@ use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
 use veilpay_checker::{
     Entry, FinalBlock, Gap, History, Log, Opened, Record, Released, Setup, Verdict, Watched, Way, check,
+    check_in_parts,
 };
 use veilpay_protocol::abi::{Checkpoints, Decryption, Executor};
 use veilpay_protocol::checkpoint::{Endorsement, Tree};
@@ -219,7 +220,14 @@ impl Story {
     }
 
     pub fn verdict(&self) -> Verdict {
-        check(&self.entries.iter().cloned().collect::<History>())
+        let whole = check(&self.entries.iter().cloned().collect::<History>());
+        // So every doctored history also shows that splitting it hides nothing, and invents nothing.
+        let split = check_in_parts(2, |visit| {
+            self.entries.iter().cloned().for_each(visit);
+            Ok(())
+        });
+        assert_eq!(Verdict { examples: whole.examples.clone(), ..split.unwrap() }, whole);
+        whole
     }
 
     pub fn gaps(&self) -> Vec<(Gap, usize)> {

@@ -1,0 +1,164 @@
+//! Splits a history that is too large for memory into parts that can be checked apart.
+//!
+//! Handles that one program touches belong together, and so does a request with its handles. These groups are the
+//! connected components of the data flow, about one for each firm, and no promise relates two of them. Only a
+//! checkpoint's root spans groups, and the part that has a batch's first handle checks that.
+
+use std::cmp::Reverse;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use alloy_primitives::B256;
+use alloy_primitives::map::HashMap;
+
+use crate::events::Event;
+use crate::{Entry, History, HistoryError, Record, Setup, Verdict, check, storage};
+
+/// A part takes about 600 bytes for each of its handles and requests.
+const KEYS_PER_PART: usize = 4 << 20;
+const MAX_PARTS_AT_ONCE: usize = 4;
+
+/// The start of a handle or of a request's id. Two that collide are only checked in the same part.
+type Fingerprint = [u8; 8];
+
+fn fingerprint(key: &B256) -> Fingerprint {
+    std::array::from_fn(|byte| key[byte])
+}
+
+/// A union-find over handles and requests.
+#[derive(Default)]
+struct Groups {
+    setup: Setup,
+    group_of: HashMap<Fingerprint, u32>,
+    parents: Vec<u32>,
+    /// How many keys each root has.
+    sizes: Vec<u32>,
+}
+
+impl Groups {
+    fn add(&mut self, record: Record) {
+        match record {
+            Record::Setup(setup) => self.setup = setup,
+            Record::Asked { request, handles, .. } => self.join(handles.iter().chain([&request])),
+            Record::Direct(request) => self.join(request.handles.iter().chain([&request.id])),
+            Record::Block(block) => {
+                for log in &block.logs {
+                    match Event::decode(log, &self.setup) {
+                        Some(Event::Program { program, .. }) => {
+                            self.join(program.operands.iter().chain(&program.results))
+                        }
+                        Some(Event::Requested { id, handles, .. }) => self.join(handles.iter().chain([&id])),
+                        _ => {}
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn join<'a>(&mut self, keys: impl Iterator<Item = &'a B256>) {
+        let mut joined = None;
+        for key in keys {
+            let group = *self.group_of.entry(fingerprint(key)).or_insert_with(|| {
+                let group = joined.unwrap_or_else(|| {
+                    self.sizes.push(0);
+                    *self.parents.push_mut(self.parents.len() as u32)
+                });
+                self.sizes[group as usize] += 1;
+                group
+            });
+            let root = self.root(group);
+            joined = Some(self.unite(joined.unwrap_or(root), root));
+        }
+    }
+
+    fn root(&self, mut group: u32) -> u32 {
+        while self.parents[group as usize] != group {
+            group = self.parents[group as usize];
+        }
+        group
+    }
+
+    fn unite(&mut self, one: u32, other: u32) -> u32 {
+        let [small, large] =
+            if self.sizes[one as usize] < self.sizes[other as usize] { [one, other] } else { [other, one] };
+        if small != large {
+            self.parents[small as usize] = large;
+            self.sizes[large as usize] += std::mem::take(&mut self.sizes[small as usize]);
+        }
+        large
+    }
+
+    /// Gives each group, the largest first, to the part that has least.
+    fn split(self, keys_per_part: usize) -> Vec<Part> {
+        let mut roots: Vec<usize> = (0..self.sizes.len()).filter(|&group| self.sizes[group] > 0).collect();
+        roots.sort_by_key(|&root| Reverse(self.sizes[root]));
+        let mut loads = vec![0; self.group_of.len().div_ceil(keys_per_part).max(1)];
+        let mut parts = vec![0; self.parents.len()];
+        for root in roots {
+            parts[root] = (0..loads.len()).min_by_key(|&part| loads[part]).unwrap_or(0);
+            loads[parts[root]] += self.sizes[root];
+        }
+        let part_of = (0..self.parents.len()).map(|group| parts[self.root(group as u32) as usize]).collect();
+        let map = Arc::new(PartMap { group_of: self.group_of, part_of });
+        (0..loads.len()).map(|index| Part { index, map: map.clone() }).collect()
+    }
+}
+
+#[derive(Default)]
+struct PartMap {
+    group_of: HashMap<Fingerprint, u32>,
+    part_of: Vec<usize>,
+}
+
+/// Which handles and requests a [`History`] keeps. The default keeps all.
+#[derive(Clone, Default)]
+pub struct Part {
+    index: usize,
+    map: Arc<PartMap>,
+}
+
+impl Part {
+    /// A handle or request of which nothing else is known is in the first part.
+    pub fn has(&self, key: &B256) -> bool {
+        let group = self.map.group_of.get(&fingerprint(key));
+        group.map_or(0, |&group| self.map.part_of[group as usize]) == self.index
+    }
+
+    /// The first part also judges what concerns no handle, such as the chain of blocks.
+    pub fn is_first(&self) -> bool {
+        self.index == 0
+    }
+}
+
+/// Holds a saved history of any size against every promise.
+pub fn check_folder(dir: &Path) -> Result<Verdict, HistoryError> {
+    check_in_parts(KEYS_PER_PART, |visit| storage::read(dir, visit))
+}
+
+/// Like [`check`], with about so many handles and requests in memory for each thread. `read` must give the same
+/// entries each time: once to find the parts, and then once for each.
+pub fn check_in_parts(
+    keys_per_part: usize,
+    read: impl Fn(&mut dyn FnMut(Entry)) -> Result<(), HistoryError> + Sync,
+) -> Result<Verdict, HistoryError> {
+    let mut groups = Groups::default();
+    read(&mut |entry| groups.add(entry.record))?;
+    let parts = groups.split(keys_per_part);
+    let check_each = |parts: &[Part]| {
+        parts.iter().try_fold(Verdict::default(), |verdict, part| {
+            let mut history = History::of_part(part.clone());
+            read(&mut |entry| history.add(entry))?;
+            Ok(verdict.and(check(&history)))
+        })
+    };
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_PARTS_AT_ONCE);
+    thread::scope(|scope| {
+        let shares = parts.chunks(parts.len().div_ceil(threads));
+        let running: Vec<_> = shares.map(|parts| scope.spawn(|| check_each(parts))).collect();
+        running.into_iter().try_fold(Verdict::default(), |verdict, thread| {
+            Ok(verdict.and(thread.join().expect("the checker does not panic")?))
+        })
+    })
+}
