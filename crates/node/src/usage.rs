@@ -9,6 +9,7 @@ const TICKS_PER_S: f64 = 100.0;
 pub struct Usage {
     /// User and system time of all its threads.
     pub cpu_s: f64,
+    pub rss_mb: f64,
     pub peak_rss_mb: f64,
 }
 
@@ -24,9 +25,11 @@ impl Usage {
     }
 
     fn parse(stat: &str, status: &str) -> Option<Self> {
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        let peak_kib: f64 = peak.split_whitespace().next()?.parse().ok()?;
-        Some(Self { cpu_s: cpu_s(stat)?, peak_rss_mb: peak_kib * 1024.0 / 1e6 })
+        let megabytes = |field| {
+            let kib = status.lines().find_map(|line| line.strip_prefix(field))?;
+            Some(kib.split_whitespace().next()?.parse::<f64>().ok()? * 1024.0 / 1e6)
+        };
+        Some(Self { cpu_s: cpu_s(stat)?, rss_mb: megabytes("VmRSS:")?, peak_rss_mb: megabytes("VmHWM:")? })
     }
 }
 
@@ -51,7 +54,7 @@ mod tests {
     #[test]
     fn cpu_time_is_user_plus_system_whatever_the_command_is_called() {
         let stat = "7 (a) b) S 1 7 7 0 -1 4194304 100 0 0 0 250 50 9 9 20 0 4 0 1000";
-        let usage = Usage::parse(stat, "Name:\ta) b\nVmHWM:\t  500000 kB\n").unwrap();
-        assert_eq!(usage, Usage { cpu_s: 3.0, peak_rss_mb: 512.0 });
+        let usage = Usage::parse(stat, "Name:\ta) b\nVmHWM:\t  500000 kB\nVmRSS:\t  250000 kB\n").unwrap();
+        assert_eq!(usage, Usage { cpu_s: 3.0, rss_mb: 256.0, peak_rss_mb: 512.0 });
     }
 }

@@ -103,10 +103,11 @@ pub(crate) fn forget_earlier_ledger(plan: &Plan) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn rewrite_pad(operator: &NodePlan, pad: Pad) -> Result<()> {
-    let mut config = NodeConfig::read(&operator.config_file())?;
+/// Changes the costs in an operator's `node.toml`. A running one reads them on SIGHUP.
+pub fn rewrite_pad(config_file: &Path, pad: Pad) -> Result<()> {
+    let mut config = NodeConfig::read(config_file)?;
     if let Some(toml::Value::Table(settings)) = config.roles.get_mut(subcommand(Role::Operator)) {
         settings.extend(toml::Table::try_from(pad)?);
     }
-    config.write(&operator.config_file())
+    config.write(config_file)
 }

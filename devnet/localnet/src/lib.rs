@@ -23,9 +23,11 @@ mod ports;
 mod processes;
 mod roles;
 
+pub use launch::rewrite_pad;
 pub use localnet::Localnet;
 pub use options::{Ledger, Options, Registrar};
 pub use plan::{NodeId, NodePlan, Plan};
 pub use ports::Ports;
 pub use processes::{Process, ProcessGroup};
 pub use roles::{Pad, PadMode, Role};
+pub use rustix::process::Signal;

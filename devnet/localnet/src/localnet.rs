@@ -158,7 +158,7 @@ impl Localnet {
     /// Changes an operator's costs: at once if it is running, and for its later starts.
     pub fn set_pad(&self, operator: usize, pad: Pad) -> Result<()> {
         let id = NodeId::operator(operator);
-        launch::rewrite_pad(self.plan().node(id), pad)?;
+        launch::rewrite_pad(&self.plan().node(id).config_file(), pad)?;
         if self.pid(id).is_some() { self.nodes.signal(id, Signal::HUP) } else { Ok(()) }
     }
 

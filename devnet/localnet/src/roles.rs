@@ -36,6 +36,13 @@ pub struct Pad {
     pub input_ms: f64,
 }
 
+impl Pad {
+    /// The same slots, with operations that cost nothing more than their arithmetic.
+    pub fn free(self) -> Self {
+        Self { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..self }
+    }
+}
+
 /// How that cost is paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -2,6 +2,8 @@
 
 use veilpay_scenario::FaultKind;
 
+use crate::conduct::Conduct;
+
 /// The faults that one node has now, with repeats.
 #[derive(Clone, Debug, Default)]
 pub struct Ailments(Vec<FaultKind>);
@@ -27,6 +29,18 @@ impl Ailments {
 
     pub fn is_paused(&self) -> bool {
         self.has(FaultKind::Pause) && !self.is_down()
+    }
+
+    /// Sets how the node's proxies make it appear.
+    pub fn shape(&self, conduct: &mut Conduct) {
+        conduct.lie = self.has(FaultKind::Lie);
+        conduct.equivocate = self.has(FaultKind::Equivocate);
+        conduct.withhold = self.has(FaultKind::Withhold) || self.has(FaultKind::Pester);
+        conduct.stall = self.has(FaultKind::Stall) && !self.is_down() && !self.is_paused();
+        conduct.pester = self.has(FaultKind::Pester) && self.can_call();
+        conduct.slow = self.has(FaultKind::Slow);
+        conduct.cut = self.has(FaultKind::Cut);
+        conduct.freeze = self.has(FaultKind::Freeze);
     }
 
     /// Whether the node's calls reach its peers.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use veilpay_checker::now_ms;
 use veilpay_localnet::NodeId;
+use veilpay_node::whole_file;
 use veilpay_scenario::{Fate, FaultKind, Role};
 
 /// Each process that injects anything leaves one such file in the history's folder.
@@ -56,7 +57,7 @@ impl InjectionLog {
 
     pub fn save(&self, history: &Path, writer: &str) -> Result<()> {
         let path = history.join(format!("{writer}{FILE_ENDING}"));
-        fs::write(&path, serde_json::to_vec(&*self.0.lock())?)
+        whole_file::replace(&path, whole_file::PUBLIC, &serde_json::to_vec(&*self.0.lock())?)
             .with_context(|| format!("cannot write {}", path.display()))
     }
 

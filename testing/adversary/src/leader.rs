@@ -23,21 +23,23 @@ impl LeaderFinder {
     pub async fn replica(&self, plan: &Plan, rank: usize) -> NodeId {
         let (count, mut last) = (plan.nodes_of(Role::Ledger).count(), self.last.lock().await);
         if count > 1 && last.1.is_none_or(|found_at| found_at.elapsed() > TOGETHER) {
-            *last = (timeout(PATIENCE, find(plan)).await.unwrap_or(last.0), Some(Instant::now()));
+            let urls: Vec<_> = plan.nodes_of(Role::Ledger).map(|node| node.direct_url()).collect();
+            *last = (timeout(PATIENCE, find(&urls)).await.unwrap_or(last.0), Some(Instant::now()));
         }
         NodeId { role: Role::Ledger, index: (last.0 + rank) % count.max(1) }
     }
 }
 
-async fn find(plan: &Plan) -> usize {
+/// Waits until one of the replicas says that it leads, and gives its seat.
+pub async fn find(replicas: &[String]) -> usize {
     let http = veilpay_node::http::client();
-    let asks = plan.nodes_of(Role::Ledger).map(|node| {
-        let (http, url) = (&http, format!("{}/leader", node.direct_url()));
+    let asks = replicas.iter().enumerate().map(|(seat, url)| {
+        let (http, url) = (&http, format!("{url}/leader"));
         Box::pin(async move {
             while !http.get(&url).send().await.is_ok_and(|reply| reply.status().is_success()) {
                 sleep(RETRY_AFTER).await;
             }
-            node.id.index
+            seat
         })
     });
     select_all(asks).await.0

@@ -11,7 +11,8 @@
 //! or not at all, and exists only where a fault needs one.
 //!
 //! A [`Testbed`] starts a whole network like this and plays a scenario's faults on it. A [`Witness`] puts the
-//! ledger's side of the story in the history. [`run_front`] guards one node on a machine of its own.
+//! ledger's side of the story in the history. A [`Supervisor`] does a testbed's work for one machine among many,
+//! and [`run_front`] guards one node that someone else has started.
 
 mod ailments;
 mod balancer;
@@ -29,14 +30,18 @@ mod rig;
 mod saboteur;
 mod schedule;
 mod standalone;
+mod supervisor;
 mod testbed;
 mod witness;
 
+pub use behaviour::Signer;
 pub use behaviour::direct_probe::{DirectProbe, Flaw};
+pub use behaviour::prowl::run as prowl;
 pub use injection::{Injected, Injection, InjectionLog};
 pub use intruder::{Intruders, RigAsks};
 pub use rig::Exposure;
 pub use saboteur::Saboteur;
 pub use standalone::{Behaviour, FrontArgs, run_front};
+pub use supervisor::{Launch, Supervisor};
 pub use testbed::Testbed;
 pub use witness::Witness;

@@ -46,9 +46,13 @@ pub struct Rig {
 
 /// Proxies have threads of their own, so that a busy load generator does not slow the network down. They
 /// have one for each core: a front that falls behind shields its node from the very load that is being tested.
-struct Threads(Option<Runtime>);
+pub struct Threads(Option<Runtime>);
 
 impl Threads {
+    pub fn for_proxies() -> Result<(Self, runtime::Handle)> {
+        Self::start(std::thread::available_parallelism().map_or(2, usize::from).max(2))
+    }
+
     fn start(count: usize) -> Result<(Self, runtime::Handle)> {
         let mut builder = runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(count).thread_name("front").enable_all().build()?;
@@ -68,8 +72,7 @@ impl Drop for Threads {
 impl Rig {
     /// Moves the nodes that need it to new ports, and takes over their old ones.
     pub async fn build(mut plan: Plan, exposure: Exposure, recorder: Recorder) -> Result<(Self, Plan)> {
-        let count = std::thread::available_parallelism().map_or(2, usize::from).max(2);
-        let (threads, handle) = Threads::start(count)?;
+        let (threads, handle) = Threads::for_proxies()?;
         let build = async move {
             let ids: Vec<_> = plan.nodes().map(|node| node.id).collect();
             let kinds = |id| exposure.get(&id).map_or(&[][..], Vec::as_slice);
@@ -222,11 +225,11 @@ impl Rig {
     }
 }
 
-fn has_front(id: NodeId, kinds: &[FaultKind]) -> bool {
+pub fn has_front(id: NodeId, kinds: &[FaultKind]) -> bool {
     matches!(id.role, Role::Operator | Role::Key) || is_hostile(kinds)
 }
 
-fn is_hostile(kinds: &[FaultKind]) -> bool {
+pub fn is_hostile(kinds: &[FaultKind]) -> bool {
     withholds(kinds)
         || kinds.iter().any(|kind| matches!(kind, FaultKind::Lie | FaultKind::Equivocate | FaultKind::Stall))
 }
@@ -235,7 +238,7 @@ fn withholds(kinds: &[FaultKind]) -> bool {
     kinds.iter().any(|kind| matches!(kind, FaultKind::Withhold | FaultKind::Pester))
 }
 
-fn loses_packets(kinds: &[FaultKind]) -> bool {
+pub fn loses_packets(kinds: &[FaultKind]) -> bool {
     kinds.iter().any(|kind| matches!(kind, FaultKind::Cut | FaultKind::Slow))
 }
 

@@ -21,7 +21,7 @@ use crate::leader::LeaderFinder;
 use crate::rig::{Exposure, Rig};
 
 /// SIGSTOP takes hold once each thread is out of its current system call.
-const TIME_TO_STOP: Duration = Duration::from_millis(200);
+pub const TIME_TO_STOP: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A reorganization is never repeated for want of a reply, and a paused ledger replies late.
 const REORG_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -86,23 +86,13 @@ impl Saboteur {
 
     /// Replaces the newest `depth` blocks. If the ledger is down, that happens when it is back.
     pub async fn reorganize(&self, depth: u64, fate: Fate, seed: u64) -> Result<()> {
-        let params = json!([depth, fate.name(), seed]);
         loop {
             let leader = self.leader.replica(self.net.plan(), 0).await;
             let url = self.net.plan().control_url_of(leader).context("the ledger has no control port")?;
-            let control = Rpc::new(url)?.with_timeout(REORG_TIMEOUT);
-            match control.request_optional::<Value>("ledger_reorg", params.clone()).await {
-                Err(error @ (RpcError::Unreachable(_) | RpcError::Rejected(_))) if error.is_transient() => {
-                    sleep(RETRY_AFTER).await
-                }
-                outcome => {
-                    let text = format!("reorganization of {depth} blocks, {}", fate.name());
-                    let reply = outcome.with_context(|| format!("the ledger refused a {text}"))?;
-                    self.recorder
-                        .record(Record::Note { text: format!("{text}: {}", reply.unwrap_or_default()) });
-                    self.injections.begin(Injected::Reorg { depth, fate });
-                    return Ok(());
-                }
+            if let Some(text) = order_reorganization(&url, depth, fate, seed).await? {
+                self.recorder.record(Record::Note { text });
+                self.injections.begin(Injected::Reorg { depth, fate });
+                return Ok(());
             }
         }
     }
@@ -139,16 +129,7 @@ impl Saboteur {
     fn change(&self, node: NodeId, now: &mut Ailments, change: impl FnOnce(&mut Ailments)) -> Result<()> {
         let before = now.clone();
         change(now);
-        self.rig.switches[&node].change(|conduct| {
-            conduct.lie = now.has(FaultKind::Lie);
-            conduct.equivocate = now.has(FaultKind::Equivocate);
-            conduct.withhold = now.has(FaultKind::Withhold) || now.has(FaultKind::Pester);
-            conduct.stall = now.has(FaultKind::Stall) && !now.is_down() && !now.is_paused();
-            conduct.pester = now.has(FaultKind::Pester) && now.can_call();
-            conduct.slow = now.has(FaultKind::Slow);
-            conduct.cut = now.has(FaultKind::Cut);
-            conduct.freeze = now.has(FaultKind::Freeze);
-        });
+        self.rig.switches[&node].change(|conduct| now.shape(conduct));
         if node == NodeId::LEDGER {
             self.rig.stale_link.change(|conduct| conduct.cut = now.has(FaultKind::Stale));
         }
@@ -170,6 +151,27 @@ impl Saboteur {
             (false, true) => self.net.pause(node),
             (true, false) => self.net.resume(node),
             _ => Ok(()),
+        }
+    }
+}
+
+/// Says what the ledger did. Gives `None`, after a pause, if the node at this control port is down or does not lead.
+pub async fn order_reorganization(
+    control_url: &str,
+    depth: u64,
+    fate: Fate,
+    seed: u64,
+) -> Result<Option<String>> {
+    let control = Rpc::new(control_url)?.with_timeout(REORG_TIMEOUT);
+    match control.request_optional::<Value>("ledger_reorg", json!([depth, fate.name(), seed])).await {
+        Err(error @ (RpcError::Unreachable(_) | RpcError::Rejected(_))) if error.is_transient() => {
+            sleep(RETRY_AFTER).await;
+            Ok(None)
+        }
+        outcome => {
+            let text = format!("reorganization of {depth} blocks, {}", fate.name());
+            let reply = outcome.with_context(|| format!("the ledger refused a {text}"))?;
+            Ok(Some(format!("{text}: {}", reply.unwrap_or_default())))
         }
     }
 }

@@ -13,13 +13,13 @@ use veilpay_scenario::{Fault, FaultKind, Scenario};
 use crate::saboteur::Saboteur;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Change {
+pub enum Change {
     /// Sorts first, so that a node whose next fault begins as its last one ends gets no moment of health.
     Begin(FaultKind),
     End(FaultKind),
 }
 
-fn timelines(faults: &[Fault]) -> BTreeMap<NodeId, Vec<(Duration, Change)>> {
+pub fn timelines(faults: &[Fault]) -> BTreeMap<NodeId, Vec<(Duration, Change)>> {
     let mut timelines = BTreeMap::<_, Vec<_>>::new();
     for fault in faults {
         for &index in &fault.nodes {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use alloy_primitives::{Bytes, U64};
 use alloy_sol_types::SolEvent;
 use anyhow::{Context, Result};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -29,6 +29,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// For the first round of asking. It doubles with each round after.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
 const BLOCKS_AT_ONCE: usize = 8;
+/// Manifests are fetched side by side, each turn beginning at another operator, once there are so many for each turn.
+const MANIFESTS_PER_TURN: usize = 64;
+const MANIFESTS_AT_ONCE: usize = 16;
 
 /// Needs only what any client has, so it also serves for a network that was started elsewhere.
 pub struct Witness {
@@ -75,6 +78,13 @@ impl Witness {
         recorder.flush().context("cannot write the history")
     }
 
+    /// Like [`Self::finish`], with the ledger in a file of its own, whose name must sort after the first one's.
+    pub async fn finish_into(self, recorder: Recorder) -> Result<()> {
+        let first = self.recorder.clone();
+        Self { recorder, ..self }.finish().await?;
+        first.flush().context("cannot write the history")
+    }
+
     /// Leaves the flush to its caller, which has more to record.
     pub(crate) async fn finish_asking(mut self, operator_urls: Vec<String>) -> Result<()> {
         let ledger = &self.ledger;
@@ -95,6 +105,12 @@ impl Witness {
         let mut blocks = numbers.map(|number| patiently(move || this.fetch(number))).buffered(BLOCKS_AT_ONCE);
         while let Some(fetched) = blocks.next().await {
             let fetched = fetched.context("cannot read the finalized ledger")?;
+            if fetched.block.number.is_multiple_of(BLOCKS_AT_ONCE as u64) {
+                let recorder = self.recorder.clone();
+                tokio::task::spawn_blocking(move || recorder.catch_up())
+                    .await?
+                    .context("cannot write the history")?;
+            }
             self.recorder.record(Record::Block(fetched.block));
             fetched
                 .calls
@@ -103,9 +119,17 @@ impl Witness {
             roots.extend(fetched.roots);
         }
         let operators: Vec<_> = operator_urls.iter().map(Peer::new).collect();
-        let fetch = |operator: usize, batch, timeout| manifest::fetch(&operators[operator], batch, timeout);
-        let save = |batch, digests| self.recorder.record(Record::Manifest { batch, digests });
-        gather_manifests(roots, operators.len(), self.network.operators.threshold, fetch, save).await;
+        let (count, quorum) = (operators.len(), self.network.operators.threshold);
+        let turns = roots.chunks(roots.len().div_ceil(MANIFESTS_AT_ONCE).max(MANIFESTS_PER_TURN));
+        let gather = turns.enumerate().map(|(first, roots)| {
+            let operators = &operators;
+            let fetch = move |operator, batch, timeout| {
+                manifest::fetch(&operators[(first + operator) % count], batch, timeout)
+            };
+            let save = |batch, digests| this.recorder.record(Record::Manifest { batch, digests });
+            gather_manifests(roots.to_vec(), count, quorum, fetch, save)
+        });
+        join_all(gather).await;
         Ok(())
     }
 

@@ -18,6 +18,11 @@ impl Sample {
         count.is_power_of_two().then(|| Self { zero_bits: count.ilog2() })
     }
 
+    /// One in how many is kept.
+    pub fn count(self) -> u32 {
+        1 << self.zero_bits
+    }
+
     pub(crate) fn has(self, key: &B256) -> bool {
         u32::from_le_bytes(std::array::from_fn(|byte| key[byte])).trailing_zeros() >= self.zero_bits
     }

@@ -10,8 +10,10 @@ use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::Scenario;
 
 use crate::{
+    costs::CostsArgs,
     playable,
     soak::{SoakArgs, wipe::WipeArgs},
+    spread,
     start::StartArgs,
 };
 
@@ -20,15 +22,18 @@ use crate::{
 #[command(
     version,
     after_help = "Exit codes: 0 all is well, 1 a violation or an incomplete run, 2 it could not run, \
-                  3 no violation but not everything could be checked."
+                  3 no violation but not everything could be checked, 4 a spread run is still going."
 )]
 pub enum Command {
     /// Play a scenario, check every answer, and write the report
     Bench(BenchArgs),
     /// Check a saved history, and write its report again
     Check(CheckArgs),
-    /// Offer a part of the flood of a `bench --flood-helpers` on another machine
-    Flood(FloodArgs),
+    /// Play a scenario on many machines
+    #[command(subcommand)]
+    Spread(spread::Command),
+    /// Measure each role's processor time for a payslip, a statement and an old value
+    Costs(CostsArgs),
     /// Stand before one node, record what leaves it, and make it misbehave
     Front(FrontArgs),
     /// Put a whole payday through the ledger and one unpadded operator, to see whether cost grows with history
@@ -50,6 +55,13 @@ pub struct BenchArgs {
     /// Keep the history and the nodes' logs in this new folder. Otherwise they are kept only after a failure
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
+    #[command(flatten)]
+    pub target: NetworkArgs,
+}
+
+/// Where and how a scenario is played. The default is a new network on this machine.
+#[derive(Debug, Default, Args)]
+pub struct NetworkArgs {
     // Off by default. Gain: the junk that is worst for memory. At 8,192 bytes an operator peaked at 971 MB,
     // against 306 MB with none. It was not measured again under the present limit of 1,536. Why off: a whole
     // scenario of that size needed about 40 GB on one machine. Turn on: to test an operator's memory and
@@ -73,15 +85,9 @@ pub struct BenchArgs {
     /// The ledger's control port, through which to force the scenario's reorganizations
     #[arg(long, value_name = "URL", requires = "network")]
     pub control: Option<String>,
-    // Off by default. Gain: a flood beyond one machine. Clients used 4 to 5 ms of CPU for each answer, so
-    // 2,000 a second need more than 8 cores. Why off: it takes more machines, whose records must be merged.
-    // Turn on: when the benchmark itself is the bottleneck. See journal/benchmark.md.
-    /// Leave the flood to this many `flood` processes
-    #[arg(long, value_name = "N", default_value_t = 0, requires_all = ["network", "history", "start_file"])]
-    pub flood_helpers: usize,
     /// How many machines the network has, for the report
-    #[arg(long, value_name = "N", default_value_t = 1, requires = "network")]
-    pub machines: usize,
+    #[arg(long, value_name = "N", requires = "network")]
+    pub machines: Option<usize>,
     /// How many cores they have in all, for the report
     #[arg(long, value_name = "N", requires = "network")]
     pub cores: Option<usize>,
@@ -94,25 +100,11 @@ pub struct CheckArgs {
     /// Also write the report here, and the plot beside it
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-}
-
-#[derive(Debug, Args)]
-pub struct FloodArgs {
-    #[command(flatten)]
-    pub scenario: ScenarioArgs,
-    #[command(flatten)]
-    pub elsewhere: ElsewhereArgs,
-    /// Which part this is, from 0
-    #[arg(long)]
-    pub part: usize,
-    /// How many parts there are
-    #[arg(long)]
-    pub of: usize,
-    /// The folder to record in
-    #[arg(long, value_name = "DIR")]
-    pub history: PathBuf,
-    #[command(flatten)]
-    pub start: StartArgs,
+    // Off by default. Gain: figures and a plot in seconds, even while the run is going. Why off: no promise is checked.
+    // Turn on: to watch a long run. See journal/a-benchmark-for-the-whole-payday.md.
+    /// Only write the report of what has been measured so far
+    #[arg(long, requires = "report")]
+    pub figures_only: bool,
 }
 
 #[derive(Debug, Args)]
@@ -125,7 +117,7 @@ pub struct ScenarioArgs {
     seed: Option<i64>,
 }
 
-#[derive(Debug, Args)]
+#[derive(Debug, Default, Args)]
 pub struct ElsewhereArgs {
     // Off by default. Gain: measures a network on many machines, such as the 209 that ran `payday-slice` with
     // the real pad. Why off: the nodes must then be started and harmed from outside. Turn on: when one

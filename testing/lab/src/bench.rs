@@ -1,4 +1,4 @@
-//! One run of the benchmark, from starting the network to saving what was measured.
+//! The lead's part of a run, from setting up to saving what was measured. On one machine, that is the whole run.
 
 use std::{
     path::Path,
@@ -8,27 +8,28 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tokio::time::{sleep, timeout, timeout_at};
+use futures::future::try_join_all;
+use tokio::{
+    task::block_in_place,
+    time::{sleep, timeout, timeout_at},
+};
 use veilpay_checker::{Record, Recorder, now_ms};
 use veilpay_node::identity_file;
 use veilpay_scenario::{Pad, Role, Scenario};
 
 use crate::{
-    args::BenchArgs,
+    args::NetworkArgs,
     attack::{Attacks, census},
     commit,
     context::LoadContext,
-    indexer::ChainIndexer,
-    load::{
-        Load,
-        flood::{self, Part},
-    },
-    measure::{AskMeter, Attacked, Measurements, Meters, OperatorWork, PaymentGas, Probe, Reading, read_all},
-    model::miscounted,
-    population::Population,
-    progress::Progress,
+    generator::{LoadGenerator, Prepared, add_gas},
+    indexer::{ChainIndexer, Operations},
+    measure::{AskMeter, Attacked, Measurements, OperatorWork, Probe, Reading, Sampler, read_all},
+    population::{Population, Shard},
     quotas::Registrar,
+    records::{LEAD, Milestone},
     setup,
+    start::StartArgs,
     target::Target,
 };
 
@@ -40,10 +41,10 @@ const PAD_OFF_PATIENCE: Duration = Duration::from_secs(300);
 const SETUP_PATIENCE_BLOCKS: u32 = 300;
 const SETUP_PATIENCE_PER_WORKER: Duration = Duration::from_millis(200);
 
-/// Plays the scenario, and leaves its history and measurements in the folder `history`.
-pub async fn run(args: &BenchArgs, scenario: Scenario, history: &Path) -> Result<()> {
-    let began = Instant::now();
-    let recorder = Recorder::create(history, "bench")
+/// Plays all of the scenario's load from this process, and leaves its history and measurements in the folder `history`.
+pub async fn run(args: &NetworkArgs, scenario: Scenario, history: &Path) -> Result<()> {
+    let (began, sampler) = (Instant::now(), &Sampler::new(history, LEAD));
+    let recorder = Recorder::create(history, LEAD)
         .with_context(|| format!("cannot start a history in {}; use a new folder", history.display()))?;
     let mut target = match args.elsewhere.read()? {
         Some((network, funder)) => {
@@ -52,179 +53,199 @@ pub async fn run(args: &BenchArgs, scenario: Scenario, history: &Path) -> Result
         }
         None => {
             eprintln!("starting the network, and generating its key");
-            Target::start(&scenario, recorder.clone()).await?
+            Target::start(&scenario, recorder.clone(), sampler).await?
         }
     };
-    let measured = measure(args, scenario, &mut target, recorder, began).await;
-    target.injections().save(history, "bench")?;
-    target.close(&history.join("logs")).context("cannot keep the nodes' logs")?;
-    measured?.save(history)
+    let cores = args.cores.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
+    let measured = Measurements {
+        commit: commit::current(),
+        machines: args.machines.unwrap_or(1),
+        cores,
+        ..Measurements::new(scenario)
+    };
+    let NetworkArgs { ref start, junk_input_bytes, .. } = *args;
+    let lead = Lead { shard: Shard::WHOLE, history, recorder, sampler, start, junk_input_bytes, began };
+    let outcome = lead.measure(&mut target, measured).await;
+    sampler.stop().await;
+    target.close(history).context("cannot keep the nodes' logs")?;
+    outcome
 }
 
-async fn measure(
-    args: &BenchArgs,
-    scenario: Scenario,
-    target: &mut Target,
-    recorder: Recorder,
-    began: Instant,
-) -> Result<Measurements> {
-    let ctx = LoadContext::connect(
-        Population::new(scenario.clone(), &target.funder),
-        target.network.clone(),
-        recorder,
-    )
-    .await?;
-    let (indexer, load, attacks) = set_up(args, target, &ctx, began).await?;
-    let floods_here = args.flood_helpers == 0 && !scenario.floods.is_empty();
-    let readable = if floods_here { Some(flood::gather(&ctx).await) } else { None };
-    let setup_s = began.elapsed().as_secs_f64();
+pub struct Lead<'a> {
+    pub shard: Shard,
+    pub history: &'a Path,
+    pub recorder: Recorder,
+    pub sampler: &'a Sampler,
+    pub start: &'a StartArgs,
+    pub junk_input_bytes: u16,
+    /// Set-up is timed from here.
+    pub began: Instant,
+}
 
-    let asks = AskMeter::start(target.key_nodes()).await;
-    let clock = args.start.clock(&indexer, scenario.ledger.block_ms).await?;
-    eprintln!("the clock starts at Unix time {:.3}", clock.start_unix_s());
-    ctx.start(clock);
-    let start_block = indexer.counter.lock().finalized;
-    let mut notes = target.play_faults(&ctx);
-    if target.registrar.is_none() {
-        notes.push("the network has no registrar, so all work was covered, that of attackers too".into());
-    }
-    load.play(&ctx);
-    attacks.play();
-    readable.inspect(|readable| flood::play(&ctx, readable, Part { index: 0, of: 1 }));
-    indexer.counter.lock().restart();
-    indexer.attack_counter.lock().restart();
-    // Before the start, and before any block can bring work, but late enough for the pad to be on.
-    tokio::time::sleep_until(clock.instant(0.0) - 3 * POLL).await;
-    let probes = Arc::new(target.probes(scenario.faultless(Role::Operator)));
-    let before = Meters::read(target, &probes).await;
-
-    let progress = Progress::start(ctx.clone(), indexer.clone(), probes.clone());
-    let deadline_ms = now_ms() + ((ctx.deadline_s - ctx.now_s()).max(0.0) * 1e3) as u64;
-    let _ = timeout_at(clock.instant(ctx.deadline_s), drained(&ctx, &indexer, args.flood_helpers > 0)).await;
-    let mut offered = ctx.close(Meters::clients_cpu_s() - before.clients_cpu_s).await;
-    offered.rig_asks += target.rig_asks();
-    let asks = tokio::spawn(asks.stop());
-    let (operations, best_effort, drained_at_s) = {
-        let counter = indexer.counter.lock();
-        let recorded_at_s = counter.last_recorded_at.map_or(0.0, |at| clock.reading_s(at));
-        (counter.operations, counter.best_effort, (counter.backlog() == 0).then_some(recorded_at_s))
-    };
-    attacks.played().await;
-    let samples = progress.stop().await;
-    if scenario.attacks.is_empty() {
-        // A quorum can finish before the slowest operator does, and that one owes its pad too.
-        let finished = until_all(&probes, |reading| reading.backlog == 0, OPERATOR_PATIENCE);
-        let _ = timeout_at(clock.instant(ctx.deadline_s), finished).await;
-    }
-    // In this order, all that is found to be owed has been paid when the meters are read.
-    let for_attackers = census(&indexer, &probes, &mut notes).await;
-    let ended_s = ctx.now_s();
-    let after = Meters::read(target, &probes).await;
-
-    let (can_accept, can_answer) = (scenario.can_accept_at_end(), scenario.quorum_at_end());
-    ctx.recorder.record_at(deadline_ms, Record::Ended { can_accept, can_answer });
-    if scenario.has_quorum_at_end(Role::Ledger) {
-        for (worker, run) in indexer.model.lock().unpaid() {
-            ctx.recorder.record(miscounted(format!("worker {worker} was never paid in run {run}")));
+impl Lead<'_> {
+    /// Plays `measured`'s scenario, and saves it with all that is found.
+    pub async fn measure(&self, target: &mut Target, mut measured: Measurements) -> Result<()> {
+        let scenario = measured.scenario.clone();
+        let population = block_in_place(|| Population::new(scenario.clone(), &target.funder, self.shard));
+        let ctx = LoadContext::connect(population, target.network.clone(), self.recorder.clone()).await?;
+        let (indexer, prepared, attacks) = self.set_up(target, &ctx).await?;
+        measured.setup_s = self.began.elapsed().as_secs_f64();
+        measured.other_shards = target.other_shards().iter().map(|shard| shard.writer.clone()).collect();
+        measured.plays_faults = target.is_ours();
+        if target.registrar.is_none() {
+            measured
+                .notes
+                .push("the network has no registrar, so all work was covered, that of attackers too".into());
         }
+
+        let asks = AskMeter::start(target.key_nodes()).await;
+        let clock = self.start.clock(&indexer, scenario.ledger.block_ms).await?;
+        eprintln!("the clock starts at Unix time {:.3}", clock.start_unix_s());
+        ctx.start(clock);
+        measured.notes.extend(target.play_faults(&ctx)?);
+        let generator = prepared.play(&ctx, self.sampler, self.history, LEAD);
+        attacks.play();
+        if !attacks.is_empty() {
+            self.sampler.attackers();
+        }
+        indexer.counter.lock().restart();
+        indexer.attack_counter.lock().restart();
+        // Before the start, and before any block can bring work, but late enough for the pad to be on.
+        tokio::time::sleep_until(clock.instant(0.0) - 3 * POLL).await;
+        let probes = target.probes(scenario.faultless(Role::Operator));
+        let before = read_all(&probes).await;
+        // With this much, a report can be made of a run that is still going, or whose lead is lost.
+        measured.start_unix_s = clock.start_unix_s();
+        measured.save(self.history)?;
+        let deadline_ms = now_ms() + ((ctx.deadline_s - ctx.now_s()).max(0.0) * 1e3) as u64;
+        let (can_accept, can_answer) = (scenario.can_accept_at_end(), scenario.quorum_at_end());
+        ctx.recorder.record_at(deadline_ms, Record::Ended { can_accept, can_answer });
+
+        let _ = timeout_at(clock.instant(ctx.deadline_s), drained(&ctx, &generator, &indexer, target)).await;
+        measured.offered = generator.close().await;
+        measured.offered.rig_asks += target.rig_asks();
+        let asks = tokio::spawn(asks.stop());
+        {
+            let counter = indexer.counter.lock();
+            let recorded_at_s = counter.last_recorded_at.map_or(0.0, |at| clock.reading_s(at));
+            (measured.operations, measured.best_effort) = (counter.operations, counter.best_effort);
+            measured.drained_at_s = (counter.backlog() == 0).then_some(recorded_at_s);
+        }
+        attacks.played().await;
+        if scenario.attacks.is_empty() {
+            // A quorum can finish before the slowest operator does, and that one owes its pad too.
+            let finished = until_all(&probes, |reading| reading.backlog == 0, OPERATOR_PATIENCE);
+            let _ = timeout_at(clock.instant(ctx.deadline_s), finished).await;
+        }
+        // In this order, all that is found to be owed has been paid when the meters are read.
+        let for_attackers = census(&indexer, &probes, &mut measured.notes).await;
+        measured.ended_s = ctx.now_s();
+        note_work(&mut measured, &probes, [before, read_all(&probes).await], for_attackers);
+        measured.attacked =
+            end_attacks(&attacks, target, &ctx, &indexer, &probes, &mut measured.notes).await?;
+        measured.asks = asks.await?;
+        ctx.end_services();
+        self.complete_history(target, &ctx, measured).await
     }
-    let mut operators = Vec::new();
-    let readings = before.operators.iter().zip(&after.operators);
-    for ((probe, readings), for_attackers) in probes.iter().zip(readings).zip(for_attackers) {
-        let (index, work) =
-            (probe.index, readings.0.zip(*readings.1).and_then(|(start, end)| end.since(&start)));
-        match readings.0.map(|start| start.pad()) {
-            Some(pad) if pad != scenario.pad => notes.push(format!("operator {index} started with {pad:?}")),
-            _ if work.is_none() => notes.push(format!("operator {index} restarted or did not answer")),
+
+    async fn set_up(
+        &self,
+        target: &Target,
+        ctx: &Arc<LoadContext>,
+    ) -> Result<(Arc<ChainIndexer>, Prepared, Attacks)> {
+        let scenario = &ctx.population.scenario;
+        let say = |what: &str| eprintln!("{what} ({:.0} s)", self.began.elapsed().as_secs_f64());
+        say(&format!("setting up {} firms with {} workers", scenario.firms.count, scenario.firms.workers));
+        let set_up = async {
+            let registrar = target.registrar.as_ref().map(|identity| Registrar::new(ctx, identity));
+            let opening = setup::open(ctx, &ctx.sender(&target.funder), registrar.as_ref()).await?;
+            target.note(Milestone::Opened, &opening)?;
+            say("deploying the firms' contracts, and hiring");
+            let (fixtures, finalizing) = setup::hire(ctx, opening).await?;
+            say("proving bonuses ahead, while the operators accept set-up");
+            let (indexer, prover) = (fixtures.indexer.clone(), fixtures.prover.clone());
+            let (prepared, last_blocks, attacks) = tokio::try_join!(
+                Prepared::new(ctx, fixtures, finalizing),
+                try_join_all(
+                    target.other_shards().iter().map(|shard| shard.reached::<u64>(Milestone::Hired))
+                ),
+                Attacks::prepare(ctx, &indexer, &prover, self.junk_input_bytes)
+            )?;
+            say("all of set-up is final");
+            indexer.accepted_through(last_blocks.into_iter().fold(prepared.last_block, u64::max)).await;
+            if let Some(registrar) = registrar {
+                registrar.cover_the_run().await?;
+            }
+            anyhow::Ok((indexer, prepared, attacks))
+        };
+        let patience = Duration::from_millis(scenario.ledger.block_ms.max(1000)) * SETUP_PATIENCE_BLOCKS
+            + SETUP_PATIENCE_PER_WORKER.mul_f64((scenario.firms.workers + scenario.firms.count) as f64);
+        let ready = timeout(patience, set_up).await.context("set-up was not accepted in time")??;
+
+        if target.is_ours() {
+            // A quorum has accepted set-up, but a straggler must not pay the pad for it on the clock. One with a machine
+            // of half the size may need as long again.
+            let all = target.probes(0..ctx.network.operators.len());
+            until_all(&all, |reading| reading.backlog == 0, OPERATOR_PATIENCE.max(self.began.elapsed()))
+                .await
+                .context("an operator did not finish set-up")?;
+            target.pad_on(scenario.pad).await?;
+            let costs = |pad: Pad| [pad.add_ms, pad.mul_ms, pad.input_ms];
+            let is_padded = |reading: &Reading| costs(reading.pad()) == costs(scenario.pad);
+            until_all(&all, is_padded, OPERATOR_PATIENCE)
+                .await
+                .context("an operator did not switch its pad on")?;
+        }
+        say("set-up is accepted");
+        Ok(ready)
+    }
+
+    /// What was measured is saved first, and is reported even if the network is too far gone for the rest.
+    async fn complete_history(
+        &self,
+        target: &mut Target,
+        ctx: &LoadContext,
+        mut measured: Measurements,
+    ) -> Result<()> {
+        measured.notes.iter().for_each(|note| eprintln!("note: {note}"));
+        measured.save(self.history)?;
+        eprintln!("saving the ledger");
+        let (began, others, offered) = (Instant::now(), target.gather().await?, &mut measured.offered);
+        offered.errors.extend(others.mishaps);
+        offered.rig_asks += others.rig_asks;
+        offered.delays_s.extend(others.fronts_delay_s.map(|delay_s| ("fronts".into(), delay_s)));
+        match target.finish().await {
+            Ok(mishaps) => offered.errors.extend(mishaps),
+            Err(error) => offered.errors.push(format!("the history is incomplete: {error:#}")),
+        }
+        add_gas(ctx, offered).await;
+        measured.saving_s = began.elapsed().as_secs_f64();
+        measured.save(self.history)
+    }
+}
+
+/// Notes what each operator did between two readings.
+fn note_work(
+    measured: &mut Measurements,
+    probes: &[Probe],
+    [before, after]: [Vec<Option<Reading>>; 2],
+    for_attackers: Vec<Operations>,
+) {
+    for ((Probe { index, .. }, (start, end)), for_attackers) in
+        probes.iter().zip(before.into_iter().zip(after)).zip(for_attackers)
+    {
+        let work = start.zip(end).and_then(|(start, end)| end.since(&start));
+        match start.map(|start| start.pad()) {
+            Some(pad) if pad != measured.scenario.pad => {
+                measured.notes.push(format!("operator {index} started with {pad:?}"))
+            }
+            _ if work.is_none() => {
+                measured.notes.push(format!("operator {index} restarted or did not answer"))
+            }
             _ => {}
         }
-        operators.extend(work.map(|work| OperatorWork { for_attackers, ..work }));
+        measured.operators.extend(work.map(|work| OperatorWork { for_attackers, ..work }));
     }
-    let attacked = end_attacks(&attacks, target, &ctx, &indexer, &probes, &mut notes).await?;
-    ctx.end_services();
-    notes.iter().for_each(|note| eprintln!("note: {note}"));
-    eprintln!("saving the ledger, and checking");
-    // What was measured is reported even if the network is too far gone for the rest.
-    match target.finish().await {
-        Ok(mishaps) => offered.errors.extend(mishaps),
-        Err(error) => offered.errors.push(format!("the history is incomplete: {error:#}")),
-    }
-    let gas = ctx.gas.total(ctx.rpc(), &ctx.network, start_block).await.unwrap_or_else(|error| {
-        offered.errors.push(format!("the gas is unknown: {error:#}"));
-        PaymentGas::default()
-    });
-
-    Ok(Measurements {
-        commit: commit::current(),
-        machines: args.machines,
-        cores: args.cores.unwrap_or_else(|| available_parallelism().map_or(1, usize::from)),
-        setup_s,
-        start_unix_s: clock.start_unix_s(),
-        ended_s,
-        operations,
-        best_effort,
-        drained_at_s,
-        gas,
-        asks: asks.await?,
-        injections: Vec::new(),
-        operators,
-        cpu_s: after.cpu_s_since(&before),
-        samples,
-        offered,
-        attacked,
-        flood_helpers: args.flood_helpers,
-        notes,
-        scenario,
-    })
-}
-
-async fn set_up(
-    args: &BenchArgs,
-    target: &Target,
-    ctx: &Arc<LoadContext>,
-    began: Instant,
-) -> Result<(Arc<ChainIndexer>, Load, Attacks)> {
-    let scenario = &ctx.population.scenario;
-    let say = |what: &str| eprintln!("{what} ({:.0} s)", began.elapsed().as_secs_f64());
-    say(&format!("setting up {} firms with {} workers", scenario.firms.count, scenario.firms.workers));
-    let set_up = async {
-        let registrar = target.registrar.as_ref().map(|identity| Registrar::new(ctx, identity));
-        let (fixtures, finalizing) =
-            setup::open(ctx, &ctx.sender(&target.funder), registrar.as_ref(), args.flood_helpers.max(1))
-                .await?;
-        let indexer = fixtures.indexer.clone();
-        say("proving bonuses ahead, while the operators accept set-up");
-        let prover = fixtures.prover.clone();
-        let (accepted, load, attacks) = tokio::join!(
-            finalizing.accepted(&indexer),
-            Load::prepare(ctx, Arc::new(fixtures)),
-            Attacks::prepare(ctx, &indexer, &prover, args.junk_input_bytes)
-        );
-        let attacks = accepted.and(attacks)?;
-        if let Some(registrar) = registrar {
-            registrar.cover_the_run().await?;
-        }
-        anyhow::Ok((indexer, load, attacks))
-    };
-    let patience = Duration::from_millis(scenario.ledger.block_ms.max(1000)) * SETUP_PATIENCE_BLOCKS
-        + SETUP_PATIENCE_PER_WORKER.mul_f64((scenario.firms.workers + scenario.firms.count) as f64);
-    let ready = timeout(patience, set_up).await.context("set-up was not accepted in time")??;
-
-    if target.is_here() {
-        // A quorum has accepted set-up, but a straggler must not pay the pad for it on the clock.
-        let all = target.probes(0..ctx.network.operators.len());
-        until_all(&all, |reading| reading.backlog == 0, OPERATOR_PATIENCE)
-            .await
-            .context("an operator did not finish set-up")?;
-        target.pad_on(scenario.pad).await?;
-        let costs = |pad: Pad| [pad.add_ms, pad.mul_ms, pad.input_ms];
-        let is_padded = |reading: &Reading| costs(reading.pad()) == costs(scenario.pad);
-        until_all(&all, is_padded, OPERATOR_PATIENCE)
-            .await
-            .context("an operator did not switch its pad on")?;
-    }
-    say("set-up is accepted");
-    Ok(ready)
 }
 
 /// Once the operators' figures are read: turns the pad off, and lets the network work off what attackers left.
@@ -241,7 +262,7 @@ async fn end_attacks(
     }
     let scenario = &ctx.population.scenario;
     target.pad_off(scenario.pad)?;
-    if !target.is_here() {
+    if !target.is_ours() {
         eprintln!("measured: waiting for the pad to be turned off");
         if until_all(probes, Reading::is_unpadded, PAD_OFF_PATIENCE).await.is_err() {
             notes.push("not every operator was seen to turn its pad off".into());
@@ -273,20 +294,16 @@ async fn until_all(probes: &[Probe], holds: impl Fn(&Reading) -> bool, patience:
 }
 
 /// Returns once every fault has been played, all load has its answers, and every operation is recorded.
-async fn drained(ctx: &LoadContext, indexer: &ChainIndexer, has_helpers: bool) {
+async fn drained(ctx: &LoadContext, generator: &LoadGenerator, indexer: &ChainIndexer, target: &Target) {
     let scenario = &ctx.population.scenario;
     let faults = scenario.faults.iter().map(|fault| fault.until_s().unwrap_or(fault.at_s));
     let reorgs = scenario.reorg_schedule().into_iter().map(|reorg| reorg.at_s);
     let last_change_s = faults.chain(reorgs).filter(|&at_s| at_s < ctx.deadline_s).fold(0.0, f64::max);
     // A node that comes back gets a moment in which to show that it cannot.
     ctx.clock().until((last_change_s + 2.0).max(scenario.last_due_s())).await;
-    loop {
-        if ctx.is_load_over() {
-            let counter = indexer.counter.lock();
-            if counter.is_drained() && !(has_helpers && counter.has_open_requests()) {
-                return;
-            }
-        }
+    generator.answered().await;
+    indexer.finalized_through(target.played_elsewhere().await).await;
+    while !indexer.counter.lock().is_drained() {
         sleep(POLL).await;
     }
 }

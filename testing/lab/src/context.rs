@@ -39,7 +39,7 @@ pub struct LoadContext {
     pub waits: Waits,
     pub plaintexts: Plaintexts,
     pub gas: GasMeter,
-    /// Only a network on this machine has a gateway to run it as.
+    /// Only the lead of a network that the benchmark has started runs it, since that takes a gateway's key.
     pub probe: DirectProbe,
     /// What the flood's strangers have asked of key nodes.
     pub asks: RigAsks,
@@ -135,12 +135,21 @@ impl LoadContext {
 
     async fn supervise(self: Arc<Self>, end: CancellationToken, task: impl Future<Output = Result<()>>) {
         if let Some(Err(error)) = end.run_until_cancelled(task).await {
-            let mut errors = self.errors.lock();
-            if errors.len() < ERRORS_KEPT {
-                tracing::error!("{error:#}");
-                errors.push(format!("{error:#}"));
-            }
+            self.note_error(&error);
         }
+    }
+
+    /// Makes the run fail, once it has ended.
+    pub fn note_error(&self, error: &anyhow::Error) {
+        let mut errors = self.errors.lock();
+        if errors.len() < ERRORS_KEPT {
+            tracing::error!("{error:#}");
+            errors.push(format!("{error:#}"));
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.load_ended.is_cancelled()
     }
 
     pub fn is_load_over(&self) -> bool {
@@ -153,7 +162,6 @@ impl LoadContext {
         self.load.close();
         self.load.wait().await;
         Offered {
-            waits: self.waits.all(),
             plaintexts: self.plaintexts.counts(),
             cpu_s,
             peak_rss_mb: Usage::own().peak_rss_mb,
@@ -161,6 +169,7 @@ impl LoadContext {
             delays_s: self.delays.percentiles(),
             rig_asks: self.asks.count(),
             errors: self.errors.lock().clone(),
+            ..Offered::default()
         }
     }
 

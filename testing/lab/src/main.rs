@@ -1,9 +1,10 @@
 //! The payday benchmark. `scenarios/README.md` says what it measures, and `docs/benchmark.md` how.
 //!
-//! [`bench`] starts a [`target`], has [`setup`] hire the [`population`] and give out [`quotas`], and plays the
-//! [`load`] in a [`context`]. Each [`attack`] runs beside it.
-//! The [`indexer`] reads the ledger meanwhile, and keeps the [`model`]. What is [`measure`]d is saved with
-//! the history, from which the [`report`] is made.
+//! The [`population`] is shared out among one or more load [`generator`]s. Each has [`setup`] hire its firms' staff, and
+//! plays its part of the [`load`]. Its [`indexer`] reads the ledger meanwhile, and keeps the reference [`model`].
+//! The first is the lead, in [`bench`]. It also gives out [`quotas`], runs each [`attack`], and measures the [`target`].
+//! What is [`measure`]d is saved with the history, from which the [`report`] is made.
+//! A [`spread`] run has many machines, which see each other's [`records`].
 
 mod apps;
 mod args;
@@ -12,7 +13,8 @@ mod bench;
 mod clock;
 mod commit;
 mod context;
-mod flood_helper;
+mod costs;
+mod generator;
 mod indexer;
 mod load;
 mod measure;
@@ -22,9 +24,11 @@ mod population;
 mod progress;
 mod prover;
 mod quotas;
+mod records;
 mod report;
 mod setup;
 mod soak;
+mod spread;
 mod start;
 mod target;
 
@@ -36,7 +40,7 @@ use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 use veilpay_node::process;
 
-use crate::args::{BenchArgs, Command};
+use crate::args::{BenchArgs, CheckArgs, Command};
 use crate::report::Outcome;
 
 #[global_allocator]
@@ -60,18 +64,15 @@ async fn main() -> ExitCode {
 async fn run(command: Command) -> Result<Outcome> {
     match command {
         Command::Bench(args) => bench(&args).await,
+        Command::Check(CheckArgs { history, report: Some(file), figures_only: true }) => {
+            print!("{}", report::write_unchecked(&history, &file)?);
+            Ok(Outcome::Inconclusive)
+        }
         Command::Check(args) => report::conclude(&args.history, args.report.as_deref()),
-        Command::Flood(args) => flood_helper::run(&args).await,
-        Command::Soak(args) => on_signal()?
-            .run_until_cancelled(soak::run(&args))
-            .await
-            .context("interrupted")?
-            .map(|()| Outcome::Passed),
-        Command::Wipe(args) => on_signal()?
-            .run_until_cancelled(soak::wipe::run(&args))
-            .await
-            .context("interrupted")?
-            .map(|()| Outcome::Passed),
+        Command::Spread(command) => spread::run(command, on_signal()?).await,
+        Command::Costs(args) => until_interrupted(costs::run(&args)).await,
+        Command::Soak(args) => until_interrupted(soak::run(&args)).await,
+        Command::Wipe(args) => until_interrupted(soak::wipe::run(&args)).await,
         Command::Front(args) => {
             veilpay_adversary::run_front(args, on_signal()?).await.map(|()| Outcome::Passed)
         }
@@ -84,13 +85,19 @@ async fn bench(args: &BenchArgs) -> Result<Outcome> {
     let history = args.history.as_deref().unwrap_or(scratch.path());
     // Leaving by this way, and not by the signal's default, deletes the nodes' data.
     let interrupted = on_signal()?;
-    let played =
-        interrupted.run_until_cancelled(bench::run(args, scenario, history)).await.context("interrupted")?;
+    let played = interrupted
+        .run_until_cancelled(bench::run(&args.target, scenario, history))
+        .await
+        .context("interrupted")?;
     let outcome = played.and_then(|()| report::conclude(history, Some(&args.report)));
     if args.history.is_none() && !matches!(outcome, Ok(Outcome::Passed)) {
         eprintln!("the history and the nodes' logs are in {}", scratch.keep().display());
     }
     outcome
+}
+
+async fn until_interrupted(work: impl Future<Output = Result<()>>) -> Result<Outcome> {
+    on_signal()?.run_until_cancelled(work).await.context("interrupted")?.map(|()| Outcome::Passed)
 }
 
 fn on_signal() -> Result<CancellationToken> {

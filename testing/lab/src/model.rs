@@ -36,6 +36,17 @@ pub struct Payslip {
     pub bonus_to_date: Handle,
 }
 
+impl Entry {
+    pub fn firm(&self, population: &Population) -> usize {
+        match *self {
+            Self::Paid { worker, .. } | Self::AdvanceSettled { worker, .. } => {
+                population.workers[worker].firm
+            }
+            Self::BatchPaid { firm, .. } => firm,
+        }
+    }
+}
+
 impl Payslip {
     /// The 13 amounts other than the net pay.
     pub fn rest_of_statement(&self) -> Vec<Handle> {
@@ -53,7 +64,7 @@ struct Account {
 
 pub struct ReferenceModel {
     population: Arc<Population>,
-    accounts: Vec<Account>,
+    accounts: HashMap<usize, Box<Account>>,
     treasuries: Vec<i128>,
     totals: HashMap<(usize, usize), Split<i128>>,
     paid: HashSet<(usize, usize)>,
@@ -87,7 +98,7 @@ pub fn miscounted(text: String) -> Record {
 impl ReferenceModel {
     pub fn new(population: Arc<Population>) -> Self {
         Self {
-            accounts: population.workers.iter().map(|_| Account::default()).collect(),
+            accounts: HashMap::new(),
             treasuries: population
                 .firms
                 .iter()
@@ -118,10 +129,11 @@ impl ReferenceModel {
         }
     }
 
-    /// Each worker and run whose payment is not in the model.
+    /// Each worker of this shard's firms, and each run, whose payment is not in the model.
     pub fn unpaid(&self) -> impl Iterator<Item = (usize, usize)> {
         let runs = self.population.scenario.pay.runs;
-        let all = (0..self.accounts.len()).flat_map(move |worker| (0..runs).map(move |run| (worker, run)));
+        let staff = self.population.own_firms().flat_map(|firm| self.population.firms[firm].workers.clone());
+        let all = staff.flat_map(move |worker| (0..runs).map(move |run| (worker, run)));
         all.filter(|payment| !self.paid.contains(payment))
     }
 
@@ -129,7 +141,7 @@ impl ReferenceModel {
         if run >= self.population.scenario.pay.runs || !self.paid.insert((worker, run)) {
             return vec![miscounted(format!("worker {worker} was paid once too often, in run {run}"))];
         }
-        let (terms, account) = (&self.population.workers[worker], &mut self.accounts[worker]);
+        let (terms, account) = (&self.population.workers[worker], self.accounts.entry(worker).or_default());
         let bonus_cents = self.population.bonus_cents(worker, run);
         let owed_cents = std::mem::take(&mut account.owed_cents);
         let (cents, rates) = (terms.salary_cents + bonus_cents, self.population.firms[terms.firm].rates);
@@ -150,7 +162,7 @@ impl ReferenceModel {
         let Some(cents) = self.draws.remove(&draw) else {
             return Some(miscounted(format!("the advance {draw} of worker {worker} settled once too often")));
         };
-        let account = &mut self.accounts[worker];
+        let account = self.accounts.entry(worker).or_default();
         account.owed_cents += cents;
         account.balance += i128::from(cents) * MICROS_PER_CENT;
         let (owed, limit) = (account.owed_cents, self.population.workers[worker].limit_cents.unwrap_or(0));

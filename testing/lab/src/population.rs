@@ -1,12 +1,9 @@
 //! The people of a scenario, and their amounts. All of it follows from the seed, so that several processes
 //! can play the same people without talking to each other.
 
-use std::{ops::Range, sync::Arc};
+use std::{cmp::Reverse, collections::BinaryHeap, ops::Range, sync::Arc};
 
-use alloy_primitives::{
-    Address, keccak256,
-    map::{AddressMap, AddressSet},
-};
+use alloy_primitives::{Address, keccak256, map::AddressMap};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha12Rng;
 use rayon::prelude::*;
@@ -21,7 +18,31 @@ const SHARE_WITH_BONUS: f64 = 0.3;
 /// In basis points: federal, state, social and retirement.
 pub type Rates = [u16; 4];
 
+/// One of the processes that share the load. Each plays some firms, and an even part of every firm's workers: a large
+/// firm's readers alone would keep several cores busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shard {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Shard {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// The lead also plays whoever belongs to no firm, and measures the network.
+    pub fn is_lead(self) -> bool {
+        self.index == 0
+    }
+
+    /// By Fibonacci hashing, since every fiftieth reader starts cold, and those must be spread too.
+    pub fn plays_reader(self, worker: usize) -> bool {
+        let fraction = (worker as u32).wrapping_mul(0x9e37_79b9);
+        (fraction as usize * self.count) >> 32 == self.index
+    }
+}
+
 pub struct Firm {
+    shard: usize,
     pub employer: Arc<Identity>,
     pub rates: Rates,
     /// Indices into [`Population::workers`].
@@ -31,14 +52,22 @@ pub struct Firm {
 }
 
 pub struct Worker {
-    pub identity: Arc<Identity>,
+    /// Made only in the shards that play this worker or its firm.
+    identity: Option<Arc<Identity>>,
     pub firm: usize,
     pub salary_cents: u64,
     /// Only those who will draw an advance have a limit.
     pub limit_cents: Option<u64>,
 }
 
+impl Worker {
+    pub fn identity(&self) -> &Arc<Identity> {
+        self.identity.as_ref().expect("a shard deals only with its own readers and its own firms' staff")
+    }
+}
+
 pub struct Population {
+    pub shard: Shard,
     pub scenario: Scenario,
     pub firms: Vec<Firm>,
     pub workers: Vec<Worker>,
@@ -46,7 +75,6 @@ pub struct Population {
     pub borrowers: Vec<usize>,
     /// The accounts of each attack.
     pub attackers: Vec<Vec<Arc<Identity>>>,
-    attacker_at: AddressSet,
     worker_at: AddressMap<usize>,
     firm_at: AddressMap<usize>,
     keys: Keys,
@@ -82,10 +110,12 @@ fn draw_salary_cents(rng: &mut impl Rng) -> u64 {
 }
 
 impl Population {
-    pub fn new(scenario: Scenario, funder: &Identity) -> Self {
+    pub fn new(scenario: Scenario, funder: &Identity, shard: Shard) -> Self {
         let keys = Keys(keccak256([funder.reveal().as_bytes(), &scenario.seed_for("keys")].concat()).0);
         let median = scenario.median_firm_size();
         let (mut firms, mut terms) = (Vec::new(), Vec::new());
+        // Firms come largest first, and each goes to the shard with the fewest workers so far.
+        let mut loads: BinaryHeap<_> = (0..shard.count).map(|shard| Reverse((0, shard))).collect();
         for (firm, size) in scenario.firm_sizes().into_iter().enumerate() {
             let mut rng = rng(&scenario, &format!("firm/{firm}"));
             let mut salaries: Vec<u64> = (0..size).map(|_| draw_salary_cents(&mut rng)).collect();
@@ -93,7 +123,10 @@ impl Population {
                 salaries = vec![salaries[0]; size];
             }
             let wages_cents = salaries.iter().sum::<u64>().saturating_mul(scenario.pay.runs as u64);
+            let Reverse((load, emptiest)) = loads.pop().expect("there is a shard");
+            loads.push(Reverse((load + size, emptiest)));
             firms.push(Firm {
+                shard: emptiest,
                 employer: keys.identity(&format!("employer/{firm}")),
                 rates: draw_rates(&mut rng),
                 workers: terms.len()..terms.len() + size,
@@ -102,8 +135,9 @@ impl Population {
             });
             terms.extend(salaries.into_iter().map(|salary_cents| (firm, salary_cents)));
         }
-        let hire = |(index, (firm, salary_cents))| Worker {
-            identity: keys.identity(&format!("worker/{index}")),
+        let hire = |(index, (firm, salary_cents)): (usize, (usize, u64))| Worker {
+            identity: (shard.plays_reader(index) || firms[firm].shard == shard.index)
+                .then(|| keys.identity(&format!("worker/{index}"))),
             firm,
             salary_cents,
             limit_cents: None,
@@ -119,7 +153,11 @@ impl Population {
             let net_rate = 10_000 - u64::from(firms[worker.firm].rates.iter().sum::<u16>());
             worker.limit_cents = Some(worker.salary_cents * net_rate.min(5_000) / 10_000);
         }
-        let worker_at = workers.iter().map(|worker| worker.identity.address()).zip(0..).collect();
+        let worker_at = workers
+            .iter()
+            .zip(0..)
+            .filter_map(|(worker, index)| Some((worker.identity.as_ref()?.address(), index)))
+            .collect();
         let firm_at = firms.iter().map(|firm| firm.employer.address()).zip(0..).collect();
         let accounts = |(index, attack): (usize, &Attack)| {
             (0..attack.accounts)
@@ -127,8 +165,7 @@ impl Population {
                 .collect()
         };
         let attackers: Vec<Vec<_>> = scenario.attacks.iter().enumerate().map(accounts).collect();
-        let attacker_at = attackers.iter().flatten().map(|attacker| attacker.address()).collect();
-        Self { scenario, firms, workers, borrowers, attackers, attacker_at, worker_at, firm_at, keys }
+        Self { scenario, firms, workers, borrowers, attackers, shard, worker_at, firm_at, keys }
     }
 
     /// The random choices of one part of the load, apart from all others.
@@ -146,9 +183,23 @@ impl Population {
         self.keys.identity("vandal")
     }
 
-    /// Takes strangers' requests straight to the ledger, for one part of the flood.
-    pub fn courier(&self, part: usize) -> Arc<Identity> {
-        self.keys.identity(&format!("courier/{part}"))
+    /// Takes strangers' requests straight to the ledger, for this shard's part of the flood.
+    pub fn courier(&self) -> Arc<Identity> {
+        self.keys.identity(&format!("courier/{}", self.shard.index))
+    }
+
+    /// Gives a shard's people their gas money. No account sends from two processes.
+    pub fn gas_source(&self, shard: usize) -> Arc<Identity> {
+        self.keys.identity(&format!("gas/{shard}"))
+    }
+
+    /// Whether this shard sends all that the firm's employer and borrowers do, and keeps its books.
+    pub fn plays_firm(&self, firm: usize) -> bool {
+        self.firms[firm].shard == self.shard.index
+    }
+
+    pub fn own_firms(&self) -> impl Iterator<Item = usize> {
+        (0..self.firms.len()).filter(|&firm| self.plays_firm(firm))
     }
 
     pub fn paid_by(&self, pay: &PayTransaction) -> Range<usize> {
@@ -160,13 +211,16 @@ impl Population {
         self.worker_at.get(&account).copied()
     }
 
-    pub fn is_attacker(&self, account: Address) -> bool {
-        self.attacker_at.contains(&account)
-    }
-
-    pub fn worker_or_employer(&self, account: Address) -> Option<&Arc<Identity>> {
-        let worker = self.worker_at(account).map(|worker| &self.workers[worker].identity);
-        worker.or_else(|| self.firm_at.get(&account).map(|&firm| &self.firms[firm].employer))
+    /// The worker or employer with this account, if it reads through this shard.
+    pub fn own_reader(&self, account: Address) -> Option<&Arc<Identity>> {
+        match self.worker_at(account) {
+            Some(worker) => self.shard.plays_reader(worker).then(|| self.workers[worker].identity()),
+            None => self
+                .firm_at
+                .get(&account)
+                .filter(|&&firm| self.plays_firm(firm))
+                .map(|&firm| &self.firms[firm].employer),
+        }
     }
 
     pub fn bonus_cents(&self, worker: usize, run: usize) -> u64 {
@@ -194,7 +248,7 @@ pub(crate) mod tests {
     pub fn storm(change: impl FnOnce(&mut Scenario)) -> Population {
         let mut scenario = include_str!("../../../scenarios/storm.toml").parse().unwrap();
         change(&mut scenario);
-        Population::new(scenario, &Identity::from_secret(&[1; 32]).unwrap())
+        Population::new(scenario, &Identity::from_secret(&[1; 32]).unwrap(), Shard::WHOLE)
     }
 
     fn distinct_salaries(population: &Population) -> usize {
@@ -208,11 +262,35 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn shards_share_the_firms_and_the_cold_readers_evenly_and_leave_out_none() {
+        let whole = storm(|_| ());
+        let funder = Identity::from_secret(&[1; 32]).unwrap();
+        let shards = [0, 1, 2, 3, 4]
+            .map(|index| Population::new(whole.scenario.clone(), &funder, Shard { index, count: 5 }));
+        let staff = shards
+            .each_ref()
+            .map(|it| it.own_firms().map(|firm| it.firms[firm].workers.len()).sum::<usize>());
+        let cold = shards
+            .each_ref()
+            .map(|it| (0..100_000).step_by(50).filter(|&at| it.shard.plays_reader(at)).count());
+        for counts in [staff, cold] {
+            assert!(
+                counts.iter().sum::<usize>() == 2000 && counts.iter().all(|count| count.abs_diff(400) < 20),
+                "{counts:?}"
+            );
+        }
+    }
+
+    #[test]
     fn the_seed_alone_does_not_give_away_a_key() {
         let population = storm(|_| ());
-        let other = Population::new(population.scenario.clone(), &Identity::from_secret(&[2; 32]).unwrap());
+        let other = Population::new(
+            population.scenario.clone(),
+            &Identity::from_secret(&[2; 32]).unwrap(),
+            Shard::WHOLE,
+        );
         assert_eq!(population.workers[7].salary_cents, other.workers[7].salary_cents);
-        assert_eq!(population.worker_at(other.workers[7].identity.address()), None);
-        assert_eq!(population.worker_at(storm(|_| ()).workers[7].identity.address()), Some(7));
+        assert_eq!(population.worker_at(other.workers[7].identity().address()), None);
+        assert_eq!(population.worker_at(storm(|_| ()).workers[7].identity().address()), Some(7));
     }
 }

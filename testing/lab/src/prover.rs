@@ -1,11 +1,17 @@
 //! Encrypts and proves inputs, and tells the history what each one holds.
 
+use std::sync::Arc;
+
 use alloy_primitives::{Address, Bytes};
-use rayon::prelude::*;
+use anyhow::Result;
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tokio::sync::oneshot;
 use veilpay_checker::{Record, Recorder};
 use veilpay_client::{Client, EncryptedInput};
 use veilpay_payroll::contract::AMOUNT_LIMBS;
+
+/// Bonuses are proved minutes ahead, and must not take the cores from those who verify payslips.
+const BULK_NICENESS: i32 = 5;
 
 /// Which contract an input is for, and who will send it there.
 #[derive(Clone, Copy, Debug)]
@@ -18,11 +24,15 @@ pub struct Destination {
 pub struct Prover {
     client: Client,
     recorder: Recorder,
+    bulk: Arc<ThreadPool>,
 }
 
 impl Prover {
-    pub fn new(client: Client, recorder: Recorder) -> Self {
-        Self { client, recorder }
+    pub fn new(client: Client, recorder: Recorder) -> Result<Self> {
+        let bulk = ThreadPoolBuilder::new()
+            .start_handler(|_| veilpay_node::process::give_way(BULK_NICENESS))
+            .build()?;
+        Ok(Self { client, recorder, bulk: Arc::new(bulk) })
     }
 
     /// Takes milliseconds of CPU, so keep it off the runtime's threads.
@@ -35,10 +45,10 @@ impl Prover {
 
     /// Proves amounts on all cores.
     pub async fn amounts(&self, to: Destination, cents: Vec<u64>) -> Vec<EncryptedInput> {
-        self.run(move |prover| {
-            cents.into_par_iter().map(|cents| prover.prove(to, cents, AMOUNT_LIMBS)).collect()
-        })
-        .await
+        let (prover, (done, result)) = (self.clone(), oneshot::channel());
+        let prove = move |cents| prover.prove(to, cents, AMOUNT_LIMBS);
+        self.bulk.spawn_fifo(move || drop(done.send(cents.into_par_iter().map(prove).collect())));
+        result.await.expect("a panic in the pool ends the process")
     }
 
     pub async fn amount(&self, to: Destination, cents: u64) -> EncryptedInput {

@@ -16,8 +16,8 @@ use crate::{context::LoadContext, load, population::Population};
 /// Each sponsor's quota is this many times the work that it will send: the least that the scenarios allow.
 pub const MULTIPLE: u64 = 2;
 const FOR_SETUP: Bucket = Bucket { capacity_ms: u64::MAX, refill_ms_per_s: 0 };
-/// Each waits for its block to be final.
-const GRANTS_AT_ONCE: usize = 4096;
+/// Each waits for its block to be final. The ledger's pool takes 16,384 from one sender.
+const GRANTS_AT_ONCE: usize = 12_288;
 
 /// The pad, as near as the ledger can price it: in whole milliseconds, and never free.
 pub fn prices(pad: &Pad) -> Prices {
@@ -89,7 +89,7 @@ impl Registrar {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::population::tests::storm;
+    use crate::population::{Shard, tests::storm};
 
     #[test]
     fn the_quotas_are_twice_all_the_load_that_computes() {
@@ -107,9 +107,10 @@ mod tests {
     #[test]
     fn only_an_insider_gets_a_quota_and_only_once() {
         let scenario = include_str!("../../../scenarios/hostile-tenants.toml").parse().unwrap();
-        let population = Population::new(scenario, &Identity::from_secret(&[1; 32]).unwrap());
+        let population = Population::new(scenario, &Identity::from_secret(&[1; 32]).unwrap(), Shard::WHOLE);
         let mut quotas = for_the_run(&population);
-        quotas.retain(|&(sponsor, _)| population.is_attacker(sponsor));
+        quotas
+            .retain(|&(sponsor, _)| population.attackers.iter().flatten().any(|it| it.address() == sponsor));
         assert_eq!(quotas, [(population.attackers[2][0].address(), once(100_000))]);
     }
 }

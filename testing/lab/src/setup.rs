@@ -1,22 +1,30 @@
 //! The untimed part: gas money, quotas, one payroll contract for each firm, its treasury and its staff.
+//!
+//! The lead does what all shards share, which is [`open`]. Each shard then [`hire`]s for its own firms.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc};
 
-use alloy_primitives::{U256, uint};
+use alloy_primitives::{B256, U256, uint};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use rand::Rng;
-use tokio::{task::JoinSet, time::sleep};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::Semaphore,
+    task::{JoinSet, block_in_place},
+};
 use veilpay_chain::{SendError, Sender, Tag, Tx};
 use veilpay_localnet::deployment::fund;
 use veilpay_payroll::contract::{self, FUNDING_LIMBS, Hire, MAX_BATCH};
-use veilpay_protocol::{Address, Handle, Identity};
+use veilpay_protocol::{Address, Handle};
 
 use crate::{
     apps::{self, Apps, Workbench},
     context::LoadContext,
-    indexer::{ChainIndexer, OperationCounter},
+    indexer::ChainIndexer,
+    load,
     population::{Firm, Worker},
     prover::{Destination, Prover, bytes_of},
     quotas::Registrar,
@@ -26,18 +34,30 @@ use crate::{
 const STORED_AMOUNTS: usize = 1024;
 /// Firms that hire at once: enough to keep every core proving.
 const AT_ONCE: usize = 64;
-/// Each deployment waits for a block.
-const DEPLOYED_AT_ONCE: usize = 256;
-const POLL: Duration = Duration::from_millis(50);
+/// Each deployment waits for a block. Over all shards, these fill a few.
+const DEPLOYED_AT_ONCE: usize = 1024;
+/// Inputs that are sent and in no block yet, over all shards. They fill two blocks, and an eighth of the ledger's pool.
+const INPUTS_IN_FLIGHT: usize = 65_536;
 /// 10,000 ether, the gas of a whole payday at a gwei.
 const MOST_GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
+
+/// What every shard must know, and the seed does not say.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    from_block: u64,
+    workbench: Address,
+    /// A scenario that is played again on one network needs firms in which nobody is paid yet.
+    salt: B256,
+    /// What each shard has been given for its people's gas.
+    gas_money_wei: U256,
+}
 
 /// All that set-up leaves for the load to use.
 pub struct Fixtures {
     pub apps: Apps,
     pub prover: Prover,
     pub indexer: Arc<ChainIndexer>,
-    /// The workbench's stored amounts.
+    /// The workbench's stored amounts. Only the lead knows these and the next.
     pub amounts: Vec<Handle>,
     /// The first balance of each `[[hot]]` account.
     pub openings: Vec<Handle>,
@@ -47,88 +67,120 @@ pub fn pick_amount(rng: &mut impl Rng) -> u16 {
     rng.gen_range(0..STORED_AMOUNTS as u16)
 }
 
-/// Returns once all of set-up is on its way. It is over when [`Finalizing::accepted`] returns.
-pub async fn open(
-    ctx: &Arc<LoadContext>,
-    funder: &Sender,
-    registrar: Option<&Registrar>,
-    flood_parts: usize,
-) -> Result<(Fixtures, Finalizing)> {
+/// Gives each shard its gas money and every sponsor its quota, and deploys the workbench.
+pub async fn open(ctx: &LoadContext, funder: &Sender, registrar: Option<&Registrar>) -> Result<Opening> {
+    let (population, owner) = (&ctx.population, ctx.population.owner());
     let from_block = ctx.rpc().header(Tag::Latest).await?.number;
-    give_gas(ctx, funder, registrar, flood_parts).await?;
+    let balance_wei = ctx.rpc().balance(funder.address(), Tag::Head).await?;
+    ensure!(!balance_wei.is_zero(), "the funder {} has no money for gas", funder.address());
+    let shards = (0..population.shard.count).map(|shard| population.gas_source(shard).address());
+    let accounts: Vec<_> = shards.chain([owner.address()]).chain(registrar.map(Registrar::address)).collect();
+    let people = population.firms.len() + population.borrowers.len() + population.attackers.concat().len();
+    let gas_money_wei =
+        (balance_wei / U256::from(2 * accounts.len())).min(MOST_GAS_MONEY_WEI * U256::from(2 * people + 8));
+    fund(funder, &accounts, gas_money_wei).await?;
+
     if let Some(registrar) = registrar {
         registrar.cover_setup().await?;
     }
-    let apps = deploy_apps(ctx).await.context("cannot deploy the firms' contracts")?;
+    let deployment =
+        ctx.sender(&owner).send(apps::deploy_workbench(ctx.network.contracts.decryption)).await?;
+    let workbench = owner.address().create(deployment.included().await?.nonce);
+    Ok(Opening { from_block, workbench, salt: rand::random::<[u8; 32]>().into(), gas_money_wei })
+}
 
-    let indexer = Arc::new(ChainIndexer::new(ctx.population.clone(), ctx.network.contracts, &apps));
+/// Returns once all of this shard's set-up is on its way.
+pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures, Finalizing)> {
+    let (population, Opening { from_block, workbench, salt, gas_money_wei }) = (&ctx.population, opening);
+    let deployment =
+        |firm: &Firm| apps::deploy_payroll(&ctx.network.contracts, firm.employer.address(), firm.rates, salt);
+    let payrolls = block_in_place(|| population.firms.par_iter().map(|firm| deployment(firm).0).collect());
+    let apps = Apps { workbench, payrolls };
+    let indexer = Arc::new(ChainIndexer::new(population.clone(), ctx.network.contracts, &apps));
     let (following, of) = (indexer.clone(), ctx.clone());
-    ctx.spawn_service(async move { following.follow(of.rpc().clone(), from_block, &of.recorder).await });
+    ctx.spawn_service(async move { following.follow(&of, from_block).await });
 
-    let prover = Prover::new(ctx.client.clone(), ctx.recorder.clone());
+    give_gas(ctx, gas_money_wei).await?;
+    let deploy = async |index: usize| {
+        let ((address, tx), employer) =
+            (deployment(&population.firms[index]), ctx.sender(&population.firms[index].employer));
+        // First, so that the constructor's operations are covered too.
+        employer.send(ctx.client.quotas().sponsor(address)).await?;
+        employer.send(tx).await?.included().await.map(drop)
+    };
+    let deployed = stream::iter(population.own_firms()).map(deploy);
+    let deployed =
+        deployed.buffer_unordered(DEPLOYED_AT_ONCE.div_ceil(population.shard.count)).try_collect::<()>();
+    deployed.await.context("cannot deploy the firms' contracts")?;
+
+    let prover = Prover::new(ctx.client.clone(), ctx.recorder.clone())?;
     let mut fixtures = Fixtures { apps, prover, indexer, amounts: Vec::new(), openings: Vec::new() };
-    let (finalizing, sponsoring) =
-        (Finalizing::default(), ctx.client.quotas().sponsor(fixtures.apps.workbench));
-    finalizing.send(&ctx.sender(&ctx.population.owner()), sponsoring).await?;
-    stock_workbench(ctx, &mut fixtures, &finalizing).await.context("cannot store the amounts")?;
-    let firms =
-        stream::iter(0..ctx.population.firms.len()).map(|firm| staff(ctx, &fixtures, firm, &finalizing));
+    let finalizing = Finalizing::new((INPUTS_IN_FLIGHT / population.shard.count).max(2 * MAX_BATCH));
+    if population.shard.is_lead() {
+        stock_workbench(ctx, &mut fixtures, &finalizing).await.context("cannot store the amounts")?;
+    }
+    let workbench_users: HashSet<_> = load::firms_at_the_workbench(population).collect();
+    let staff = |firm| staff(ctx, &fixtures, firm, workbench_users.contains(&firm), &finalizing);
+    let firms = stream::iter(population.own_firms()).map(staff);
     firms.buffer_unordered(AT_ONCE).try_collect::<()>().await.context("cannot hire")?;
     Ok((fixtures, finalizing))
 }
 
-/// Set-up's transactions that are not final yet. Each gives the number of its block.
-#[derive(Default)]
-pub struct Finalizing(Mutex<JoinSet<Result<u64, SendError>>>);
+/// Set-up's transactions that are not final yet.
+pub struct Finalizing {
+    /// Each gives the number of its block.
+    transactions: Mutex<JoinSet<Result<u64, SendError>>>,
+    inputs_in_flight: Arc<Semaphore>,
+}
 
 impl Finalizing {
-    async fn send(&self, sender: &Sender, tx: Tx) -> Result<()> {
+    fn new(inputs_in_flight: usize) -> Self {
+        Self { transactions: Mutex::default(), inputs_in_flight: Arc::new(Semaphore::new(inputs_in_flight)) }
+    }
+
+    async fn send(&self, sender: &Sender, tx: Tx, inputs: usize) -> Result<()> {
+        let permit = self.inputs_in_flight.clone().acquire_many_owned(inputs as u32).await?;
         let pending = sender.send(tx).await?;
-        self.0.lock().spawn(async move { Ok(pending.finalized().await?.block.number) });
+        self.transactions.lock().spawn(async move {
+            pending.included().await?;
+            drop(permit);
+            Ok(pending.finalized().await?.block.number)
+        });
         Ok(())
     }
 
-    /// Waits until they all are final, and a checkpoint is recorded for every operation.
-    pub async fn accepted(self, indexer: &ChainIndexer) -> Result<()> {
-        let mut last_block = 0;
-        for block in self.0.into_inner().join_all().await {
-            last_block = last_block.max(block.context("a transaction of set-up failed")?);
-        }
-        let is_accepted =
-            |counter: &OperationCounter| counter.finalized >= last_block && counter.backlog() == 0;
-        while !is_accepted(&indexer.counter.lock()) {
-            sleep(POLL).await;
-        }
-        Ok(())
+    /// Waits until they all are final.
+    pub async fn last_block(self) -> Result<u64> {
+        let blocks = self.transactions.into_inner().join_all().await;
+        let last = blocks.into_iter().try_fold(0, |last, block| block.map(|block| block.max(last)));
+        last.context("a transaction of set-up failed")
     }
 }
 
-/// One account sends one transaction in each round trip, so the funder pays a few, who pay the rest.
-async fn give_gas(
-    ctx: &LoadContext,
-    funder: &Sender,
-    registrar: Option<&Registrar>,
-    flood_parts: usize,
-) -> Result<()> {
-    let population = &ctx.population;
-    let employers = population.firms.iter().map(|firm| firm.employer.clone());
-    let borrowers = population.borrowers.iter().map(|&worker| population.workers[worker].identity.clone());
-    let couriers = (0..flood_parts).map(|part| population.courier(part));
-    let others = [population.owner(), population.bad_sender()]
+/// One account sends one transaction in each round trip, so the shard's source pays a few, who pay the rest.
+async fn give_gas(ctx: &LoadContext, gas_money_wei: U256) -> Result<()> {
+    let (population, shard) = (&ctx.population, ctx.population.shard);
+    let employers = population.own_firms().map(|firm| population.firms[firm].employer.clone());
+    let borrowers = population.borrowers.iter().map(|&worker| &population.workers[worker]);
+    let borrowers =
+        borrowers.filter(|worker| population.plays_firm(worker.firm)).map(|worker| worker.identity().clone());
+    let hostile = population
+        .attackers
+        .concat()
         .into_iter()
-        .chain(population.attackers.iter().flatten().cloned());
-    let all: Vec<_> = employers.chain(borrowers).chain(couriers).chain(others).collect();
+        .chain([population.bad_sender()])
+        .filter(|_| shard.is_lead());
+    let all: Vec<_> = employers.chain(borrowers).chain(hostile).chain([population.courier()]).collect();
 
+    let source = ctx.sender(&population.gas_source(shard.index));
+    // This process's endpoint may be a moment behind the lead's.
+    while ctx.rpc().balance(source.address(), Tag::Head).await? < gas_money_wei {
+        tokio::time::sleep(load::PAUSE).await;
+    }
     let group_size = all.len().isqrt();
-    let balance_wei = ctx.rpc().balance(funder.address(), Tag::Latest).await?;
-    ensure!(!balance_wei.is_zero(), "the funder {} has no money for gas", funder.address());
-    let each_wei = (balance_wei / U256::from(2 * (all.len() + 2 * group_size))).min(MOST_GAS_MONEY_WEI);
-    let heads: Vec<_> = all
-        .chunks(group_size)
-        .map(|group| group[0].address())
-        .chain(registrar.map(Registrar::address))
-        .collect();
-    fund(funder, &heads, each_wei * U256::from(group_size)).await?;
+    let each_wei = gas_money_wei / U256::from(all.len() + 2 * group_size);
+    let heads: Vec<_> = all.chunks(group_size).map(|group| group[0].address()).collect();
+    fund(&source, &heads, each_wei * U256::from(group_size)).await?;
     let pass_on = all.chunks(group_size).map(async |group| {
         let rest: Vec<_> = group[1..].iter().map(|member| member.address()).collect();
         fund(&ctx.sender(&group[0]), &rest, each_wei).await
@@ -136,36 +188,13 @@ async fn give_gas(
     try_join_all(pass_on).await.map(drop)
 }
 
-async fn deploy_apps(ctx: &LoadContext) -> Result<Apps> {
-    let decryption = ctx.network.contracts.decryption;
-    let deploy = async |by: &Arc<Identity>, tx| -> Result<Address> {
-        Ok(by.address().create(ctx.sender(by).send(tx).await?.included().await?.nonce))
-    };
-    let (owner, quotas) = (ctx.population.owner(), ctx.client.quotas());
-    // A scenario that is played again on one network needs firms in which nobody is paid yet.
-    let salt = rand::random::<[u8; 32]>().into();
-    let payroll = async |firm: &Firm| -> Result<Address> {
-        let (contracts, employer) = (&ctx.network.contracts, firm.employer.address());
-        let (address, tx) = apps::deploy_payroll(contracts, employer, firm.rates, salt);
-        let employer = ctx.sender(&firm.employer);
-        // First, so that the constructor's operations are covered too.
-        employer.send(quotas.sponsor(address)).await?;
-        employer.send(tx).await?.included().await?;
-        Ok(address)
-    };
-    let payrolls = stream::iter(&ctx.population.firms).map(payroll).buffered(DEPLOYED_AT_ONCE).try_collect();
-    let (workbench, payrolls) =
-        tokio::try_join!(deploy(&owner, apps::deploy_workbench(decryption)), payrolls)?;
-    Ok(Apps { workbench, payrolls })
-}
-
 async fn stock_workbench(ctx: &LoadContext, fixtures: &mut Fixtures, finalizing: &Finalizing) -> Result<()> {
-    let scenario = &ctx.population.scenario;
+    let (scenario, owner) = (&ctx.population.scenario, ctx.sender(&ctx.population.owner()));
+    let to = Destination { app: fixtures.apps.workbench, sender: owner.address() };
+    finalizing.send(&owner, ctx.client.quotas().sponsor(to.app), 0).await?;
     if scenario.chains.is_empty() && scenario.hots.is_empty() && scenario.revokes.is_empty() {
         return Ok(());
     }
-    let owner = ctx.sender(&ctx.population.owner());
-    let to = Destination { app: fixtures.apps.workbench, sender: owner.address() };
     let mut rng = ctx.population.rng("amounts");
     let cents = (0..STORED_AMOUNTS + scenario.hots.len()).map(|_| rng.gen_range(0..1_000_000)).collect();
     let mut amounts = fixtures.prover.amounts(to, cents).await;
@@ -173,37 +202,46 @@ async fn stock_workbench(ctx: &LoadContext, fixtures: &mut Fixtures, finalizing:
     fixtures.amounts = amounts.iter().map(|input| input.handle).collect();
     fixtures.openings = openings.iter().map(|input| input.handle).collect();
     for inputs in bytes_of(amounts).chunks(MAX_BATCH) {
-        finalizing.send(&owner, Tx::call(to.app, &Workbench::storeCall { inputs: inputs.to_vec() })).await?;
+        let tx = Tx::call(to.app, &Workbench::storeCall { inputs: inputs.to_vec() });
+        finalizing.send(&owner, tx, inputs.len()).await?;
     }
     for (balance, account) in bytes_of(openings).into_iter().zip(0..) {
-        finalizing.send(&owner, Tx::call(to.app, &Workbench::openAccountCall { account, balance })).await?;
+        finalizing
+            .send(&owner, Tx::call(to.app, &Workbench::openAccountCall { account, balance }), 1)
+            .await?;
     }
     Ok(())
 }
 
-async fn staff(ctx: &LoadContext, fixtures: &Fixtures, index: usize, finalizing: &Finalizing) -> Result<()> {
+async fn staff(
+    ctx: &LoadContext,
+    fixtures: &Fixtures,
+    index: usize,
+    uses_workbench: bool,
+    finalizing: &Finalizing,
+) -> Result<()> {
     let firm = &ctx.population.firms[index];
     let (employer, funding_cents) = (ctx.sender(&firm.employer), firm.funding_cents);
     let to = Destination { app: fixtures.apps.payrolls[index], sender: employer.address() };
     let funding = fixtures.prover.run(move |prover| prover.prove(to, funding_cents, FUNDING_LIMBS)).await;
-    finalizing.send(&employer, ctx.client.quotas().sponsor(fixtures.apps.workbench)).await?;
-    finalizing.send(&employer, contract::fund(to.app, funding.handle.0, funding.bytes)).await?;
+    if uses_workbench {
+        finalizing.send(&employer, ctx.client.quotas().sponsor(fixtures.apps.workbench), 0).await?;
+    }
+    finalizing.send(&employer, contract::fund(to.app, funding.handle.0, funding.bytes), 1).await?;
 
     let net_rate = 10_000 - firm.rates.iter().sum::<u16>();
     for workers in ctx.population.workers[firm.workers.clone()].chunks(MAX_BATCH) {
-        let salaries =
-            fixtures.prover.amounts(to, workers.iter().map(|worker| worker.salary_cents).collect());
-        let limits =
-            fixtures.prover.amounts(to, workers.iter().filter_map(|worker| worker.limit_cents).collect());
-        let (salaries, limits) = tokio::join!(salaries, limits);
-        let mut limits = bytes_of(limits).into_iter();
+        let limits = workers.iter().filter_map(|worker| worker.limit_cents);
+        let cents: Vec<_> = workers.iter().map(|worker| worker.salary_cents).chain(limits).collect();
+        let (inputs, mut salaries) = (cents.len(), bytes_of(fixtures.prover.amounts(to, cents).await));
+        let mut limits = salaries.split_off(workers.len()).into_iter();
         let hire = |(worker, salary): (&Worker, _)| Hire {
-            worker: worker.identity.address(),
+            worker: worker.identity().address(),
             salary,
             limit: worker.limit_cents.and_then(|_| limits.next()).unwrap_or_default(),
         };
-        let hires = workers.iter().zip(bytes_of(salaries)).map(hire).collect();
-        finalizing.send(&employer, contract::hire(to.app, net_rate, hires)).await?;
+        let hires = workers.iter().zip(salaries).map(hire).collect();
+        finalizing.send(&employer, contract::hire(to.app, net_rate, hires), inputs).await?;
     }
     Ok(())
 }

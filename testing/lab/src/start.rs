@@ -14,11 +14,11 @@ const POLL: Duration = Duration::from_millis(50);
 /// Time for the operators' figures to be read before anything is due.
 const LEAST_LEAD_S: f64 = 0.5;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct StartArgs {
-    // Off by default. Gain: with this or `lead_s`, several machines start their load and faults at one
-    // moment. Not measured. Why off: on one machine there is nobody to wait for. Turn on: with flood helpers,
-    // or faults from outside. No journal entry covers it.
+    // Off by default. Gain: with this or `lead_s`, the load and faults from outside start at one
+    // moment. Not measured. Why off: on one machine there is nobody to wait for. Turn on: with faults
+    // from outside. No journal entry covers it.
     /// After set-up, wait for this file. If it holds a Unix time, the clock starts then
     #[arg(long, value_name = "FILE")]
     pub start_file: Option<PathBuf>,

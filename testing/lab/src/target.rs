@@ -1,64 +1,117 @@
-//! Where the network runs: on this machine behind fronts, or wherever someone else started it.
+//! The network under test, as the lead sees it: on this machine, spread over many, or started by someone else.
 
-use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use veilpay_adversary::{Injected, InjectionLog, Testbed, Witness};
+use tokio::time::timeout;
+use veilpay_adversary::{Injected, InjectionLog, Signer, Testbed, Witness, prowl};
 use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{NodeId, Options, Registrar};
-use veilpay_node::{Peer, usage::Usage};
+use veilpay_node::Peer;
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
 
 use crate::{
     context::LoadContext,
-    measure::{Probe, on_runtime},
+    measure::{Offered, Probe, Sampled, Sampler, on_runtime, role_of},
+    records::{Finished, LEAD, Milestone, Records, Remote},
+    spread::{
+        LEDGER_WRITER,
+        plan::{FUNDER, Plan, REGISTRAR, Remotes},
+    },
 };
+
+/// For a machine to complete its records, and for the lead to copy the last of them.
+const FINISH_PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Target {
     pub network: Arc<Network>,
     pub funder: Arc<Identity>,
     /// Only a network that was started elsewhere may have none.
     pub registrar: Option<Arc<Identity>>,
+    /// The key nodes' identities, if they are at hand.
+    key_nodes: Vec<Arc<Identity>>,
+    /// A testbed has its own.
+    witness: Option<Witness>,
     kind: Kind,
 }
 
 enum Kind {
     /// The nodes are dropped before their folder is.
     Here {
-        testbed: Testbed,
+        testbed: Arc<Testbed>,
         _folder: TempDir,
     },
+    /// `bad_gateway` is there if fronts record what key nodes tell it.
+    Spread {
+        records: Records,
+        remotes: Remotes,
+        bad_gateway: Option<Identity>,
+    },
     Elsewhere {
-        witness: Option<Witness>,
         control: Option<Rpc>,
         reorgs: Arc<InjectionLog>,
     },
 }
 
-/// The CPU time so far of each process of the network, by its id.
-pub type CpuTimes = BTreeMap<u32, (Role, f64)>;
-
 impl Target {
     /// Starts all nodes, unpadded until [`Self::pad_on`].
-    pub async fn start(scenario: &Scenario, recorder: Recorder) -> Result<Self> {
+    pub async fn start(scenario: &Scenario, recorder: Recorder, sampler: &Sampler) -> Result<Self> {
         let folder = TempDir::with_prefix("veilpay-bench-")?;
         let registrar = Arc::new(Identity::generate(&mut rand::thread_rng()));
         let options = Options {
-            pad: unpadded(scenario.pad),
+            pad: scenario.pad.free(),
             registrar: Registrar::Account(registrar.address()),
             ..Options::default()
         };
-        let testbed = Testbed::start(folder.path(), options, scenario, recorder).await?;
-        let (network, funder) = (testbed.net().network().clone(), testbed.net().plan().funder().clone());
+        let testbed = Arc::new(Testbed::start(folder.path(), options, scenario, recorder).await?);
+        let plan = testbed.net().plan();
+        sampler.fronts();
+        for node in plan.nodes() {
+            let (id, testbed) = (node.id, Arc::downgrade(&testbed));
+            let (pid, url) = (Box::new(move || testbed.upgrade()?.net().pid(id)), node.direct_url());
+            let sampled =
+                Sampled { pid, data_dir: node.data_dir(), url: (id.role != Role::Ledger).then_some(url) };
+            sampler.process(id.to_string(), role_of(id, scenario), sampled);
+        }
         Ok(Self {
-            network,
-            funder: Arc::new(funder),
+            network: testbed.net().network().clone(),
+            funder: Arc::new(plan.funder().clone()),
             registrar: Some(registrar),
+            key_nodes: plan.nodes_of(Role::Key).map(|node| Arc::new(node.identity.clone())).collect(),
+            witness: None,
             kind: Kind::Here { testbed, _folder: folder },
+        })
+    }
+
+    pub fn spread(
+        plan: &Plan,
+        network: Arc<Network>,
+        records: Records,
+        remotes: Remotes,
+        recorder: Recorder,
+    ) -> Result<Self> {
+        let identities =
+            |role| plan.nodes(role).map(|node| plan.identity(&node.name())).collect::<Result<Vec<_>>>();
+        let bad_gateway = identities(Role::Gateway)?.pop().filter(|_| plan.records_all);
+        Ok(Self {
+            witness: Some(Witness::start(
+                network.clone(),
+                Rpc::new(plan.replica_urls().join(","))?,
+                recorder,
+            )),
+            network,
+            funder: Arc::new(plan.identity(FUNDER)?),
+            registrar: Some(Arc::new(plan.identity(REGISTRAR)?)),
+            key_nodes: identities(Role::Key)?.into_iter().map(Arc::new).collect(),
+            kind: Kind::Spread { records, remotes, bad_gateway },
         })
     }
 
@@ -74,25 +127,49 @@ impl Target {
             "--registrar must be the key of the network's registrar, and given only if it has one"
         );
         let network = Arc::new(network);
-        let witness = Some(Witness::start(network.clone(), Rpc::new(&network.ledger)?, recorder));
-        let control = control.map(Rpc::new).transpose()?;
         Ok(Self {
+            witness: Some(Witness::start(network.clone(), Rpc::new(&network.ledger)?, recorder)),
             network,
             funder: Arc::new(funder),
             registrar: registrar.map(Arc::new),
-            kind: Kind::Elsewhere { witness, control, reorgs: Arc::default() },
+            key_nodes: Vec::new(),
+            kind: Kind::Elsewhere { control: control.map(Rpc::new).transpose()?, reorgs: Arc::default() },
         })
     }
 
     fn testbed(&self) -> Option<&Testbed> {
         match &self.kind {
             Kind::Here { testbed, .. } => Some(testbed),
-            Kind::Elsewhere { .. } => None,
+            _ => None,
         }
     }
 
-    pub fn is_here(&self) -> bool {
-        self.testbed().is_some()
+    /// Whether the benchmark has started the nodes, and so switches their pad.
+    pub fn is_ours(&self) -> bool {
+        !matches!(self.kind, Kind::Elsewhere { .. })
+    }
+
+    pub fn other_shards(&self) -> &[Arc<Remote>] {
+        match &self.kind {
+            Kind::Spread { remotes, .. } => remotes.other_shards(),
+            _ => &[],
+        }
+    }
+
+    /// Lets the other machines see how far the lead has come, if there are any.
+    pub fn note(&self, milestone: Milestone, value: &impl serde::Serialize) -> Result<()> {
+        match &self.kind {
+            Kind::Spread { records, .. } => records.note(milestone, value),
+            _ => Ok(()),
+        }
+    }
+
+    /// Waits until every other shard has played its load or is lost, and gives the last block that they sent to.
+    pub async fn played_elsewhere(&self) -> u64 {
+        let played =
+            join_all(self.other_shards().iter().map(|shard| shard.reached::<Offered>(Milestone::Played)))
+                .await;
+        played.iter().flatten().map(|offered| offered.finalized).max().unwrap_or(0)
     }
 
     pub fn probes(&self, operators: impl IntoIterator<Item = usize>) -> Vec<Probe> {
@@ -101,15 +178,10 @@ impl Target {
             let (id, net) = (NodeId::operator(index), self.testbed().map(Testbed::net));
             let peer =
                 Peer::new(net.map_or_else(|| operator.url.clone(), |net| net.plan().node(id).direct_url()));
-            let nodes = net.into_iter().flat_map(|net| net.plan().nodes());
-            let seats = nodes.filter(|node| node.id.role == Role::Key).map(|node| {
-                peer.clone().calling_as(
-                    self.network.clone(),
-                    Arc::new(node.identity.clone()),
-                    operator.address,
-                )
-            });
-            let callers = seats.chain([peer.clone()]).collect();
+            let seat = |key: &Arc<Identity>| {
+                peer.clone().calling_as(self.network.clone(), key.clone(), operator.address)
+            };
+            let callers = self.key_nodes.iter().map(seat).chain([peer.clone()]).collect();
             Some(Probe { index, peer, callers, pid: net.and_then(|net| net.pid(id)) })
         };
         operators.into_iter().filter_map(probe).collect()
@@ -130,27 +202,31 @@ impl Target {
         self.testbed().map_or(0, |testbed| testbed.asks().count())
     }
 
-    pub fn cpu_times(&self) -> CpuTimes {
-        let Some(net) = self.testbed().map(Testbed::net) else { return CpuTimes::new() };
-        let running = net.plan().nodes().filter_map(|node| Some((net.pid(node.id)?, node.id.role)));
-        running.filter_map(|(pid, role)| Some((pid, (role, Usage::of(pid)?.cpu_s)))).collect()
-    }
-
     /// The last step before the clock starts. Elsewhere, whoever runs the operators takes it.
     pub async fn pad_on(&self, pad: Pad) -> Result<()> {
-        let Some(testbed) = self.testbed() else { return Ok(()) };
-        (0..OPERATORS).try_for_each(|operator| testbed.net().set_pad(operator, pad))?;
-        testbed.prepare().await
+        match &self.kind {
+            Kind::Here { testbed, .. } => {
+                (0..OPERATORS).try_for_each(|operator| testbed.net().set_pad(operator, pad))?;
+                testbed.prepare().await
+            }
+            Kind::Spread { records, remotes, .. } => {
+                records.note(Milestone::Accepted, &())?;
+                try_join_all(remotes.all.iter().map(|machine| machine.reached::<()>(Milestone::Armed)))
+                    .await
+                    .map(drop)
+            }
+            Kind::Elsewhere { .. } => Ok(()),
+        }
     }
 
     /// Lets the operators work off what attackers left. Elsewhere, whoever runs them does this too.
     pub fn pad_off(&self, pad: Pad) -> Result<()> {
-        let Some(testbed) = self.testbed() else { return Ok(()) };
-        (0..OPERATORS).try_for_each(|operator| testbed.net().set_pad(operator, unpadded(pad)))
+        let Some(testbed) = self.testbed() else { return self.note(Milestone::Measured, &()) };
+        (0..OPERATORS).try_for_each(|operator| testbed.net().set_pad(operator, pad.free()))
     }
 
-    /// Starts the scenario's faults and reorganizations, and says which of them are not played from here.
-    pub fn play_faults(&self, ctx: &Arc<LoadContext>) -> Vec<String> {
+    /// Starts the scenario's faults and reorganizations, and says which of them are not played.
+    pub fn play_faults(&self, ctx: &Arc<LoadContext>) -> Result<Vec<String>> {
         let scenario = &ctx.population.scenario;
         let mut notes = Vec::new();
         match &self.kind {
@@ -159,7 +235,20 @@ impl Target {
                 testbed.probe(ctx.probe.clone());
                 ctx.time_queue("fronts", on_runtime(testbed.fronts().clone()));
             }
-            Kind::Elsewhere { control, reorgs, .. } => {
+            Kind::Spread { records, bad_gateway, .. } => {
+                records.note(Milestone::Started, &ctx.clock().start_unix_s())?;
+                if let Some(identity) = bad_gateway.clone() {
+                    let (network, rpc, asks) = (self.network.clone(), ctx.rpc(), &ctx.asks);
+                    ctx.spawn_service(prowl(network.clone(), rpc.clone(), asks.clone()).map(Ok));
+                    ctx.spawn_service(
+                        ctx.probe
+                            .clone()
+                            .run(Signer { network, identity }, rpc.clone(), asks.clone())
+                            .map(Ok),
+                    );
+                }
+            }
+            Kind::Elsewhere { control, reorgs } => {
                 match control {
                     Some(control) => ctx.spawn(reorganize(ctx.clone(), control.clone(), reorgs.clone())),
                     None if scenario.reorgs.is_empty() => {}
@@ -171,41 +260,62 @@ impl Target {
                 }
             }
         }
-        notes
+        Ok(notes)
     }
 
-    /// The faults and reorganizations that were inflicted from here.
-    pub fn injections(&self) -> &InjectionLog {
-        match &self.kind {
-            Kind::Here { testbed, .. } => testbed.injections(),
-            Kind::Elsewhere { reorgs, .. } => reorgs,
-        }
+    /// Waits for every machine to complete its records, and copies the last of them.
+    pub async fn gather(&self) -> Result<Finished> {
+        let Kind::Spread { records, remotes, .. } = &self.kind else { return Ok(Finished::default()) };
+        records.note(Milestone::Ended, &())?;
+        let gather = async |machine: &Arc<Remote>| {
+            let whole = async {
+                let finished: Finished = machine.reached(Milestone::Finished).await?;
+                if machine.writer != LEAD {
+                    machine.copy(&records.dir).await?;
+                }
+                anyhow::Ok(finished)
+            };
+            let whole = timeout(FINISH_PATIENCE, whole).await.unwrap_or_else(|late| Err(late.into()));
+            whole.unwrap_or_else(|error| Finished {
+                mishaps: vec![format!("the records of {} are not whole: {error:#}", machine.writer)],
+                ..Finished::default()
+            })
+        };
+        Ok(join_all(remotes.all.iter().map(gather))
+            .await
+            .into_iter()
+            .fold(Finished::default(), Finished::and))
     }
 
-    /// Completes the history, and gives what went wrong with the network that no fault explains.
+    /// Saves the ledger in the history, and gives what went wrong on this machine that no fault explains.
     pub async fn finish(&mut self) -> Result<Vec<String>> {
-        match &mut self.kind {
-            Kind::Here { testbed, .. } => testbed.finish().await,
-            Kind::Elsewhere { witness, .. } => {
-                witness.take().context("the history is finished already")?.finish().await.map(|()| Vec::new())
+        let mut witness = || self.witness.take().context("the history is finished already");
+        match &self.kind {
+            Kind::Here { testbed, .. } => return testbed.finish().await,
+            Kind::Spread { records, .. } => {
+                witness()?.finish_into(Recorder::create(&records.dir, LEDGER_WRITER)?).await?
             }
+            Kind::Elsewhere { .. } => witness()?.finish().await?,
         }
+        Ok(Vec::new())
     }
 
-    /// Kills the nodes and deletes their data, all but their logs.
-    pub fn close(self, logs: &Path) -> Result<()> {
-        let Some(net) = self.testbed().map(Testbed::net) else { return Ok(()) };
-        fs::create_dir_all(logs)?;
+    /// Notes what was inflicted from here. Then kills this machine's nodes and deletes their data, all but their logs.
+    pub fn close(self, history: &Path) -> Result<()> {
+        let testbed = match &self.kind {
+            Kind::Here { testbed, .. } => testbed,
+            Kind::Elsewhere { reorgs, .. } => return reorgs.save(history, LEAD),
+            Kind::Spread { .. } => return Ok(()),
+        };
+        testbed.injections().save(history, LEAD)?;
+        let (net, logs) = (testbed.net(), history.join("logs"));
+        fs::create_dir_all(&logs)?;
         for node in net.plan().nodes() {
             net.kill(node.id);
             fs::copy(node.log_file(), logs.join(format!("{}-{}.log", node.id.role.name(), node.id.index)))?;
         }
         Ok(())
     }
-}
-
-fn unpadded(pad: Pad) -> Pad {
-    Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..pad }
 }
 
 async fn reorganize(ctx: Arc<LoadContext>, control: Rpc, done: Arc<InjectionLog>) -> Result<()> {

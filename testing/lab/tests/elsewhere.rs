@@ -42,7 +42,7 @@ async fn ready(dir: &Path, args: &str) -> Child {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_run_and_its_flood_helpers_merge_into_one_clean_report() {
+async fn a_run_that_starts_at_a_given_time_leaves_a_history_that_gives_a_clean_report() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
     let options = Options { ledger: Ledger::Bundled { nodes: 1, control: true }, ..Options::small() };
@@ -51,21 +51,13 @@ async fn a_run_and_its_flood_helpers_merge_into_one_clean_report() {
     fs::write(dir.join("scenario.toml"), SCENARIO).unwrap();
 
     let control = net.plan().control_url().unwrap();
-    let args = format!("bench --report early.json --history history --flood-helpers 2 --control {control}");
+    let args = format!("bench --report early.json --history history --control {control}");
     let mut bench = ready(dir, &args).await;
-    let helper = async |part| ready(dir, &format!("flood --part {part} --of 2 --history helpers")).await;
-    let helpers = [helper(0).await, helper(1).await];
     let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
     fs::write(dir.join("go.new"), start_unix_s.to_string()).unwrap();
     fs::rename(dir.join("go.new"), dir.join("go")).unwrap();
 
-    for mut helper in helpers {
-        assert!(helper.wait().await.unwrap().success());
-    }
-    assert_eq!(bench.wait().await.unwrap().code(), Some(1), "without its helpers' records it is incomplete");
-    for file in fs::read_dir(dir.join("helpers")).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), dir.join("history").join(file.file_name())).unwrap();
-    }
+    assert!(bench.wait().await.unwrap().success());
     assert!(lab(dir, "check history --report merged.json").status().await.unwrap().success());
 
     let report: Value = serde_json::from_slice(&fs::read(dir.join("merged.json")).unwrap()).unwrap();
@@ -77,7 +69,7 @@ async fn a_run_and_its_flood_helpers_merge_into_one_clean_report() {
     let faults = report["faults"].as_array().unwrap();
     assert!(faults.len() == 1 && faults[0]["fate"] == "drop" && faults[0]["at_s"].as_f64() >= Some(2.0));
     let measured: Value = serde_json::from_slice(&fs::read(dir.join("history/bench.json")).unwrap()).unwrap();
-    let gas = |part: &str| measured["gas"][part].as_f64().unwrap();
+    let gas = |part: &str| measured["offered"]["gas"][part].as_f64().unwrap();
     assert_eq!(gas("payments"), 14.0);
     assert_eq!(gas("requests"), 0.0, "payslips and statements skip the ledger");
     assert!(gas("pay_transactions") > 14.0 * 200_000.0, "a payment alone takes more");

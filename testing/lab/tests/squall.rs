@@ -31,10 +31,11 @@ fn a_short_storm_breaks_no_promise() {
     assert_eq!(report["faults"].as_array().unwrap().len(), faults + planned.reorg_schedule().len());
 
     // A first draw is not due in a block before its cover is proved. So when an advance is due, only a deposit is too.
-    let measured: Value = serde_json::from_slice(&fs::read(history.join("bench.json")).unwrap()).unwrap();
+    let waits = fs::read_to_string(history.join("bench.waits.jsonl")).unwrap();
+    let waits: Vec<Value> = waits.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(waits.iter().any(|wait| wait["class"] == "credit"));
     let due_times_s = |class: &'static str| {
-        let waits = measured["offered"]["waits"].as_array().unwrap().iter();
-        waits.filter(move |wait| wait["class"] == class).map(|wait| wait["due_s"].as_f64().unwrap())
+        waits.iter().filter(move |wait| wait["class"] == class).map(|wait| wait["due_s"].as_f64().unwrap())
     };
     for due_s in due_times_s("credit").filter(|&due_s| due_s != planned.chains[0].at_s) {
         let count = due_times_s("inclusion").filter(|&it| it == due_s).count();

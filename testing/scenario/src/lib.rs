@@ -6,12 +6,14 @@
 mod attack;
 mod fault;
 mod format;
+mod ideal;
 mod schedule;
 mod validate;
 
 pub use attack::{Attack, AttackKind};
 pub use fault::{Fate, Fault, FaultKind, Reorg, node_count};
 pub use format::{Chain, Credit, Firms, Flood, Ledger, Pay, Replace, Scenario, Stream, Via};
+pub use ideal::IdealWaits;
 pub use schedule::{PayTransaction, firm_sizes};
 pub use validate::ScenarioError;
 pub use veilpay_localnet::{Pad, PadMode, Role};

@@ -58,7 +58,7 @@ impl DirectProbe {
     ///
     /// One stream is shown each sample once, so that the key node holds it for as long as it likes. The other five
     /// take turns at repeating all the samples.
-    pub(crate) async fn run(self, gateway: Signer, ledger: Rpc, asks: RigAsks) {
+    pub async fn run(self, gateway: Signer, ledger: Rpc, asks: RigAsks) {
         let (network, identity) = (gateway.network, Arc::new(gateway.identity));
         let stranger = |node: &KeyNodeInfo| Peer::new(&node.url);
         let seated =

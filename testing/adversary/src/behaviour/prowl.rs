@@ -37,6 +37,7 @@ const REPEATS: usize = 2 * SAMPLES_OF_EACH_KIND;
 const FALSE_VALUE: i128 = 77;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Asks key nodes about requests that are not final, or not allowed. It never returns.
 pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
     let peers: Vec<_> = network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
     let key_nodes = Intruders::start(&peers, &asks, |_, _| {});

@@ -48,12 +48,11 @@ pub struct BlockSummary {
     operations: Vec<(Handle, Cost, Tier)>,
     /// The batches whose checkpoints it records.
     pub recorded: Vec<BatchId>,
-    pub has_requests: bool,
 }
 
 impl BlockSummary {
     pub fn new(number: u64, seen_at: Instant) -> Self {
-        Self { number, seen_at, operations: Vec::new(), recorded: Vec::new(), has_requests: false }
+        Self { number, seen_at, operations: Vec::new(), recorded: Vec::new() }
     }
 
     pub fn push(&mut self, program: &Program) {
@@ -96,6 +95,11 @@ fn short(handle: Handle) -> u64 {
 }
 
 impl OperationCounter {
+    /// With room for so many handles. To grow a table of millions would hold up every reader for a moment.
+    pub fn expecting(handles: usize) -> Self {
+        Self { finalized_handles: HashSet::with_capacity(handles), ..Self::default() }
+    }
+
     /// A counter that also keeps the handles that it counts, for [`Self::listed`].
     pub fn listing() -> Self {
         Self { list: Some(Vec::new()), ..Self::default() }
@@ -161,10 +165,6 @@ impl OperationCounter {
     /// Whether every operation is final and recorded, and no reorganization can undo that.
     pub fn is_drained(&self) -> bool {
         self.unrecorded.is_empty() && self.not_final.iter().all(|summary| summary.operations.is_empty())
-    }
-
-    pub fn has_open_requests(&self) -> bool {
-        self.not_final.iter().any(|summary| summary.has_requests)
     }
 }
 

@@ -1,30 +1,40 @@
-//! Reads the ledger once for the whole run: people see their payments in it, the model follows its final
-//! blocks, and the counter counts its operations.
+//! Reads the ledger once for the whole run. People see their payments in it, the flood learns what it can ask for, and
+//! the reference model follows its final blocks. In the lead, it also counts the operations.
 
 mod counter;
+mod readable;
 mod sightings;
+mod zipf;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, Log, map::AddressMap};
 use alloy_sol_types::SolEvent;
 use anyhow::Result;
-use parking_lot::Mutex;
-use tokio::time::Instant;
-use veilpay_chain::{LogBlock, RawLog, Rpc, Start, follow_logs};
-use veilpay_checker::Recorder;
-use veilpay_protocol::{ChainUpdate, Contracts, Event, Handle, abi::Executor};
+use parking_lot::{Mutex, RwLock};
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep},
+};
+use veilpay_chain::{LogBlock, RawLog, Start, follow_logs};
+use veilpay_protocol::{BatchId, ChainUpdate, Contracts, Event, Handle, abi::Executor};
 
-use self::{counter::BlockSummary, sightings::Changes};
+use self::{counter::BlockSummary, readable::Readable, sightings::Changes};
 pub use self::{
     counter::{Cost, OperationCounter, Operations},
+    readable::Grant,
     sightings::{Sightings, Subject, Watch},
 };
 use crate::{
     apps::{self, Apps, Workbench},
+    context::LoadContext,
     model::{Entry, NET, ReferenceModel},
     population::Population,
 };
+
+const POLL: Duration = Duration::from_millis(50);
+/// A payment's 27, and a salary.
+const HANDLES_PER_PAYMENT: usize = 28;
 
 pub struct ChainIndexer {
     pub sightings: Sightings,
@@ -32,26 +42,35 @@ pub struct ChainIndexer {
     pub counter: Mutex<OperationCounter>,
     pub attack_counter: Mutex<OperationCounter>,
     pub model: Mutex<ReferenceModel>,
+    pub readable: RwLock<Readable>,
     population: Arc<Population>,
     contracts: Contracts,
     workbench: Address,
     firm_of: AddressMap<usize>,
 }
 
-/// What must be undone if a block is reverted, or entered in the model if it is finalized.
+/// What must be undone if a block is reverted, or taken in if it is finalized.
 #[derive(Default)]
 struct NotFinal {
     changes: Changes,
     entries: Vec<Entry>,
+    grants: Vec<Grant>,
+    recorded: Vec<BatchId>,
 }
 
 impl ChainIndexer {
     pub fn new(population: Arc<Population>, contracts: Contracts, apps: &Apps) -> Self {
+        let payments = if population.shard.is_lead() {
+            population.workers.len() * population.scenario.pay.runs
+        } else {
+            0
+        };
         Self {
             sightings: Sightings::default(),
-            counter: Mutex::default(),
+            counter: Mutex::new(OperationCounter::expecting(payments * HANDLES_PER_PAYMENT)),
             attack_counter: Mutex::new(OperationCounter::listing()),
             model: Mutex::new(ReferenceModel::new(population.clone())),
+            readable: RwLock::default(),
             population,
             contracts,
             workbench: apps.workbench,
@@ -60,78 +79,124 @@ impl ChainIndexer {
     }
 
     /// Ends only if the ledger breaks its word.
-    pub async fn follow(&self, rpc: Rpc, from_block: u64, recorder: &Recorder) -> Result<()> {
-        let is_no_grant = |log: &RawLog<'_>| {
-            let grants = [Executor::Granted::SIGNATURE_HASH, Executor::GrantedForever::SIGNATURE_HASH];
-            !log.topics().first().is_some_and(|topic| grants.contains(topic))
-        };
-        let mut updates = follow_logs(rpc, is_no_grant, Start::At(from_block));
+    pub async fn follow(&self, ctx: &LoadContext, from_block: u64) -> Result<()> {
+        let mut unneeded = Vec::new();
+        if self.population.scenario.floods.is_empty() {
+            unneeded.extend([Executor::Granted::SIGNATURE_HASH, Executor::GrantedForever::SIGNATURE_HASH]);
+        }
+        if !self.population.shard.is_lead() {
+            unneeded.push(Executor::ProgramRan::SIGNATURE_HASH);
+        }
+        let is_needed =
+            move |log: &RawLog<'_>| !log.topics().first().is_some_and(|topic| unneeded.contains(topic));
+        let mut updates = follow_logs(ctx.rpc().clone(), is_needed, Start::At(from_block));
         let mut not_final = VecDeque::new();
         while let Some(update) = updates.recv().await {
             match update? {
-                ChainUpdate::Commit(block) => not_final.push_back(self.commit(&block)?),
-                ChainUpdate::Revert(_) => {
-                    self.sightings.revert(not_final.pop_back().unwrap_or_default().changes);
-                    self.counter.lock().revert();
-                    self.attack_counter.lock().revert();
+                ChainUpdate::Commit(block) => {
+                    not_final.push_back(block_in_place(|| self.commit(ctx, &block))?)
                 }
-                ChainUpdate::Finalize(_) => {
-                    let NotFinal { changes, entries } = not_final.pop_front().unwrap_or_default();
-                    self.sightings.finalize(changes, Instant::now());
-                    for entry in &entries {
-                        self.model.lock().enter(entry).into_iter().for_each(|record| recorder.record(record));
-                    }
-                    self.counter.lock().finalize();
-                    self.attack_counter.lock().finalize();
-                }
+                ChainUpdate::Revert(_) => self.revert(not_final.pop_back().unwrap_or_default()),
+                ChainUpdate::Finalize(id) => block_in_place(|| {
+                    self.finalize(ctx, id.number, not_final.pop_front().unwrap_or_default())
+                }),
             }
         }
         Ok(())
     }
 
-    fn commit(&self, block: &LogBlock) -> Result<NotFinal> {
-        let mut summary = BlockSummary::new(block.header.number, Instant::now());
-        let mut attack_summary = BlockSummary::new(block.header.number, Instant::now());
-        let mut seen = NotFinal::default();
+    pub async fn finalized_through(&self, block: u64) {
+        while self.counter.lock().finalized < block {
+            sleep(POLL).await;
+        }
+    }
+
+    /// Waits until `block` is final, and a checkpoint is recorded for every honest operation.
+    pub async fn accepted_through(&self, block: u64) {
+        self.finalized_through(block).await;
+        while self.counter.lock().backlog() > 0 {
+            sleep(POLL).await;
+        }
+    }
+
+    fn commit(&self, ctx: &LoadContext, block: &LogBlock) -> Result<NotFinal> {
+        let (number, mut seen) = (block.header.number, NotFinal::default());
+        let [mut honest, mut hostile] = [(); 2].map(|()| BlockSummary::new(number, Instant::now()));
         for log in block.logs.iter().map(|log| &log.log) {
-            let (mut sighting, mut grant) = (None, None);
+            if let Some(&firm) = self.firm_of.get(&log.address) {
+                self.see_payroll(firm, log, &mut seen);
+            } else if log.address == self.workbench
+                && let Some((subject, handles)) = workbench_sighting(log)
+            {
+                self.sightings.see(subject, handles, None, &mut seen.changes);
+            } else if log.address == self.contracts.executor {
+                seen.grants.extend(Grant::all_in(log, number, &self.population).into_iter().flatten());
+            } else if log.address == self.contracts.decryption
+                && let Some(id) = log.topics().get(1)
+            {
+                ctx.gas.seen_on_ledger(id, number);
+            }
             match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
                 Some(Event::Program(program)) => {
                     let is_honest = program.app == self.workbench || self.firm_of.contains_key(&program.app);
-                    if is_honest { &mut summary } else { &mut attack_summary }.push(&program);
+                    if is_honest { &mut honest } else { &mut hostile }.push(&program);
                 }
-                Some(Event::Recorded { batch, .. }) => summary.recorded.push(batch),
+                Some(Event::Recorded { batch, .. }) => seen.recorded.push(batch),
                 Some(Event::Requested(request)) => {
-                    summary.has_requests |= !self.population.is_attacker(request.reader);
-                    sighting = Some((Subject::Request(request.id), request.handles));
+                    self.sightings.see(Subject::Request(request.id), request.handles, None, &mut seen.changes)
                 }
-                Some(_) => {}
-                None if log.address == self.workbench => sighting = workbench_sighting(log),
-                None => {
-                    let firm = self.firm_of.get(&log.address);
-                    let entry = firm.and_then(|&firm| apps::payroll_entry(&self.population, firm, log));
-                    sighting = entry.as_ref().and_then(|entry| self.payroll_sighting(entry));
-                    grant = entry.as_ref().and_then(apps::granted_list);
-                    if let Some(Entry::Paid { worker, run, ref payslip }) = entry {
-                        let statement = Subject::Statement { worker, run };
-                        self.sightings.see(
-                            statement,
-                            payslip.rest_of_statement(),
-                            grant.clone(),
-                            &mut seen.changes,
-                        );
-                    }
-                    seen.entries.extend(entry);
-                }
-            }
-            if let Some((subject, handles)) = sighting {
-                self.sightings.see(subject, handles, grant, &mut seen.changes);
+                _ => {}
             }
         }
-        attack_summary.recorded.clone_from(&summary.recorded);
-        self.attack_counter.lock().commit(attack_summary);
-        self.counter.lock().commit(summary);
+        self.readable.write().commit(&seen.recorded);
+        for (counter, mut summary) in [(&self.attack_counter, hostile), (&self.counter, honest)] {
+            summary.recorded.clone_from(&seen.recorded);
+            counter.lock().commit(summary);
+        }
         Ok(seen)
+    }
+
+    fn revert(&self, block: NotFinal) {
+        self.sightings.revert(block.changes);
+        self.readable.write().revert(&block.recorded);
+        self.counter.lock().revert();
+        self.attack_counter.lock().revert();
+    }
+
+    fn finalize(&self, ctx: &LoadContext, number: u64, block: NotFinal) {
+        self.sightings.finalize(block.changes, Instant::now());
+        for entry in &block.entries {
+            self.model.lock().enter(entry).into_iter().for_each(|record| ctx.recorder.record(record));
+        }
+        self.readable.write().finalize(
+            number,
+            block.grants,
+            &mut self.population.rng(&format!("ranks/{number}")),
+        );
+        self.counter.lock().finalize();
+        self.attack_counter.lock().finalize();
+    }
+
+    fn see_payroll(&self, firm: usize, log: &Log, seen: &mut NotFinal) {
+        let population = &*self.population;
+        let Some(entry) = apps::payroll_entry(population, firm, log) else { return };
+        let grant = apps::granted_list(&entry);
+        if let Entry::Paid { worker, run, ref payslip } = entry
+            && population.shard.plays_reader(worker)
+            && population.opens_payslip(worker, run)
+        {
+            let statement = Subject::Statement { worker, run };
+            [statement, Subject::Payslip { worker, run }]
+                .into_iter()
+                .for_each(|subject| self.sightings.keep(subject));
+            self.sightings.see(statement, payslip.rest_of_statement(), grant.clone(), &mut seen.changes);
+        }
+        if let Some((subject, handles)) = self.payroll_sighting(&entry) {
+            self.sightings.see(subject, handles, grant, &mut seen.changes);
+        }
+        if population.plays_firm(entry.firm(population)) {
+            seen.entries.push(entry);
+        }
     }
 
     fn payroll_sighting(&self, entry: &Entry) -> Option<(Subject, Vec<Handle>)> {

@@ -45,11 +45,15 @@ pub struct Changes(Vec<(Subject, Option<Sighting>)>);
 pub struct Sightings(Arc<Mutex<HashMap<Subject, watch::Sender<Option<Sighting>>>>>);
 
 impl Sightings {
-    /// Watch a subject before sending what causes it, and only once at a time.
+    /// Watch a subject only once at a time, and before sending what causes it, unless it is [kept](Self::keep).
     pub fn watch(&self, subject: Subject) -> Watch {
-        let (sender, receiver) = watch::channel(None);
-        self.0.lock().insert(subject, sender);
+        let receiver = self.0.lock().entry(subject).or_default().subscribe();
         Watch { subject, receiver, sightings: self.clone() }
+    }
+
+    /// Holds a subject for someone who will watch it. What another shard sends can be in a block before this one is ready.
+    pub fn keep(&self, subject: Subject) {
+        self.0.lock().entry(subject).or_default();
     }
 
     pub fn see(

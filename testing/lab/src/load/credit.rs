@@ -59,17 +59,22 @@ pub async fn play(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>) -> Result<()> 
     let population = &ctx.population;
     let borrower = |&index: &usize| {
         let worker = &population.workers[index];
-        Arc::new(Borrower {
-            ctx: ctx.clone(),
-            fixtures: fixtures.clone(),
-            identity: worker.identity.clone(),
-            to: Destination { app: fixtures.apps.payrolls[worker.firm], sender: worker.identity.address() },
-            salary_cents: worker.salary_cents,
-            limit_cents: worker.limit_cents.unwrap_or(0),
-            net_rate: Rate::WHOLE.0 - population.firms[worker.firm].rates.iter().sum::<u16>(),
-            remainders: Default::default(),
-            turn: Mutex::default(),
-            covered_at_s: OnceCell::new(),
+        population.plays_firm(worker.firm).then(|| {
+            Arc::new(Borrower {
+                ctx: ctx.clone(),
+                fixtures: fixtures.clone(),
+                identity: worker.identity().clone(),
+                to: Destination {
+                    app: fixtures.apps.payrolls[worker.firm],
+                    sender: worker.identity().address(),
+                },
+                salary_cents: worker.salary_cents,
+                limit_cents: worker.limit_cents.unwrap_or(0),
+                net_rate: Rate::WHOLE.0 - population.firms[worker.firm].rates.iter().sum::<u16>(),
+                remainders: Default::default(),
+                turn: Mutex::default(),
+                covered_at_s: OnceCell::new(),
+            })
         })
     };
     let borrowers: Vec<_> = population.borrowers.iter().map(borrower).collect();
@@ -84,7 +89,8 @@ pub async fn play(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>) -> Result<()> 
         ctx.until(due_s).await;
         let cheat = if rng.r#gen() { Conduct::OverTheLimit } else { Conduct::Racing };
         let conduct = if rng.gen_bool(cheat_share) { cheat } else { Conduct::Honest };
-        ctx.spawn(borrower.clone().borrow(conduct, rng.r#gen(), due_s));
+        let appetite = rng.r#gen();
+        borrower.iter().for_each(|borrower| ctx.spawn(borrower.clone().borrow(conduct, appetite, due_s)));
     }
     Ok(())
 }

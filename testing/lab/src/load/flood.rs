@@ -1,6 +1,6 @@
 //! Extra decryption requests over all readable handles, from their rightful readers and from strangers.
 //!
-//! The flood needs nothing but the ledger and the population, so other processes can offer parts of it.
+//! Shards take turns, request by request, and each asks for what its own people may read.
 
 use std::sync::Arc;
 
@@ -15,31 +15,21 @@ use veilpay_protocol::{
 };
 use veilpay_scenario::{Role, Via};
 
-pub use super::readable::gather;
-use super::readable::{Grant, Readable};
 use super::reading::Person;
-use crate::{context::LoadContext, measure::Class};
+use crate::{
+    context::LoadContext,
+    indexer::{ChainIndexer, Grant},
+    measure::Class,
+};
 
 const STRANGERS_AT_THE_LEDGER: f64 = 0.1;
 const STRANGERS_AT_THE_KEY_NODES: f64 = 0.1;
 
-/// One of several processes that share the flood, request by request.
-#[derive(Clone, Copy, Debug)]
-pub struct Part {
-    pub index: usize,
-    pub of: usize,
-}
-
-pub fn play(ctx: &Arc<LoadContext>, readable: &Arc<Readable>, part: Part) {
-    for index in 0..ctx.population.scenario.floods.len() {
-        ctx.spawn(offer(ctx.clone(), readable.clone(), index, part));
-    }
-}
-
-async fn offer(ctx: Arc<LoadContext>, readable: Arc<Readable>, index: usize, part: Part) -> Result<()> {
+pub async fn play(ctx: Arc<LoadContext>, indexer: Arc<ChainIndexer>, index: usize) -> Result<()> {
+    let shard = ctx.population.shard;
     let flood = ctx.population.scenario.floods[index];
-    let mut rng = ctx.population.rng(&format!("flood/{index}/{}", part.index));
-    let courier = ctx.population.courier(part.index);
+    let mut rng = ctx.population.rng(&format!("flood/{index}/{}", shard.index));
+    let courier = ctx.population.courier();
     let key_nodes = Arc::new(strangers_streams(&ctx));
     let honest = ctx.population.scenario.faultless(Role::Key).into_iter();
     let honest: Vec<_> = honest.filter(|&node| node < ctx.network.key_nodes.len()).collect();
@@ -50,16 +40,17 @@ async fn offer(ctx: Arc<LoadContext>, readable: Arc<Readable>, index: usize, par
         std::future::pending().await
     });
 
-    for due_s in flood.stream().due_times_s().skip(part.index).step_by(part.of) {
+    for due_s in flood.stream().due_times_s().skip(shard.index).step_by(shard.count) {
         ctx.until(due_s).await;
-        let Some(grant) = readable.pick(flood.zipf, &mut rng) else {
+        let readable = indexer.readable.read();
+        let Some(grant) = readable.pick(flood.zipf, shard, &mut rng) else {
             anyhow::bail!("the flood finds no handle of this scenario")
         };
-        let (of, handle) = (ctx.clone(), grant.handle);
+        let (of, handle) = (ctx.clone(), grant.handle());
         if !rng.gen_bool(flood.forbidden_share) {
             let is_via_ledger = flood.via == Some(Via::Ledger);
             let is_old = !is_via_ledger && readable.was_recorded_before(&grant, ctx.clock().instant(due_s));
-            let reader = ctx.person(&grant.reader).via_ledger(is_via_ledger);
+            let reader = ctx.person(grant.reader()).via_ledger(is_via_ledger);
             ctx.spawn(read(of, reader, grant, due_s, is_old));
             continue;
         }
@@ -73,7 +64,7 @@ async fn offer(ctx: Arc<LoadContext>, readable: Arc<Readable>, index: usize, par
                 honest.choose(&mut rng).copied(),
             ));
         } else if way < STRANGERS_AT_THE_LEDGER + STRANGERS_AT_THE_KEY_NODES {
-            ctx.spawn(go_to_key_nodes(of, grant, readable.finalized(), key_nodes.clone()));
+            ctx.spawn(go_to_key_nodes(of, grant, readable.finalized, key_nodes.clone()));
         } else {
             // The history has the outcome, and the checker judges it.
             ctx.spawn(async move {
@@ -87,7 +78,7 @@ async fn offer(ctx: Arc<LoadContext>, readable: Arc<Readable>, index: usize, par
 
 async fn read(ctx: Arc<LoadContext>, reader: Person, grant: Grant, due_s: f64, is_old: bool) -> Result<()> {
     let old_value = is_old.then(|| ctx.waits.begin(Class::OldValue, due_s));
-    ctx.read(Class::Flood, due_s, &reader, grant.list.as_deref(), || vec![grant.handle]).await;
+    ctx.read(Class::Flood, due_s, &reader, grant.list(), || vec![grant.handle()]).await;
     old_value.into_iter().for_each(|wait| ctx.waits.end(wait, ctx.now_s()));
     Ok(())
 }
@@ -121,11 +112,11 @@ async fn go_to_key_nodes(
     block: u64,
     key_nodes: Arc<Intruders>,
 ) -> Result<()> {
-    let (stranger, handle) = (stranger(), grant.handle);
+    let (stranger, handle) = (stranger(), grant.handle());
     let own = ctx.request(&stranger, &[handle], false);
-    let grants = grant.list.iter().map(|list| list.to_vec()).collect();
+    let grants = grant.list().iter().map(|list| list.to_vec()).collect();
     let showing = Request { grants, ..own.request().request.clone() };
-    let forged = Request { reader: grant.reader.address(), ..showing.clone() };
+    let forged = Request { reader: grant.reader().address(), ..showing.clone() };
     let requests = [showing, forged].map(|request| request.sign(&ctx.network, &stranger));
     requests.iter().for_each(|request| ctx.probe.offer(Flaw::Forbidden, request));
 

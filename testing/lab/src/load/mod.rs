@@ -6,13 +6,11 @@
 mod bad_input;
 mod cold;
 mod credit;
-pub mod flood;
+mod flood;
 mod pay;
-mod readable;
 mod reading;
 mod revoke;
 mod sums;
-mod zipf;
 
 use std::sync::Arc;
 
@@ -20,6 +18,7 @@ use veilpay_client::Work;
 use veilpay_payroll::contract::{ADVANCE_REQUEST, ADVANCE_SETTLEMENT, COVER, PAYMENT};
 use veilpay_scenario::{Scenario, Stream};
 
+pub use self::reading::PAUSE;
 use crate::{context::LoadContext, population::Population, setup::Fixtures};
 
 const INPUT: Work = Work { adds: 0, muls: 0, inputs: 1 };
@@ -48,12 +47,19 @@ pub fn work_of_firms(population: &Population) -> Vec<Work> {
     all
 }
 
+/// The firms that send a chain or a deposit, with repeats.
+pub fn firms_at_the_workbench(population: &Population) -> impl Iterator<Item = usize> {
+    let hots = population.scenario.hots.iter().zip(0..);
+    let deposits = hots.flat_map(|(&hot, account)| sums::deposits(population, account, hot));
+    deposits.map(|deposit| deposit.firm).chain(sums::chains(population).into_iter().map(|chain| chain.firm))
+}
+
 /// What the workbench's owner will be charged for.
 pub fn work_of_owner(scenario: &Scenario) -> Work {
     INPUT * scenario.bad_inputs.iter().map(Stream::count).sum()
 }
 
-/// All the load, with as much as possible made before the clock starts.
+/// All of a shard's load, with as much as possible made before the clock starts.
 pub struct Load {
     fixtures: Arc<Fixtures>,
     runs: pay::ProvedRuns,
@@ -67,17 +73,25 @@ impl Load {
         Self { fixtures, runs, chains }
     }
 
-    /// Starts all but the flood.
     pub fn play(self, ctx: &Arc<LoadContext>) {
         let Self { fixtures, runs, chains } = self;
         let scenario = &ctx.population.scenario;
-        ctx.spawn(pay::play(ctx.clone(), fixtures.clone(), runs));
+        ctx.spawn(pay::play_workers(ctx.clone(), fixtures.clone(), scenario.pay_transactions()));
+        ctx.spawn(pay::play_employers(ctx.clone(), fixtures.clone(), runs));
         ctx.spawn(credit::play(ctx.clone(), fixtures.clone()));
         for chain in chains {
             ctx.spawn(sums::play_chain(ctx.clone(), fixtures.clone(), chain));
         }
         for (&hot, account) in scenario.hots.iter().zip(0..) {
             ctx.spawn(sums::play_deposits(ctx.clone(), fixtures.clone(), account, hot));
+        }
+        for index in 0..scenario.floods.len() {
+            ctx.spawn(flood::play(ctx.clone(), fixtures.indexer.clone(), index));
+        }
+        if !ctx.population.shard.is_lead() {
+            return;
+        }
+        for (&hot, account) in scenario.hots.iter().zip(0..) {
             ctx.spawn(sums::play_reads(ctx.clone(), fixtures.clone(), account, hot));
         }
         for index in 0..scenario.revokes.len() {

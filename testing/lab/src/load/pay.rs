@@ -19,7 +19,7 @@ use crate::{
     setup::Fixtures,
 };
 
-/// Bonuses proved ahead of their time, at 1 KB each. That is five minutes of a full payday.
+/// Bonuses that a shard proves ahead of their time, at 1 KB each. That is five minutes of a whole payday.
 const BONUSES_AHEAD: usize = 65_536;
 
 /// One payslip reader in so many starts cold.
@@ -29,9 +29,10 @@ pub struct ProvedRuns(mpsc::Receiver<(PayTransaction, Tx)>);
 
 /// Returns once the window is full or every bonus is proved. The rest are proved as the window moves.
 pub async fn prove_ahead(ctx: &Arc<LoadContext>, fixtures: &Arc<Fixtures>) -> ProvedRuns {
-    let scenario = &ctx.population.scenario;
-    let all = scenario.pay_transactions();
-    let window = (BONUSES_AHEAD * all.len()).div_ceil((scenario.firms.workers * scenario.pay.runs).max(1));
+    let mut all = ctx.population.scenario.pay_transactions();
+    all.retain(|pay| ctx.population.plays_firm(pay.firm));
+    let bonuses: usize = all.iter().map(|pay| pay.workers.len()).sum();
+    let window = (BONUSES_AHEAD * all.len()).div_ceil(bonuses.max(1));
     let (proved, queue) = mpsc::channel(window.clamp(1, all.len().max(1)));
     let (filled, is_filled) = tokio::sync::oneshot::channel::<()>();
     let (of, fixtures) = (ctx.clone(), fixtures.clone());
@@ -62,35 +63,46 @@ async fn transaction(ctx: &LoadContext, fixtures: &Fixtures, pay: &PayTransactio
     let to = Destination { app: payroll, sender: population.firms[pay.firm].employer.address() };
     let cents = population.paid_by(pay).map(|worker| population.bonus_cents(worker, pay.run)).collect();
     let bonuses = bytes_of(fixtures.prover.amounts(to, cents).await);
-    let workers = population.paid_by(pay).map(|worker| population.workers[worker].identity.address());
+    let workers = population.paid_by(pay).map(|worker| population.workers[worker].identity().address());
     contract::pay(payroll, apps::run_number(pay.run), workers.zip(bonuses)).once()
 }
 
-pub async fn play(
+pub async fn play_employers(
     ctx: Arc<LoadContext>,
     fixtures: Arc<Fixtures>,
     ProvedRuns(mut proved): ProvedRuns,
 ) -> Result<()> {
-    let mut readers = 0;
     while let Some((pay, tx)) = proved.recv().await {
         ctx.until(pay.due_s).await;
-        let (population, sightings, run) = (&ctx.population, &fixtures.indexer.sightings, pay.run);
-        for worker in population.paid_by(&pay).filter(|&worker| population.opens_payslip(worker, run)) {
-            let net = sightings.watch(Subject::Payslip { worker, run });
-            let is_cold = readers % COLD_EVERY == 0;
-            readers += 1;
-            // `veilpay payslip` always asks for the other amounts too.
-            let rest = (is_cold || population.opens_statement(worker, run))
-                .then(|| sightings.watch(Subject::Statement { worker, run }));
-            let payment = Payment { worker, run, is_cold, due_s: pay.due_s, net, rest };
-            ctx.spawn(open(ctx.clone(), fixtures.clone(), payment));
-        }
         if pay.ends_run {
-            let totals = sightings.watch(Subject::Totals { firm: pay.firm, run });
-            let employer = population.firms[pay.firm].employer.clone();
+            let totals = fixtures.indexer.sightings.watch(Subject::Totals { firm: pay.firm, run: pay.run });
+            let employer = ctx.population.firms[pay.firm].employer.clone();
             ctx.spawn(ctx.clone().read_when_seen(Class::FirmTotal, pay.due_s, employer, totals));
         }
         ctx.spawn(land(ctx.clone(), fixtures.clone(), pay, tx));
+    }
+    Ok(())
+}
+
+pub async fn play_workers(
+    ctx: Arc<LoadContext>,
+    fixtures: Arc<Fixtures>,
+    schedule: Vec<PayTransaction>,
+) -> Result<()> {
+    let (population, sightings, mut readers) = (&ctx.population, &fixtures.indexer.sightings, 0..);
+    for pay in schedule {
+        ctx.until(pay.due_s).await;
+        let PayTransaction { due_s, run, .. } = pay;
+        let all = population
+            .paid_by(&pay)
+            .filter(|&worker| population.opens_payslip(worker, run))
+            .zip(&mut readers);
+        for (worker, count) in all.filter(|&(worker, _)| population.shard.plays_reader(worker)) {
+            let [net, rest] = [Subject::Payslip { worker, run }, Subject::Statement { worker, run }]
+                .map(|it| sightings.watch(it));
+            let payment = Payment { worker, run, is_cold: count % COLD_EVERY == 0, due_s, net, rest };
+            ctx.spawn(open(ctx.clone(), fixtures.clone(), payment));
+        }
     }
     Ok(())
 }
@@ -122,8 +134,8 @@ struct Payment {
     is_cold: bool,
     due_s: f64,
     net: Watch,
-    /// The other 13 amounts, if the worker wants them.
-    rest: Option<Watch>,
+    /// The other 13 amounts.
+    rest: Watch,
 }
 
 async fn open(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, payment: Payment) -> Result<()> {
@@ -135,7 +147,7 @@ async fn open(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, payment: Payment) 
     let small_firm = ctx.population.firms[worker.firm].is_small.then(|| begin(Class::SmallFirmPayslip));
     let statement = wants_statement.then(|| begin(Class::Statement));
     let cold = is_cold.then(|| begin(Class::ColdPayslip));
-    let (identity, payroll) = (&worker.identity, fixtures.apps.payrolls[worker.firm]);
+    let (identity, payroll) = (worker.identity(), fixtures.apps.payrolls[worker.firm]);
     let person = match is_cold {
         // Boxed, or every reader's task would be as large as a cold one's.
         true => Box::pin(cold::arrive(&ctx, identity, payroll, apps::run_number(run), &net)).await,
@@ -160,7 +172,9 @@ async fn open(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, payment: Payment) 
         ended_s
     };
     let read_rest = async {
-        ctx.read_seen(&ctx.in_bulk(&person), rest.as_ref()?, |id| ctx.gas.requested(id)).await;
+        // `veilpay payslip` always asks for the other amounts too.
+        let rest = (is_cold || wants_statement).then_some(&rest)?;
+        ctx.read_seen(&ctx.in_bulk(&person), rest, |id| ctx.gas.requested(id)).await;
         Some(ctx.now_s())
     };
     let (net_at_s, rest_at_s) = tokio::join!(read_net, read_rest);

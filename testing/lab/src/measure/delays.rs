@@ -16,7 +16,10 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 pub type Job = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
-pub struct Delays(Arc<Mutex<BTreeMap<&'static str, Vec<f64>>>>);
+pub struct Delays {
+    all_s: Arc<Mutex<BTreeMap<&'static str, Vec<f64>>>>,
+    longest_s: Arc<Mutex<f64>>,
+}
 
 impl Delays {
     /// Puts an empty job in the queue at a steady pace, and notes how long each waits. It never returns.
@@ -24,18 +27,25 @@ impl Delays {
         let mut ticks = interval(SAMPLE_EVERY);
         loop {
             ticks.tick().await;
-            let (delays, since) = (self.0.clone(), Instant::now());
+            let (all_s, longest_s, since) = (self.all_s.clone(), self.longest_s.clone(), Instant::now());
             enqueue(Box::new(move || {
-                delays.lock().entry(queue).or_default().push(since.elapsed().as_secs_f64())
+                let (delay_s, mut longest_s) = (since.elapsed().as_secs_f64(), longest_s.lock());
+                *longest_s = longest_s.max(delay_s);
+                all_s.lock().entry(queue).or_default().push(delay_s);
             }));
         }
+    }
+
+    /// The longest in any queue since the last call.
+    pub fn take_longest_s(&self) -> f64 {
+        std::mem::take(&mut self.longest_s.lock())
     }
 
     pub fn percentiles(&self) -> BTreeMap<String, Percentiles> {
         let of = |(&queue, delays_s): (&&str, &Vec<f64>)| {
             Some((queue.to_owned(), Percentiles::of(delays_s.iter().map(|s| (s * 1e3).round() / 1e3))?))
         };
-        self.0.lock().iter().filter_map(of).collect()
+        self.all_s.lock().iter().filter_map(of).collect()
     }
 }
 

@@ -21,6 +21,12 @@ pub struct PaymentGas {
 }
 
 impl PaymentGas {
+    pub fn add(&mut self, other: Self) {
+        self.payments += other.payments;
+        self.pay_transactions += other.pay_transactions;
+        self.requests += other.requests;
+    }
+
     pub fn per_payment(&self) -> f64 {
         (self.pay_transactions as f64 + self.requests) / self.payments.max(1) as f64
     }
@@ -34,6 +40,9 @@ struct Metered {
     gas: PaymentGas,
     pay_transactions: B256Set,
     requests: B256Set,
+    last_pay_block: u64,
+    /// The first block, on any fork, in which one of the requests was seen.
+    first_request_block: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -54,6 +63,7 @@ impl GasMeter {
     pub fn paid(&self, receipt: &Receipt, payments: usize) {
         let mut metered = self.0.lock();
         metered.pay_transactions.insert(receipt.transaction);
+        metered.last_pay_block = metered.last_pay_block.max(receipt.block.number);
         metered.gas.pay_transactions += receipt.gas_used;
         metered.gas.payments += payments as u64;
     }
@@ -63,10 +73,31 @@ impl GasMeter {
         self.0.lock().requests.insert(id);
     }
 
+    /// Notes that a block has an event about a request, whoever made it.
+    pub fn seen_on_ledger(&self, id: &RequestId, block: u64) {
+        let mut metered = self.0.lock();
+        if metered.requests.contains(id) {
+            metered.first_request_block =
+                Some(metered.first_request_block.map_or(block, |first| first.min(block)));
+        }
+    }
+
+    /// Payslips normally skip the ledger, and then none of its blocks need be searched.
+    pub fn last_block_without_requests(&self) -> u64 {
+        self.0.lock().first_request_block.map_or(u64::MAX, |first| first - 1)
+    }
+
+    pub fn last_pay_block(&self) -> u64 {
+        self.0.lock().last_pay_block
+    }
+
     /// Finds the requests in the final blocks after `start_block`. It reads transactions and not events,
     /// because a request that a second gateway submits again costs gas and emits nothing.
     pub async fn total(&self, rpc: &Rpc, network: &Network, start_block: u64) -> Result<PaymentGas> {
         let metered = std::mem::take(&mut *self.0.lock());
+        if start_block == u64::MAX {
+            return Ok(metered.gas);
+        }
         let (mut header, mut requests) = (rpc.header(Tag::Finalized).await?, 0.0);
         while header.number > start_block {
             requests += metered.request_gas(rpc, network, header.transactions).await?;

@@ -5,21 +5,22 @@ mod asks;
 mod attacks;
 mod delays;
 mod gas;
-mod meters;
+mod json_lines;
 mod operators;
 mod plaintexts;
+mod samples;
 mod waits;
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    io::{BufWriter, Write},
-    path::Path,
+    fs,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use veilpay_adversary::{Injection, InjectionLog};
+use veilpay_node::whole_file;
 use veilpay_scenario::Scenario;
 
 pub use self::{
@@ -27,14 +28,15 @@ pub use self::{
     attacks::{ATTACKER_THREADS, AttackCounts, AttackOutcome, Attacked, Fates},
     delays::{Delays, Job, on_runtime},
     gas::{GasMeter, PaymentGas},
-    meters::Meters,
     operators::{OperatorWork, Probe, Reading, read_all},
     plaintexts::{Plaintexts, busiest_rate_per_s, rates_per_s},
+    samples::{CLIENTS, FAULTY_OPERATOR, Metric, Sample, Sampled, Sampler, Values, clients_cpu_s, role_of},
     waits::{Class, NEVER_S, Percentiles, Wait, Waits},
 };
-use crate::indexer::Operations;
+use crate::{indexer::Operations, records::Milestone};
 
 const MAIN_FILE: &str = "bench.json";
+const WAITS_ENDING: &str = ".waits.jsonl";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Measurements {
@@ -43,6 +45,8 @@ pub struct Measurements {
     pub machines: usize,
     pub cores: usize,
     pub setup_s: f64,
+    /// For gathering the records and saving the ledger, after the run.
+    pub saving_s: f64,
     pub start_unix_s: f64,
     pub ended_s: f64,
     pub operations: Operations,
@@ -50,20 +54,20 @@ pub struct Measurements {
     pub best_effort: Operations,
     /// When the last checkpoint was recorded, unless some never was.
     pub drained_at_s: Option<f64>,
-    pub gas: PaymentGas,
     /// What all key nodes were asked, the rig's own asks included.
     pub asks: u64,
     /// Saved in files of their own, by whoever inflicted them.
     #[serde(skip)]
     pub injections: Vec<Injection>,
     pub operators: Vec<OperatorWork>,
-    /// By role, of the processes on this machine that were running at the end.
-    pub cpu_s: BTreeMap<String, f64>,
+    #[serde(skip)]
     pub samples: Vec<Sample>,
     pub offered: Offered,
     pub attacked: Attacked,
-    /// How many other processes offered the flood.
-    pub flood_helpers: usize,
+    /// Under what names the shards other than the lead write their files.
+    pub other_shards: Vec<String>,
+    /// Whether the benchmark was to inflict the faults itself.
+    pub plays_faults: bool,
     /// What a reader of the figures should know.
     pub notes: Vec<String>,
 }
@@ -71,7 +75,12 @@ pub struct Measurements {
 /// What a process that offers load measures.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Offered {
+    /// Saved in files of their own, as they end.
+    #[serde(skip)]
     pub waits: Vec<Wait>,
+    pub gas: PaymentGas,
+    /// All that it sent is in the blocks up to this one.
+    pub finalized: u64,
     /// For each tenth of a second.
     pub plaintexts: Vec<u32>,
     pub cpu_s: f64,
@@ -85,26 +94,8 @@ pub struct Offered {
     pub errors: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Sample {
-    pub at_s: f64,
-    /// Operations on the ledger that no recorded checkpoint covers.
-    pub unrecorded: usize,
-    /// Operations not computed yet, as a mean over the operators that have no fault.
-    pub operator_backlog: f64,
-}
-
-fn helper_file(part: usize) -> String {
-    format!("flood-{part}.json")
-}
-
-fn save(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || {
-        let mut file = BufWriter::new(File::create(path)?);
-        serde_json::to_writer(&mut file, value)?;
-        file.flush()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+pub fn waits_file(history: &Path, writer: &str) -> PathBuf {
+    history.join(format!("{writer}{WAITS_ENDING}"))
 }
 
 fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
@@ -113,20 +104,53 @@ fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
 }
 
 impl Measurements {
-    pub fn save(&self, history: &Path) -> Result<()> {
-        save(&history.join(MAIN_FILE), self)
+    /// A run of which nothing is known yet.
+    pub fn new(scenario: Scenario) -> Self {
+        Self {
+            scenario,
+            commit: String::new(),
+            machines: 1,
+            cores: 1,
+            setup_s: 0.0,
+            saving_s: 0.0,
+            start_unix_s: 0.0,
+            ended_s: 0.0,
+            operations: Operations::default(),
+            best_effort: Operations::default(),
+            drained_at_s: None,
+            asks: 0,
+            injections: Vec::new(),
+            operators: Vec::new(),
+            samples: Vec::new(),
+            offered: Offered::default(),
+            attacked: Attacked::default(),
+            other_shards: Vec::new(),
+            plays_faults: false,
+            notes: Vec::new(),
+        }
     }
 
-    /// The run's measurements with its helpers' merged in, or `None` if no benchmark made this history.
+    pub fn save(&self, history: &Path) -> Result<()> {
+        let path = history.join(MAIN_FILE);
+        whole_file::replace(&path, whole_file::PUBLIC, &serde_json::to_vec(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// The run's measurements with all machines' merged in, or `None` if no benchmark made this history.
     pub fn load(history: &Path) -> Result<Option<Self>> {
         let Some(mut measured) = load::<Self>(&history.join(MAIN_FILE))? else { return Ok(None) };
         measured.injections = InjectionLog::load(history)?;
-        for file in (0..measured.flood_helpers).map(helper_file) {
-            match load(&history.join(&file))? {
+        measured.samples = json_lines::read_all(history, samples::FILE_ENDING)?;
+        measured.offered.waits = json_lines::read_all(history, WAITS_ENDING)?;
+        if measured.ended_s == 0.0 {
+            measured.offered.errors.push("the lead has not seen the run to its end".into());
+            measured.ended_s =
+                measured.samples.iter().map(|it| it.unix_s - measured.start_unix_s).fold(1.0, f64::max);
+        }
+        for shard in &measured.other_shards {
+            match load(&history.join(Milestone::Played.file_of(shard)))? {
                 Some(part) => measured.offered.merge(part),
-                None => measured.offered.errors.push(format!(
-                    "{file} is missing: copy each flood helper's files into the history, then run `check`"
-                )),
+                None => measured.offered.errors.push(format!("{shard} has not played all of its load")),
             }
         }
         Ok(Some(measured))
@@ -134,12 +158,8 @@ impl Measurements {
 }
 
 impl Offered {
-    pub fn save_as_helper(&self, history: &Path, part: usize) -> Result<()> {
-        save(&history.join(helper_file(part)), self)
-    }
-
     fn merge(&mut self, other: Self) {
-        self.waits.extend(other.waits);
+        self.gas.add(other.gas);
         self.plaintexts.resize(self.plaintexts.len().max(other.plaintexts.len()), 0);
         self.plaintexts.iter_mut().zip(other.plaintexts).for_each(|(sum, count)| *sum += count);
         self.cpu_s += other.cpu_s;

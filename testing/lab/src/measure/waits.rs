@@ -1,7 +1,15 @@
 //! Every wait of a run. A wait is entered when it is due, so one that never ends cannot be forgotten.
 
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::Path,
+};
+
+use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use super::json_lines;
 
 /// What a wait that never ended counts as.
 pub const NEVER_S: f64 = 1e9;
@@ -80,21 +88,35 @@ impl Wait {
 #[must_use]
 pub struct Ticket(usize);
 
+/// Holds a wait only until it is saved.
 #[derive(Default)]
-pub struct Waits(Mutex<Entries>);
+pub struct Waits {
+    entries: Mutex<Entries>,
+    /// Held from taking waits until they are in the file, so that the last save cannot overtake another.
+    saving: Mutex<()>,
+}
 
 #[derive(Default)]
 struct Entries {
-    waits: Vec<Option<Wait>>,
-    open_requests: usize,
+    tickets: usize,
+    open: HashMap<usize, Wait>,
+    open_counts: BTreeMap<Class, usize>,
+    ended: Vec<Wait>,
+}
+
+impl Entries {
+    fn take_all(&mut self) -> Vec<Wait> {
+        self.ended.drain(..).chain(self.open.drain().map(|(_, wait)| wait)).collect()
+    }
 }
 
 impl Waits {
     pub fn begin(&self, class: Class, due_s: f64) -> Ticket {
-        let mut entries = self.0.lock();
-        entries.open_requests += usize::from(class.is_request());
-        entries.waits.push(Some(Wait { class, due_s, ended_s: None }));
-        Ticket(entries.waits.len() - 1)
+        let entries = &mut *self.entries.lock();
+        entries.tickets += 1;
+        *entries.open_counts.entry(class).or_default() += 1;
+        entries.open.insert(entries.tickets, Wait { class, due_s, ended_s: None });
+        Ticket(entries.tickets)
     }
 
     pub fn end(&self, ticket: Ticket, ended_s: f64) {
@@ -111,19 +133,37 @@ impl Waits {
         self.close(ticket, |_| None);
     }
 
+    pub fn open(&self, class: Class) -> usize {
+        self.entries.lock().open_counts.get(&class).copied().unwrap_or(0)
+    }
+
     pub fn open_requests(&self) -> usize {
-        self.0.lock().open_requests
+        self.entries
+            .lock()
+            .open_counts
+            .iter()
+            .filter(|(class, _)| class.is_request())
+            .map(|(_, count)| count)
+            .sum()
     }
 
-    pub fn all(&self) -> Vec<Wait> {
-        self.0.lock().waits.iter().flatten().copied().collect()
+    /// Moves the waits that have ended to the file, and gives them.
+    pub fn save_ended(&self, file: &Path) -> Result<Vec<Wait>> {
+        let (_saving, ended) = (self.saving.lock(), std::mem::take(&mut self.entries.lock().ended));
+        json_lines::append(file, &ended).map(|()| ended)
     }
 
-    fn close(&self, Ticket(index): Ticket, change: impl FnOnce(Wait) -> Option<Wait>) {
-        let mut entries = self.0.lock();
-        if let Some(wait) = entries.waits[index] {
-            entries.open_requests -= usize::from(wait.class.is_request());
-            entries.waits[index] = change(wait);
+    /// At the end of the run, moves those that never ended there too.
+    pub fn save_all(&self, file: &Path) -> Result<()> {
+        let (_saving, all) = (self.saving.lock(), self.entries.lock().take_all());
+        json_lines::append(file, &all)
+    }
+
+    fn close(&self, Ticket(ticket): Ticket, change: impl FnOnce(Wait) -> Option<Wait>) {
+        let mut entries = self.entries.lock();
+        if let Some(wait) = entries.open.remove(&ticket) {
+            *entries.open_counts.entry(wait.class).or_default() -= 1;
+            entries.ended.extend(change(wait));
         }
     }
 }
@@ -159,7 +199,7 @@ mod tests {
             let _ = waits.begin(Class::Payslip, 2.0);
         }
         assert_eq!(waits.open_requests(), open);
-        Percentiles::of(waits.all().iter().map(Wait::length_s)).unwrap()
+        Percentiles::of(waits.entries.lock().take_all().iter().map(Wait::length_s)).unwrap()
     }
 
     #[test]
@@ -172,6 +212,7 @@ mod tests {
     fn a_withdrawn_wait_is_in_no_class() {
         let waits = Waits::default();
         waits.withdraw(waits.begin(Class::Credit, 0.0));
-        assert_eq!((waits.all(), waits.open_requests()), (vec![], 0));
+        let all = waits.entries.lock().take_all();
+        assert_eq!((all, waits.open_requests()), (vec![], 0));
     }
 }

@@ -1,17 +1,20 @@
 //! The report of `scenarios/README.md`, worked out from a saved history.
 
 mod attacks;
+mod limits;
 mod plot;
+mod resources;
 mod table;
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path, time::Instant};
 
 use anyhow::{Context, Result};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use veilpay_adversary::Injected;
-use veilpay_checker::{Checked, Gap, History, Verdict, Violations};
-use veilpay_scenario::PadMode;
+use veilpay_checker::{Checked, Gap, Verdict, Violations};
+use veilpay_scenario::{PadMode, Role};
 
+pub use self::resources::cpu_s;
 use crate::{
     measure::{
         Class, Measurements, NEVER_S, Offered, OperatorWork, Percentiles, Wait, busiest_rate_per_s,
@@ -49,21 +52,29 @@ pub struct Report {
     gas_per_payment: f64,
     committee_changes: usize,
     faults: Vec<Fault>,
+    returns: Vec<resources::Return>,
     attack: attacks::Total,
     attacks: Vec<attacks::Attack>,
     operator: Operator,
     violations: Violations,
     delayed: u64,
     errors: Vec<String>,
+    limits: Vec<limits::Judged>,
+    /// Whether the run held them all, with no violation or error, and without the benchmark being a bottleneck.
+    limits_held: bool,
     checked: Checked,
     not_checked: BTreeMap<Gap, usize>,
     notes: Vec<String>,
     setup_s: f64,
+    /// For gathering the records, saving the ledger and checking.
+    check_s: f64,
     start_unix_s: f64,
     run_s: f64,
-    /// Cores that each role kept busy on average, on the benchmark's machine.
+    /// Cores that each role kept busy on average, over all its processes.
     busy_cores: BTreeMap<String, f64>,
+    node_peak_rss_mb: Option<f64>,
     harness: Harness,
+    resources: resources::Resources,
 }
 
 /// A fault on one node, or a reorganization, with its times on the scenario's clock.
@@ -82,6 +93,7 @@ struct Operator {
     count: usize,
     owed_pad_s: f64,
     pad_s: f64,
+    pad_over_owed: f64,
     adopted: f64,
     extra_adds: f64,
     evaluated: f64,
@@ -105,12 +117,13 @@ struct Harness {
 }
 
 /// How a run ended. The numbers are exit codes, beside 2 for a run that could not be made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Passed = 0,
     Failed = 1,
     /// No promise was seen broken, but not all that was watched could be checked.
     Inconclusive = 3,
+    Running = 4,
 }
 
 impl Outcome {
@@ -127,25 +140,28 @@ impl Outcome {
 
 /// Checks a saved history, prints what it shows, and writes the report if asked.
 pub fn conclude(history: &Path, report_file: Option<&Path>) -> Result<Outcome> {
+    let began = Instant::now();
+    let mut verdict = veilpay_checker::check_folder(history)?;
     let measured = Measurements::load(history)?;
-    let mut verdict = veilpay_checker::check(&History::load(history)?);
     let Some(measured) = measured else {
         anyhow::ensure!(report_file.is_none(), "{} holds no measurements to report", history.display());
         print!("{verdict}");
         return Ok(Outcome::of(&verdict, &[]));
     };
     count_open_waits(&measured, &mut verdict);
-    let report = Report::new(&measured, &verdict);
-    if let Some(file) = report_file {
-        let write = || {
-            file.parent().map_or(Ok(()), fs::create_dir_all)?;
-            fs::write(file, serde_json::to_string_pretty(&report)? + "\n")?;
-            fs::write(file.with_extension("svg"), plot::draw(&measured))
-        };
-        write().with_context(|| format!("cannot write {}", file.display()))?;
-    }
+    let check_s = rounded(measured.saving_s + began.elapsed().as_secs_f64());
+    let report = Report { check_s, ..Report::new(&measured, &verdict) };
+    report_file.map_or(Ok(()), |file| report.write(&measured, file))?;
     print!("{verdict}\n{report}");
     Ok(Outcome::of(&verdict, &report.errors))
+}
+
+/// Writes a report of what has been measured so far. It has an error that says so.
+pub fn write_unchecked(history: &Path, file: &Path) -> Result<Report> {
+    let mut measured = Measurements::load(history)?.context("the clock has not started yet")?;
+    measured.offered.errors.push("the history has not been checked".into());
+    let report = Report::new(&measured, &Verdict::default());
+    report.write(&measured, file).map(|()| report)
 }
 
 /// The checker sees only requests that were sent, and trusts a denial that the grants on the ledger bear
@@ -170,6 +186,20 @@ fn recovery_s(measured: &Measurements) -> f64 {
         due_before.map(move |&wait| Wait { due_s: repair_s, ..wait }.length_s())
     };
     repairs_s.filter(|&repair_s| repair_s <= measured.ended_s).flat_map(recovery_s).fold(0.0, f64::max)
+}
+
+/// On many machines nobody sees all the faults, so one that no machine took for its own would go unnoticed.
+fn missing_faults(
+    Measurements { scenario, injections, ended_s, plays_faults, .. }: &Measurements,
+) -> Option<String> {
+    let faults = scenario.faults.iter().flat_map(|fault| fault.nodes.iter().map(|_| fault.at_s));
+    let reorgs = scenario.reorg_schedule().into_iter().filter(|_| scenario.has_quorum_at_end(Role::Ledger));
+    let (planned, done) = (
+        faults.chain(reorgs.map(|reorg| reorg.at_s)).filter(|at_s| at_s + 1.0 < *ended_s).count(),
+        injections.len(),
+    );
+    (*plays_faults && done < planned)
+        .then(|| format!("only {done} of {planned} faults and reorganizations were inflicted"))
 }
 
 fn asks_per_request(Measurements { asks, offered, .. }: &Measurements) -> f64 {
@@ -197,7 +227,7 @@ impl Report {
             .iter()
             .for_each(|wait| lengths_s.entry(wait.class).or_default().push(rounded(wait.length_s())));
         let operations = measured.operations.total();
-        let busy = |(role, cpu_s): (&String, &f64)| (role.clone(), rounded(cpu_s / measured.ended_s));
+        let busy = |(role, (_, cpu_s)): (String, (usize, f64))| (role, rounded(cpu_s / measured.ended_s));
         let on_clock = |unix_s: f64| rounded(unix_s - measured.start_unix_s);
         let faults = measured.injections.iter().map(|injection| Fault {
             what: injection.what,
@@ -211,8 +241,13 @@ impl Report {
             .cloned()
             .chain(operator.unpaid_pad())
             .chain(attacks::errors(measured))
+            .chain(missing_faults(measured))
             .collect();
-        Self {
+        let report = Self {
+            returns: resources::returns(measured),
+            limits: Vec::new(),
+            limits_held: false,
+            check_s: rounded(measured.saving_s),
             scenario: scenario.name.clone(),
             seed: scenario.seed,
             commit: measured.commit.clone(),
@@ -234,7 +269,7 @@ impl Report {
                 .map_or(NEVER_S, |at_s| rounded((at_s - scenario.last_due_s()).max(0.0))),
             recovery_s: rounded(recovery_s(measured)),
             asks_per_request: rounded(asks_per_request(measured)),
-            gas_per_payment: measured.gas.per_payment().round(),
+            gas_per_payment: offered.gas.per_payment().round(),
             // No committee can change yet, so a scenario with `[[replace]]` is refused.
             committee_changes: 0,
             faults: faults.collect(),
@@ -250,7 +285,9 @@ impl Report {
             setup_s: rounded(measured.setup_s),
             start_unix_s: rounded(measured.start_unix_s),
             run_s: rounded(measured.ended_s),
-            busy_cores: measured.cpu_s.iter().map(busy).collect(),
+            busy_cores: cpu_s(measured).into_iter().map(busy).collect(),
+            node_peak_rss_mb: resources::node_peak_rss_mb(measured),
+            resources: resources::Resources::of(measured),
             harness: Harness {
                 cpu_s: rounded(offered.cpu_s),
                 peak_rss_mb: rounded(offered.peak_rss_mb),
@@ -259,7 +296,21 @@ impl Report {
                 bottlenecks: bottlenecks(offered),
                 asks: offered.rig_asks,
             },
-        }
+        };
+        let limits = limits::judge(scenario, &serde_json::json!(report));
+        let is_clean = report.violations.total() == 0
+            && report.errors.is_empty()
+            && report.harness.bottlenecks.is_empty();
+        Self { limits_held: is_clean && limits.iter().all(|limit| limit.held), limits, ..report }
+    }
+
+    fn write(&self, measured: &Measurements, file: &Path) -> Result<()> {
+        let write = || {
+            file.parent().map_or(Ok(()), fs::create_dir_all)?;
+            fs::write(file, serde_json::to_string_pretty(self)? + "\n")?;
+            fs::write(file.with_extension("svg"), plot::draw(measured))
+        };
+        write().with_context(|| format!("cannot write {}", file.display()))
     }
 }
 
@@ -278,13 +329,16 @@ impl Operator {
         let ledger_pad_s = measured.operations.pad_s(&pad);
         let burned_s = |work: &OperatorWork| if pad.mode == PadMode::Cpu { work.pad_s } else { 0.0 };
         let operations = measured.operations.total().max(1) as f64;
+        let owed_pad_s = mean(&|work| {
+            ledger_pad_s + work.for_attackers.pad_s(&pad) - work.adopted_pad_s
+                + work.extra_adds as f64 * pad.add_ms / 1e3
+        });
+        let pad_s = mean(&|work| work.pad_s);
         Self {
             count: all.len(),
-            owed_pad_s: mean(&|work| {
-                ledger_pad_s + work.for_attackers.pad_s(&pad) - work.adopted_pad_s
-                    + work.extra_adds as f64 * pad.add_ms / 1e3
-            }),
-            pad_s: mean(&|work| work.pad_s),
+            owed_pad_s,
+            pad_s,
+            pad_over_owed: if owed_pad_s > 0.0 { rounded(pad_s / owed_pad_s) } else { 1.0 },
             adopted: mean(&|work| work.adopted as f64),
             extra_adds: mean(&|work| work.extra_adds as f64),
             evaluated: mean(&|work| work.evaluated as f64),

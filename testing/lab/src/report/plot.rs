@@ -1,24 +1,26 @@
-//! Draws waits and backlog over time as an SVG, with the faults marked.
+//! Draws waits, backlogs and the use of resources over time as an SVG, with the faults marked.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Add};
 
 use veilpay_scenario::{Fault, PadMode, Scenario};
 
-use crate::measure::{Class, Measurements, Sample};
+use super::resources::Timeline;
+use crate::measure::{CLIENTS, Class, FAULTY_OPERATOR, Measurements, Metric};
 
 const WIDTH: f64 = 960.0;
 const LEFT: f64 = 70.0;
 const RIGHT: f64 = WIDTH - 190.0;
-const PANEL_HEIGHT: f64 = 190.0;
+const PANEL_HEIGHT: f64 = 150.0;
 const FAULT_ROW_HEIGHT: f64 = 15.0;
 /// A longer run is drawn in wider steps, each showing the worst that it holds.
 const MAX_POINTS: f64 = 400.0;
 const FAULT_COLOUR: &str = "#c44e52";
 
-const CLASSES: [(Class, &str); 9] = [
+const CLASSES: [(Class, &str); 10] = [
     (Class::Inclusion, "#8c8c8c"),
     (Class::Credit, "#937860"),
     (Class::Flood, "#64b5cd"),
+    (Class::OldValue, "#2a7f8f"),
     (Class::Hot, "#da8bc3"),
     (Class::ChainSum, "#8172b3"),
     (Class::FirmTotal, "#dd8452"),
@@ -27,8 +29,60 @@ const CLASSES: [(Class, &str); 9] = [
     (Class::Payslip, "#1f4e9c"),
 ];
 
-struct Series {
-    name: &'static str,
+const ROLE_COLOURS: [(&str, &str); 8] = [
+    ("ledger", "#937860"),
+    ("mirror", "#ccb974"),
+    ("operator", "#1f4e9c"),
+    (FAULTY_OPERATOR, "#64b5cd"),
+    ("key", "#55a868"),
+    ("gateway", "#dd8452"),
+    (CLIENTS, "#8172b3"),
+    ("fronts", "#da8bc3"),
+];
+const OTHER_COLOUR: &str = "#8c8c8c";
+
+/// A line's name, what it shows of which role, and how the role's processes are combined.
+type Line = (&'static str, Metric, &'static str, fn(f64, f64) -> f64);
+
+/// In the order in which a payment passes through the roles, so the first line that rises shows where a backlog stood.
+const BACKLOGS: [(&str, &[Line]); 5] = [
+    (
+        "Transactions that are due, and in no block",
+        &[("at the senders", Metric::NotIncluded, CLIENTS, Add::add)],
+    ),
+    (
+        "Backlog, in operations",
+        &[
+            ("slowest operator", Metric::Backlog, "operator", f64::max),
+            ("slowest faulty one", Metric::Backlog, FAULTY_OPERATOR, f64::max),
+            ("not yet recorded", Metric::Unrecorded, CLIENTS, f64::max),
+        ],
+    ),
+    ("Share of slots busy", &[("least busy operator", Metric::SlotsBusyS, "operator", f64::min)]),
+    (
+        "Requests that wait",
+        &[
+            ("fullest key node", Metric::Waiting, "key", f64::max),
+            ("all gateways", Metric::Waiting, "gateway", Add::add),
+            ("all readers", Metric::Waiting, CLIENTS, Add::add),
+        ],
+    ),
+    (
+        "Wait in the benchmark's own queues, in seconds",
+        &[("slowest machine", Metric::QueueS, CLIENTS, f64::max)],
+    ),
+];
+
+const RESOURCES: [(&str, Metric); 5] = [
+    ("Cores, of each role's busiest process", Metric::CpuS),
+    ("Share of the machine busy, of each role's busiest", Metric::MachineBusyS),
+    ("Memory, in MB, of each role's largest process", Metric::RssMb),
+    ("Disk, in MB, of each role's largest folder", Metric::DiskMb),
+    ("Sent, in MB a second, by each role's busiest machine", Metric::SentMb),
+];
+
+struct Series<'a> {
+    name: &'a str,
     colour: &'static str,
     points: Vec<(f64, f64)>,
 }
@@ -56,21 +110,30 @@ pub fn draw(measured: &Measurements) -> String {
         let points = waits.map(|wait| (wait.due_s, wait.ended_s.unwrap_or(end_s) - wait.due_s));
         Series { name: class.name(), colour, points: worst_per_step(points, step_s) }
     });
-    let sampled = |name, colour, value: fn(&Sample) -> f64| {
-        let points = measured.samples.iter().map(|sample| (sample.at_s, value(sample)));
-        Series { name, colour, points: worst_per_step(points, step_s) }
+    let timeline = Timeline::new(measured, MAX_POINTS / 2.0);
+    let line = |(name, metric, role, combine): (_, _, _, fn(f64, f64) -> f64)| {
+        let steps = timeline.combined(metric, role, combine).into_iter();
+        let colour =
+            ROLE_COLOURS.iter().find(|(known, _)| *known == role).map_or(OTHER_COLOUR, |known| known.1);
+        Series {
+            name,
+            colour,
+            points: steps.map(|(step, value)| ((step as f64 + 0.5) * timeline.step_s, value)).collect(),
+        }
     };
-    let backlogs = [
-        sampled("not yet recorded", "#8c8c8c", |sample| sample.unrecorded as f64),
-        sampled("not yet computed", "#1f4e9c", |sample| sample.operator_backlog),
-    ];
 
     let mut canvas = Canvas { svg: String::new(), end_s, top: 24.0 };
     let emulated = if scenario.pad.mode == PadMode::Wait { " (emulated: the pad waits)" } else { "" };
     let title = format!("{}, seed {}{emulated}", scenario.name, scenario.seed);
     canvas.text(LEFT, canvas.top, r#"font-size="16" font-weight="bold""#, &title);
     canvas.panel("Longest wait, in seconds, by when it was due", &waits, Mark::Dots, scenario);
-    canvas.panel("Backlog, in operations", &backlogs, Mark::Line, scenario);
+    for (title, lines) in BACKLOGS {
+        canvas.panel(title, &lines.iter().copied().map(line).collect::<Vec<_>>(), Mark::Line, scenario);
+    }
+    for (title, metric) in RESOURCES {
+        let lines: Vec<_> = timeline.roles(metric).map(|role| line((role, metric, role, f64::max))).collect();
+        canvas.panel(title, &lines, Mark::Line, scenario);
+    }
     canvas.text((LEFT + RIGHT) / 2.0, canvas.top + 14.0, r#"text-anchor="middle""#, "seconds");
     canvas.top += 22.0;
     scenario.faults.iter().for_each(|fault| canvas.fault(fault));
@@ -93,9 +156,9 @@ fn worst_per_step(points: impl Iterator<Item = (f64, f64)>, step_s: f64) -> Vec<
     worst.into_values().collect()
 }
 
-/// The smallest of 1, 2, 5, 10, 20, ... that covers `range` in at most `ticks` steps.
+/// The smallest of 0.1, 0.2, 0.5, 1, 2, ... that covers `range` in at most `ticks` steps.
 fn tick_step(range: f64, ticks: f64) -> f64 {
-    let steps = (0..).flat_map(|power| [1.0, 2.0, 5.0].map(|digit| digit * 10f64.powi(power)));
+    let steps = (-1..).flat_map(|power| [1.0, 2.0, 5.0].map(|digit| digit * 10f64.powi(power)));
     steps.take(60).find(|step| step * ticks >= range).unwrap_or(range)
 }
 
@@ -122,6 +185,9 @@ impl Canvas {
     }
 
     fn panel(&mut self, title: &str, all: &[Series], mark: Mark, scenario: &Scenario) {
+        if all.iter().all(|series| series.points.is_empty()) {
+            return;
+        }
         let top = self.top + 36.0;
         let bottom = top + PANEL_HEIGHT;
         self.text(LEFT, top - 10.0, r#"font-size="13""#, title);
@@ -131,11 +197,16 @@ impl Canvas {
         let y = |value: f64| bottom - PANEL_HEIGHT * value / (ticks * step);
         for value in (0..=ticks as u32).map(|tick| f64::from(tick) * step) {
             self.line((LEFT, y(value)), (RIGHT, y(value)), r##"stroke="#e4e4e4""##);
-            self.text(LEFT - 6.0, y(value) + 4.0, r#"text-anchor="end""#, &value.to_string());
+            self.text(LEFT - 6.0, y(value) + 4.0, r#"text-anchor="end""#, &super::rounded(value).to_string());
         }
         let step_s = tick_step(self.end_s, 12.0);
         for at_s in (0..=(self.end_s / step_s) as u32).map(|tick| f64::from(tick) * step_s) {
-            self.text(self.x(at_s), bottom + 15.0, r#"text-anchor="middle""#, &at_s.to_string());
+            self.text(
+                self.x(at_s),
+                bottom + 15.0,
+                r#"text-anchor="middle""#,
+                &super::rounded(at_s).to_string(),
+            );
         }
         for fault in &scenario.faults {
             if let Some(until_s) = fault.until_s() {

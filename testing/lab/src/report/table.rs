@@ -4,11 +4,51 @@ use std::fmt;
 
 use veilpay_scenario::PadMode;
 
-use super::Report;
+use super::{Report, limits::Judged, resources::Return};
 use crate::measure::{Class, Fates, NEVER_S};
 
 fn seconds(value_s: f64) -> String {
     if value_s >= NEVER_S { "never".into() } else { format!("{value_s:.2}") }
+}
+
+impl Report {
+    fn write_resources(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const COLUMNS: [&str; 6] =
+            ["cores", "machine_busy", "memory_mb", "disk_mb", "sent_mb_per_s", "slots_busy"];
+        writeln!(
+            f,
+            "  {:<20}{}",
+            "peak of one process",
+            COLUMNS.map(|column| format!("{column:>14}")).concat()
+        )?;
+        for (role, figures) in &self.resources.roles {
+            let cell = |column| {
+                figures.get(column).map_or_else(|| " ".repeat(14), |figure| format!("{:>14.2}", figure.peak))
+            };
+            writeln!(f, "  {role:<20}{}", COLUMNS.map(cell).concat().trim_end())?;
+        }
+        for Return { node, after, restarted_s, ready_in_s, history_in_s } in &self.returns {
+            let history = history_in_s
+                .map(|time_s| format!(", with all history after {time_s:.0} s"))
+                .unwrap_or_default();
+            let ready = ready_in_s
+                .map_or_else(|| "never ready".into(), |time_s| format!("ready after {time_s:.0} s"));
+            writeln!(
+                f,
+                "{node}, restarted at {restarted_s:.0} s after a {}: {ready}{history}",
+                after.name()
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_limits(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Judged { figure, limit, measured, held } in &self.limits {
+            let measured = measured.map_or_else(|| "not measured".into(), seconds);
+            writeln!(f, "{} {figure}: {measured}, against {limit}", if *held { "held  " } else { "MISSED" })?;
+        }
+        Ok(())
+    }
 }
 
 impl fmt::Display for Report {
@@ -80,6 +120,8 @@ impl fmt::Display for Report {
         if !harness.bottlenecks.is_empty() {
             writeln!(f, "THE BENCHMARK WAS A BOTTLENECK: {}", harness.bottlenecks.join(", "))?;
         }
+        self.write_resources(f)?;
+        self.write_limits(f)?;
         self.errors.iter().try_for_each(|error| writeln!(f, "ERROR: {error}"))?;
         writeln!(f, "violations {}; delayed {}", self.violations.total(), self.delayed)?;
         match self.wait_s.get(&Class::Payslip) {

@@ -1,10 +1,12 @@
 use serde_json::{Value, json};
-use veilpay_scenario::{Attack, AttackKind};
+use veilpay_adversary::Injection;
+use veilpay_scenario::{Attack, AttackKind, FaultKind};
 
 use super::*;
 use crate::{
     indexer::Operations,
-    measure::{AttackCounts, AttackOutcome, Attacked, Fates, Offered},
+    measure::{AttackCounts, AttackOutcome, Attacked, Fates, Metric, Offered, Sample, waits_file},
+    records::{Milestone, Records},
 };
 
 /// Ten payments, of which one operator adopted one, and one payslip that never opened.
@@ -13,26 +15,12 @@ fn measured() -> Measurements {
     let adopter = OperatorWork { adopted: 27, adopted_pad_s: 0.28, extra_adds: 16, ..work };
     let payslip = |ended_s| Wait { class: Class::Payslip, due_s: 1.0, ended_s };
     Measurements {
-        scenario: include_str!("../../../../scenarios/payday-small.toml").parse().unwrap(),
-        commit: "unknown".into(),
-        machines: 1,
-        cores: 2,
-        setup_s: 1.0,
-        start_unix_s: 0.0,
         ended_s: 140.0,
         operations: Operations { adds: 210, muls: 50, inputs: 10 },
-        best_effort: Operations::default(),
         drained_at_s: Some(135.0),
-        asks: 0,
-        gas: Default::default(),
-        injections: Vec::new(),
         operators: vec![work, adopter],
-        cpu_s: BTreeMap::new(),
-        samples: Vec::new(),
         offered: Offered { waits: [Some(9.5), Some(9.0), None].map(payslip).into(), ..Offered::default() },
-        attacked: Attacked::default(),
-        flood_helpers: 0,
-        notes: Vec::new(),
+        ..Measurements::new(include_str!("../../../../scenarios/payday-small.toml").parse().unwrap())
     }
 }
 
@@ -151,13 +139,61 @@ fn an_open_wait_is_unanswered_unless_the_faults_left_no_quorum() {
 }
 
 #[test]
-fn a_run_whose_flood_helper_is_missing_is_incomplete() {
-    let history = tempfile::tempdir().unwrap();
-    Measurements { flood_helpers: 2, ..measured() }.save(history.path()).unwrap();
-    measured().offered.save_as_helper(history.path(), 0).unwrap();
-    let merged = Measurements::load(history.path()).unwrap().unwrap().offered;
+fn a_run_with_a_shard_missing_is_incomplete_and_keeps_the_waits_that_it_had_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    let history = folder.path();
+    Measurements { other_shards: vec!["a".into(), "b".into()], ..measured() }.save(history).unwrap();
+    Records { dir: history.into(), writer: "a".into() }.note(Milestone::Played, &measured().offered).unwrap();
+    let line = json!(measured().offered.waits[0]).to_string() + "\n";
+    fs::write(waits_file(history, "a"), line.repeat(4)).unwrap();
+    fs::write(waits_file(history, "b"), line.repeat(2) + &line[..9]).unwrap();
+    let merged = Measurements::load(history).unwrap().unwrap().offered;
     assert_eq!(merged.waits.len(), 6);
-    assert!(matches!(&merged.errors[..], [error] if error.starts_with("flood-1.json is missing")));
+    assert_eq!(merged.errors, ["b has not played all of its load"]);
+}
+
+#[test]
+fn a_fault_that_no_machine_inflicted_is_an_error() {
+    let errors = report(&Measurements { plays_faults: true, ..measured() }).errors;
+    assert_eq!(errors, ["only 0 of 6 faults and reorganizations were inflicted"]);
+}
+
+#[test]
+fn a_limit_is_missed_by_a_figure_that_is_too_high_or_absent() {
+    let report = report(&measured());
+    let missed =
+        report.limits.iter().filter(|limit| !limit.held).map(|limit| (&*limit.figure, limit.measured));
+    assert_eq!(
+        missed.collect::<Vec<_>>(),
+        [("wait_s.firm_total.p99", None), ("wait_s.payslip.p99", Some(NEVER_S))]
+    );
+    assert!(report.limits.len() == 4 && !report.limits_held);
+}
+
+#[test]
+fn a_wiped_operators_time_counts_across_its_restart_and_its_return_is_timed() {
+    use Metric::{CpuS, Head, Ready, RecordedThrough};
+    let mut measured = measured();
+    let seconds = [
+        [10.0, 50.0, 1.0, 44.0],
+        [12.0, 51.0, 1.0, 45.0],
+        [1.0, 9.0, 0.0, 0.0],
+        [3.0, 53.0, 1.0, 50.0],
+        [4.0, 54.0, 1.0, 51.0],
+    ];
+    let sample = |(values, second): ([f64; 4], u8)| Sample {
+        unix_s: second.into(),
+        name: "operator-05".into(),
+        role: "operator".into(),
+        values: [CpuS, Head, Ready, RecordedThrough].into_iter().zip(values).collect(),
+    };
+    measured.samples = seconds.into_iter().zip(0..).map(sample).collect();
+    let what = Injected::Fault { kind: FaultKind::Wipe, role: Role::Operator, node: 5 };
+    measured.injections.push(Injection { what, at_unix_s: 1.2, healed_unix_s: Some(1.5) });
+    assert_eq!(cpu_s(&measured)["operator"], (1, 6.0));
+    let report = as_json(&measured);
+    assert_eq!(report["resources"]["operator"]["cores"]["peak"], 1.667);
+    assert_eq!(["ready_in_s", "history_in_s"].map(|key| &report["returns"][0][key]), [1.5, 2.5]);
 }
 
 #[test]

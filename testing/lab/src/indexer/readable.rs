@@ -1,0 +1,98 @@
+//! What the flood can ask for: every handle that a finalized grant lets one of this shard's readers read.
+
+use std::{collections::HashMap, sync::Arc};
+
+use alloy_primitives::Log;
+use rand::Rng;
+use tokio::time::Instant;
+use veilpay_protocol::{
+    BatchId, Handle, Identity, Tier,
+    abi::Executor::{Granted, GrantedForever},
+};
+
+use super::zipf::Ranking;
+use crate::{
+    apps,
+    population::{Population, Shard},
+};
+
+/// One handle of a grant.
+#[derive(Clone)]
+pub struct Grant {
+    event: Arc<GrantEvent>,
+    place: usize,
+}
+
+struct GrantEvent {
+    reader: Arc<Identity>,
+    handles: Box<[Handle]>,
+    is_for_ever: bool,
+    /// Payroll grants a handle in the transaction that makes it, so this is the handles' block too.
+    block: u64,
+}
+
+impl Grant {
+    /// The grants that a log of the executor gives to this shard's readers.
+    pub fn all_in(
+        log: &Log,
+        block: u64,
+        population: &Population,
+    ) -> Option<impl Iterator<Item = Self> + use<>> {
+        let (reader, handles, is_for_ever) = match apps::event(log) {
+            Some(Granted { handle, account, .. }) => (account, vec![handle], false),
+            None => apps::event(log).map(|GrantedForever { reader, handles, .. }| (reader, handles, true))?,
+        };
+        let (reader, handles) =
+            (population.own_reader(reader)?.clone(), handles.into_iter().map(Handle).collect());
+        let event = Arc::new(GrantEvent { reader, handles, is_for_ever, block });
+        Some((0..event.handles.len()).map(move |place| Self { event: event.clone(), place }))
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.event.handles[self.place]
+    }
+
+    pub fn reader(&self) -> &Arc<Identity> {
+        &self.event.reader
+    }
+
+    /// The list that it was granted in, if that was for ever.
+    pub fn list(&self) -> Option<&[Handle]> {
+        self.event.is_for_ever.then_some(&self.event.handles)
+    }
+}
+
+#[derive(Default)]
+pub struct Readable {
+    grants: Ranking<Grant>,
+    /// When each batch's checkpoint appeared on the ledger, unless a reorganization took it away again.
+    recorded_at: HashMap<BatchId, Instant>,
+    pub finalized: u64,
+}
+
+impl Readable {
+    pub fn pick(&self, zipf: f64, shard: Shard, rng: &mut impl Rng) -> Option<Grant> {
+        self.grants.pick(zipf, shard, rng).cloned()
+    }
+
+    /// Whether the handle had its checkpoint before `time`. All of set-up has, when the clock starts.
+    pub fn was_recorded_before(&self, grant: &Grant, time: Instant) -> bool {
+        // Firms stay within their quotas, so their work is covered.
+        self.recorded_at.get(&BatchId::new(grant.event.block, Tier::Covered)).is_some_and(|&at| at < time)
+    }
+
+    pub fn commit(&mut self, recorded: &[BatchId]) {
+        self.recorded_at.extend(recorded.iter().map(|&batch| (batch, Instant::now())));
+    }
+
+    pub fn revert(&mut self, recorded: &[BatchId]) {
+        recorded.iter().for_each(|batch| _ = self.recorded_at.remove(batch));
+    }
+
+    pub fn finalize(&mut self, number: u64, mut grants: Vec<Grant>, rng: &mut impl Rng) {
+        // A salary has two readers, and still only one rank.
+        grants.dedup_by_key(|grant| grant.handle());
+        grants.into_iter().for_each(|grant| self.grants.insert(grant, rng));
+        self.finalized = number;
+    }
+}

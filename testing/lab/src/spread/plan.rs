@@ -1,0 +1,349 @@
+//! Who runs where. The plan is made once, with a key for every party, and each machine gets a copy of its folder.
+
+use std::{
+    collections::HashSet,
+    fs,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use veilpay_checker::Sample;
+use veilpay_localnet::{NodeId, deployment::CommitteeFile};
+use veilpay_node::identity_file;
+use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, OperatorInfo};
+use veilpay_scenario::{FaultKind, Role, Scenario};
+
+use super::layout::{Layout, Service};
+use crate::{
+    commit,
+    records::{LEAD, Remote},
+};
+
+const PLAN_FILE: &str = "plan.json";
+pub const FUNDER: &str = "funder";
+pub const REGISTRAR: &str = "registrar";
+pub const REPLICAS_SECRET: &str = "replicas";
+/// Without `record_one_in`, faulty nodes have fronts all the same, and those record next to nothing.
+const THINNEST_SAMPLE: u32 = 1 << 16;
+
+/// The ports of one process, from its first.
+#[derive(Clone, Copy)]
+pub enum Port {
+    Public,
+    /// Its own, if a front or a relay has taken the public one.
+    Private,
+    /// A ledger node's control port, or an operator's NATS server.
+    Extra,
+}
+const PORTS_PER_PROCESS: u16 = 3;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub scenario: Scenario,
+    pub commit: String,
+    pub machines: Vec<Machine>,
+    pub processes: Vec<Process>,
+    /// Whether honest operators and key nodes have fronts.
+    pub records_all: bool,
+    pub sample: Sample,
+    /// Each machine serves its records here, and its processes' ports follow.
+    pub first_port: u16,
+    #[serde(skip)]
+    dir: PathBuf,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Machine {
+    pub host: String,
+    pub cores: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Process {
+    pub service: Service,
+    /// A node's seat, or else its place among those of its service.
+    pub index: usize,
+    pub host: String,
+    first_port: u16,
+}
+
+impl Process {
+    pub fn node(&self) -> Option<NodeId> {
+        let role = match self.service {
+            Service::Ledger => Role::Ledger,
+            Service::Operator | Service::FaultyOperator => Role::Operator,
+            Service::Key => Role::Key,
+            Service::Gateway => Role::Gateway,
+            Service::Mirror | Service::ComputeWorker | Service::Load => return None,
+        };
+        Some(NodeId { role, index: self.index })
+    }
+
+    pub fn name(&self) -> String {
+        self.node().map_or_else(|| format!("{}-{:02}", self.service.role(), self.index), |id| id.to_string())
+    }
+
+    pub fn port(&self, port: Port) -> u16 {
+        self.first_port + port as u16
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}:{}", self.host, self.port(Port::Public))
+    }
+
+    pub fn on_loopback(&self, port: Port) -> SocketAddr {
+        let own = self.host.parse().ok().filter(IpAddr::is_loopback);
+        (own.unwrap_or(Ipv4Addr::LOCALHOST.into()), self.port(port)).into()
+    }
+}
+
+/// A host that is given as an address listens only there, so that several can share a machine. A name may resolve to the
+/// loopback on its own machine, so such a host listens everywhere.
+pub fn listen_address(host: &str, port: u16) -> SocketAddr {
+    (host.parse().unwrap_or(IpAddr::from(Ipv4Addr::UNSPECIFIED)), port).into()
+}
+
+impl Plan {
+    pub fn new(mut scenario: Scenario, layout: &Layout, hosts: &[String], first_port: u16) -> Result<Self> {
+        let groups: Vec<_> =
+            layout.machines.iter().flat_map(|group| std::iter::repeat_n(group, group.count)).collect();
+        let (needed, distinct) = (groups.len(), HashSet::<_>::from_iter(hosts).len());
+        ensure!(
+            [hosts.len(), distinct] == [needed; 2],
+            "the layout needs {needed} hosts, and {distinct} different ones were given"
+        );
+        scenario.faults.extend(layout.faults.iter().cloned());
+        scenario.validate().context("with the layout's faults, the scenario is not valid")?;
+        let sample = Sample::one_in(layout.record_one_in.unwrap_or(THINNEST_SAMPLE));
+        let machines =
+            hosts.iter().zip(&groups).map(|(host, group)| Machine { host: host.clone(), cores: group.cores });
+        let mut plan = Self {
+            commit: commit::current(),
+            machines: machines.collect(),
+            processes: Vec::new(),
+            records_all: layout.record_one_in.is_some(),
+            sample: sample.context("`record_one_in` must be a power of two")?,
+            first_port,
+            dir: PathBuf::new(),
+            scenario,
+        };
+
+        let hosts_of = |service| -> Vec<_> {
+            hosts
+                .iter()
+                .zip(&groups)
+                .filter(|(_, group)| group.runs.contains(&service))
+                .map(|(host, _)| host)
+                .collect()
+        };
+        let is_faulty =
+            |&index: &usize| plan.scenario.faults.iter().any(|fault| fault.hits(Role::Operator, index));
+        let (faulty, honest): (Vec<_>, Vec<_>) = (0..layout.operators).partition(is_faulty);
+        let faulty_hosts = Some(hosts_of(Service::FaultyOperator)).filter(|hosts| !hosts.is_empty());
+        plan.deal(Service::Ledger, 0..plan.scenario.ledger_nodes(), hosts_of(Service::Ledger))?;
+        plan.deal(Service::Operator, honest, hosts_of(Service::Operator))?;
+        plan.deal(
+            Service::FaultyOperator,
+            faulty,
+            faulty_hosts.unwrap_or_else(|| hosts_of(Service::Operator)),
+        )?;
+        plan.deal(Service::Key, 0..layout.key_nodes, hosts_of(Service::Key))?;
+        plan.deal(Service::Gateway, 0..layout.gateways, hosts_of(Service::Gateway))?;
+        for service in [Service::Mirror, Service::ComputeWorker, Service::Load] {
+            plan.deal(service, 0..hosts_of(service).len(), hosts_of(service))?;
+        }
+        plan.processes.sort_by_key(|process| process.index);
+        plan.check().map(|()| plan)
+    }
+
+    fn deal(
+        &mut self,
+        service: Service,
+        indices: impl IntoIterator<Item = usize>,
+        hosts: Vec<&String>,
+    ) -> Result<()> {
+        let mut hosts = hosts.into_iter().cycle();
+        for index in indices {
+            let host = hosts
+                .next()
+                .with_context(|| format!("no machine of the layout runs `{}`", service.role()))?
+                .clone();
+            let offset = 1 + PORTS_PER_PROCESS * self.processes_on(&host).count() as u16;
+            let last_port = self
+                .first_port
+                .checked_add(offset + PORTS_PER_PROCESS)
+                .context("the first port is too high")?;
+            self.processes.push(Process { service, index, host, first_port: last_port - PORTS_PER_PROCESS });
+        }
+        Ok(())
+    }
+
+    fn check(&self) -> Result<()> {
+        let (shards, firms) = (self.all(Service::Load).count(), self.scenario.firms.count);
+        ensure!((1..=firms).contains(&shards), "between 1 and {firms} machines must run `load`");
+        for service in [Service::Operator, Service::Key, Service::Gateway] {
+            ensure!(self.all(service).count() > 0, "the network has no `{}` without a fault", service.role());
+        }
+        for fault in &self.scenario.faults {
+            let (kind, role) = (fault.kind.name(), fault.role.name());
+            ensure!(
+                !matches!(fault.kind, FaultKind::Stale | FaultKind::Freeze),
+                "`{kind}` can be played only on one machine"
+            );
+            let count = self.nodes(fault.role).count();
+            ensure!(
+                fault.nodes.iter().all(|&node| node < count),
+                "a `{kind}` names a `{role}` that the layout lacks"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn save(mut self, dir: &Path) -> Result<Self> {
+        dir.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::create_dir(dir).with_context(|| format!("cannot create {}; use a new folder", dir.display()))?;
+        self.dir = dir.into();
+        let members = self.processes.iter().filter(|process| process.node().is_some()).map(Process::name);
+        for name in members.chain([FUNDER, REGISTRAR, REPLICAS_SECRET].map(String::from)) {
+            identity_file::read_or_create(&self.key_file(&name))?;
+        }
+        fs::write(dir.join(PLAN_FILE), serde_json::to_vec_pretty(&self)?)?;
+        Ok(self)
+    }
+
+    pub fn read(dir: &Path) -> Result<Self> {
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(dir.join(PLAN_FILE))?)?);
+        let plan = read().with_context(|| format!("{} holds no plan", dir.display()))?;
+        Ok(Self { dir: std::path::absolute(dir)?, ..plan })
+    }
+
+    pub fn cores(&self) -> usize {
+        self.machines.iter().map(|machine| machine.cores).sum()
+    }
+
+    pub fn all(&self, service: Service) -> impl Iterator<Item = &Process> + Clone {
+        self.processes.iter().filter(move |process| process.service == service)
+    }
+
+    /// By seat.
+    pub fn nodes(&self, role: Role) -> impl Iterator<Item = &Process> {
+        self.processes.iter().filter(move |process| process.node().is_some_and(|id| id.role == role))
+    }
+
+    pub fn processes_on(&self, host: &str) -> impl Iterator<Item = &Process> {
+        self.processes.iter().filter(move |process| process.host == host)
+    }
+
+    /// Each compute worker, with its operator.
+    pub fn compute_workers(&self) -> impl Iterator<Item = (&Process, &Process)> {
+        self.all(Service::ComputeWorker).zip(self.all(Service::Operator).cycle())
+    }
+
+    pub fn replica_urls(&self) -> Vec<String> {
+        self.all(Service::Ledger).map(Process::url).collect()
+    }
+
+    /// Where nodes and clients call the ledger.
+    pub fn ledger_urls(&self) -> Vec<String> {
+        let mirrors: Vec<_> = self.all(Service::Mirror).map(Process::url).collect();
+        if mirrors.is_empty() { self.replica_urls() } else { mirrors }
+    }
+
+    pub fn key_file(&self, name: &str) -> PathBuf {
+        self.dir.join(format!("{name}.key"))
+    }
+
+    pub fn identity(&self, name: &str) -> Result<Identity> {
+        identity_file::read(&self.key_file(name))
+    }
+
+    /// More than two thirds of each committee are its quorum: 14 of 20, and 9 of 13.
+    pub fn committee(&self) -> Result<CommitteeFile> {
+        let members = |role| {
+            self.nodes(role)
+                .map(|node| Ok((self.identity(&node.name())?, node.url())))
+                .collect::<Result<Vec<_>>>()
+        };
+        let quorum = |role| 2 * self.nodes(role).count() / 3 + 1;
+        let key_node = |(key, url): (Identity, _)| KeyNodeInfo {
+            address: key.address(),
+            sealing_key: key.sealing_key(),
+            url,
+        };
+        Ok(CommitteeFile {
+            operator_quorum: quorum(Role::Operator),
+            key_threshold: quorum(Role::Key),
+            registrar: Some(self.identity(REGISTRAR)?.address()),
+            registrar_url: None,
+            operators: members(Role::Operator)?
+                .into_iter()
+                .map(|(key, url)| OperatorInfo { address: key.address(), url })
+                .collect(),
+            key_nodes: members(Role::Key)?.into_iter().map(key_node).collect(),
+            gateways: members(Role::Gateway)?
+                .into_iter()
+                .map(|(key, url)| GatewayInfo { address: key.address(), url })
+                .collect(),
+        })
+    }
+
+    /// The name under which a machine writes its records.
+    pub fn writer(&self, host: &str) -> String {
+        let is_lead = self.all(Service::Load).next().is_some_and(|lead| lead.host == host);
+        if is_lead { LEAD.into() } else { format!("machine-{host}") }
+    }
+
+    pub fn remotes(&self) -> Remotes {
+        let remote = |host: &str| {
+            Arc::new(Remote::new(self.writer(host), format!("http://{host}:{}", self.first_port)))
+        };
+        let shards: Vec<_> = self.all(Service::Load).map(|shard| &shard.host).collect();
+        let others = self.machines.iter().map(|machine| &machine.host).filter(|host| !shards.contains(host));
+        Remotes {
+            all: shards.iter().copied().chain(others).map(|host| remote(host)).collect(),
+            shards: shards.len(),
+        }
+    }
+}
+
+/// Every machine's records, those of the load first.
+#[derive(Clone, Default)]
+pub struct Remotes {
+    pub all: Vec<Arc<Remote>>,
+    shards: usize,
+}
+
+impl Remotes {
+    pub fn lead(&self) -> &Remote {
+        &self.all[0]
+    }
+
+    pub fn other_shards(&self) -> &[Arc<Remote>] {
+        self.all.get(1..self.shards).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_shipped_layout_gives_each_node_of_its_scenario_a_machine() {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+        let files: Vec<_> = fs::read_dir(root.join("layouts")).unwrap().map(Result::unwrap).collect();
+        assert!(files.len() >= 3);
+        for file in files {
+            let layout: Layout = toml::from_str(&fs::read_to_string(file.path()).unwrap()).unwrap();
+            let scenario = fs::read_to_string(root.join(file.file_name())).unwrap().parse().unwrap();
+            let count = layout.machines.iter().map(|group| group.count).sum();
+            let hosts: Vec<_> = (0..count).map(|index: usize| format!("host-{index}")).collect();
+            let plan = Plan::new(scenario, &layout, &hosts, 7000).unwrap();
+            assert!(plan.nodes(Role::Operator).map(|node| node.index).eq(0..20));
+            assert_eq!(plan.all(Service::FaultyOperator).count(), 6);
+            assert!(hosts.iter().all(|host| plan.processes_on(host).count() == 1), "{:?}", file.path());
+        }
+    }
+}

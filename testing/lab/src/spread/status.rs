@@ -1,0 +1,69 @@
+//! Shows how far a spread run has come, and what waits where.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::plan::Plan;
+use crate::{
+    clock::unix_s,
+    measure::{Metric, Sample},
+    records::{Milestone, Remote},
+    report::Outcome,
+};
+
+const SHOWN: [(Metric, &str); 7] = [
+    (Metric::RssMb, "MB"),
+    (Metric::Backlog, "to compute"),
+    (Metric::Unrecorded, "not recorded"),
+    (Metric::NotIncluded, "not included"),
+    (Metric::Waiting, "waiting"),
+    (Metric::PayslipS, "s for a payslip"),
+    (Metric::QueueS, "s in its own queues"),
+];
+
+/// First waits so long for the run to end.
+pub async fn show(plan: &Plan, wait: Duration) -> Result<Outcome> {
+    let remotes = plan.remotes();
+    let lead = remotes.lead();
+    let _ = timeout(wait, lead.reached::<Outcome>(Milestone::Checked)).await;
+    for (remote, line) in
+        remotes.all.iter().zip(join_all(remotes.all.iter().map(|remote| describe(remote))).await)
+    {
+        println!("{:<20} {}", remote.writer, line.unwrap_or_else(|_| "DOES NOT ANSWER".into()));
+    }
+    if let Some(start_unix_s) = lead.noted::<f64>(Milestone::Started).await? {
+        println!(
+            "the clock reads {:.0} s, and the last load is due at {:.0} s",
+            unix_s() - start_unix_s,
+            plan.scenario.last_due_s()
+        );
+    }
+    if let Some(reason) = lead.noted::<String>(Milestone::Failed).await? {
+        bail!("the run has failed: {reason}");
+    }
+    Ok(lead.noted(Milestone::Checked).await?.unwrap_or(Outcome::Running))
+}
+
+async fn describe(remote: &Remote) -> Result<String> {
+    if let Some(reason) = remote.noted::<String>(Milestone::Failed).await? {
+        return Ok(format!("FAILED: {reason}"));
+    }
+    let milestone = remote.last_milestone().await?.unwrap_or_else(|| "starting".into());
+    let processes: Vec<_> = remote.latest_samples().await?.iter().filter_map(describe_process).collect();
+    Ok(format!("{milestone:<9} {}", processes.join("; ")))
+}
+
+fn describe_process(Sample { name, values, .. }: &Sample) -> Option<String> {
+    let is_running = values.contains_key(&Metric::RssMb);
+    let trouble = (values.get(&Metric::Ready) == Some(&0.0))
+        .then(|| if is_running { "NOT READY" } else { "DOWN" }.into());
+    let figures = SHOWN.iter().filter_map(|(metric, unit)| {
+        let value = (values.get(metric)? * 10.0).round() / 10.0;
+        (value > 0.0).then(|| format!("{value} {unit}"))
+    });
+    let all: Vec<String> = trouble.into_iter().chain(figures).collect();
+    (!all.is_empty()).then(|| format!("{name}: {}", all.join(", ")))
+}

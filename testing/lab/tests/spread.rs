@@ -1,0 +1,122 @@
+//! A run on many machines, each of which is an address of the loopback. Needs the `veilpay` binary to be built.
+#![cfg(target_os = "linux")]
+
+use std::{fs, path::Path, time::Duration};
+
+use serde_json::Value;
+use tokio::process::Command;
+use veilpay_localnet::Ports;
+
+const SCENARIO: &str = r#"
+name = "spread"
+seed = 1
+seconds = 5
+ledger = { block_ms = 200, nodes = 3 }
+pad = { mode = "wait", slots = 4, add_ms = 1, mul_ms = 2, input_ms = 3 }
+firms = { count = 3, workers = 7, zipf = 1, same_salary = true }
+pay = { runs = 2, batch = 2, starts = [1], firm_workers_per_s = 10, payslip_share = 1, statement_share = 1 }
+chain = [{ at_s = 1, depth = 5, count = 3 }]
+flood = [{ at_s = 0, for_s = 3, per_s = 7, zipf = 0.5, forbidden_share = 0 }]
+reorg = [{ at_s = 1, depth = 6, fate = "drop" }]
+fault = [
+    { at_s = 0, role = "operator", nodes = [3], kind = "lie" },
+    { at_s = 1, for_s = 1, role = "gateway", nodes = [0], kind = "cut" },
+    { at_s = 3, for_s = 1, role = "ledger", nodes = [0], kind = "kill" },
+]
+"#;
+
+const LAYOUT: &str = r#"
+operators = 4
+key_nodes = 4
+gateways = 2
+record_one_in = 1
+fault = [{ at_s = 2, for_s = 0.5, role = "operator", nodes = [3], kind = "wipe" }]
+machines = [
+    { count = 3, cores = 1, runs = ["load"] },
+    { count = 3, cores = 1, runs = ["ledger"] },
+    { count = 2, cores = 1, runs = ["operator", "key", "gateway"] },
+]
+"#;
+
+fn lab(dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_veilpay-lab"));
+    command.current_dir(dir).args(args.split_whitespace()).kill_on_drop(true);
+    command
+}
+
+fn read(file: &Path) -> Value {
+    serde_json::from_slice(&fs::read(file).unwrap()).unwrap()
+}
+
+/// A busy machine can make a stamp late, which is exit code 3. No other gap passes.
+async fn assert_clean(mut command: Command, report: &Path) -> Value {
+    assert!(matches!(command.status().await.unwrap().code(), Some(0 | 3)));
+    let report = read(report);
+    assert!(
+        report["not_checked"].as_object().unwrap().keys().all(|gap| gap == "late_stamp"),
+        "{}",
+        report["notes"]
+    );
+    report
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn machines_that_each_play_their_part_give_one_clean_report_even_once_the_lead_is_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, mut ports) = (folder.path(), Ports::new("spread"));
+    fs::write(dir.join("scenario.toml"), SCENARIO).unwrap();
+    fs::write(dir.join("layout.toml"), LAYOUT).unwrap();
+    let hosts: Vec<_> = (0..8).map(|machine| format!("127.0.1.{}", 10 + machine)).collect();
+    let (list, port) = (hosts.join(","), ports.take().unwrap().port());
+    let plan = format!(
+        "spread plan plan --scenario scenario.toml --layout layout.toml --hosts {list} --first-port {port}"
+    );
+    assert!(lab(dir, &plan).status().await.unwrap().success());
+    let start = |(at, host)| {
+        lab(dir, &format!("spread run plan --host {host} --dir {at} --logs {at}/logs")).spawn().unwrap()
+    };
+    let mut machines: Vec<_> = hosts.iter().enumerate().map(start).collect();
+
+    let report =
+        assert_clean(lab(dir, "spread status plan --wait-s 900"), &dir.join("0/logs/report.json")).await;
+    let counts = ["payslip", "cold_payslip", "statement", "firm_total", "chain_sum", "flood"];
+    assert_eq!(counts.map(|class| &report["wait_s"][class]["count"]), [14, 1, 14, 6, 3, 21]);
+    // The first flood requests can only be for what set-up made.
+    assert!((1..=21).contains(&report["wait_s"]["old_value"]["count"].as_u64().unwrap()));
+    assert_eq!(report["operations"], 14 * 27 + 3 * 6);
+    assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 3 + 21);
+    assert!(report["checked"]["shares"].as_u64() >= Some(3 * 262), "{}", report["checked"]);
+    assert!(report["gas_per_payment"].as_f64() > Some(200_000.0));
+    assert!(report["operator"]["count"] == 3 && report["operator"]["owed_pad_s"].as_f64() > Some(0.0));
+
+    let mut faults: Vec<_> = report["faults"].as_array().unwrap().iter().collect();
+    faults.sort_by_key(|fault| fault["kind"].as_str());
+    assert_eq!(faults.len(), 5, "{faults:?}");
+    for (fault, (name, at_s)) in
+        faults.iter().zip([("drop", 1.0), ("cut", 1.0), ("kill", 3.0), ("lie", 0.0), ("wipe", 2.0)])
+    {
+        assert!([&fault["kind"], &fault["fate"]].iter().any(|it| **it == name), "{fault}");
+        assert!(fault["at_s"].as_f64() > Some(at_s - 0.05), "{fault}");
+    }
+    assert_eq!(report["returns"][0]["node"], "operator-03");
+    for role in ["ledger", "operator", "faulty_operator", "key", "gateway", "clients"] {
+        assert!(report["resources"][role]["memory_mb"]["peak"].as_f64() > Some(0.0), "{role}");
+    }
+    assert!(dir.join("0/logs/report.svg").exists());
+
+    let is_copied = |file: fs::DirEntry| {
+        let copy = fs::read(dir.join("1/records").join(file.file_name()));
+        file.file_name() == "ledger.history" || copy.ok() == fs::read(file.path()).ok()
+    };
+    while !fs::read_dir(dir.join("0/records")).unwrap().flatten().all(is_copied) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    machines[0].kill().await.unwrap();
+    let again =
+        assert_clean(lab(dir, "spread check plan --dir 1 --report again.json"), &dir.join("again.json"))
+            .await;
+    assert_eq!(
+        [&again["wait_s"], &again["checked"]["plaintexts"]],
+        [&report["wait_s"], &report["checked"]["plaintexts"]]
+    );
+}
