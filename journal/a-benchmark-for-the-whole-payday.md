@@ -1,0 +1,58 @@
+# A benchmark for the whole payday
+
+2027-01-08
+
+**The problem.** At `b170554` one machine played every worker. In `payday-quarter`, on 40 machines, the benchmark named itself a bottleneck:
+
+| On the first load machine, with 8 cores | The quarter | So the whole payday would need |
+|---|---|---|
+| Wait in its own queue, p99: statements, the flood, payslips | 9.6, 17 and 0.9 s | the same, in every rush |
+| Memory | 7.3 GB | about 29 GB |
+| Set-up | 341 s | about 23 minutes |
+
+The checker held the whole history, by my estimate 20 GB for a payday. `deploy/spread.py` could start only one ledger node, and left every kill, cut and reorganization to a person with a watch.
+The report had no figure for any machine but the first. All the runs on many machines together have about 1,000 core-hours, and `payday-full` alone takes half of that, so it cannot be tried twice.
+
+## Sharing the load
+
+| Option | Verdict |
+|---|---|
+| A firm and its workers on one machine | The simplest. But a firm that is paying keeps 1.5 cores busy with its readers, the largest does so for eleven minutes, and a rush is seven or more at once. By chance they would meet on one machine. |
+| **Firms by size, and readers by a hash** | Chosen. Every machine follows the ledger anyway, and knows the schedule from the seed. |
+| Readers by `worker % machines` | Every fiftieth reader starts cold, and with 2, 5 or 10 machines all of a firm's would land on one. |
+
+Splitting readers from their employer has one trap. A reader began to watch for its payment when that was due, which was safe while the same task then sent it. Another machine's transaction can be in a block first. So the indexer now keeps a payment for a reader who is yet to come.
+
+An employer's chains, deposits and borrowers stay with its firm, since one account cannot send from two processes. Bonuses are proved on threads of lower priority; before, they shared a queue with the verifying of payslips.
+Each machine had three followers of the ledger, and the flood's held 64 bytes for every readable handle of the whole payday. It is now part of the indexer, and holds 16 bytes for each handle of its own readers. Waits go to a file as they end.
+
+A machine has one address. Several for each would need the shipped client to bind its sockets, and was left out.
+
+## Checking in bounded memory
+
+| Option | Verdict |
+|---|---|
+| Each load machine checks its own firms | Every one would download the ledger and 2.7 GB of manifests, and the checker would have to believe the load's account of what belongs together. |
+| Smaller tables | Perhaps half, and no bound. |
+| Split the history into files, and check each | Doubles a history of 7 to 9 GB, on a disk of 24. |
+| **Find the connected components, and read the history once for each part** | Chosen. No new format, and the checks of the promises hardly changed. |
+
+A first pass joins, in a union-find, all handles that one program touches, and each request with its handles. It keeps 8 bytes of each; a collision only puts two firms in one part.
+Every doctored history in the checker's tests is now checked both whole and split, and the verdicts must be equal. That found one difference at once: a program that did not decode was left out of its batch in one part and not in the others.
+
+A synthetic payday of 40.5 million operations, 6 million requests and 24 million plaintexts, in 5.0 GB, took **201 s and 8.6 GB** on four cores of a busy machine (one run).
+The passes grow with the history, so time grows with its square: four paydays would take about half an hour. And a contract that joined all firms' handles, such as one shared token balance, would make one part of everything.
+
+Votes and shares would be some 400 million and 300 million. Fronts can keep those of one handle and one request in 64, chosen by their bytes so that all fronts agree. Whether a share waited for its votes is then seen for one in 4,096.
+Every answer, checkpoint and block is still checked, and so is every plaintext that reached a stranger.
+
+## Machines that take no commands
+
+The old script had nine steps, each run on every machine by hand. Now one process on each machine does its whole part. It serves its own files, read-only, and polls the others' for a dozen milestones, such as "set-up is final" and the time at which the clock starts.
+The same files are its records, and two machines copy them every two seconds. So a lost machine takes two seconds of record with it.
+
+- **The ledger's leader is looked up a second before a fault hits it.** Otherwise a machine whose clock is late could find itself the successor, and kill a second replica.
+- A fault that no machine took for its own would go unnoticed, so the report counts them against the scenario.
+- Using the ledger for the milestones would have needed no server. But the records need one anyway, and the ledger is what the faults attack.
+- The ledger is saved after the run and not during it, as before, since that is what shows that nothing final was lost.
+- The old script could lend an operator its own cores for set-up, before its compute workers started. That was not kept.
