@@ -6,10 +6,21 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build demo bench bench-ledger bench-operator mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
+.PHONY: build dist demo bench bench-ledger bench-operator mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
 
-# bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
-build: programs pages
+# bin/veilpay with the pages in it, and bin/veilpay-lab.
+build: pages
+	$(MAKE) programs
+
+# An archive that needs no checkout: the program, the pages as static files, the SDK, the manual and deploy/.
+DIST := veilpay-$(shell uname -m)-linux
+dist: build
+	rm -rf dist && mkdir -p dist/$(DIST)/bin
+	cp bin/veilpay dist/$(DIST)/bin/
+	cp -r apps/web/dist dist/$(DIST)/pages
+	cp -r README.md CHANGELOG.md LICENSE docs deploy dist/$(DIST)/
+	npm pack -w sdk --silent --pack-destination dist/$(DIST)
+	tar -C dist -czf dist/$(DIST).tar.gz --remove-files $(DIST)
 
 # Starts all 38 processes, runs a small payday on them, and stops them.
 demo: programs

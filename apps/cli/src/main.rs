@@ -5,6 +5,7 @@ mod exit;
 mod local;
 mod nodes;
 mod output;
+mod pages;
 mod parties;
 mod payroll;
 mod quota;
@@ -75,6 +76,8 @@ enum Task {
     Keygen(parties::KeygenArgs),
     /// Deploy the contracts for a committee file, and write the network file
     Deploy(parties::DeployArgs),
+    /// Serve the web pages for a deployed network
+    Pages(pages::Args),
     /// Top up the gas money of accounts, or of every node of a network
     Fund(parties::FundArgs),
 }
@@ -92,6 +95,7 @@ impl Task {
             Self::Quota(command) => quota::run(command, output).await,
             Self::Keygen(args) => parties::keygen(args, output),
             Self::Deploy(args) => parties::deploy(args, output).await,
+            Self::Pages(args) => pages::run(args, output).await,
             Self::Fund(args) => parties::fund(args, output).await,
         }
     }

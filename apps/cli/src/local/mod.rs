@@ -4,7 +4,6 @@
 //! so `down` has a single process to stop and nothing can be left behind.
 
 mod folder;
-mod pages;
 mod shape;
 mod supervisor;
 
@@ -67,7 +66,7 @@ pub struct UpArgs {
     /// Stay in the foreground, and stop the network on Ctrl-C
     #[arg(long)]
     foreground: bool,
-    /// The built web pages [default: apps/web/dist of the checkout that this program was built in]
+    /// Serve the web pages from this folder [default: those in the program]
     #[arg(long, value_name = "DIR")]
     pages: Option<PathBuf>,
     /// Be the supervisor that `up` leaves running

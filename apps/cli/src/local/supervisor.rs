@@ -4,9 +4,10 @@ use anyhow::Result;
 use veilpay_localnet::Localnet;
 use veilpay_node::{CancellationToken, Server, process::cancel_on_signal};
 
-use super::{UpArgs, folder::Summary, pages};
+use super::{UpArgs, folder::Summary};
 use crate::{
     output::Output,
+    pages,
     sample::{Accounts, Sample},
 };
 

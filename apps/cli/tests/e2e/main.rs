@@ -26,6 +26,7 @@ mod long_replies;
 mod malformed;
 mod onlookers;
 mod outdated;
+mod pages;
 mod parties;
 mod payday;
 #[allow(dead_code)]
