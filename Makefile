@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-ledger bench-operator mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
+.PHONY: build dist demo bench bench-ledger bench-operator mutants audit payroll-under-faults powercut test test-networks test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -57,7 +57,12 @@ payroll-under-faults: programs tools
 powercut: programs
 	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py power --nodes $$nodes || exit 1; done
 
-test: lint test-contracts test-alerts test-record test-rust test-web test-nginx
+# What starts no network runs beside the build.
+test:
+	$(MAKE) -j -Otarget lint test-contracts test-alerts test-record check-web test-programs
+	$(MAKE) test-networks
+
+test-networks: test-rust test-web test-nginx
 
 lint:
 	cargo fmt --all --check
@@ -89,14 +94,17 @@ else
 endif
 
 # With the same flags as the Rust tests, so that nothing is compiled twice.
-test-web: tools pages
+test-programs:
 	cargo build --locked --workspace --all-targets
-	tools/chromium.sh
+
+check-web: pages
 	npm run check
+
+test-web: tools check-web test-programs
+	tools/chromium.sh
 	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npm test
 
-test-nginx: tools
-	cargo build --workspace --all-targets
+test-nginx: tools test-programs
 	deploy/nginx/test.sh target/debug/veilpay
 
 programs:
