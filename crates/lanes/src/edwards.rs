@@ -1,0 +1,136 @@
+//! Points of the Edwards curve, in the extended coordinates of Hisil, Wong, Carter and Dawson (2008).
+//!
+//! The formulas are complete: they hold for any two points of the curve, equal ones and the identity included.
+
+use crate::LANES;
+use crate::field::{Element, Loose, Row, sum};
+use crate::vector::Mask;
+
+const TWO: Element = Element::constant([2, 0, 0, 0, 0]);
+const TWO_D: Element =
+    Element::constant([0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff]);
+
+/// A point of ristretto255, as any of the four points of the curve that stand for it.
+#[derive(Clone, Copy)]
+pub struct Point(Row<true>);
+
+/// Eight points `(x / z, y / z)`, with `t = xy / z`.
+#[derive(Clone, Copy)]
+pub struct Extended {
+    pub x: Loose,
+    pub y: Loose,
+    pub z: Loose,
+    pub t: Loose,
+}
+
+/// Eight points that are ready to be added: `y - x`, `y + x`, `2z` and `2dt`.
+#[derive(Clone, Copy)]
+pub struct Addend(pub [Element; 4]);
+
+/// Eight points `(e / g, h / f)`: a sum or a double before its last products. Doubling needs one fewer of those.
+pub struct Completed {
+    e: Element,
+    f: Element,
+    g: Element,
+    h: Element,
+}
+
+impl Extended {
+    pub const IDENTITY: Self = Self {
+        x: Element::ZERO.loose(),
+        y: Element::ONE.loose(),
+        z: Element::ONE.loose(),
+        t: Element::ZERO.loose(),
+    };
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn gather(points: [&Point; LANES]) -> Self {
+        let [x, y, z, t] = Row::<true>::gather(points.map(|point| &point.0));
+        Self { x, y, z, t }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn scatter(&self) -> [Point; LANES] {
+        let [a, b, c, d, e, f, g, h] = Row::<true>::scatter([&self.x, &self.y, &self.z, &self.t]);
+        [Point(a), Point(b), Point(c), Point(d), Point(e), Point(f), Point(g), Point(h)]
+    }
+
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn addend(&self) -> Addend {
+        let Self { x, y, z, t } = self;
+        Addend([sum([y], [x]), sum([y, x], []), sum([z, z], []), t.carried().times(&TWO_D)])
+    }
+
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn plus(&self, Addend([y_minus_x, y_plus_x, two_z, two_dt]): &Addend) -> Completed {
+        let Self { x, y, z, t } = self;
+        let (a, b) = (sum([y], [x]).mul(y_minus_x), sum([y, x], []).mul(y_plus_x));
+        let (c, d) = (t.carried().mul(two_dt), z.carried().mul(two_z));
+        Completed { e: sum([&b], [&a]), f: sum([&d], [&c]), g: sum([&d, &c], []), h: sum([&b, &a], []) }
+    }
+
+    /// Times `2^count`, for a count of at least 1.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn doubled(&self, count: usize) -> Self {
+        double(&self.x, &self.y, &self.z).doubled(count - 1)
+    }
+
+    /// 1 to 8 times the point.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn multiples(&self) -> [Addend; 8] {
+        let (mut multiples, mut multiple) = ([self.addend(); 8], *self);
+        for i in 1..8 {
+            multiple = multiple.plus(&multiples[0]).extended();
+            multiples[i] = multiple.addend();
+        }
+        multiples
+    }
+}
+
+impl Addend {
+    pub const IDENTITY: Self = Self([Element::ONE, Element::ONE, TWO, Element::ZERO]);
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn negated_where(&self, mask: Mask) -> Self {
+        let Self([y_minus_x, y_plus_x, two_z, two_dt]) = self;
+        Self([
+            y_minus_x.or_where(mask, y_plus_x),
+            y_plus_x.or_where(mask, y_minus_x),
+            *two_z,
+            two_dt.negated_where(mask),
+        ])
+    }
+}
+
+impl Completed {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn extended(&self) -> Extended {
+        let Self { e, f, g, h } = self;
+        Extended { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
+    }
+
+    /// Times `2^count`.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn doubled(mut self, count: usize) -> Extended {
+        for _ in 0..count {
+            self = double(&self.e.mul(&self.f), &self.g.mul(&self.h), &self.f.mul(&self.g));
+        }
+        self.extended()
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn double(x: &Loose, y: &Loose, z: &Loose) -> Completed {
+    let (xx, yy, zz) = (x.carried().square(), y.carried().square(), z.carried().square());
+    let both = sum([x, y], []).square();
+    Completed {
+        e: sum([&xx, &yy], [&both]),
+        f: sum([&zz, &zz, &xx], [&yy]),
+        g: sum([&xx], [&yy]),
+        h: sum([&xx, &yy], []),
+    }
+}

@@ -1,0 +1,103 @@
+//! Secret scalars times points, in signed windows of four bits. Every step reads its whole table.
+
+use std::arch::x86_64::*;
+use std::hint::black_box;
+use std::sync::OnceLock;
+
+use zeroize::Zeroizing;
+
+use crate::edwards::{Addend, Extended};
+use crate::field::{Element, Row, sum};
+use crate::ristretto::encode_each;
+use crate::vector::{Vector, splat, vector};
+use crate::{LANES, Point, Word, signed_digits};
+
+const WINDOW_BITS: usize = 4;
+const PLACES: usize = 256 / WINDOW_BITS;
+
+/// The base point of Ed25519, which is also that of ristretto255 and of X25519.
+const BASE_X: Element =
+    Element::constant([0x62d608f25d51a, 0x412a4b4f6592a, 0x75b7171a4b31d, 0x1ff60527118fe, 0x216936d3cd6e5]);
+const BASE_Y: Element =
+    Element::constant([0x6666666666658, 0x4cccccccccccc, 0x1999999999999, 0x3333333333333, 0x6666666666666]);
+
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn products(terms: &[(&Word, &Point)]) -> Zeroizing<Vec<Word>> {
+    Zeroizing::new(encode_each(terms, |terms| {
+        let multiples = Extended::gather(terms.map(|term| term.1)).multiples();
+        let mut product = Extended::IDENTITY;
+        for (place, &digits) in digits(terms.map(|term| term.0)).iter().enumerate().rev() {
+            let multiple = select(digits, |entry, coordinate| multiples[entry].0[coordinate]);
+            product = product.plus(&multiple).doubled(if place > 0 { WINDOW_BITS } else { 0 });
+        }
+        product
+    }))
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn base_products(scalars: &[&Word]) -> Zeroizing<Vec<Word>> {
+    Zeroizing::new(encode_each(scalars, |scalars| times_base(scalars)))
+}
+
+/// Each place has its own table, so nothing is doubled.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn times_base(scalars: [&Word; LANES]) -> Extended {
+    static TABLES: OnceLock<Vec<[Row<false>; 8]>> = OnceLock::new();
+    let mut product = Extended::IDENTITY;
+    for (multiples, digits) in TABLES.get_or_init(|| base_tables()).iter().zip(digits(scalars)) {
+        product = product
+            .plus(&select(digits, |entry, coordinate| multiples[entry].broadcast(coordinate)))
+            .extended();
+    }
+    product
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn base_tables() -> Vec<[Row<false>; 8]> {
+    let mut power =
+        Extended { x: BASE_X.loose(), y: BASE_Y.loose(), t: BASE_X.mul(&BASE_Y), ..Extended::IDENTITY };
+    let table = |_| {
+        let table = power.multiples().map(|multiple| Row::<false>::scatter(&multiple.0)[0]);
+        power = power.doubled(WINDOW_BITS);
+        table
+    };
+    (0..PLACES).map(table).collect()
+}
+
+/// For each place, each lane's digit, from -8 to 8.
+fn digits(scalars: [&Word; LANES]) -> [Vector; PLACES] {
+    let mut places = [[0; LANES]; PLACES];
+    for (lane, scalar) in scalars.into_iter().enumerate() {
+        for (place, digit) in places.iter_mut().zip(signed_digits(scalar, WINDOW_BITS)) {
+            place[lane] = digit as u64;
+        }
+    }
+    places.map(vector)
+}
+
+/// Each lane's digit times a point. `multiple` gives a coordinate of 1 to 8 times that point, counted from 0.
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn select(digits: Vector, multiple: impl Fn(usize, usize) -> Element) -> Addend {
+    let mut is_entry = [splat(0); 8];
+    for (is_entry, magnitude) in is_entry.iter_mut().zip(1..) {
+        *is_entry = _mm512_movm_epi64(_mm512_cmpeq_epi64_mask(_mm512_abs_epi64(digits), splat(magnitude)));
+    }
+    let (is_entry, is_negative) = black_box((is_entry, _mm512_srai_epi64::<63>(digits)));
+    let Addend(mut chosen) = Addend::IDENTITY;
+    for (coordinate, chosen) in chosen.iter_mut().enumerate() {
+        for (entry, &is_entry) in is_entry.iter().enumerate() {
+            *chosen = chosen.or_where_secret(is_entry, &multiple(entry, coordinate));
+        }
+    }
+    let [y_minus_x, y_plus_x, two_z, two_dt] = &chosen;
+    Addend([
+        y_minus_x.or_where_secret(is_negative, y_plus_x),
+        y_plus_x.or_where_secret(is_negative, y_minus_x),
+        *two_z,
+        two_dt.or_where_secret(is_negative, &sum([], [&two_dt.loose()])),
+    ])
+}
