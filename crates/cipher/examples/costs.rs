@@ -1,15 +1,15 @@
 //! Prints what each step of the cipher costs on one core: `cargo run --release -p veilpay-cipher --example costs`.
+//! With `VEILPAY_LANES=0` it shows a processor without AVX-512 IFMA.
 
 use std::hint::black_box;
 use std::time::Duration;
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use rustix::time::{ClockId, clock_gettime};
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{
-    Ciphertext, Combiner, InputContext, InputKey, KeyShare, Result, SealingKey, Subject, Working,
+    AnswerJob, Ciphertext, Combiner, InputContext, InputKey, Plaintext, Result, SealingKey, Subject, Working,
 };
 
 const CONTEXT: InputContext = InputContext { chain_id: 1, executor: [1; 20], app: [2; 20], sender: [3; 20] };
@@ -20,7 +20,12 @@ fn cpu_time() -> Duration {
 }
 
 /// The median over a third of a second of this thread's own time, which passes over first-use costs.
-fn measure<T>(name: &str, mut step: impl FnMut() -> T) {
+fn measure<T>(name: &str, step: impl FnMut() -> T) {
+    measure_each(name, 1, step);
+}
+
+/// The same, for one of the `count` things that the step does.
+fn measure_each<T>(name: &str, count: usize, mut step: impl FnMut() -> T) {
     let (start, mut times) = (cpu_time(), Vec::new());
     while times.len() < 3 || cpu_time() - start < Duration::from_millis(300) {
         let before = cpu_time();
@@ -28,7 +33,7 @@ fn measure<T>(name: &str, mut step: impl FnMut() -> T) {
         times.push(cpu_time() - before);
     }
     times.sort();
-    report(name, times[times.len() / 2]);
+    report(name, times[times.len() / 2] / count as u32);
 }
 
 fn report(name: &str, time: Duration) {
@@ -53,28 +58,29 @@ fn statement(cents: &Ciphertext) -> Vec<Value> {
 /// One request, from the ciphertexts' bytes to the values. It leaves out the signatures on request and answers.
 fn measure_read(name: &str, dealer: &Dealer, values: &[Value], rng: &mut ChaCha20Rng) -> Result<()> {
     let encoded: Vec<_> = values.iter().map(|(value, _, folded)| (value.to_bytes(), *folded)).collect();
-    let subjects = || -> Result<Vec<_>> {
-        encoded.iter().map(|(bytes, folded)| Subject::new([5; 32], bytes, *folded)).collect()
-    };
-    let partials = |node: &KeyShare| -> Result<Vec<_>> {
-        Ok(subjects()?.iter().map(|subject| node.partial(subject)).collect())
-    };
+    let subjects: Vec<_> = encoded.iter().map(|(bytes, folded)| ([5; 32], &bytes[..], *folded)).collect();
     let (node, reader) = (dealer.key_share(0), SealingKey::generate(rng));
-    let (kept, public_key) = (partials(&node)?, reader.public_key());
-    measure(&format!("{name}: key node"), || node.answer(&REQUEST, &partials(&node)?, &public_key, rng));
-    measure(&format!("{name}: key node, with its partials kept"), || {
-        node.answer(&REQUEST, &kept, &public_key, rng)
-    });
-
-    let mut answers = Vec::new();
-    for node in [0, 2, 3, 5, 6, 8, 9, 11, 12].map(|index| dealer.key_share(index)) {
-        answers.push((node.index(), node.answer(&REQUEST, &partials(&node)?, &public_key, rng)?));
+    let reader_key = &reader.public_key();
+    let jobs = [(); 8].map(|()| AnswerJob { request_id: &REQUEST, reader_key, values: subjects.clone() });
+    for count in [1, 8] {
+        measure_each(&format!("{name}: key node, in a batch of {count}"), count, || {
+            node.answer_all(&jobs[..count], rng)
+        });
     }
+
+    let mut sealed = Vec::new();
+    for index in [0, 2, 3, 5, 6, 8, 9, 11, 12] {
+        sealed.push((index, dealer.key_share(index).answer_all(&jobs[..1], rng).remove(0)?));
+    }
+    let answers: Vec<_> = sealed.iter().map(|(index, bytes)| (*index, &bytes[..])).collect();
     let combiner = Combiner::new(dealer.public_keys(), 9)?;
-    let read = || -> Result<Vec<i128>> {
-        let shares = answers.iter().map(|(node, sealed)| reader.open_answer(&REQUEST, *node, sealed));
-        let opened = combiner.combine(&REQUEST, &subjects()?, &shares.collect::<Result<Vec<_>>>()?)?;
-        opened.iter().zip(values).map(|(plaintext, (_, bound, _))| plaintext.decode(*bound)).collect()
+    let read = || {
+        let shares: Vec<_> = reader.open_answers(&REQUEST, &answers).into_iter().collect::<Result<_>>()?;
+        let subjects: Vec<_> = Subject::new_all(&subjects).into_iter().collect::<Result<_>>()?;
+        let opened = combiner.combine(&REQUEST, &subjects, &shares)?;
+        Plaintext::decode_all(
+            &opened.iter().zip(values).map(|(it, value)| (it, value.1, value.1)).collect::<Vec<_>>(),
+        )
     };
     read()?;
     measure(&format!("{name}: reader"), read);
@@ -85,21 +91,25 @@ fn measure_read(name: &str, dealer: &Dealer, values: &[Value], rng: &mut ChaCha2
 
 fn main() -> Result<()> {
     let (dealer, rng) = (Dealer::new(9, 13, 1), &mut ChaCha20Rng::seed_from_u64(1));
-    let key = InputKey::new(dealer.public_keys());
+    let key = InputKey::new(dealer.public_keys()).with_seed([0; 32]);
     let input = key.encrypt(512_345, 4, &CONTEXT, rng)?;
     let pay = key.verify(&input, 4, &CONTEXT)?;
     let (net, bound) = (pay.mul(10_000).sub(&pay.mul(2_200)), 255 * (55 + 160));
     let bytes = net.to_bytes();
 
     measure("input: encrypt and prove, 4 limbs", || key.encrypt(512_345, 4, &CONTEXT, rng));
-    measure("input: verify, 4 limbs", || key.verify(&input, 4, &CONTEXT));
+    for count in [1, 8, 48] {
+        let inputs = vec![(&input[..], 4, CONTEXT); count];
+        measure_each(&format!("input: verify, 4 limbs, in a batch of {count}"), count, || {
+            key.verify_all(&inputs)
+        });
+    }
     measure("add, 5 limbs", || net.add(&net));
     measure("mul, 4 limbs by 2,200", || pay.mul(2_200));
-    let point = RistrettoPoint::random(rng);
-    measure("  for scale: one point by a full scalar", || black_box(point) * Scalar::from(2_200u16));
     measure("fold, 4 limbs", || pay.fold());
     measure("to_bytes, 5 limbs", || net.to_bytes());
     measure("from_bytes, 5 limbs", || Ciphertext::from_bytes(&bytes));
+    measure("decode 20 values of 5 limbs", || Ciphertext::decode_all(&[&bytes[..]; 20]));
     let (whole, halved) = (Working::from(pay.clone()), Working::from(net.clone()).halved());
     measure("halve, 4 limbs", || whole.halved());
     measure("encode 20 halved values of 5 limbs", || Working::encode_all(&[&halved; 20]));
@@ -107,6 +117,9 @@ fn main() -> Result<()> {
     let before = cpu_time();
     dealer.decrypt(&net, bound)?;
     report("first decryption, building a table", cpu_time() - before);
+    let before = cpu_time();
+    Plaintext::prepare(veilpay_cipher::MAX_BOUND);
+    report("the largest table, which a busy reader has", cpu_time() - before);
     let statement = statement(&pay);
     measure_read("payslip", &dealer, &statement[5..6], rng)?;
     measure_read("statement", &dealer, &statement, rng)?;

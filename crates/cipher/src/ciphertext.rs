@@ -5,122 +5,106 @@
 //! randomness, so every operator gets the same bytes, in whatever order it adds.
 
 use std::fmt;
-use std::ops::{Add, Neg, Sub};
 
-use curve25519_dalek::RistrettoPoint;
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-
-use crate::encoding::{self, WORD};
+use crate::encoding::{WORD, Word};
+use crate::group::{self, G, Point};
 use crate::{Error, Result};
 
 pub const MAX_LIMBS: u8 = 8;
 pub const LIMB_BYTES: usize = 2 * WORD;
-
-/// One ElGamal pair. The default is the encryption of zero with no randomness.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Limb {
-    /// `rG`
-    pub hint: RistrettoPoint,
-    /// `mG + rK`
-    pub masked: RistrettoPoint,
-}
-
-impl Add for Limb {
-    type Output = Self;
-    fn add(self, other: Self) -> Self {
-        Self { hint: self.hint + other.hint, masked: self.masked + other.masked }
-    }
-}
-
-impl Sub for Limb {
-    type Output = Self;
-    fn sub(self, other: Self) -> Self {
-        Self { hint: self.hint - other.hint, masked: self.masked - other.masked }
-    }
-}
-
-impl Neg for Limb {
-    type Output = Self;
-    fn neg(self) -> Self {
-        Self { hint: -self.hint, masked: -self.masked }
-    }
-}
+pub(crate) const MALFORMED: Error = Error::Malformed("ciphertext");
 
 /// An encrypted signed integer, with its points decoded.
 ///
 /// Decoding and encoding cost far more than adding, so keep this form between dependent operations.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Ciphertext {
-    pub(crate) limbs: Vec<Limb>,
+    /// For each limb its hint `rG`, and then its masked point `mG + rK`.
+    pub(crate) points: Vec<Point>,
 }
 
 #[allow(clippy::should_implement_trait, reason = "the names are those of the contracts' operations")]
 impl Ciphertext {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let malformed = Error::Malformed("ciphertext");
-        let width = bytes.len() / LIMB_BYTES;
-        if !bytes.len().is_multiple_of(LIMB_BYTES) || !(1..=usize::from(MAX_LIMBS)).contains(&width) {
-            return Err(malformed);
-        }
-        let points = encoding::points(bytes).ok_or(malformed)?;
-        Ok(Self { limbs: points.chunks(2).map(|pair| Limb { hint: pair[0], masked: pair[1] }).collect() })
+        Self::decode_all(&[bytes]).remove(0)
+    }
+
+    /// What [`Self::from_bytes`] gives for each.
+    pub fn decode_all(encoded: &[&[u8]]) -> Vec<Result<Self>> {
+        let decoded = group::decode_each(encoded.iter().map(|bytes| words(bytes))).into_iter();
+        decoded
+            .map(|points| Ok(Self { points: points.filter(|it| !it.is_empty()).ok_or(MALFORMED)? }))
+            .collect()
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        encoding::encode_points(self.limbs.iter().flat_map(|limb| [&limb.hint, &limb.masked]))
+        group::encode(&self.points).into_flattened()
     }
 
     pub fn limbs(&self) -> u8 {
-        self.limbs.len() as u8
+        (self.points.len() / 2) as u8
     }
 
     /// What a rejected input resolves to. Its bytes are all zero.
     pub fn zero(limbs: u8) -> Self {
-        Self { limbs: vec![Limb::default(); limbs.into()] }
+        Self::of_sums(2 * usize::from(limbs), |_| None)
     }
 
     /// A public number, with as many limbs as it has bytes.
     pub fn constant(value: u64) -> Self {
         let width = value.checked_ilog(256).unwrap_or(0) as usize + 1;
-        let one = Limb { masked: RISTRETTO_BASEPOINT_POINT, ..Limb::default() };
-        let limbs = value.to_le_bytes().into_iter().take(width);
-        Self { limbs: limbs.map(|digit| weighted_sum(&[(digit, &one)])).collect() }
+        Self::of_sums(2 * width, |i| (i % 2 == 1).then(|| (value.to_le_bytes()[i / 2].into(), &*G)))
     }
 
     pub fn add(&self, other: &Self) -> Self {
-        self.zip(other, Limb::add)
+        self.plus_multiple(1, other)
     }
 
     pub fn sub(&self, other: &Self) -> Self {
-        self.zip(other, Limb::sub)
+        self.plus_multiple(-1, other)
     }
 
     pub fn neg(&self) -> Self {
-        Self { limbs: self.limbs.iter().map(|&limb| -limb).collect() }
+        Self::of_sums(self.points.len(), |i| self.term(-1, i))
     }
 
     /// Multiplies by a public number, as on paper: its high byte shifts by one limb.
     pub fn mul(&self, factor: u16) -> Self {
-        let [low, high] = factor.to_le_bytes();
-        let limb = |i: usize| {
-            let here = self.limbs.get(i).map(|limb| (low, limb));
-            let below = i.checked_sub(1).map(|j| (high, &self.limbs[j]));
-            weighted_sum(&here.into_iter().chain(below).collect::<Vec<_>>())
-        };
-        Self { limbs: (0..self.limbs.len() + usize::from(high > 0)).map(limb).collect() }
+        let [low, high] = factor.to_le_bytes().map(i64::from);
+        let terms =
+            |i: usize| self.term(low, i).into_iter().chain(i.checked_sub(2).and_then(|i| self.term(high, i)));
+        Self::of_sums(self.points.len() + 2 * usize::from(high > 0), terms)
     }
 
     /// Collapses the limbs into one, so that opening it reveals the value and no limb sums.
     pub fn fold(&self) -> Self {
-        Self { limbs: vec![fold(&self.limbs)] }
+        Self::of_sums(2, |half| folding(self.points.iter().skip(half).step_by(2)))
     }
 
-    fn zip(&self, other: &Self, combine: impl Fn(Limb, Limb) -> Limb) -> Self {
-        let at = |of: &Self, i| of.limbs.get(i).copied().unwrap_or_default();
-        let width = self.limbs.len().max(other.limbs.len());
-        Self { limbs: (0..width).map(|i: usize| combine(at(self, i), at(other, i))).collect() }
+    fn plus_multiple(&self, factor: i64, other: &Self) -> Self {
+        let terms = |i| self.term(1, i).into_iter().chain(other.term(factor, i));
+        Self::of_sums(self.points.len().max(other.points.len()), terms)
+    }
+
+    fn term(&self, factor: i64, index: usize) -> Option<(i64, &Point)> {
+        self.points.get(index).filter(|_| factor != 0).map(|point| (factor, point))
+    }
+
+    fn of_sums<'a, Terms: IntoIterator<Item = (i64, &'a Point)>>(
+        count: usize,
+        terms: impl Fn(usize) -> Terms,
+    ) -> Self {
+        Self { points: group::small_sums((0..count).map(terms)) }
     }
 }
+
+impl PartialEq for Ciphertext {
+    fn eq(&self, other: &Self) -> bool {
+        self.to_bytes() == other.to_bytes()
+    }
+}
+
+impl Eq for Ciphertext {}
 
 impl fmt::Debug for Ciphertext {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -128,20 +112,16 @@ impl fmt::Debug for Ciphertext {
     }
 }
 
-/// The sum of the limbs, each times 256^i.
-pub(crate) fn fold<T: Copy + Default + Add<Output = T>>(limbs: &[T]) -> T {
-    let times_256 = |value: T| (0..8).fold(value, |value, _| value + value);
-    limbs.iter().rev().copied().reduce(|high, limb| times_256(high) + limb).unwrap_or_default()
+/// The words of one to eight whole limbs, and otherwise none.
+pub(crate) fn words(ciphertext: &[u8]) -> &[Word] {
+    let is_whole =
+        ciphertext.len().is_multiple_of(LIMB_BYTES) && ciphertext.len() / LIMB_BYTES <= MAX_LIMBS.into();
+    if is_whole { ciphertext.as_chunks().0 } else { &[] }
 }
 
-/// Double-and-add over eight bits, with the doublings shared. The factors are public, so its time may vary.
-fn weighted_sum(terms: &[(u8, &Limb)]) -> Limb {
-    let mut sum: Option<Limb> = None;
-    for bit in (0..8).rev() {
-        sum = sum.map(|sum| sum + sum);
-        for &(_, &limb) in terms.iter().filter(|(factor, _)| factor >> bit & 1 == 1) {
-            sum = Some(sum.map_or(limb, |sum| sum + limb));
-        }
-    }
-    sum.unwrap_or_default()
+/// The terms `256^i point_i`. No handle has more than eight limbs, so the factors fit.
+pub(crate) fn folding<'a>(
+    points: impl IntoIterator<Item = &'a Point>,
+) -> impl Iterator<Item = (i64, &'a Point)> {
+    (0..).zip(points).map(|(i, point)| (256i64.checked_pow(i).expect("there are at most eight limbs"), point))
 }

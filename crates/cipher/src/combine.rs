@@ -1,14 +1,13 @@
 //! Verifying shares and combining them.
 
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT as G;
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 use merlin::Transcript;
 
 use crate::decode::SCALE;
-use crate::encoding::TranscriptExt;
+use crate::encoding::{TranscriptExt, WORD};
+use crate::group::{self, G, Point};
 use crate::keys::check_threshold;
-use crate::polynomial::lagrange_at_zero;
+use crate::polynomial::{lagrange_at_zero, scaled_lagrange_at_zero};
 use crate::share::ShareProof;
 use crate::{Error, Plaintext, PublicKeys, Result, Share, Subject};
 
@@ -44,9 +43,7 @@ impl Combiner {
         if chosen.len() < self.threshold {
             return Err(Error::TooFewShares { have: chosen.len(), need: self.threshold });
         }
-        let proofs: Option<Vec<_>> =
-            chosen.iter().map(|share| self.decode(request_id, subjects, share)).collect();
-        match proofs {
+        match ShareProof::decode_all(&chosen, &self.keys, request_id, subjects) {
             Some(proofs) if all_hold(subjects, &proofs) => unmask(subjects, &proofs),
             _ => {
                 let wrong = shares.iter().filter(|share| !self.verify(request_id, subjects, share));
@@ -57,11 +54,8 @@ impl Combiner {
 
     /// Whether one share is right. [`Self::combine`] checks many for less.
     pub fn verify(&self, request_id: &[u8; 32], subjects: &[Subject], share: &Share) -> bool {
-        self.decode(request_id, subjects, share).is_some_and(|proof| all_hold(subjects, &[proof]))
-    }
-
-    fn decode(&self, request_id: &[u8; 32], subjects: &[Subject], share: &Share) -> Option<ShareProof> {
-        ShareProof::decode(share, self.keys.shares.get(usize::from(share.key_node))?, request_id, subjects)
+        ShareProof::decode_all(&[share], &self.keys, request_id, subjects)
+            .is_some_and(|proof| all_hold(subjects, &proof))
     }
 }
 
@@ -77,10 +71,9 @@ fn all_hold(subjects: &[Subject], proofs: &[ShareProof]) -> bool {
     }
     // G and the hints appear in every proof, so they come first and gather their coefficients.
     let hints = subjects.iter().flat_map(|subject| &subject.hints);
-    let mut points: Vec<&RistrettoPoint> = std::iter::once(&G).chain(hints).collect();
+    let mut points: Vec<&Point> = std::iter::once(&*G).chain(hints).collect();
     let mut scalars = vec![Scalar::ZERO; points.len()];
-    for proof in proofs {
-        let (first, second) = (batch.weight(), batch.weight());
+    for (proof, &[first, second]) in proofs.iter().zip(batch.weights(2 * proofs.len()).as_chunks().0) {
         scalars[0] -= first * proof.response;
         scalars.extend([first, first * proof.challenge, second]);
         points.extend([&proof.commitment[0], &proof.public_share, &proof.commitment[1]]);
@@ -91,31 +84,31 @@ fn all_hold(subjects: &[Subject], proofs: &[ShareProof]) -> bool {
             points.push(partial);
         }
     }
-    RistrettoPoint::vartime_multiscalar_mul(scalars, points).is_identity()
+    group::encode(&group::sums([scalars.into_iter().zip(points)])) == [[0; WORD]]
 }
 
 pub(crate) fn unmask(subjects: &[Subject], proofs: &[ShareProof]) -> Result<Vec<Plaintext>> {
-    let scale = Scalar::from(SCALE);
-    let lagrange = lagrange_at_zero(&proofs.iter().map(|proof| proof.key_node).collect::<Vec<_>>());
-    // Scaled, the coefficients are short integers. A negative one stays short if its point takes the sign.
-    let coefficients = std::iter::once(scale).chain(lagrange.iter().map(|coefficient| -coefficient * scale));
-    let (negations, magnitudes): (Vec<bool>, Vec<Scalar>) = coefficients.map(sign_and_magnitude).unzip();
-
-    let mut positions = 0..;
-    let mut plaintext = |subject: &Subject| {
-        let limb = |(masked, position): (RistrettoPoint, usize)| {
-            let points = std::iter::once(masked).chain(proofs.iter().map(|proof| proof.partials[position]));
-            let signed =
-                points.zip(&negations).map(|(point, &is_negative)| if is_negative { -point } else { point });
-            RistrettoPoint::vartime_multiscalar_mul(&magnitudes, signed)
-        };
-        let limbs = subject.masked()?.into_iter().zip(&mut positions).map(limb).collect();
-        Ok(Plaintext { limbs, folded_limbs: subject.binding.folded_limbs })
+    let (masked, key_nodes) =
+        (Subject::masked(subjects)?, proofs.iter().map(|proof| proof.key_node).collect::<Vec<_>>());
+    let of_limbs = masked
+        .iter()
+        .enumerate()
+        .map(|(i, masked)| proofs.iter().map(move |it| &it.partials[i]).chain([masked]));
+    let limbs = match scaled_lagrange_at_zero(&key_nodes, -SCALE) {
+        Some(short) => {
+            group::small_sums(of_limbs.map(|points| short.iter().copied().chain([SCALE]).zip(points)))
+        }
+        None => {
+            let scale = Scalar::from(SCALE.unsigned_abs());
+            let long: Vec<_> =
+                lagrange_at_zero(&key_nodes).iter().map(|it| -it * scale).chain([scale]).collect();
+            group::sums(of_limbs.map(|points| long.iter().copied().zip(points)))
+        }
     };
-    subjects.iter().map(&mut plaintext).collect()
-}
-
-fn sign_and_magnitude(scalar: Scalar) -> (bool, Scalar) {
-    let is_negative = scalar.as_bytes()[31] != 0;
-    (is_negative, if is_negative { -scalar } else { scalar })
+    let mut limbs = limbs.into_iter();
+    let plaintext = |Subject { binding, hints, .. }: &Subject| Plaintext {
+        limbs: limbs.by_ref().take(hints.len()).collect(),
+        folded_limbs: binding.folded_limbs,
+    };
+    Ok(subjects.iter().map(plaintext).collect())
 }

@@ -3,15 +3,17 @@
 //! The search goes on after it has found the value. Its work thus depends only on the bound, which is public, and
 //! whoever times a reader learns nothing from it.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
 use std::fmt;
-use std::sync::OnceLock;
+use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{LazyLock, OnceLock};
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use foldhash::{HashMap, HashMapExt};
 
-use crate::ciphertext::fold;
+use crate::ciphertext::folding;
 use crate::encoding::signed_scalar;
+use crate::group::{self, Fingerprint, G, Point};
 use crate::{Error, Result};
 
 /// The largest limb bound that a handle may have.
@@ -19,18 +21,23 @@ pub const MAX_BOUND: u64 = 1 << 42;
 
 /// Decryption yields a limb `m` as `SCALE * m * G`. This is 12!, which clears the denominator of every Lagrange
 /// coefficient among 13 key nodes, and so makes combining cheap. With more nodes it is as right, and no cheaper.
-pub(crate) const SCALE: u64 = 479_001_600;
+pub(crate) const SCALE: i64 = 479_001_600;
 
-/// Tables are built on first use and shared by the process. The first serves payslips, the second
-/// large firms' totals, and the last, of about 40 MB, anything up to [`MAX_BOUND`].
-static TABLES: Tables = Tables::new([1 << 16, 1 << 18, 1_800_000]);
-const MAX_BATCH: usize = 512;
+static ONE: LazyLock<Point> = LazyLock::new(|| group::small_sums([[(SCALE, &*G)]])[0]);
+
+/// Tables are built on first use and shared by the process. A first payslip takes the second, and a large firm's totals
+/// the last but one. The last, of about 40 MB, serves anything up to [`MAX_BOUND`].
+static TABLES: Tables<7> = Tables::new([1 << 10, 1 << 11, 1 << 13, 1 << 15, 1 << 16, 1 << 18, 1_800_000]);
+/// Without threads a read waits for the next table, so this is the widest that is built just for speed.
+const MAX_WIDTH_WITHOUT_THREADS: i64 = 1 << 18;
+/// So many steps in each lane share one inversion.
+const MAX_RUN: usize = 512;
 
 /// A decrypted value, still in the exponent.
 #[derive(Clone)]
 pub struct Plaintext {
     /// Each times [`SCALE`].
-    pub(crate) limbs: Vec<RistrettoPoint>,
+    pub(crate) limbs: Vec<Point>,
     /// How many of the ciphertext's limbs the last one stands for.
     pub(crate) folded_limbs: u8,
 }
@@ -49,19 +56,44 @@ impl Plaintext {
 
     /// The same, but it searches as far as `expected` first. That is quicker, and hides only values within that.
     pub fn decode_limbs_expecting(&self, expected: u64, bound: u64) -> Result<Vec<i64>> {
-        let folded_bound =
-            (1..self.folded_limbs).fold(bound, |high, _| high.saturating_mul(256).saturating_add(bound));
-        let decode = |(index, limb)| {
-            let bound = if index + 1 == self.limbs.len() { folded_bound } else { bound };
-            widening(limb, expected.clamp(1, MAX_BOUND) as i64, bound.min(MAX_BOUND) as i64)
-                .ok_or(Error::OutOfBound)
-        };
-        self.limbs.iter().enumerate().map(decode).collect()
+        Ok(Self::decode_all(&[(self, expected, bound)])?.remove(0))
+    }
+
+    /// What [`Self::decode_limbs_expecting`] gives for each plaintext, with what is expected of it and its bound.
+    pub fn decode_all(plaintexts: &[(&Self, u64, u64)]) -> Result<Vec<Vec<i64>>> {
+        let mut limbs = Vec::new();
+        for &(plaintext, expected, bound) in plaintexts {
+            let folded_bound = (1..plaintext.folded_limbs)
+                .fold(bound, |high, _| high.saturating_mul(256).saturating_add(bound));
+            for (index, limb) in plaintext.limbs.iter().enumerate() {
+                let bound = if index + 1 == plaintext.limbs.len() { folded_bound } else { bound };
+                limbs.push((limb, expected.clamp(1, MAX_BOUND) as i64, bound.min(MAX_BOUND) as i64));
+            }
+        }
+        let mut values = logarithms(&limbs).ok_or(Error::OutOfBound)?.into_iter();
+        Ok(plaintexts.iter().map(|(it, ..)| values.by_ref().take(it.limbs.len()).collect()).collect())
+    }
+
+    /// Builds the table for limbs whose bounds add up to this, so that no read has to.
+    pub fn prepare(bounds: u64) {
+        TABLES.choose(bounds.min(MAX_BOUND) as i64);
     }
 
     /// Tests a claimed value, with no search. Values are far below the group's order, so only one passes.
     pub fn is(&self, value: i128) -> bool {
-        fold(&self.limbs) == in_exponent(value)
+        let claimed = group::base_products(&[&(signed_scalar(value) * signed_scalar(SCALE.into()))]);
+        group::encode(&group::small_sums([folding(&self.limbs)])) == *claimed
+    }
+
+    /// Each limb, for a reader that decodes in another process. G is added, so that none is all zeros.
+    pub fn to_limbs(&self) -> Vec<[u8; 32]> {
+        group::encode(&group::small_sums(self.limbs.iter().map(|limb| [(1, limb), (1, &*G)])))
+    }
+
+    /// One of [`Self::to_limbs`], as a plaintext of its own.
+    pub fn from_limb(limb: &[u8; 32]) -> Result<Self> {
+        let shifted = group::decode_each([[limb]]).remove(0).ok_or(Error::Malformed("limb"))?;
+        Ok(Self { limbs: group::small_sums([[(1, &shifted[0]), (-1, &*G)]]), folded_limbs: 1 })
     }
 }
 
@@ -76,115 +108,151 @@ pub fn value_of(limbs: &[i64]) -> i128 {
     limbs.iter().rev().fold(0, |high, &limb| high * 256 + i128::from(limb))
 }
 
-struct Tables {
-    widths: [i64; 3],
-    tiers: [OnceLock<Table>; 3],
+struct Tables<const N: usize> {
+    widths: [i64; N],
+    tiers: [OnceLock<Table>; N],
     /// The giant steps taken with each.
-    steps: [AtomicI64; 3],
+    steps: [AtomicI64; N],
 }
 
-impl Tables {
-    const fn new(widths: [i64; 3]) -> Self {
-        Self { widths, tiers: [const { OnceLock::new() }; 3], steps: [const { AtomicI64::new(0) }; 3] }
+impl<const N: usize> Tables<N> {
+    const fn new(widths: [i64; N]) -> Self {
+        Self { widths, tiers: [const { OnceLock::new() }; N], steps: [const { AtomicI64::new(0) }; N] }
     }
 
     fn get(&self, tier: usize) -> &Table {
         self.tiers[tier].get_or_init(|| Table::new(self.widths[tier]))
     }
 
-    /// The table to search `bound` with. It follows from this bound and the earlier ones, and from no value.
+    /// The table for limbs whose bounds add up to `bound`. It follows from this and the earlier ones, and from no value.
     fn choose(&'static self, bound: i64) -> &'static Table {
-        // A table is too small if searching a few limbs with it costs more than building it did.
-        let is_enough = |width: i64| 8 * bound <= width * width;
+        // A table is too small if searching them with it costs more than building it did.
+        let is_enough = |width: i64| 2 * bound <= width * width;
         let needed = self.widths.into_iter().position(is_enough).unwrap_or(self.tiers.len() - 1);
         let tier = self.tiers.iter().rposition(|table| table.get().is_some()).unwrap_or(0).max(needed);
 
         // A process that reads much gets the next table once its searches have cost as much. No read waits for that.
         let steps = 2 * bound / self.widths[tier];
         let before = self.steps[tier].fetch_add(steps, Ordering::Relaxed);
-        if self.widths.get(tier + 1).is_some_and(|next| (before..before + steps).contains(next)) {
-            // Without the thread, searches only stay slower.
-            let _ = std::thread::Builder::new().spawn(move || self.get(tier + 1));
+        match self.widths.get(tier + 1).filter(|next| (before..before + steps).contains(next)) {
+            // If the thread cannot be started, searches only stay slower.
+            Some(_) if cfg!(not(target_family = "wasm")) => {
+                _ = std::thread::Builder::new().spawn(move || self.get(tier + 1))
+            }
+            Some(&next) if next <= MAX_WIDTH_WITHOUT_THREADS => return self.get(tier + 1),
+            _ => {}
         }
         self.get(tier)
     }
 }
 
-fn logarithm(point: &RistrettoPoint, bound: i64) -> Option<i64> {
-    #[cfg(feature = "testing")]
-    crate::testing::ReaderWork::count(|work| work.reach += bound);
-    TABLES.choose(bound).search(point, bound)
+/// For each point, what is expected of it and its bound. It tries ever wider reaches, from the one that is expected.
+fn logarithms(limbs: &[(&Point, i64, i64)]) -> Option<Vec<i64>> {
+    let mut values = vec![0; limbs.len()];
+    let mut open: Vec<(usize, i64)> =
+        limbs.iter().map(|&(_, expected, bound)| expected.min(bound)).enumerate().collect();
+    while !open.is_empty() {
+        let reach = open.iter().map(|(_, reach)| reach).sum();
+        #[cfg(feature = "testing")]
+        crate::testing::ReaderWork::count(|work| work.reach += reach);
+        let targets: Vec<_> = open.iter().map(|&(index, reach)| (limbs[index].0, reach)).collect();
+        for ((index, reach), found) in
+            std::mem::take(&mut open).into_iter().zip(TABLES.choose(reach).search_all(&targets))
+        {
+            match (found, limbs[index].2) {
+                (Some(value), _) => values[index] = value,
+                (None, bound) if reach < bound => open.push((index, bound.min(4 * reach))),
+                (None, _) => return None,
+            }
+        }
+    }
+    Some(values)
 }
-
-/// Tries ever wider bounds, from the one that is expected.
-fn widening(point: &RistrettoPoint, expected: i64, bound: i64) -> Option<i64> {
-    std::iter::successors(Some(bound.min(expected)), |&reach| (reach < bound).then(|| bound.min(4 * reach)))
-        .find_map(|reach| logarithm(point, reach))
-}
-
-/// Half of an encoded point. A table's values and those within reach of a search form 2^64 pairs, so the odds are
-/// 2^-64 that any wrong match exists at all.
-type Fingerprint = [u8; 16];
 
 /// The fingerprints of `width` consecutive values, centred on zero.
+///
+/// These and the values within reach of a search form 2^64 pairs, so the odds are 2^-64 that any wrong match exists.
 struct Table {
     width: i64,
-    stride: RistrettoPoint,
+    /// Minus the width.
+    stride: Point,
     multiples: HashMap<Fingerprint, i32>,
 }
 
 impl Table {
     fn new(width: i64) -> Self {
-        let (lowest, one) = (-width / 2, in_exponent(1));
-        let mut points = std::iter::successors(Some(in_exponent(lowest.into())), |point| Some(point + one));
         let mut multiples = HashMap::with_capacity(width as usize);
-        for start in (lowest..lowest + width).step_by(MAX_BATCH) {
-            let count = MAX_BATCH.min((lowest + width - start) as usize);
-            let batch: Vec<RistrettoPoint> = points.by_ref().take(count).collect();
-            multiples.extend(fingerprints(&batch).zip(start as i32..));
-        }
-        Self { width, stride: in_exponent(width.into()), multiples }
+        walk(&[(&in_exponent(0), -width / 2..width / 2)], &ONE, |_, value, fingerprint| {
+            multiples.insert(fingerprint, value as i32);
+        });
+        Self { width, stride: in_exponent(-width), multiples }
     }
 
-    /// Tries the windows around each multiple of the width, until they cover `bound` on both sides of zero.
-    fn search(&self, target: &RistrettoPoint, bound: i64) -> Option<i64> {
-        let walk = |first: i64, start: RistrettoPoint, step: i64, stride: RistrettoPoint| {
-            std::iter::successors(Some((first, start)), move |(centre, point)| {
-                Some((centre + step, point - stride))
-            })
-            .take_while(|(centre, _)| centre.abs() <= bound + self.width / 2)
-        };
-        let above = walk(0, *target, self.width, self.stride);
-        let mut windows = above.chain(walk(-self.width, target + self.stride, -self.width, -self.stride));
-        let mut found = None;
-        loop {
-            let (centres, points): (Vec<i64>, Vec<_>) = windows.by_ref().take(MAX_BATCH).unzip();
-            if points.is_empty() {
-                return found.filter(|value: &i64| value.abs() <= bound);
-            }
-            for (fingerprint, centre) in fingerprints(&points).zip(centres) {
-                #[cfg(feature = "testing")]
-                crate::testing::ReaderWork::count(|work| work.steps += 1);
-                found = self.multiples.get(&fingerprint).map(|&near| centre + i64::from(near)).or(found);
-            }
-        }
+    /// Tries the windows around each multiple of the width, until they cover each target's bound on both sides of zero.
+    fn search_all(&self, targets: &[(&Point, i64)]) -> Vec<Option<i64>> {
+        let windows = |bound| (bound + self.width / 2) / self.width;
+        let paths: Vec<_> =
+            targets.iter().map(|&(target, bound)| (target, -windows(bound)..windows(bound) + 1)).collect();
+        let mut found = vec![None; targets.len()];
+        walk(&paths, &self.stride, |target, window, fingerprint| {
+            let value = self.multiples.get(&fingerprint).map(|&near| window * self.width + i64::from(near));
+            found[target] = value.filter(|value| value.abs() <= targets[target].1).or(found[target]);
+            #[cfg(feature = "testing")]
+            crate::testing::ReaderWork::count(|work| work.steps += 1);
+        });
+        found
     }
 }
 
-/// Encoding a point takes a square root, but encoding the doubles of many takes one inversion in all.
-fn fingerprints(points: &[RistrettoPoint]) -> impl Iterator<Item = Fingerprint> + use<> {
-    let encoded = RistrettoPoint::double_and_compress_batch(points);
-    encoded.into_iter().map(|point| std::array::from_fn(|i| point.0[8 + i]))
+/// For each path and each `i` of its range, visits the path's index, `i`, and the fingerprint of `origin + i stride`.
+fn walk(paths: &[(&Point, Range<i64>)], stride: &Point, mut visit: impl FnMut(usize, i64, Fingerprint)) {
+    // Paths are cut into runs, and runs of like length go side by side.
+    let steps: i64 = paths.iter().map(|(_, range)| range.end - range.start).sum();
+    let (most, mut runs) = ((steps as usize).div_ceil(group::lanes()).clamp(1, MAX_RUN), Vec::new());
+    for (path, (_, range)) in paths.iter().enumerate() {
+        runs.extend(
+            range.clone().step_by(most).map(|first| (path, first, most.min((range.end - first) as usize))),
+        );
+    }
+    runs.sort_by_key(|&(.., count)| Reverse(count));
+
+    let mut rest = &runs[..];
+    while let Some((.., longest)) = rest.first() {
+        let runs;
+        (runs, rest) = rest.split_at(rest.len().min(MAX_RUN / longest * group::lanes()));
+        let starts =
+            group::small_sums(runs.iter().map(|&(path, first, _)| [(1, paths[path].0), (first, stride)]));
+        let starts: Vec<_> = starts.iter().zip(runs).map(|(start, run)| (start, run.2)).collect();
+        let places =
+            runs.iter().flat_map(|&(path, first, count)| (first..).take(count).map(move |i| (path, i)));
+        places
+            .zip(group::walk(&starts, stride))
+            .for_each(|((path, i), fingerprint)| visit(path, i, fingerprint));
+    }
 }
 
-fn in_exponent(value: i128) -> RistrettoPoint {
-    RistrettoPoint::mul_base(&(signed_scalar(value) * Scalar::from(SCALE)))
+fn in_exponent(value: i64) -> Point {
+    group::small_sums([[(value, &*ONE)]])[0]
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::testing::ReaderWork;
+
+    impl Table {
+        fn search(&self, target: &Point, bound: i64) -> Option<i64> {
+            self.search_all(&[(target, bound)])[0]
+        }
+    }
+
+    fn widening(point: &Point, expected: i64, bound: i64) -> Option<i64> {
+        Some(logarithms(&[(point, expected, bound)])?[0])
+    }
+
+    fn logarithm(point: &Point, bound: i64) -> Option<i64> {
+        widening(point, bound, bound)
+    }
 
     fn steps(search: impl FnOnce() -> Option<i64>, value: i64) -> usize {
         ReaderWork::take();
@@ -197,13 +265,13 @@ mod tests {
     fn a_search_takes_the_same_steps_for_every_value_within_its_bound() {
         let (table, bound) = (Table::new(1 << 10), 1 << 21);
         for value in [0, 1, -1, 4_000, -400_000, bound, -bound] {
-            assert_eq!(steps(|| table.search(&in_exponent(value.into()), bound), value), 4_097, "{value}");
+            assert_eq!(steps(|| table.search(&in_exponent(value), bound), value), 4_097, "{value}");
         }
     }
 
     #[test]
     fn a_process_that_searches_much_gets_a_larger_table() {
-        static TABLES: Tables = Tables::new([64, 256, 1024]);
+        static TABLES: Tables<3> = Tables::new([64, 256, 1024]);
         // Sixteen steps each, so the seventeenth search is the first after 256.
         for _ in 0..17 {
             assert_eq!(TABLES.choose(512).width, 64);
@@ -223,7 +291,7 @@ mod tests {
     fn every_value_within_reach_is_found_across_the_edges_of_windows() {
         let table = Table::new(16);
         for value in -300..=300_i64 {
-            assert_eq!(table.search(&in_exponent(value.into()), value.abs()), Some(value));
+            assert_eq!(table.search(&in_exponent(value), value.abs()), Some(value));
         }
     }
 
@@ -237,6 +305,6 @@ mod tests {
     #[test]
     fn the_largest_bound_can_be_decoded() {
         let lowest = -(MAX_BOUND as i64);
-        assert_eq!(logarithm(&in_exponent(lowest.into()), -lowest), Some(lowest));
+        assert_eq!(logarithm(&in_exponent(lowest), -lowest), Some(lowest));
     }
 }

@@ -1,14 +1,16 @@
 //! The cipher behind Veilpay: exponential ElGamal on ristretto255, in limbs of eight bits.
 //!
-//! It is additively homomorphic and stands in for FHE. Nothing here does IO, starts a thread or asks
-//! the operating system for randomness. `docs/cipher.md` has the byte formats and transcripts.
+//! It is additively homomorphic and stands in for FHE. Nothing here does IO or asks the operating system for
+//! randomness. `docs/cipher.md` has the byte formats and transcripts.
+//!
+//! What ends in `_all` takes a batch, and costs less for each item. Its results do not depend on the rest of the batch.
 //!
 //! | Who | Uses |
 //! |---|---|
 //! | whoever submits an amount | [`InputKey::encrypt`] |
-//! | operators | [`InputKey::verify`], the arithmetic on [`Ciphertext`] or its faster form, [`Working`] |
-//! | key nodes | [`Ceremony`] or [`Sharing`] for a share, then [`KeyShare::partial`] and [`KeyShare::answer`] |
-//! | whoever reads an amount | [`SealingKey::open_answer`], [`Combiner::combine`], [`Plaintext::decode`] |
+//! | operators | [`InputKey::verify_all`], the arithmetic on [`Ciphertext`] or its faster form, [`Working`] |
+//! | key nodes | [`Ceremony`] or [`Sharing`] for a share, then [`KeyShare::answer_all`] |
+//! | whoever reads an amount | [`SealingKey::open_answers`], [`Combiner::combine`], [`Plaintext::decode_all`] |
 
 mod ceremony;
 mod ciphertext;
@@ -16,6 +18,7 @@ mod combine;
 mod decode;
 mod encoding;
 mod error;
+mod group;
 mod input;
 mod keys;
 mod polynomial;
@@ -36,11 +39,12 @@ pub use ciphertext::{Ciphertext, LIMB_BYTES, MAX_LIMBS};
 pub use combine::Combiner;
 pub use decode::{MAX_BOUND, Plaintext, value_of};
 pub use error::{Error, Result};
+pub use group::{lanes, lanes_only_if_asked};
 pub use input::{InputContext, InputKey, input_len, input_width};
 pub use keys::{KeyShare, PublicKeys};
 pub use rand_core::CryptoRngCore;
 pub use seal::SealingKey;
-pub use share::{Partial, Share};
+pub use share::{AnswerJob, Partial, Share};
 pub use sharing::{DealingKey, PreviousCommittee, Sharing, VerifiedDealing};
-pub use subject::Subject;
+pub use subject::{EncodedSubject, Subject};
 pub use working::Working;

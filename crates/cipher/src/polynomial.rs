@@ -51,3 +51,16 @@ pub fn lagrange_at_zero(indices: &[u8]) -> Vec<Scalar> {
     let numerator: Scalar = xs.iter().product();
     denominators.iter().map(|inverse| numerator * inverse).collect()
 }
+
+/// The same, each times `scale`, if those are all short integers.
+pub fn scaled_lagrange_at_zero(indices: &[u8], scale: i64) -> Option<Vec<i64>> {
+    let coefficient = |&index: &u8| {
+        let (mut numerator, mut denominator) = (i128::from(scale), 1i128);
+        for other in indices.iter().filter(|&&other| other != index).map(|&other| i128::from(other)) {
+            numerator = numerator.checked_mul(other + 1)?;
+            denominator = denominator.checked_mul(other - i128::from(index))?;
+        }
+        i64::try_from(numerator.checked_div(denominator)?).ok().filter(|_| numerator % denominator == 0)
+    };
+    indices.iter().map(coefficient).collect()
+}

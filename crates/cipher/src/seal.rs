@@ -1,52 +1,69 @@
 //! Sealing to one recipient: HPKE (RFC 9180) in base mode, with X25519, HKDF-SHA256 and ChaCha20-Poly1305.
+//!
+//! The `hpke` crate does each key agreement by itself, so the key schedule is written out here. A test holds the two
+//! against each other.
 
 use std::fmt;
 
-use hpke::aead::ChaCha20Poly1305;
-use hpke::kdf::HkdfSha256;
-use hpke::kem::X25519HkdfSha256;
-use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
+use hkdf::{Hkdf, HkdfExtract};
 use rand_core::CryptoRngCore;
+use sha2::Sha256;
+use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use crate::{Error, Result};
+use crate::encoding::{WORD, Word};
+use crate::{Error, Result, group};
 
-const KEY_BYTES: usize = 32;
 /// The sender's one-time public key in front, and the authentication tag behind.
-pub(crate) const SEAL_OVERHEAD_BYTES: usize = KEY_BYTES + 16;
+pub(crate) const SEAL_OVERHEAD_BYTES: usize = WORD + 16;
+
+const KEM: Suite = Suite(b"KEM\x00\x20");
+const SCHEDULE: Suite = Suite(b"HPKE\x00\x20\x00\x01\x00\x03");
+const BASE_MODE: u8 = 0;
 
 /// An X25519 secret key: a key node's lasting one, or a reader's for a single request.
 #[derive(Clone)]
-pub struct SealingKey(<X25519HkdfSha256 as Kem>::PrivateKey);
+pub struct SealingKey {
+    secret: Zeroizing<Word>,
+    public: Word,
+}
+
+/// Something to seal, or to open. It opens only with the same `info`.
+pub(crate) struct Message<'a> {
+    pub info: Vec<u8>,
+    pub bytes: &'a [u8],
+}
 
 impl SealingKey {
     pub fn generate(rng: &mut impl CryptoRngCore) -> Self {
-        let mut secret = Zeroizing::new([0; KEY_BYTES]);
-        rng.fill_bytes(secret.as_mut());
-        Self::from_bytes(&secret)
+        Self::from_bytes(&random(rng))
     }
 
-    pub fn from_bytes(secret: &[u8; KEY_BYTES]) -> Self {
-        Self(Deserializable::from_bytes(secret).expect("any 32 bytes are an X25519 secret"))
+    pub fn from_bytes(secret: &[u8; 32]) -> Self {
+        Self { secret: Zeroizing::new(*secret), public: group::x25519_base(&[secret])[0] }
     }
 
-    pub fn public_key(&self) -> [u8; KEY_BYTES] {
-        X25519HkdfSha256::sk_to_pk(&self.0).to_bytes().into()
+    pub fn public_key(&self) -> [u8; 32] {
+        self.public
     }
 
     pub(crate) fn open(&self, info: &[u8], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
-        let (sender, ciphertext) = sealed.split_at_checked(KEY_BYTES)?;
-        let sender = Deserializable::from_bytes(sender).ok()?;
-        hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
-            &OpModeR::Base,
-            &self.0,
-            &sender,
-            info,
-            ciphertext,
-            &[],
-        )
-        .ok()
-        .map(Zeroizing::new)
+        self.open_all(&[Message { info: info.to_vec(), bytes: sealed }]).remove(0)
+    }
+
+    pub(crate) fn open_all(&self, sealed: &[Message]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
+        // What is too short gets a sender of low order, and fails like one.
+        let pairs: Vec<_> = sealed
+            .iter()
+            .map(|sealed| (&*self.secret, sealed.bytes.first_chunk().unwrap_or(&[0; WORD])))
+            .collect();
+        let open = |((Message { info, bytes }, (_, sender)), agreed): ((&Message, &(_, &Word)), _)| {
+            let (cipher, nonce) = schedule(agreed, sender, &self.public, info)?;
+            cipher.decrypt(&nonce, &bytes[WORD..]).ok().map(Zeroizing::new)
+        };
+        sealed.iter().zip(&pairs).zip(group::x25519(&pairs).iter()).map(open).collect()
     }
 }
 
@@ -56,22 +73,100 @@ impl fmt::Debug for SealingKey {
     }
 }
 
-/// Fails for a recipient of low order, to which anyone could open the result.
 pub(crate) fn seal(
-    recipient: &[u8; KEY_BYTES],
+    recipient: &Word,
     info: &[u8],
     plaintext: &[u8],
     rng: &mut impl CryptoRngCore,
 ) -> Result<Vec<u8>> {
-    let recipient = Deserializable::from_bytes(recipient).map_err(|_| Error::BadSealingKey)?;
-    let (sender, ciphertext) = hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256, _>(
-        &OpModeS::Base,
-        &recipient,
-        info,
-        plaintext,
-        &[],
-        rng,
-    )
-    .map_err(|_| Error::BadSealingKey)?;
-    Ok([&sender.to_bytes()[..], &ciphertext].concat())
+    seal_all(&[(recipient, Message { info: info.to_vec(), bytes: plaintext })], rng).remove(0)
+}
+
+/// Seals each message to its recipient. That fails for one of low order, to which anyone could open the result.
+pub(crate) fn seal_all(messages: &[(&Word, Message)], rng: &mut impl CryptoRngCore) -> Vec<Result<Vec<u8>>> {
+    let one_time_key = |_| KEM.expand::<WORD>(&KEM.extract(b"", b"dkp_prk", &*random(rng)), b"sk", b"");
+    let secrets: Vec<_> = messages.iter().map(one_time_key).collect();
+    let pairs: Vec<_> =
+        secrets.iter().zip(messages).map(|(secret, message)| (&**secret, message.0)).collect();
+    let senders = group::x25519_base(&pairs.iter().map(|pair| pair.0).collect::<Vec<_>>());
+    let seal = |(((recipient, Message { info, bytes }), sender), agreed): ((&(&Word, Message), &Word), _)| {
+        let (cipher, nonce) = schedule(agreed, sender, recipient, info).ok_or(Error::BadSealingKey)?;
+        Ok([sender, &cipher.encrypt(&nonce, *bytes).map_err(|_| Error::Malformed("message"))?[..]].concat())
+    };
+    messages.iter().zip(&senders).zip(group::x25519(&pairs).iter()).map(seal).collect()
+}
+
+fn random(rng: &mut impl CryptoRngCore) -> Zeroizing<Word> {
+    let mut word = Zeroizing::new([0; WORD]);
+    rng.fill_bytes(&mut *word);
+    word
+}
+
+/// Sections 4.1 and 5.1 of the RFC, from the result of the key agreement on. `None` if that is zero.
+fn schedule(
+    agreed: &Word,
+    sender: &Word,
+    recipient: &Word,
+    info: &[u8],
+) -> Option<(ChaCha20Poly1305, Nonce)> {
+    if agreed.ct_eq(&[0; WORD]).into() {
+        return None;
+    }
+    let both = [*sender, *recipient];
+    let shared =
+        KEM.expand::<WORD>(&KEM.extract(b"", b"eae_prk", agreed), b"shared_secret", both.as_flattened());
+    let (no_psk, info) =
+        (SCHEDULE.extract(b"", b"psk_id_hash", b""), SCHEDULE.extract(b"", b"info_hash", info));
+    let (secret, context) =
+        (SCHEDULE.extract(&*shared, b"secret", b""), [&[BASE_MODE][..], &*no_psk, &*info].concat());
+    let cipher = ChaCha20Poly1305::new((&*SCHEDULE.expand::<32>(&secret, b"key", &context)).into());
+    Some((cipher, (*SCHEDULE.expand::<12>(&secret, b"base_nonce", &context)).into()))
+}
+
+/// The RFC's `suite_id`, with its `LabeledExtract` and `LabeledExpand`.
+struct Suite(&'static [u8]);
+
+impl Suite {
+    fn extract(&self, salt: &[u8], label: &[u8], material: &[u8]) -> Zeroizing<Word> {
+        let mut state = HkdfExtract::<Sha256>::new(Some(salt));
+        [b"HPKE-v1", self.0, label, material].into_iter().for_each(|part| state.input_ikm(part));
+        Zeroizing::new(state.finalize().0.into())
+    }
+
+    fn expand<const BYTES: usize>(&self, key: &Word, label: &[u8], info: &[u8]) -> Zeroizing<[u8; BYTES]> {
+        let (state, mut out) =
+            (Hkdf::<Sha256>::from_prk(key).expect("it is as long as a hash"), Zeroizing::new([0; BYTES]));
+        let parts = [&(BYTES as u16).to_be_bytes()[..], b"HPKE-v1", self.0, label, info];
+        state.expand_multi_info(&parts, &mut *out).expect("it is no longer than a hash");
+        out
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hpke::aead::ChaCha20Poly1305 as Aead;
+    use hpke::kdf::HkdfSha256 as Kdf;
+    use hpke::kem::X25519HkdfSha256 as Kem;
+    use hpke::{Deserializable, OpModeS};
+    use proptest::prelude::*;
+    use rand_chacha::ChaCha20Rng;
+    use rand_core::SeedableRng;
+
+    use super::{SealingKey, seal};
+
+    proptest! {
+        #[test]
+        fn sealing_gives_the_bytes_of_the_hpke_crate(secret: [u8; 32], junk: [u8; 32], seed: u64, info: Vec<u8>, text: Vec<u8>) {
+            let (key, rng) = (SealingKey::from_bytes(&secret), || ChaCha20Rng::seed_from_u64(seed));
+            for recipient in [key.public_key(), junk, [0; 32], std::array::from_fn(|i| (i == 0).into())] {
+                let theirs = Deserializable::from_bytes(&recipient).unwrap();
+                let theirs = hpke::single_shot_seal::<Aead, Kdf, Kem, _>(&OpModeS::Base, &theirs, &info, &text, &[], &mut rng());
+                let theirs = theirs.map(|(sender, sealed)| [&hpke::Serializable::to_bytes(&sender)[..], &sealed].concat());
+                prop_assert_eq!(seal(&recipient, &info, &text, &mut rng()).ok(), theirs.ok());
+            }
+            let sealed = seal(&key.public_key(), &info, &text, &mut rng()).unwrap();
+            prop_assert_eq!(key.open(&info, &sealed).map(|opened| opened.to_vec()), Some(text));
+            prop_assert!(key.open(&info, &sealed[..seed as usize % sealed.len()]).is_none());
+        }
+    }
 }

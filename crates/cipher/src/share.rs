@@ -4,25 +4,34 @@
 
 use std::fmt;
 
-use curve25519_dalek::traits::VartimeMultiscalarMul;
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 use merlin::Transcript;
 use rand_core::CryptoRngCore;
 use zeroize::Zeroizing;
 
-use crate::encoding::{self, HALF, TranscriptExt, WORD};
+use crate::encoding::{self, TranscriptExt, WORD, Word};
+use crate::group::{self, Point};
 use crate::keys::PublicKey;
-use crate::seal::seal;
+use crate::seal::{Message, seal, seal_all};
 use crate::subject::Binding;
-use crate::{Error, KeyShare, Result, SealingKey, Subject};
+use crate::{EncodedSubject, Error, KeyShare, PublicKeys, Result, SealingKey, Subject};
 
 /// Two commitments and a response.
 const PROOF_BYTES: usize = 3 * WORD;
 
+/// A request that a key node is to answer.
+pub struct AnswerJob<'a> {
+    pub request_id: &'a [u8; 32],
+    /// The request's one-time public key.
+    pub reader_key: &'a [u8; 32],
+    /// In the request's order.
+    pub values: Vec<EncodedSubject<'a>>,
+}
+
 /// A key node's work on one subject, which serves every request for it. As secret as a share.
 pub struct Partial {
     binding: Binding,
-    hints: Vec<RistrettoPoint>,
+    hints: Vec<Point>,
     /// Each hint times the secret, encoded.
     partials: Zeroizing<Vec<u8>>,
 }
@@ -41,14 +50,35 @@ impl fmt::Debug for Share {
 }
 
 impl KeyShare {
+    /// Each request's share, sealed to its reader. Eight at a time fill the lanes.
+    pub fn answer_all(&self, jobs: &[AnswerJob], rng: &mut impl CryptoRngCore) -> Vec<Result<Vec<u8>>> {
+        let values: Vec<_> = jobs.iter().flat_map(|job| job.values.iter().copied()).collect();
+        let mut decoded = Subject::new_all(&values).into_iter();
+        let (mut errors, mut sound, mut subjects) = (Vec::new(), Vec::new(), Vec::new());
+        for job in jobs {
+            let own: Vec<_> = decoded.by_ref().take(job.values.len()).collect();
+            let error = own.iter().find_map(|subject| subject.as_ref().err()).cloned();
+            if error.is_none() {
+                sound.push((job, subjects.len()..subjects.len() + own.len()));
+                subjects.extend(own.into_iter().flatten());
+            }
+            errors.push(error);
+        }
+
+        let partials = self.partials(subjects);
+        let requests =
+            sound.iter().map(|(job, own)| (job.request_id, partials[own.clone()].iter().collect()));
+        let shares = self.prove(&requests.collect::<Vec<_>>(), rng);
+        let messages = sound.iter().zip(&shares).map(|((job, _), bytes)| {
+            (job.reader_key, Message { info: answer_info(job.request_id, self.index), bytes })
+        });
+        let mut sealed = seal_all(&messages.collect::<Vec<_>>(), rng).into_iter();
+        errors.into_iter().filter_map(|error| error.map(Err).or_else(|| sealed.next())).collect()
+    }
+
     /// The costly part of a share. Keep it if the subject may be asked for again.
     pub fn partial(&self, subject: &Subject) -> Partial {
-        // Encoding a point takes a square root, but encoding the doubles of many takes one inversion in all.
-        let half = Zeroizing::new(*self.secret * Scalar::from_bytes_mod_order(HALF));
-        let halves: Vec<RistrettoPoint> = subject.hints.iter().map(|hint| hint * *half).collect();
-        let words = RistrettoPoint::double_and_compress_batch(&halves);
-        let partials = Zeroizing::new(words.iter().flat_map(|word| word.0).collect());
-        Partial { binding: subject.binding, hints: subject.hints.clone(), partials }
+        self.partials(vec![subject.clone()]).remove(0)
     }
 
     /// Proves the partial decryptions of a request's subjects, in its order. The result is in the clear: see
@@ -59,19 +89,7 @@ impl KeyShare {
         partials: impl IntoIterator<Item = &'a Partial>,
         rng: &mut impl CryptoRngCore,
     ) -> Share {
-        let parts: Vec<&Partial> = partials.into_iter().collect();
-        let hints: Vec<&RistrettoPoint> = parts.iter().flat_map(|part| &part.hints).collect();
-        let mut bytes = Vec::with_capacity(share_len(hints.len()));
-        parts.iter().for_each(|part| bytes.extend_from_slice(&part.partials));
-        let bindings = parts.iter().map(|part| &part.binding);
-        let (mut transcript, weights) = statement(request_id, bindings, self.index, &self.public, &bytes);
-        let weighted_hints = RistrettoPoint::vartime_multiscalar_mul(weights, hints);
-
-        let nonce = transcript.nonce(&self.secret, rng);
-        let commitment =
-            encoding::encode_points(&[RistrettoPoint::mul_base(&nonce), weighted_hints * *nonce]);
-        let response = *nonce + challenge(&mut transcript, &commitment) * *self.secret;
-        bytes.extend(commitment.into_iter().chain(response.to_bytes()));
+        let bytes = self.prove(&[(request_id, partials.into_iter().collect())], rng)[0].to_vec();
         Share { key_node: self.index, bytes }
     }
 
@@ -86,14 +104,69 @@ impl KeyShare {
         let share = Zeroizing::new(self.share(request_id, partials, rng).bytes);
         seal(public_key, &answer_info(request_id, self.index), &share, rng)
     }
+
+    fn partials(&self, subjects: Vec<Subject>) -> Vec<Partial> {
+        let terms = subjects.iter().flat_map(|subject| &subject.hints).map(|hint| (&*self.secret, hint));
+        let products = group::products(&terms.collect::<Vec<_>>());
+        let mut rest = &products[..];
+        let partial = |Subject { binding, hints, .. }| {
+            let own;
+            (own, rest) = rest.split_at(hints.len());
+            Partial { binding, hints, partials: Zeroizing::new(own.as_flattened().to_vec()) }
+        };
+        subjects.into_iter().map(partial).collect()
+    }
+
+    /// The bytes of each request's share.
+    fn prove(
+        &self,
+        requests: &[(&Word, Vec<&Partial>)],
+        rng: &mut impl CryptoRngCore,
+    ) -> Vec<Zeroizing<Vec<u8>>> {
+        // With room for all, since a vector that grows leaves a copy behind.
+        let (mut begun, mut weighted_hints) = (Vec::with_capacity(requests.len()), Vec::new());
+        for (request_id, parts) in requests {
+            let hints = parts.iter().flat_map(|part| &part.hints);
+            let mut bytes = Zeroizing::new(Vec::with_capacity(share_len(hints.clone().count())));
+            parts.iter().for_each(|part| bytes.extend_from_slice(&part.partials));
+            let bindings = parts.iter().map(|part| &part.binding);
+            let (transcript, weights) = statement(request_id, bindings, self.index, &self.public, &bytes);
+            weighted_hints.push(weights.into_iter().zip(hints));
+            begun.push((transcript.nonce(&self.secret, rng), transcript, bytes));
+        }
+        let (nonces, weighted_hints): (Vec<&Scalar>, _) =
+            (begun.iter().map(|it| &*it.0).collect(), group::sums(weighted_hints));
+        let firsts = group::base_products(&nonces);
+        let seconds = group::products(&nonces.into_iter().zip(&weighted_hints).collect::<Vec<_>>());
+
+        let mut shares = Vec::with_capacity(requests.len());
+        for (i, (nonce, transcript, bytes)) in begun.iter_mut().enumerate() {
+            let commitment = [firsts[i], seconds[i]];
+            let response = **nonce + challenge(transcript, commitment.as_flattened()) * *self.secret;
+            bytes.extend(commitment.as_flattened().iter().chain(response.as_bytes()));
+            shares.push(std::mem::take(bytes));
+        }
+        shares
+    }
 }
 
 impl SealingKey {
     pub fn open_answer(&self, request_id: &[u8; 32], key_node: u8, sealed: &[u8]) -> Result<Share> {
-        match self.open(&answer_info(request_id, key_node), sealed) {
-            Some(opened) => Ok(Share { key_node, bytes: opened.to_vec() }),
-            None => Err(Error::BadShares { key_nodes: vec![key_node] }),
-        }
+        self.open_answers(request_id, &[(key_node, sealed)]).remove(0)
+    }
+
+    /// What [`Self::open_answer`] gives for each key node's answer.
+    pub fn open_answers(&self, request_id: &[u8; 32], answers: &[(u8, &[u8])]) -> Vec<Result<Share>> {
+        let sealed = answers
+            .iter()
+            .map(|&(key_node, bytes)| Message { info: answer_info(request_id, key_node), bytes });
+        let opened = answers.iter().zip(self.open_all(&sealed.collect::<Vec<_>>()));
+        opened
+            .map(|(&(key_node, _), opened)| match opened {
+                Some(opened) => Ok(Share { key_node, bytes: opened.to_vec() }),
+                None => Err(Error::BadShares { key_nodes: vec![key_node] }),
+            })
+            .collect()
     }
 }
 
@@ -134,37 +207,52 @@ pub(crate) fn challenge(statement: &mut Transcript, commitment: &[u8]) -> Scalar
 pub(crate) struct ShareProof {
     pub key_node: u8,
     /// `Y`
-    pub public_share: RistrettoPoint,
-    pub partials: Vec<RistrettoPoint>,
+    pub public_share: Point,
+    pub partials: Vec<Point>,
     pub weights: Vec<Scalar>,
     /// `A` and `B`
-    pub commitment: [RistrettoPoint; 2],
+    pub commitment: [Point; 2],
     pub challenge: Scalar,
     pub response: Scalar,
 }
 
 impl ShareProof {
-    pub fn decode(
-        share: &Share,
-        public: &PublicKey,
-        request_id: &[u8; 32],
+    /// `None` if any of them is malformed.
+    pub fn decode_all(
+        shares: &[&Share],
+        keys: &PublicKeys,
+        request_id: &Word,
         subjects: &[Subject],
-    ) -> Option<Self> {
-        if share.bytes.len() != share_len(subjects.iter().map(|subject| subject.hints.len()).sum()) {
-            return None;
-        }
-        let (partials, proof) = share.bytes.split_at(share.bytes.len() - PROOF_BYTES);
-        let (commitment, response) = proof.split_at(2 * WORD);
-        let bindings = subjects.iter().map(|subject| &subject.binding);
-        let (mut transcript, weights) = statement(request_id, bindings, share.key_node, public, partials);
-        Some(Self {
-            key_node: share.key_node,
-            public_share: public.point,
-            partials: encoding::points(partials)?,
-            weights,
-            commitment: encoding::points(commitment)?.try_into().ok()?,
-            challenge: challenge(&mut transcript, commitment),
-            response: encoding::scalar(response)?,
-        })
+    ) -> Option<Vec<Self>> {
+        let hints: usize = subjects.iter().map(|subject| subject.hints.len()).sum();
+        let public = |share: &&Share| {
+            keys.shares.get(usize::from(share.key_node)).filter(|_| share.bytes.len() == share_len(hints))
+        };
+        let publics: Vec<&PublicKey> = shares.iter().map(public).collect::<Option<_>>()?;
+        let words = shares
+            .iter()
+            .zip(&publics)
+            .map(|(share, public)| share.bytes.as_chunks().0[..hints + 2].iter().chain([&public.encoded.0]));
+        let decoded = shares.iter().zip(&publics).zip(group::decode_each(words));
+        decoded
+            .map(|((share, public), points)| {
+                let (partials, proof) = share.bytes.split_at(hints * WORD);
+                let (commitment, response) = proof.split_at(2 * WORD);
+                let bindings = subjects.iter().map(|subject| &subject.binding);
+                let (mut transcript, weights) =
+                    statement(request_id, bindings, share.key_node, public, partials);
+                let mut points = points?;
+                let (public_share, b, a) = (points.pop()?, points.pop()?, points.pop()?);
+                Some(Self {
+                    key_node: share.key_node,
+                    public_share,
+                    partials: points,
+                    weights,
+                    commitment: [a, b],
+                    challenge: challenge(&mut transcript, commitment),
+                    response: encoding::scalar(response)?,
+                })
+            })
+            .collect()
     }
 }

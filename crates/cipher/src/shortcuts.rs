@@ -7,17 +7,21 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
-use crate::ciphertext::Limb;
 use crate::combine::unmask;
-use crate::encoding::encode_points;
+use crate::encoding::{self, encode_points};
+use crate::group::{self, Point};
 use crate::polynomial::lagrange_at_zero;
 use crate::share::{ShareProof, challenge, statement};
 use crate::testing::Dealer;
-use crate::{Ciphertext, Combiner, Error, Share, Subject};
+use crate::{Combiner, Error, Share, Subject};
 
 const REQUEST: [u8; 32] = [4; 32];
 const VALUE: i128 = 7;
 const NINE: [u8; 9] = [0, 1, 2, 3, 4, 5, 6, 7, 8];
+
+fn plain(point: Point) -> RistrettoPoint {
+    encoding::point(&group::encode([&point])[0]).unwrap()
+}
 
 /// A request for two values of one limb, whose sender works with the liars and tells them its randomness.
 struct Scene {
@@ -32,8 +36,7 @@ impl Scene {
         let randomness = [(); 2].map(|()| Scalar::random(rng));
         let subjects = randomness.map(|r| {
             let masked = G * Scalar::from(VALUE as u8) + dealer.public_keys().network.point * r;
-            let ciphertext = Ciphertext { limbs: vec![Limb { hint: G * r, masked }] };
-            Subject::new([5; 32], &ciphertext.to_bytes(), 1).unwrap()
+            Subject::new([5; 32], &encode_points(&[G * r, masked]), 1).unwrap()
         });
         Self { dealer, subjects, randomness }
     }
@@ -71,20 +74,19 @@ impl Scene {
     }
 
     fn proof(&self, share: &Share) -> ShareProof {
-        let public = &self.dealer.public_keys().shares[usize::from(share.key_node)];
-        ShareProof::decode(share, public, &REQUEST, &self.subjects).unwrap()
+        ShareProof::decode_all(&[share], self.dealer.public_keys(), &REQUEST, &self.subjects)
+            .unwrap()
+            .remove(0)
     }
 
     /// What is left over in each of the proof's two equations.
     fn residues(&self, share: &Share) -> [RistrettoPoint; 2] {
         let ShareProof { public_share, partials, weights, commitment: [a, b], challenge, response, .. } =
             self.proof(share);
+        let [public_share, a, b, partials @ ..] = [public_share, a, b, partials[0], partials[1]].map(plain);
         let weigh = |[first, second]: [RistrettoPoint; 2]| first * weights[0] + second * weights[1];
         let hints = weigh(self.randomness.map(|r| G * r));
-        [
-            a + public_share * challenge - G * response,
-            b + weigh([partials[0], partials[1]]) * challenge - hints * response,
-        ]
+        [a + public_share * challenge - G * response, b + weigh(partials) * challenge - hints * response]
     }
 
     /// The first value, as a reader that checks no proof would see it.
@@ -143,8 +145,9 @@ fn errors_that_cancel_under_weights_known_beforehand_do_not_cancel_under_their_o
     for teacher in [0, 1] {
         let known = scene.proof(&scene.honest(teacher));
         let lie = scene.share(0, [known.weights[1], -known.weights[0]]);
-        let weigh =
-            |proof: ShareProof| proof.partials[0] * known.weights[0] + proof.partials[1] * known.weights[1];
+        let weigh = |proof: ShareProof| {
+            plain(proof.partials[0]) * known.weights[0] + plain(proof.partials[1]) * known.weights[1]
+        };
         assert_eq!(weigh(scene.proof(&lie)), weigh(scene.proof(&scene.honest(0))));
         assert_eq!(scene.named(&[lie]), [0]);
     }

@@ -1,21 +1,26 @@
 //! What is being decrypted: a ciphertext, perhaps with its high limbs folded into one.
 
-use curve25519_dalek::RistrettoPoint;
+use std::fmt;
+
 use merlin::Transcript;
 use sha2::{Digest, Sha256};
 
-use crate::ciphertext::fold;
-use crate::encoding::{self, WORD};
-use crate::{Error, LIMB_BYTES, MAX_LIMBS, Result};
+use crate::ciphertext::{MALFORMED, folding, words};
+use crate::encoding::Word;
+use crate::group::{self, Point};
+use crate::{LIMB_BYTES, Result};
+
+/// A handle, its ciphertext, and how many of the highest limbs to decrypt as one.
+pub type EncodedSubject<'a> = ([u8; 32], &'a [u8], u8);
 
 /// A ciphertext, with the handle that shares of it are bound to.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Subject {
     pub(crate) binding: Binding,
     /// After folding.
-    pub(crate) hints: Vec<RistrettoPoint>,
+    pub(crate) hints: Vec<Point>,
     /// Still encoded, since a key node has no use for them.
-    masked: Vec<[u8; WORD]>,
+    masked: Vec<Word>,
 }
 
 /// What a proof hashes of a subject.
@@ -32,22 +37,42 @@ pub(crate) struct Binding {
 impl Subject {
     /// Up to `folded_limbs` of the highest limbs are decrypted as one. With 1, each is decrypted by itself.
     pub fn new(handle: [u8; 32], ciphertext: &[u8], folded_limbs: u8) -> Result<Self> {
-        let (limbs, rest) = ciphertext.as_chunks::<LIMB_BYTES>();
-        if !rest.is_empty() || !(1..=MAX_LIMBS.into()).contains(&limbs.len()) {
-            return Err(Error::Malformed("ciphertext"));
-        }
-        let folded_limbs = folded_limbs.clamp(1, limbs.len() as u8);
-        let words = ciphertext.as_chunks::<WORD>().0;
-        Ok(Self {
-            binding: Binding { handle, digest: Sha256::digest(ciphertext).into(), folded_limbs },
-            hints: decode_and_fold(words.iter().step_by(2), folded_limbs)?,
-            masked: words.iter().skip(1).step_by(2).copied().collect(),
-        })
+        Self::new_all(&[(handle, ciphertext, folded_limbs)]).remove(0)
     }
 
-    /// The other half of each of the [`Self::hints`].
-    pub(crate) fn masked(&self) -> Result<Vec<RistrettoPoint>> {
-        decode_and_fold(self.masked.iter(), self.binding.folded_limbs)
+    /// What [`Self::new`] gives for each.
+    pub fn new_all(encoded: &[EncodedSubject]) -> Vec<Result<Self>> {
+        let folded = |&(_, bytes, asked): &EncodedSubject| {
+            usize::from(asked).min(bytes.len() / LIMB_BYTES).max(1) as u8
+        };
+        let mut hints = group::decode_each(encoded.iter().map(|subject| words(subject.1).iter().step_by(2)));
+        hints.iter_mut().for_each(|hints| _ = hints.take_if(|hints| hints.is_empty()));
+        fold_each(&mut hints, encoded.iter().map(folded));
+        let subject = |(subject @ &(handle, bytes, _), hints): (&EncodedSubject, Option<_>)| {
+            Ok(Self {
+                hints: hints.ok_or(MALFORMED)?,
+                binding: Binding {
+                    handle,
+                    digest: Sha256::digest(bytes).into(),
+                    folded_limbs: folded(subject),
+                },
+                masked: words(bytes).iter().skip(1).step_by(2).copied().collect(),
+            })
+        };
+        encoded.iter().zip(hints).map(subject).collect()
+    }
+
+    /// The other half of each of these subjects' hints, in order.
+    pub(crate) fn masked(subjects: &[Self]) -> Result<Vec<Point>> {
+        let mut masked = group::decode_each(subjects.iter().map(|subject| &subject.masked));
+        fold_each(&mut masked, subjects.iter().map(|subject| subject.binding.folded_limbs));
+        Ok(masked.into_iter().collect::<Option<Vec<_>>>().ok_or(MALFORMED)?.concat())
+    }
+}
+
+impl fmt::Debug for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Subject").field(&self.binding).finish()
     }
 }
 
@@ -58,13 +83,15 @@ impl Binding {
     }
 }
 
-fn decode_and_fold<'a>(
-    words: impl Iterator<Item = &'a [u8; WORD]>,
-    folded_limbs: u8,
-) -> Result<Vec<RistrettoPoint>> {
-    let points: Option<Vec<_>> = words.map(|word| encoding::point(word)).collect();
-    let mut points = points.ok_or(Error::Malformed("ciphertext"))?;
-    let high = points.split_off(points.len() - usize::from(folded_limbs));
-    points.push(fold(&high));
-    Ok(points)
+/// Replaces so many of each list's last points by their fold.
+fn fold_each(lists: &mut [Option<Vec<Point>>], counts: impl Iterator<Item = u8>) {
+    let lists = lists.iter_mut().zip(counts).filter(|(_, count)| *count > 1);
+    let lists: Vec<_> = lists
+        .filter_map(|(list, count)| Some((list.as_ref()?.len() - usize::from(count), list.as_mut()?)))
+        .collect();
+    let folds = group::small_sums(lists.iter().map(|(kept, list)| folding(&list[*kept..])));
+    for ((kept, list), fold) in lists.into_iter().zip(folds) {
+        list.truncate(kept);
+        list.push(fold);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::RistrettoPoint;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRngCore, SeedableRng};
 
@@ -12,7 +12,7 @@ pub use crate::input::v2::tagged;
 use crate::input::witness;
 use crate::polynomial::Polynomial;
 use crate::share::answer_info;
-use crate::{Ciphertext, InputContext, InputKey, KeyShare, Plaintext, PublicKeys, Result, Share};
+use crate::{Ciphertext, InputContext, InputKey, KeyShare, Plaintext, PublicKeys, Result, Share, group};
 
 /// Holds a whole key, derived from a seed.
 pub struct Dealer {
@@ -38,9 +38,10 @@ impl Dealer {
     }
 
     pub fn decrypt(&self, ciphertext: &Ciphertext, bound: u64) -> Result<i128> {
-        let limbs = ciphertext.limbs.iter().map(|limb| limb.masked - limb.hint * self.polynomial.secret());
-        Plaintext { limbs: limbs.map(|limb| limb * Scalar::from(SCALE)).collect(), folded_limbs: 1 }
-            .decode(bound)
+        let scale = signed_scalar(SCALE.into());
+        let factors = [-scale * self.polynomial.secret(), scale];
+        let limbs = group::sums(ciphertext.points.chunks(2).map(|limb| factors.into_iter().zip(limb)));
+        Plaintext { limbs, folded_limbs: 1 }.decode(bound)
     }
 
     /// An input whose lowest limb holds any number. With the network's secret, `mG + rK` is opened to zero.

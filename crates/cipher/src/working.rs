@@ -3,26 +3,22 @@
 //! Every result must be encoded, and encoding a point takes a square root: far more than the operation that
 //! made it. The doubles of many points, though, can be encoded with one inversion between them. All operations
 //! are linear, so whatever is computed from halved points is itself halved, and can be encoded that way.
-//! The bytes are the same in either form.
-
-use curve25519_dalek::traits::VartimeMultiscalarMul;
-use curve25519_dalek::{RistrettoPoint, Scalar};
+//! The bytes are the same in either form. On lanes a root is cheap enough, and nothing is halved.
 
 use crate::Ciphertext;
-use crate::ciphertext::Limb;
-use crate::encoding::HALF;
+use crate::group::{self, portable};
 
 /// A ciphertext, or half of one.
 #[derive(Clone, Debug)]
 pub struct Working {
-    points: Ciphertext,
+    value: Ciphertext,
     is_halved: bool,
 }
 
 impl From<Ciphertext> for Working {
     /// Zero is its own half, so a sum that starts from it can stay halved.
-    fn from(points: Ciphertext) -> Self {
-        Self { is_halved: points.limbs.iter().all(|limb| *limb == Limb::default()), points }
+    fn from(value: Ciphertext) -> Self {
+        Self { is_halved: group::lanes() == 1 && value.points.iter().all(portable::is_identity), value }
     }
 }
 
@@ -30,14 +26,13 @@ impl From<Ciphertext> for Working {
 impl Working {
     /// The same value, from which results are cheap to encode. This costs about as much as five encodings.
     pub fn halved(&self) -> Self {
-        if self.is_halved {
+        if self.is_halved || group::lanes() > 1 {
             return self.clone();
         }
-        let half = Scalar::from_bytes_mod_order(HALF);
-        let halve = |point| RistrettoPoint::vartime_multiscalar_mul([half], [point]);
-        let limbs =
-            self.points.limbs.iter().map(|limb| Limb { hint: halve(limb.hint), masked: halve(limb.masked) });
-        Self { points: Ciphertext { limbs: limbs.collect() }, is_halved: true }
+        Self {
+            value: Ciphertext { points: self.value.points.iter().map(portable::half).collect() },
+            is_halved: true,
+        }
     }
 
     pub fn add(&self, other: &Self) -> Self {
@@ -49,49 +44,56 @@ impl Working {
     }
 
     pub fn neg(&self) -> Self {
-        Self { points: self.points.neg(), ..*self }
+        Self { value: self.value.neg(), ..*self }
     }
 
     pub fn mul(&self, factor: u16) -> Self {
-        Self { points: self.points.mul(factor), ..*self }
+        Self { value: self.value.mul(factor), ..*self }
     }
 
     pub fn fold(&self) -> Self {
-        Self { points: self.points.fold(), ..*self }
+        Self { value: self.value.fold(), ..*self }
     }
 
     /// What [`Ciphertext::to_bytes`] gives for each value.
     pub fn encode_all(values: &[&Self]) -> Vec<Vec<u8>> {
-        let halves = values.iter().filter(|value| value.is_halved).flat_map(|value| &value.points.limbs);
-        let words =
-            RistrettoPoint::double_and_compress_batch(halves.flat_map(|limb| [&limb.hint, &limb.masked]));
-        let mut words = words.into_iter().map(|word| word.0);
-        let encode = |value: &&Self| match value.is_halved {
-            true => words.by_ref().take(2 * value.points.limbs.len()).collect::<Vec<_>>().into_flattened(),
-            false => value.points.to_bytes(),
+        let points = |is_halved| {
+            values.iter().filter(move |it| it.is_halved == is_halved).flat_map(|it| &it.value.points)
+        };
+        let doubles =
+            if points(true).next().is_some() { portable::encode_doubles(points(true)) } else { Vec::new() };
+        let mut words = [group::encode(points(false)), doubles].map(Vec::into_iter);
+        let encode = |Self { value, is_halved }: &&Self| {
+            words[usize::from(*is_halved)]
+                .by_ref()
+                .take(value.points.len())
+                .collect::<Vec<_>>()
+                .into_flattened()
         };
         values.iter().map(encode).collect()
     }
 
     /// Doubling is cheap and halving is not, so operands of different forms give a whole result.
     fn combine(&self, other: &Self, operation: fn(&Ciphertext, &Ciphertext) -> Ciphertext) -> Self {
-        let (a, b) = (&self.points, &other.points);
-        let points = match (self.is_halved, other.is_halved) {
+        let (a, b) = (&self.value, &other.value);
+        let value = match (self.is_halved, other.is_halved) {
             (true, false) => operation(&a.add(a), b),
             (false, true) => operation(a, &b.add(b)),
             _ => operation(a, b),
         };
-        Self { points, is_halved: self.is_halved && other.is_halved }
+        Self { value, is_halved: self.is_halved && other.is_halved }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::{RistrettoPoint, Scalar};
     use proptest::prelude::*;
     use rand_chacha::ChaCha20Rng;
     use rand_core::SeedableRng;
 
     use super::*;
+    use crate::encoding::HALF;
 
     #[test]
     fn half_is_the_inverse_of_two() {
@@ -106,10 +108,10 @@ mod tests {
             steps in prop::collection::vec((0..8u8, any::<prop::sample::Index>(), any::<prop::sample::Index>(), any::<u16>()), 0..24),
         ) {
             let rng = &mut ChaCha20Rng::seed_from_u64(seed);
-            let mut limb = || Limb { hint: RistrettoPoint::random(rng), masked: RistrettoPoint::random(rng) };
+            let mut limb = || group::adopt(&[RistrettoPoint::random(rng), RistrettoPoint::random(rng)]);
             let mut plain = vec![
-                Ciphertext { limbs: vec![limb(), limb()] },
-                Ciphertext { limbs: vec![limb()] },
+                Ciphertext { points: [limb(), limb()].concat() },
+                Ciphertext { points: limb() },
                 Ciphertext::zero(3),
                 Ciphertext::constant(0x01_00_07),
             ];

@@ -14,11 +14,13 @@ use merlin::Transcript;
 use rand_core::CryptoRngCore;
 
 use crate::keys::PublicKey;
-use crate::proved_limbs::Witness;
+use crate::proved_limbs::{self, Parsed, Witness};
 use crate::range_proof::Range;
 use crate::{Ciphertext, Error, LIMB_BYTES, MAX_LIMBS, PublicKeys, Result};
 
 const LIMB_BITS: usize = 8;
+
+static RANGE: Range = Range::new(LIMB_BITS, MAX_LIMBS as usize);
 
 /// Where an input may be used. Anywhere else its proof fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,18 +50,17 @@ pub fn input_width(len: usize) -> Option<u8> {
     (1..=MAX_LIMBS).find(|&limbs| len == v1::len(limbs) || len == v2::len(limbs))
 }
 
-/// The network key, with the generators that input proofs need. Make it once: that takes a millisecond.
+/// What inputs are encrypted to, and checked against.
 #[derive(Clone)]
 pub struct InputKey {
     key: PublicKey,
-    range: Range,
     seed: Option<[u8; 32]>,
 }
 
 impl InputKey {
     /// For a network that has no seed, and so knows only format 1.
     pub fn new(keys: &PublicKeys) -> Self {
-        Self { key: keys.network, range: Range::new(LIMB_BITS, MAX_LIMBS.into()), seed: None }
+        Self { key: keys.network, seed: None }
     }
 
     /// For a network that has a seed. It makes inputs of format 2, and accepts both formats.
@@ -83,17 +84,37 @@ impl InputKey {
 
     /// Checks an input and returns its ciphertext. The verdict depends on the arguments alone.
     pub fn verify(&self, input: &[u8], limbs: u8, context: &InputContext) -> Result<Ciphertext> {
+        self.verify_all(&[(input, limbs, *context)]).remove(0)
+    }
+
+    /// What [`Self::verify`] gives for each input, with its width and context.
+    pub fn verify_all(&self, inputs: &[(&[u8], u8, InputContext)]) -> Vec<Result<Ciphertext>> {
+        let mut parsed = Vec::with_capacity(inputs.len());
+        let parse = |(input, limbs, context): &(&[u8], u8, _)| {
+            self.parse(input, *limbs, context).map(|it| parsed.push(it))
+        };
+        let outcomes: Vec<Result<()>> = inputs.iter().map(parse).collect();
+        let mut verdicts = proved_limbs::verify_all(&RANGE, &parsed).into_iter();
+        outcomes
+            .into_iter()
+            .map(|it| it.and_then(|()| verdicts.next().flatten().ok_or(Error::BadInputProof)))
+            .collect()
+    }
+
+    fn parse(&self, input: &[u8], limbs: u8, context: &InputContext) -> Result<Parsed> {
         check_width(limbs)?;
         // All zeros is how a rejected input is shown, so no valid one may look the same.
         if input.iter().take(usize::from(limbs) * LIMB_BYTES).all(|&byte| byte == 0) {
             return Err(Error::Malformed("input"));
         }
-        let verdict = match &self.seed {
-            _ if input.len() == v1::len(limbs) => v1::verify(self, input, limbs, context),
-            Some(seed) if input.len() == v2::len(limbs) => v2::verify(self, seed, input, limbs, context),
+        let (statement, body) = match &self.seed {
+            _ if input.len() == v1::len(limbs) => (v1::statement(self, context), Some(input)),
+            Some(seed) if input.len() == v2::len(limbs) => {
+                (v2::statement(self, seed, context), v2::untagged(input, limbs, context))
+            }
             _ => return Err(Error::Malformed("input")),
         };
-        verdict.ok_or(Error::BadInputProof)
+        body.and_then(|body| statement.parse(body, limbs.into())).ok_or(Error::BadInputProof)
     }
 
     pub(crate) fn prove(
@@ -103,8 +124,11 @@ impl InputKey {
         rng: &mut impl CryptoRngCore,
     ) -> Vec<u8> {
         match &self.seed {
-            None => v1::prove(self, witness, context, rng),
-            Some(seed) => v2::prove(self, seed, witness, context, rng),
+            None => v1::statement(self, context).prove(witness, rng),
+            Some(seed) => {
+                let body = v2::statement(self, seed, context).prove(witness, rng);
+                v2::tagged(&body, witness.digits.len() as u8, context)
+            }
         }
     }
 }

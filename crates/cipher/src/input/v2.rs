@@ -6,15 +6,13 @@ use std::sync::LazyLock;
 
 use curve25519_dalek::RistrettoPoint;
 use merlin::Transcript;
-use rand_core::CryptoRngCore;
 use sha2::{Digest, Sha512};
 use sha3::Keccak256;
 
-use super::{InputContext, InputKey, LIMB_BITS};
-use crate::Ciphertext;
+use super::{InputContext, InputKey, LIMB_BITS, RANGE};
 use crate::encoding::{WORD, Word};
 use crate::keys::PublicKey;
-use crate::proved_limbs::{Statement, Witness, proved_len};
+use crate::proved_limbs::{Opening, Statement, proved_len};
 
 const TAG_BYTES: usize = 8;
 
@@ -24,35 +22,32 @@ static H: LazyLock<PublicKey> = LazyLock::new(|| {
 
 /// Never a multiple of 32, as each length of format 1 is.
 pub fn len(limbs: u8) -> usize {
-    proved_len(LIMB_BITS, limbs.into(), true) + TAG_BYTES
+    proved_len(LIMB_BITS, limbs.into(), true, Opening::Challenge) + TAG_BYTES
 }
 
-pub fn prove(
-    key: &InputKey,
+pub fn statement<'a>(
+    InputKey { key, .. }: &'a InputKey,
     seed: &Word,
-    witness: &Witness,
     context: &InputContext,
-    rng: &mut impl CryptoRngCore,
-) -> Vec<u8> {
-    tagged(&statement(key, seed, context).prove(witness, rng), witness.digits.len() as u8, context)
-}
-
-pub fn verify(
-    key: &InputKey,
-    seed: &Word,
-    input: &[u8],
-    limbs: u8,
-    context: &InputContext,
-) -> Option<Ciphertext> {
-    let (body, _) = input.split_last_chunk().filter(|(body, given)| **given == tag(body, limbs, context))?;
-    Some(Ciphertext { limbs: statement(key, seed, context).verify(body, limbs.into())? })
-}
-
-fn statement<'a>(key: &'a InputKey, seed: &Word, context: &InputContext) -> Statement<'a> {
+) -> Statement<'a> {
     let mut transcript = Transcript::new(b"veilpay/input/v2");
     transcript.append_message(b"seed", seed);
     context.append_to(&mut transcript);
-    Statement { transcript, range: &key.range, key: &key.key, commitment_base: Some(&H) }
+    transcript.append_message(b"key", key.encoded.as_bytes());
+    Statement {
+        transcript,
+        label: b"limbs",
+        range: &RANGE,
+        opening: Opening::Challenge,
+        key,
+        commitment_base: Some(&H),
+    }
+}
+
+/// `input` without its tag, if that is right.
+pub fn untagged<'a>(input: &'a [u8], limbs: u8, context: &InputContext) -> Option<&'a [u8]> {
+    let (body, given) = input.split_last_chunk()?;
+    (*given == tag(body, limbs, context)).then_some(body)
 }
 
 /// `body` with its tag.
@@ -81,6 +76,7 @@ mod tests {
     use rand_core::SeedableRng;
 
     use super::*;
+    use crate::proved_limbs::Witness;
     use crate::testing::Dealer;
     use crate::{Error, Result, encoding};
 

@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 use crate::encoding::{self, TranscriptExt, WORD, Word};
 use crate::keys::{PublicKey, check_threshold};
 use crate::polynomial::{Polynomial, lagrange_at_zero, public_share};
-use crate::proved_limbs::{Statement, Witness};
+use crate::proved_limbs::{Opening, Statement, Witness};
 use crate::{Error, KeyShare, PublicKeys, Result};
 
 /// The secret that a key node's parcels are encrypted to. With the ledger it gives the node's share, so it is as
@@ -249,7 +249,15 @@ impl Sharing {
         transcript.append_u64(b"dealer", dealer.into());
         transcript.append_message(b"commitments", commitments);
         transcript.append_u64(b"seat", seat.into());
-        Statement { transcript, range: &parcel::RANGE, key, commitment_base: None }
+        transcript.append_message(b"key", key.encoded.as_bytes());
+        Statement {
+            transcript,
+            label: b"limbs",
+            range: &parcel::RANGE,
+            opening: Opening::Challenge,
+            key,
+            commitment_base: None,
+        }
     }
 
     fn transcript(&self) -> Transcript {

@@ -4,7 +4,6 @@
 //! and the masked points to the share times G, which anyone can hold against the dealer's commitments.
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
 
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT as G;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
@@ -14,14 +13,14 @@ use zeroize::Zeroizing;
 
 use crate::LIMB_BYTES;
 use crate::encoding::{self, Word};
-use crate::proved_limbs::{Statement, Witness, proved_len};
+use crate::proved_limbs::{Opening, Statement, Witness, proved_len, verify_all};
 use crate::range_proof::Range;
 
 const LIMBS: usize = 16;
 const LIMB_BITS: usize = 16;
-pub const BYTES: usize = proved_len(LIMB_BITS, LIMBS, false);
+pub const BYTES: usize = proved_len(LIMB_BITS, LIMBS, false, Opening::Challenge);
 
-pub static RANGE: LazyLock<Range> = LazyLock::new(|| Range::new(LIMB_BITS, LIMBS));
+pub static RANGE: Range = Range::new(LIMB_BITS, LIMBS);
 
 /// `65536^i`
 fn place_values() -> [Scalar; LIMBS] {
@@ -46,8 +45,8 @@ pub fn verify(
     parcel: &[u8],
     public_share: &RistrettoPoint,
 ) -> Result<(), &'static str> {
-    let points = statement.verify(parcel, LIMBS).and_then(|_| points(parcel));
-    let points = points.ok_or("has a parcel whose proof does not hold")?;
+    let verified = statement.parse(parcel, LIMBS).and_then(|parsed| verify_all(&RANGE, &[parsed]).remove(0));
+    let points = verified.and_then(|_| points(parcel)).ok_or("has a parcel whose proof does not hold")?;
     let [hints, masked] = [0, 1].map(|half| {
         RistrettoPoint::vartime_multiscalar_mul(place_values(), points.iter().skip(half).step_by(2))
     });
