@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-ledger bench-operator mutants audit payroll-under-faults powercut test test-networks test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
+.PHONY: build dist demo bench bench-ledger bench-operator fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-networks test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -57,6 +57,14 @@ payroll-under-faults: programs tools
 powercut: programs
 	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py power --nodes $$nodes || exit 1; done
 
+# Holds the arithmetic on lanes against curve25519-dalek for some minutes, from a new seed.
+fuzz-lanes:
+	FUZZ_SEED=$$(date +%s) FUZZ_ROUNDS=40000 cargo test --release -p veilpay-lanes --test differential -- --nocapture
+
+# Looks for a time that follows a secret in that arithmetic. It takes a minute.
+time-lanes:
+	cargo run --release -p veilpay-lanes --example timing
+
 # What starts no network runs beside the build.
 test:
 	$(MAKE) -j -Otarget lint test-contracts test-alerts test-record check-web test-programs
@@ -88,9 +96,11 @@ test-record:
 test-rust: tools
 ifneq ($(shell command -v cargo-nextest),)
 	cargo nextest run --locked --workspace --no-fail-fast
+	VEILPAY_LANES=0 cargo nextest run --locked --workspace -E 'package(veilpay-cipher)'
 	cargo test --locked --workspace --doc
 else
 	cargo test --locked --workspace --no-fail-fast -- --test-threads=$$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 ))
+	VEILPAY_LANES=0 cargo test --locked -p veilpay-cipher
 endif
 
 # With the same flags as the Rust tests, so that nothing is compiled twice.

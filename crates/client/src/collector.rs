@@ -146,10 +146,13 @@ impl Collector {
 
     /// Unseals the shares. Gives the key nodes of those that do not open, or are in doubt and wrong.
     fn check_doubted(&self, chosen: &mut [Held], subjects: &[Subject], combiner: &Combiner) -> Vec<u8> {
+        let sealed = chosen.iter().filter(|held| held.share.is_none());
+        let sealed: Vec<_> = sealed.map(|held| (held.answer.key_node, &held.answer.sealed[..])).collect();
+        let mut opened = self.key.open_answers(&self.id.0, &sealed).into_iter();
         let mut wrong = Vec::new();
         for Held { answer, share, is_checked, .. } in chosen {
             let key_node = answer.key_node;
-            *share = share.take().or_else(|| self.key.open_answer(&self.id.0, key_node, &answer.sealed).ok());
+            *share = share.take().or_else(|| opened.next()?.ok());
             let is_in_doubt = !*is_checked && self.doubted.contains(&key_node);
             *is_checked |= is_in_doubt;
             if share.as_ref().is_none_or(|share| is_in_doubt && !combiner.verify(&self.id.0, subjects, share))
@@ -161,12 +164,11 @@ impl Collector {
     }
 
     fn subjects(&self, ciphertexts: &[Bytes]) -> Option<Vec<Subject>> {
-        let subjects = self
-            .handles
-            .iter()
-            .zip(ciphertexts)
-            .map(|(&handle, bytes)| Subject::new(handle.0.0, bytes, self.fold.limbs_of(handle)).ok());
-        subjects.collect::<Option<_>>().filter(|_| ciphertexts.len() == self.handles.len())
+        let encoded = self.handles.iter().zip(ciphertexts);
+        let encoded: Vec<_> =
+            encoded.map(|(&handle, bytes)| (handle.0.0, &bytes[..], self.fold.limbs_of(handle))).collect();
+        let subjects: Result<_, _> = Subject::new_all(&encoded).into_iter().collect();
+        subjects.ok().filter(|_| ciphertexts.len() == self.handles.len())
     }
 
     fn combine(
@@ -188,8 +190,9 @@ impl Verified {
     /// The time that this takes says nothing about limbs that are within `expected`.
     pub fn decode(self, expected: u64) -> Result<Vec<Opened>, Error> {
         let mut values = Vec::with_capacity(self.plaintexts.len());
-        for (handle, digest, plaintext) in self.plaintexts {
-            let limbs = plaintext.decode_limbs_expecting(expected, handle.bound())?;
+        let searches: Vec<_> =
+            self.plaintexts.iter().map(|(handle, _, it)| (it, expected, handle.bound())).collect();
+        for (&(handle, digest, _), limbs) in self.plaintexts.iter().zip(Plaintext::decode_all(&searches)?) {
             values.push(Opened {
                 handle,
                 value: value_of(&limbs),

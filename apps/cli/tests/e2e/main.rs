@@ -18,6 +18,7 @@ mod gateways;
 mod graphs;
 mod impostors;
 mod key_nodes;
+mod lanes;
 mod ledger_calls;
 mod ledger_limits;
 mod local;

@@ -31,14 +31,19 @@ impl Default for Decoded {
 
 impl Decoded {
     /// The bytes decide, not the handle: a worker can outlive the coordinator that it last worked for.
-    pub fn decode(&self, handle: Handle, bytes: &Bytes) -> Result<Arc<Working>, Error> {
-        let known = self.0.lock().get(&handle).cloned();
-        if let Some(known) = known.filter(|known| known.bytes == bytes) {
-            return Ok(known.value);
+    pub fn decode_all(&self, operands: &[(Handle, Bytes)]) -> Result<Vec<Arc<Working>>, Error> {
+        let known = |(handle, bytes): &(Handle, Bytes)| {
+            let known = self.0.lock().get(handle).cloned();
+            known.filter(|known| known.bytes == bytes).map(|known| known.value)
+        };
+        let mut values: Vec<_> = operands.iter().map(known).collect();
+        let missing: Vec<_> = operands.iter().zip(&mut values).filter(|(_, value)| value.is_none()).collect();
+        let decoded =
+            Ciphertext::decode_all(&missing.iter().map(|((_, bytes), _)| &bytes[..]).collect::<Vec<_>>());
+        for (((handle, bytes), value), decoded) in missing.into_iter().zip(decoded) {
+            self.keep(*handle, bytes.clone(), value.insert(Arc::new(decoded?.into())).clone());
         }
-        let value = Arc::new(Working::from(Ciphertext::from_bytes(bytes)?));
-        self.keep(handle, bytes.clone(), value.clone());
-        Ok(value)
+        Ok(values.into_iter().flatten().collect())
     }
 
     pub fn keep(&self, handle: Handle, bytes: Bytes, value: Arc<Working>) {
@@ -51,6 +56,12 @@ mod tests {
     use veilpay_protocol::B256;
 
     use super::*;
+
+    impl Decoded {
+        fn decode(&self, handle: Handle, bytes: &Bytes) -> Result<Arc<Working>, Error> {
+            Ok(self.decode_all(&[(handle, bytes.clone())])?.remove(0))
+        }
+    }
 
     #[test]
     fn a_value_is_reused_only_for_the_same_bytes() {

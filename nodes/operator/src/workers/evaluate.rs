@@ -13,7 +13,7 @@ use super::{InputRules, decoded::Decoded};
 /// Halving a value pays only if many results come of it. This many products of it in one job are the sign.
 const PRODUCTS_WORTH_HALVING: usize = 3;
 
-/// Keeps the input key's generators from one task to the next.
+/// Keeps the input key from one task to the next.
 pub struct Evaluator {
     key: Option<(Bytes, InputKey)>,
     decoded: Decoded,
@@ -24,8 +24,18 @@ impl Evaluator {
         Self { key: None, decoded }
     }
 
-    /// Points stay decoded from one step to the next: decoding costs ten times as much as adding.
     pub fn run(&mut self, job: &Job, rules: &InputRules) -> Result<Vec<Computed>, Error> {
+        self.run_all(&[job], rules).remove(0)
+    }
+
+    /// What [`Self::run`] gives for each. Their inputs are checked as one batch, which halves the cost of each.
+    pub fn run_all(&mut self, jobs: &[&Job], rules: &InputRules) -> Vec<Result<Vec<Computed>, Error>> {
+        let inputs = self.admit(jobs, rules);
+        jobs.iter().map(|job| self.evaluate(job, inputs.as_ref().map_err(Error::clone)?)).collect()
+    }
+
+    /// Points stay decoded from one step to the next: decoding costs ten times as much as adding.
+    fn evaluate(&self, job: &Job, inputs: &HashMap<Handle, Ciphertext>) -> Result<Vec<Computed>, Error> {
         let mut products = HashMap::<Handle, usize>::default();
         for step in &job.steps {
             if let Operation::Mul(operand, _) = step.operation {
@@ -38,13 +48,13 @@ impl Evaluator {
         };
 
         let mut values = HashMap::<Handle, Arc<Working>>::default();
-        for (handle, bytes) in &job.operands {
-            values.insert(*handle, in_best_form(*handle, self.decoded.decode(*handle, bytes)?));
+        for ((handle, _), value) in job.operands.iter().zip(self.decoded.decode_all(&job.operands)?) {
+            values.insert(*handle, in_best_form(*handle, value));
         }
         for step in &job.steps {
             let value_of = |operand| values.get(operand).ok_or(Error::Malformed("job"));
             let value = match &step.operation {
-                Operation::Input(input) => self.admit(input, rules)?.into(),
+                Operation::Input(_) => inputs[&step.result].clone().into(),
                 Operation::Constant(value) => Ciphertext::constant(*value).into(),
                 Operation::Add(a, b) => value_of(a)?.add(value_of(b)?),
                 Operation::Sub(a, b) => value_of(a)?.sub(value_of(b)?),
@@ -66,7 +76,17 @@ impl Evaluator {
     }
 
     /// An input whose proof fails is zero, on every operator alike.
-    fn admit(&mut self, input: &Input, rules: &InputRules) -> Result<Ciphertext, Error> {
+    fn admit(&mut self, jobs: &[&Job], rules: &InputRules) -> Result<HashMap<Handle, Ciphertext>, Error> {
+        let (mut handles, mut inputs) = (Vec::new(), Vec::new());
+        for step in jobs.iter().flat_map(|job| &job.steps) {
+            if let Operation::Input(input) = &step.operation {
+                handles.push(step.result);
+                inputs.push((&input.bytes[..], input.limbs, context_of(input, rules)));
+            }
+        }
+        if inputs.is_empty() {
+            return Ok(HashMap::default());
+        }
         let key = match &mut self.key {
             Some((keys, key)) if *keys == rules.public_keys => key,
             stale => {
@@ -74,12 +94,18 @@ impl Evaluator {
                 &mut stale.insert((rules.public_keys.clone(), key)).1
             }
         };
-        let context = InputContext {
-            chain_id: rules.chain_id,
-            executor: rules.executor.into(),
-            app: input.app.into(),
-            sender: input.sender.into(),
-        };
-        Ok(key.verify(&input.bytes, input.limbs, &context).unwrap_or_else(|_| Ciphertext::zero(input.limbs)))
+        let verdicts = key.verify_all(&inputs).into_iter().zip(&inputs);
+        let values =
+            verdicts.map(|(verdict, &(_, limbs, _))| verdict.unwrap_or_else(|_| Ciphertext::zero(limbs)));
+        Ok(handles.into_iter().zip(values).collect())
+    }
+}
+
+fn context_of(input: &Input, rules: &InputRules) -> InputContext {
+    InputContext {
+        chain_id: rules.chain_id,
+        executor: rules.executor.into(),
+        app: input.app.into(),
+        sender: input.sender.into(),
     }
 }
