@@ -27,14 +27,6 @@ pub struct Extended {
 #[derive(Clone, Copy)]
 pub struct Addend(pub [Element; 4]);
 
-/// Eight points `(e / g, h / f)`: a sum or a double before its last products. Doubling needs one fewer of those.
-pub struct Completed {
-    e: Element,
-    f: Element,
-    g: Element,
-    h: Element,
-}
-
 impl Extended {
     pub const IDENTITY: Self = Self {
         x: Element::ZERO.loose(),
@@ -53,8 +45,15 @@ impl Extended {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn scatter(&self) -> [Point; LANES] {
-        let [a, b, c, d, e, f, g, h] = Row::<true>::scatter([&self.x, &self.y, &self.z, &self.t]);
-        [Point(a), Point(b), Point(c), Point(d), Point(e), Point(f), Point(g), Point(h)]
+        let mut points = [Point(Row::ZERO); LANES];
+        self.scatter_into(points.each_mut());
+        points
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn scatter_into(&self, points: [&mut Point; LANES]) {
+        Row::<true>::scatter_into([&self.x, &self.y, &self.z, &self.t], points.map(|point| &mut point.0));
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -64,17 +63,34 @@ impl Extended {
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn plus(&self, Addend([y_minus_x, y_plus_x, two_z, two_dt]): &Addend) -> Completed {
+    pub fn add(&mut self, Addend([y_minus_x, y_plus_x, two_z, two_dt]): &Addend) {
         let Self { x, y, z, t } = self;
         let (a, b) = (sum([y], [x]).mul(y_minus_x), sum([y, x], []).mul(y_plus_x));
+        let (e, h) = (sum([&b], [&a]), sum([&b, &a], []));
         let (c, d) = (t.carried().mul(two_dt), z.carried().mul(two_z));
-        Completed { e: sum([&b], [&a]), f: sum([&d], [&c]), g: sum([&d, &c], []), h: sum([&b, &a], []) }
+        let (f, g) = (sum([&d], [&c]), sum([&d, &c], []));
+        *t = e.mul(&h);
+        *x = e.mul(&f);
+        *y = g.mul(&h);
+        *z = f.mul(&g);
     }
 
-    /// Times `2^count`, for a count of at least 1.
+    /// Doubles `count` times. Only the last needs to work out `t`.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn doubled(&self, count: usize) -> Self {
-        double(&self.x, &self.y, &self.z).doubled(count - 1)
+    pub fn double(&mut self, count: usize) {
+        let Self { x, y, z, t } = self;
+        for left in (0..count).rev() {
+            let (xx, yy) = (x.carried().square(), y.carried().square());
+            let (g, h) = (sum([&xx], [&yy]), sum([&xx, &yy], []));
+            let (both, zz) = (sum([x, y], []).square(), z.carried().square());
+            let (e, f) = (sum([&h.loose()], [&both]), sum([&zz, &zz, &g.loose()], []));
+            *y = g.mul(&h);
+            *x = e.mul(&f);
+            *z = f.mul(&g);
+            if left == 0 {
+                *t = e.mul(&h);
+            }
+        }
     }
 
     /// 1 to 8 times the point.
@@ -82,7 +98,7 @@ impl Extended {
     pub fn multiples(&self) -> [Addend; 8] {
         let (mut multiples, mut multiple) = ([self.addend(); 8], *self);
         for i in 1..8 {
-            multiple = multiple.plus(&multiples[0]).extended();
+            multiple.add(&multiples[0]);
             multiples[i] = multiple.addend();
         }
         multiples
@@ -102,35 +118,5 @@ impl Addend {
             *two_z,
             two_dt.negated_where(mask),
         ])
-    }
-}
-
-impl Completed {
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn extended(&self) -> Extended {
-        let Self { e, f, g, h } = self;
-        Extended { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
-    }
-
-    /// Times `2^count`.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn doubled(mut self, count: usize) -> Extended {
-        for _ in 0..count {
-            self = double(&self.e.mul(&self.f), &self.g.mul(&self.h), &self.f.mul(&self.g));
-        }
-        self.extended()
-    }
-}
-
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn double(x: &Loose, y: &Loose, z: &Loose) -> Completed {
-    let (xx, yy, zz) = (x.carried().square(), y.carried().square(), z.carried().square());
-    let both = sum([x, y], []).square();
-    Completed {
-        e: sum([&xx, &yy], [&both]),
-        f: sum([&zz, &zz, &xx], [&yy]),
-        g: sum([&xx], [&yy]),
-        h: sum([&xx, &yy], []),
     }
 }

@@ -291,10 +291,11 @@ fn square_then_multiply<const N: usize>(
 pub struct Row<const IS_LOOSE: bool>([[u64; LANES]; 3]);
 
 impl<const IS_LOOSE: bool> Row<IS_LOOSE> {
+    pub const ZERO: Self = Self([[0; LANES]; 3]);
+
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn rows(numbers: [&[Vector; 5]; 4]) -> [Self; LANES] {
-        let mut rows = [Self([[0; LANES]; 3]); LANES];
+    fn write(numbers: [&[Vector; 5]; 4], mut rows: [&mut Self; LANES]) {
         unrolled!(PART in [0, 1, 2] {
             let mut square = [splat(0); LANES];
             for (limb, i) in square.iter_mut().zip(PART * LANES..20) {
@@ -304,7 +305,6 @@ impl<const IS_LOOSE: bool> Row<IS_LOOSE> {
                 row.0[PART] = lanes(limbs);
             }
         });
-        rows
     }
 
     #[inline]
@@ -326,8 +326,8 @@ impl<const IS_LOOSE: bool> Row<IS_LOOSE> {
 
 impl Row<true> {
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn scatter([a, b, c, d]: [&Loose; 4]) -> [Self; LANES] {
-        Self::rows([&a.0, &b.0, &c.0, &d.0])
+    pub fn scatter_into([a, b, c, d]: [&Loose; 4], rows: [&mut Self; LANES]) {
+        Self::write([&a.0, &b.0, &c.0, &d.0], rows);
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -340,7 +340,9 @@ impl Row<true> {
 impl Row<false> {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn scatter([a, b, c, d]: &[Element; 4]) -> [Self; LANES] {
-        Self::rows([&a.0, &b.0, &c.0, &d.0])
+        let mut rows = [Self::ZERO; LANES];
+        Self::write([&a.0, &b.0, &c.0, &d.0], rows.each_mut());
+        rows
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]

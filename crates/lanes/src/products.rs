@@ -29,7 +29,8 @@ pub fn products(terms: &[(&Word, &Point)]) -> Zeroizing<Vec<Word>> {
         let mut product = Extended::IDENTITY;
         for (place, &digits) in digits(terms.map(|term| term.0)).iter().enumerate().rev() {
             let multiple = select(digits, |entry, coordinate| multiples[entry].0[coordinate]);
-            product = product.plus(&multiple).doubled(if place > 0 { WINDOW_BITS } else { 0 });
+            product.add(&multiple);
+            product.double(if place > 0 { WINDOW_BITS } else { 0 });
         }
         product
     }))
@@ -47,9 +48,7 @@ pub fn times_base(scalars: [&Word; LANES]) -> Extended {
     static TABLES: OnceLock<Vec<[Row<false>; 8]>> = OnceLock::new();
     let mut product = Extended::IDENTITY;
     for (multiples, digits) in TABLES.get_or_init(|| base_tables()).iter().zip(digits(scalars)) {
-        product = product
-            .plus(&select(digits, |entry, coordinate| multiples[entry].broadcast(coordinate)))
-            .extended();
+        product.add(&select(digits, |entry, coordinate| multiples[entry].broadcast(coordinate)));
     }
     product
 }
@@ -61,7 +60,7 @@ fn base_tables() -> Vec<[Row<false>; 8]> {
         Extended { x: BASE_X.loose(), y: BASE_Y.loose(), t: BASE_X.mul(&BASE_Y), ..Extended::IDENTITY };
     let table = |_| {
         let table = power.multiples().map(|multiple| Row::<false>::scatter(&multiple.0)[0]);
-        power = power.doubled(WINDOW_BITS);
+        power.double(WINDOW_BITS);
         table
     };
     (0..PLACES).map(table).collect()

@@ -15,6 +15,11 @@ const MIN_TERMS_FOR_BUCKETS: usize = 128;
 const MAX_TERMS_IN_A_LANE: usize = 32;
 const TABLE_BITS: usize = 4;
 
+/// So that no vector in it straddles two cache lines.
+#[derive(Clone)]
+#[repr(align(64))]
+struct Aligned<T>(T);
+
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn sums(terms: &[Term], lengths: &[usize]) -> Vec<Point> {
     let sums = cut(terms, lengths);
@@ -55,12 +60,10 @@ pub fn small_sums(terms: &[(i64, &Point)], lengths: &[usize]) -> Vec<Point> {
                 for (coordinate, of_identity) in addend.0.iter_mut().zip(&Addend::IDENTITY.0) {
                     *coordinate = coordinate.or_where(is_zero, of_identity);
                 }
-                result = result.plus(&addend).extended();
+                result.add(&addend);
             }
             places ^= 1 << place;
-            if place > 0 {
-                result = result.doubled((place - places.checked_ilog2().unwrap_or(0)) as usize);
-            }
+            result.double((place - places.checked_ilog2().unwrap_or(0)) as usize);
         }
         results.extend_from_slice(&result.scatter()[..sums.len()]);
     }
@@ -93,22 +96,23 @@ fn straus(sums: [&[Term]; LANES]) -> Extended {
                 place[lane] = digit as i8;
             }
         }
-        tables.push(Row::<false>::scatter(&Addend::IDENTITY.0));
+        tables.push(Aligned(Row::<false>::scatter(&Addend::IDENTITY.0)));
         for multiple in &Extended::gather(terms.map(|term| term.1)).multiples() {
-            tables.push(Row::<false>::scatter(&multiple.0));
+            tables.push(Aligned(Row::<false>::scatter(&multiple.0)));
         }
     }
 
     let (mut result, mut has_begun) = (Extended::IDENTITY, false);
     for place in (0..256 / TABLE_BITS).rev() {
         if has_begun {
-            result = result.doubled(TABLE_BITS);
+            result.double(TABLE_BITS);
         }
         for (digits, table) in digits.iter().map(|digits| digits[place]).zip(tables.chunks(9)) {
             if digits != [0; LANES] {
-                let rows = from_fn(|lane| &table[usize::from(digits[lane].unsigned_abs())][lane]);
+                let rows = from_fn(|lane| &table[usize::from(digits[lane].unsigned_abs())].0[lane]);
                 let addend = Addend(Row::<false>::gather(rows)).negated_where(mask(|lane| digits[lane] < 0));
-                (result, has_begun) = (result.plus(&addend).extended(), true);
+                result.add(&addend);
+                has_begun = true;
             }
         }
     }
@@ -135,31 +139,28 @@ fn pippenger(terms: &[Term]) -> Point {
     let mut windows = Vec::with_capacity(passes(bits) * LANES);
     for pass in 0..passes(bits) {
         // What has the digit zero goes into the first bucket, which is never read.
-        let mut buckets = vec![Extended::IDENTITY.scatter(); 1 + (1 << (bits - 1))];
+        let count = 1 + (1 << (bits - 1));
+        let mut buckets = Extended::IDENTITY.scatter().map(|identity| vec![Aligned(identity); count]);
         for (row, digits) in addends.iter().zip(digits.iter().skip(pass).step_by(passes(bits))) {
             let addend = Addend([row.broadcast(0), row.broadcast(1), row.broadcast(2), row.broadcast(3)]);
-            let chosen = digits.map(|digit| usize::from(digit.unsigned_abs()));
-            let before = Extended::gather(from_fn(|lane| &buckets[chosen[lane]][lane]));
-            let after = before.plus(&addend.negated_where(mask(|lane| digits[lane] < 0))).extended();
-            for (lane, point) in after.scatter().iter().enumerate() {
-                buckets[chosen[lane]][lane] = *point;
-            }
+            let mut magnitudes = digits.iter().map(|digit| usize::from(digit.unsigned_abs()));
+            let chosen = buckets.each_mut().map(|of_lane| &mut of_lane[magnitudes.next().unwrap_or(0)].0);
+            let mut bucket = Extended::gather(chosen.each_ref().map(|bucket| &**bucket));
+            bucket.add(&addend.negated_where(mask(|lane| digits[lane] < 0)));
+            bucket.scatter_into(chosen);
         }
         let (mut running, mut window) = (Extended::IDENTITY, Extended::IDENTITY);
-        for bucket in buckets[1..].iter().rev() {
-            running = running.plus(&Extended::gather(bucket.each_ref()).addend()).extended();
-            window = window.plus(&running.addend()).extended();
+        for bucket in (1..count).rev() {
+            running.add(&Extended::gather(buckets.each_ref().map(|of_lane| &of_lane[bucket].0)).addend());
+            window.add(&running.addend());
         }
         windows.extend(window.scatter());
     }
 
     let mut result = Extended::IDENTITY;
     for (place, window) in windows.iter().enumerate().take(256usize.div_ceil(bits)).rev() {
-        result = result.plus(&Extended::gather([window; LANES]).addend()).doubled(if place > 0 {
-            bits
-        } else {
-            0
-        });
+        result.add(&Extended::gather([window; LANES]).addend());
+        result.double(if place > 0 { bits } else { 0 });
     }
     result.scatter()[0]
 }

@@ -10,18 +10,24 @@ use crate::{LANES, Point, fill};
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn walk(runs: &[(&Point, usize)], stride: &Point) -> Vec<[u8; 16]> {
-    let stride = Extended::gather([stride; LANES]).doubled(2).addend();
+    let four_times = |points| {
+        let mut points = Extended::gather(points);
+        points.double(2);
+        points
+    };
+    let stride = four_times([stride; LANES]).addend();
     let steps = |runs: &[(&Point, usize)]| runs.iter().map(|run| run.1).max().unwrap_or(0);
 
     // Each point's `z`, and its `x + y` times every earlier `z`. The formulas are complete, so no `z` is zero.
     let mut trail = Vec::with_capacity(runs.chunks(LANES).map(steps).sum());
     let mut product = Element::ONE;
     for runs in runs.chunks(LANES) {
-        let mut point = Extended::gather(fill(runs).map(|run| run.0)).doubled(2);
+        let mut point = four_times(fill(runs).map(|run| run.0));
         for _ in 0..steps(runs) {
             let z = point.z.carried();
             trail.push((z, sum([&point.x, &point.y], []).times(&product)));
-            (product, point) = (product.times(&z), point.plus(&stride).extended());
+            product = product.times(&z);
+            point.add(&stride);
         }
     }
 
