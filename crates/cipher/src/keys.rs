@@ -36,9 +36,11 @@ impl PublicKeys {
         match encoding::points(bytes).as_deref() {
             // Encrypting to the identity would hide nothing.
             Some([network, shares @ ..]) if !network.is_identity() && (1..=255).contains(&shares.len()) => {
+                let key = |(&point, &word)| PublicKey { point, encoded: CompressedRistretto(word) };
+                let words = bytes.as_chunks().0;
                 Ok(Self {
-                    network: (*network).into(),
-                    shares: shares.iter().map(|&share| share.into()).collect(),
+                    network: key((network, &words[0])),
+                    shares: shares.iter().zip(&words[1..]).map(key).collect(),
                 })
             }
             _ => Err(Error::Malformed("public keys")),

@@ -39,7 +39,7 @@ pub use ciphertext::{Ciphertext, LIMB_BYTES, MAX_LIMBS};
 pub use combine::Combiner;
 pub use decode::{MAX_BOUND, Plaintext, value_of};
 pub use error::{Error, Result};
-pub use group::{lanes, lanes_only_if_asked};
+pub use group::lanes;
 pub use input::{InputContext, InputKey, input_len, input_width};
 pub use keys::{KeyShare, PublicKeys};
 pub use rand_core::CryptoRngCore;

@@ -87,7 +87,8 @@ impl Lanes {
         fn small_sums(terms: &[(i64, &Point)], lengths: &[usize]) -> Vec<Point> = sums;
 
         /// For each start and count in turn, the fingerprints of `start + i stride` for each `i` below the count.
-        /// Equal points have equal fingerprints, and others differ but for a chance of 2^-128.
+        /// Equal points have equal fingerprints. Others match by a chance of 2^-128, or if somebody chose them to, so
+        /// a fingerprint must never stand in for a check.
         fn walk(runs: &[(&Point, usize)], stride: &Point) -> Vec<[u8; 16]> = walk;
     }
 }

@@ -1,6 +1,6 @@
 //! The group on eight lanes.
 
-use std::sync::OnceLock;
+use std::sync::LazyLock;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use veilpay_lanes::{LANES, Lanes};
@@ -9,13 +9,13 @@ use zeroize::Zeroizing;
 use super::{Fingerprint, Point};
 use crate::encoding::Word;
 
-/// The first call decides for the whole process.
-pub fn chosen(by_default: bool) -> Option<Lanes> {
-    static CHOSEN: OnceLock<Option<Lanes>> = OnceLock::new();
-    *CHOSEN.get_or_init(|| {
-        let is_wanted = std::env::var_os("VEILPAY_LANES").map_or(by_default, |setting| setting == "1");
-        Lanes::detect().filter(|_| is_wanted)
-    })
+pub fn chosen() -> Option<Lanes> {
+    // Off by default. Gain: the process uses only dalek's arithmetic, which has had outside audits. Why off: it is
+    // four to six times slower. Turn on: to compare the two, or to rule the lanes out as a cause. See journal/lanes.md.
+    static CHOSEN: LazyLock<Option<Lanes>> = LazyLock::new(|| {
+        Lanes::detect().filter(|_| std::env::var_os("VEILPAY_LANES").is_none_or(|it| it != "0"))
+    });
+    *CHOSEN
 }
 
 fn own(point: &Point) -> &veilpay_lanes::Point {

@@ -24,7 +24,8 @@ pub enum Point {
     Lanes(veilpay_lanes::Point),
 }
 
-/// Equal points have equal fingerprints, within one process. Others differ, but for a chance of 2^-128.
+/// Equal points have equal fingerprints, within one process. Others differ unless somebody chose them not to, so a
+/// fingerprint may only look up a point that is already verified.
 pub type Fingerprint = [u8; 16];
 
 pub static G: LazyLock<Point> = LazyLock::new(|| adopt(&[RISTRETTO_BASEPOINT_POINT])[0]);
@@ -32,7 +33,7 @@ pub static G: LazyLock<Point> = LazyLock::new(|| adopt(&[RISTRETTO_BASEPOINT_POI
 macro_rules! dispatch {
     ($name:ident($($argument:expr),*)) => {{
         #[cfg(target_arch = "x86_64")]
-        if let Some(chosen) = lanes::chosen(true) {
+        if let Some(chosen) = lanes::chosen() {
             return lanes::$name(chosen, $($argument),*);
         }
         portable::$name($($argument),*)
@@ -42,12 +43,6 @@ macro_rules! dispatch {
 /// How many points this process works on at once: 8 with AVX-512 IFMA, and 1 without it or with `VEILPAY_LANES=0`.
 pub fn lanes() -> usize {
     dispatch!(width())
-}
-
-/// Keeps this process off the lanes unless it has `VEILPAY_LANES=1`. Call it before anything else in this crate.
-pub fn lanes_only_if_asked() {
-    #[cfg(target_arch = "x86_64")]
-    lanes::chosen(false);
 }
 
 pub fn adopt(points: &[RistrettoPoint]) -> Vec<Point> {

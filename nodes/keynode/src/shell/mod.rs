@@ -51,9 +51,6 @@ fn own_ledger(ctx: &Context) -> Result<Rpc> {
 
 /// Runs a key node until shutdown.
 pub async fn run(ctx: Context) -> Result<()> {
-    // Off by default. Gain: an answer takes a sixth of the time. Why off: the lanes would handle the key share, and
-    // have had no independent review yet. Turn on: with VEILPAY_LANES=1. See journal/lanes.md.
-    veilpay_cipher::lanes_only_if_asked();
     let index = own_index(&ctx).context(BadConfig)?;
     let bounds: Bounds = ctx.settings()?;
     let rpc = own_ledger(&ctx).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
