@@ -8,7 +8,6 @@ mod money;
 mod period;
 mod review;
 pub mod sheet;
-mod unused;
 
 pub use history::{ChosenPeriod, EarlierPeriod, choose_period, rivals};
 pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};

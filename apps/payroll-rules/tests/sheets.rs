@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use serde::Deserialize;
 use veilpay_payroll_rules::{
     Cents,
-    sheet::{Row, SheetError, Terms, bonuses, hires},
+    sheet::{Field, Layout, MAX_BYTES, Row, SheetError, Terms, bonuses, hires},
 };
 
 /// The line, the worker, and the cents of the bonus, or of the salary and any limit.
@@ -88,7 +88,73 @@ fn an_amount_that_a_comma_cuts_in_two_is_refused_although_the_cells_add_up() {
     }
 }
 
+#[test]
+fn money_in_an_unused_column_is_noted_however_it_is_written() {
+    for (header, cell) in
+        [("tip", "€300"), ("tip", "(300.00)"), ("tip", "300 USD"), ("time", "160:00"), ("", "8.5")]
+    {
+        let file = format!("address,bonus,{header}\n{},,{cell}", Address::repeat_byte(1));
+        assert_eq!(bonuses(file.as_bytes()).unwrap().unused[0].numbers, [(2, cell.into())]);
+    }
+}
+
+#[test]
+fn unicode_text_from_a_spreadsheet_is_read_in_either_byte_order() {
+    let text = format!("\u{feff}Name\tAddress\tBonus\r\n李\t{}\t\"1,250\"\r\n", Address::with_last_byte(1));
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let file: Vec<_> = text.encode_utf16().flat_map(order).collect();
+        assert_eq!(read("pay", &file), Ok(vec![(2, Address::with_last_byte(1), vec![125_000])]));
+    }
+}
+
+#[test]
+fn a_file_of_another_kind_is_called_that() {
+    let huge = vec![b','; MAX_BYTES + 1];
+    for (file, words) in [
+        (&b"\xd0\xcf\x11\xe0"[..], ".xls"),
+        (b"%PDF-1.7", "neither text"),
+        (&huge, "larger than 32 MiB"),
+        (&huge[1..], "too many cells"),
+    ] {
+        assert!(bonuses(file).unwrap_err().to_string().contains(words), "{words}");
+    }
+}
+
+#[test]
+fn columns_are_taken_as_their_user_maps_them() {
+    let worker = Address::repeat_byte(1);
+    let file = format!("Export\ntoken_address,receiver,amount,id\n,{worker},100.00,\n,{worker},50,");
+    let read = |address: &str, bonus: &str, add_up| {
+        let columns = [(Field::Address, address.into()), (Field::Bonus, bonus.into())].into();
+        let sheet = Layout { columns, add_up, sheet: None }.bonuses(file.as_bytes());
+        sheet.map(|sheet| (sheet.rows, sheet.skipped)).map_err(|error| error.to_string())
+    };
+    let taken = Ok((vec![Row { line: 3, worker, value: Cents(15_000) }], vec![1]));
+    assert_eq!(read("Receiver", "amount", true), taken);
+    assert_eq!(read("#2", "#3", true), taken);
+    assert!(read("receiver", "amount", false).unwrap_err().contains("already on line 3"));
+    assert!(read("receiver", "receiver", true).unwrap_err().contains("used twice"));
+    assert!(read("receiver", "amout", true).unwrap_err().contains("named \"amout\""));
+    assert_eq!(
+        Layout::default().outline(file.as_bytes()).header,
+        ["token_address", "receiver", "amount", "id"]
+    );
+}
+
 proptest! {
+    #[test]
+    fn no_mix_of_quotes_breaks_and_totals_hides_a_worker(
+        lines in prop::collection::vec(prop::array::uniform3("(\"|\n|,|;|total|1|){0,2}"), 2..5),
+    ) {
+        let line = |(index, [before, bonus, after]): (_, &[String; 3])| {
+            format!("{before},{},{bonus},{after}\n", Address::with_last_byte(index as u8))
+        };
+        let body: String = lines.iter().enumerate().map(line).collect();
+        if let Ok(sheet) = bonuses(format!("name,address,bonus,note\n{body}").as_bytes()) {
+            prop_assert_eq!(sheet.rows.len(), lines.len());
+        }
+    }
+
     #[test]
     fn arbitrary_files_never_panic(bytes: Vec<u8>, text in "[0-9x,.$\"\r\n]{0,80}") {
         let _ = hires(&bytes);

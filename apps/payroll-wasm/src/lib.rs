@@ -5,7 +5,10 @@
 
 use serde::Serialize;
 use serde_json::from_str;
-use veilpay_payroll_rules::{self as rules, EarlierPeriod, Period, sheet};
+use veilpay_payroll_rules::{
+    self as rules, EarlierPeriod, Period,
+    sheet::{self, Layout},
+};
 use wasm_bindgen::prelude::*;
 
 type Json = Result<String, JsError>;
@@ -14,16 +17,28 @@ fn json(value: impl Serialize) -> Json {
     Ok(serde_json::to_string(&value)?)
 }
 
-/// See [`sheet::hires`].
+/// See [`Layout::hires`].
 #[wasm_bindgen]
-pub fn hires(file: &[u8]) -> Json {
-    json(sheet::hires(file))
+pub fn hires(file: &[u8], layout: &str) -> Json {
+    json(from_str::<Layout>(layout)?.hires(file))
 }
 
-/// See [`sheet::bonuses`].
+/// See [`Layout::bonuses`].
 #[wasm_bindgen]
-pub fn bonuses(file: &[u8]) -> Json {
-    json(sheet::bonuses(file))
+pub fn bonuses(file: &[u8], layout: &str) -> Json {
+    json(from_str::<Layout>(layout)?.bonuses(file))
+}
+
+/// See [`Layout::outline`].
+#[wasm_bindgen]
+pub fn outline(file: &[u8], layout: &str) -> Json {
+    json(from_str::<Layout>(layout)?.outline(file))
+}
+
+/// See [`sheet::MAX_BYTES`].
+#[wasm_bindgen]
+pub fn max_bytes() -> usize {
+    sheet::MAX_BYTES
 }
 
 /// See [`rules::choose_period`].

@@ -60,7 +60,7 @@ async function review(within: Locator, file: string, period?: string) {
   const name = `file-${++files}.csv`
   await (period === undefined ? upload(within, name, file) : uploadFor(period, within, name, file))
   await see(within, name)
-  const asks = (await within.getByRole('checkbox').count()) > 0
+  const asks = (await within.getByLabel('I have checked').count()) > 0
   const sends = (await within.locator('button.primary:enabled').count()) > 0
   return [sends ? 'sends' : asks ? 'asks' : 'refuses', await within.innerText()]
 }
@@ -117,9 +117,9 @@ test('nobody is hired who has no key, and no limit is lost in an unused column',
     expect
       .soft(await review(hiring, fileOf('salary', '100', [nobody])))
       .toEqual(['refuses', saying('Nobody could ever open a payslip')])
-  expect(await review(hiring, fileOf('salary,credit limit', '4000,500', strangers(1)))).toEqual([
+  expect(await review(hiring, fileOf('salary,advance cap', '4000,500', strangers(1)))).toEqual([
     'asks',
-    saying('The column "credit limit" is not used'),
+    saying('The column "advance cap" is not used'),
   ])
 })
 

@@ -2,9 +2,9 @@
 /* eslint-disable */
 
 /**
- * See [`sheet::bonuses`].
+ * See [`Layout::bonuses`].
  */
-export function bonuses(file: Uint8Array | number[]): string;
+export function bonuses(file: Uint8Array | number[], layout: string): string;
 
 /**
  * See [`rules::choose_period`].
@@ -17,14 +17,24 @@ export function choose_period(typed: string, year: number, earlier: string): str
 export function chosen(earlier: string, year: number): string;
 
 /**
- * See [`sheet::hires`].
+ * See [`Layout::hires`].
  */
-export function hires(file: Uint8Array | number[]): string;
+export function hires(file: Uint8Array | number[], layout: string): string;
 
 /**
  * See [`rules::is_contract`].
  */
 export function is_contract(code: Uint8Array | number[]): boolean;
+
+/**
+ * See [`sheet::MAX_BYTES`].
+ */
+export function max_bytes(): number;
+
+/**
+ * See [`Layout::outline`].
+ */
+export function outline(file: Uint8Array | number[], layout: string): string;
 
 /**
  * See [`rules::review_hire`].
@@ -50,11 +60,13 @@ export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembl
 
 export interface InitOutput {
     readonly memory: WebAssembly.Memory;
-    readonly bonuses: (a: number, b: number) => [number, number, number, number];
+    readonly bonuses: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly choose_period: (a: number, b: number, c: number, d: number, e: number) => [number, number, number, number];
     readonly chosen: (a: number, b: number, c: number) => [number, number, number, number];
-    readonly hires: (a: number, b: number) => [number, number, number, number];
+    readonly hires: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly is_contract: (a: number, b: number) => number;
+    readonly max_bytes: () => number;
+    readonly outline: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly review_hire: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly review_pay: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly rivals: (a: number, b: number, c: number, d: number, e: number) => [number, number, number, number];
@@ -62,8 +74,8 @@ export interface InitOutput {
     readonly __wbindgen_externrefs: WebAssembly.Table;
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_free: (a: number, b: number, c: number) => void;
-    readonly __externref_table_dealloc: (a: number) => void;
     readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;
+    readonly __externref_table_dealloc: (a: number) => void;
     readonly __wbindgen_start: () => void;
 }
 

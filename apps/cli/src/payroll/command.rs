@@ -1,7 +1,5 @@
 //! The command line of `veilpay payroll`.
 
-use std::path::PathBuf;
-
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use veilpay_payroll::{
@@ -10,7 +8,7 @@ use veilpay_payroll::{
 };
 use veilpay_protocol::Address;
 
-use super::{AtFirm, Party, ReferenceArg, review::ReviewArgs};
+use super::{AtFirm, Party, ReferenceArg, file::FileArgs, review::ReviewArgs};
 use crate::exit::Exit;
 
 #[derive(Subcommand)]
@@ -55,10 +53,10 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Review a CSV file and hire its workers. If interrupted, run it again
+    /// Review a file and hire its workers. If interrupted, run it again
     Hire {
-        /// With the columns address, salary and optionally limit, in dollars for each run
-        file: PathBuf,
+        #[command(flatten)]
+        file: FileArgs,
         // Off by default. Gain: a file can take back dismissed workers. Not measured. Why off: an old file
         // would undo a dismissal. Turn on: when they really return. See journal/bugs/hire-undoes-dismissal.md.
         /// Take back workers of the file who were dismissed
@@ -73,10 +71,10 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Review a CSV file and pay its workers. If interrupted, run it again: nobody is paid twice for a day
+    /// Review a file and pay its workers. If interrupted, run it again: nobody is paid twice for a day
     Pay {
-        /// With the columns address and bonus, in dollars. An empty bonus is zero
-        file: PathBuf,
+        #[command(flatten)]
+        file: FileArgs,
         /// The number of this pay run. The same number and file resume it
         #[arg(long, value_parser = value_parser!(u32).range(1..))]
         run: u32,
@@ -218,8 +216,8 @@ pub enum Change {
     GrantTax {
         /// The authority's address
         authority: Address,
-        /// A CSV file of the workers, with the column address
-        file: PathBuf,
+        #[command(flatten)]
+        file: FileArgs,
         #[command(flatten)]
         year: YearArg,
         #[command(flatten)]

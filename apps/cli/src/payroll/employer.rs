@@ -1,20 +1,19 @@
 //! What each command of `veilpay payroll` does.
 
-use std::{fmt, fs, path::Path};
+use std::fmt;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use veilpay_client::{Error as ClientError, Shortfall};
 use veilpay_payroll::{
-    Employer, Error, Founding, Micros, Outcome, PayOptions, Progress, Rate, When,
-    sheet::{self, SheetError},
+    Employer, Error, Founding, Micros, Outcome, PayOptions, Progress, Rate, When, sheet::Layout,
 };
 
 use super::{
     AtFirm, HOW_TO_REPEAT,
     command::{Change, Command, TermArgs},
 };
-use crate::{exit::Exit, output::Output};
+use crate::output::Output;
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let report = |Progress { included, total }| {
@@ -69,7 +68,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             output.result(&Treasury { treasury: at.employer().await?.treasury().await? })
         }
         Command::Hire { file, rehire, review, quota, batch, at } => {
-            let sheet = read(&file, sheet::hires)?;
+            let sheet = file.read(Layout::hires)?;
             let rows = &sheet.rows;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             if quota.check_quota && !rehire {
@@ -106,7 +105,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             batch,
             at,
         } => {
-            let sheet = read(&file, sheet::bonuses)?;
+            let sheet = file.read(Layout::bonuses)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             let rest = rest || rest_of.is_some();
             let options =
@@ -205,7 +204,7 @@ async fn apply(change: Change) -> Result<String> {
             format!("{auditor} may read the totals of run {run}.")
         }
         Change::GrantTax { authority, file, year, at } => {
-            let workers = read(&file, sheet::workers)?;
+            let workers = file.read(Layout::workers)?;
             let employer = at.employer().await?;
             let year = year.at(employer.firm()).await?;
             employer.grant_tax_authority(authority, year, &workers).await?;
@@ -228,13 +227,6 @@ fn advise_if_denied<T>(opened: Result<T, Error>, advice: &str) -> Result<T> {
         Err(Error::NotDisclosed | Error::Client(ClientError::Denied)) => opened.context(advice.to_owned()),
         _ => Ok(opened?),
     }
-}
-
-fn read<T>(path: &Path, parse: fn(&[u8]) -> Result<T, SheetError>) -> Result<T> {
-    let name = path.display();
-    let file =
-        fs::read(path).map_err(|error| Exit::BadInput.because(format!("cannot read {name}: {error}")))?;
-    parse(&file).map_err(Error::from).with_context(|| name.to_string())
 }
 
 #[derive(Serialize)]

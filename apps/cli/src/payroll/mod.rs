@@ -2,6 +2,7 @@
 
 pub mod command;
 pub mod employer;
+mod file;
 mod review;
 mod revoke;
 pub mod worker;

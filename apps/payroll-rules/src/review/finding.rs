@@ -64,6 +64,8 @@ pub enum Finding {
     ZeroSalary { lines: Vec<Line> },
     /// Unused columns that hold no money.
     UnusedColumns { columns: Vec<String> },
+    /// Titles, totals and the like.
+    SkippedLines { numbers: Vec<u64> },
 }
 
 impl Finding {
@@ -84,7 +86,9 @@ impl Finding {
             | Self::StaffLeftOut { .. }
             | Self::ZeroPay { .. }
             | Self::UnusualAmount { .. } => Severity::Doubt,
-            Self::ZeroSalary { .. } | Self::UnusedColumns { .. } => Severity::Note,
+            Self::ZeroSalary { .. } | Self::UnusedColumns { .. } | Self::SkippedLines { .. } => {
+                Severity::Note
+            }
         }
     }
 
@@ -109,7 +113,8 @@ impl Finding {
             | Self::OtherTaxYear { .. }
             | Self::UnusualLength { .. }
             | Self::UnusedNumbers { .. }
-            | Self::UnusedColumns { .. } => Vec::new(),
+            | Self::UnusedColumns { .. }
+            | Self::SkippedLines { .. } => Vec::new(),
         }
     }
 }
@@ -191,6 +196,10 @@ impl fmt::Display for Finding {
             }
             Self::UnusualAmount { .. } => write!(f, "These amounts are unusually large."),
             Self::ZeroSalary { .. } => write!(f, "These workers will be paid only their bonuses."),
+            Self::SkippedLines { numbers } => {
+                let numbers: Vec<_> = numbers.iter().map(u64::to_string).collect();
+                write!(f, "Lines that were passed over as titles or totals: {}.", numbers.join(", "))
+            }
             Self::UnusedColumns { columns } => {
                 let names: Vec<_> = columns.iter().map(|name| format!("{name:?}")).collect();
                 write!(f, "Columns that are not used: {}.", names.join(", "))

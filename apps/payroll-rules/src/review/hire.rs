@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, median, nobody, unused};
+use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, median, nobody, skipped, unused};
 use crate::sheet::{Row, Sheet, Terms};
 
 /// What the ledger says of the workers in a hire file.
@@ -41,5 +41,6 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     findings.extend(nobody(&new, &facts.contracts));
     findings.extend(about(&new, large, |lines| Finding::UnusualAmount { lines }));
     findings.extend(about(&new, zero, |lines| Finding::ZeroSalary { lines }));
+    findings.extend(skipped(&sheet.skipped));
     Review::new(summary, findings)
 }

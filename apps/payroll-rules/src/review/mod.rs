@@ -125,6 +125,10 @@ fn unused<'a>(columns: impl Iterator<Item = &'a Column>) -> Vec<Finding> {
     findings
 }
 
+fn skipped(numbers: &[u64]) -> Option<Finding> {
+    (!numbers.is_empty()).then(|| Finding::SkippedLines { numbers: numbers.into() })
+}
+
 /// The middle one of the amounts that are not zero, or the lower of two.
 fn median(amounts: impl Iterator<Item = Cents>) -> Cents {
     let mut amounts: Vec<_> = amounts.filter(|amount| amount.0 != 0).collect();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, has_no_key, median, nobody, unused};
+use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, has_no_key, median, nobody, skipped, unused};
 use crate::{
     Cents, ChosenPeriod, EarlierPeriod, Micros,
     history::{Overlap, overlaps},
@@ -69,6 +69,7 @@ pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
     findings.extend((Micros::from(total) > treasury).then_some(Finding::TreasuryShort { total, treasury }));
     findings.extend(amounts(&payments.iter().collect::<Vec<_>>(), &sheet.unused));
     findings.extend(left_out(sheet, facts));
+    findings.extend(skipped(&sheet.skipped));
     Review::new(summary, findings)
 }
 

@@ -16,6 +16,14 @@ export type Problem = { line: number; message: string }
 /** A file that was read. One with problems has no rows. `json` is for handing it back to the rules. */
 export type Sheet = { rows: Row[]; problems: Problem[]; json: string }
 
+export type Field = 'address' | 'salary' | 'limit' | 'bonus'
+export type Layout = { columns?: Partial<Record<Field, string>>; sheet?: string; add_up?: boolean }
+export type Outline = {
+  sheets: string[]
+  header: string[]
+  columns: Partial<Record<Field, number>>
+}
+
 export type Dates = { first: string; last: string }
 export type ChosenPeriod = { name: string; dates: Dates | null; has_begun: boolean }
 export type EarlierPeriod = {
@@ -90,14 +98,22 @@ function sheetOf<Value>(json: string, centsOf: (value: Value) => Row['cents']): 
   }
 }
 
-export const readHires = (file: Uint8Array): Sheet =>
-  sheetOf(wasm.hires(file), ({ salary, limit }: { salary: string; limit: string | null }) => ({
-    salary: cents(salary),
-    limit: limit === null ? undefined : cents(limit),
-  }))
+export const readHires = (file: Uint8Array, layout: Layout = {}): Sheet =>
+  sheetOf(
+    wasm.hires(file, stringify(layout)),
+    ({ salary, limit }: { salary: string; limit: string | null }) => ({
+      salary: cents(salary),
+      limit: limit === null ? undefined : cents(limit),
+    }),
+  )
 
-export const readBonuses = (file: Uint8Array): Sheet =>
-  sheetOf(wasm.bonuses(file), (bonus: string) => ({ bonus: cents(bonus) }))
+export const readBonuses = (file: Uint8Array, layout: Layout = {}): Sheet =>
+  sheetOf(wasm.bonuses(file, stringify(layout)), (bonus: string) => ({ bonus: cents(bonus) }))
+
+export const outlineOf = (file: Uint8Array, layout: Layout): Outline =>
+  parse(wasm.outline(file, stringify(layout)))
+
+export const maxFileBytes = (): number => wasm.max_bytes()
 
 export const choosePeriod = (typed: string, year: number, earlier: EarlierPeriod[]): ChosenPeriod =>
   parse(wasm.choose_period(typed, year, stringify(earlier)))

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::amount::Notation;
+
 /// A header that ends in one of these words announces numbers that are no money.
 const LABELS: [&str; 24] = [
     "#",
@@ -49,7 +51,10 @@ impl Column {
         Self { name, numbers: Vec::new() }
     }
 
-    pub(crate) fn note(&mut self, line: u64, cell: &str) {
+    pub(super) fn note(&mut self, line: u64, cell: &str, notation: Notation) {
+        // A review compares salaries, and does not know the file's notation.
+        let salary = (notation == Notation::Comma && self.is_salary()).then(|| notation.read(cell).ok());
+        let cell = &salary.flatten().map_or_else(|| cell.to_owned(), |cents| cents.to_string());
         let may_be_money = is_number(cell) && (!is_label(&self.name) || is_written_as_money(cell));
         if may_be_money || (self.is_salary() && !cell.is_empty()) {
             self.numbers.push((line, cell.to_owned()));

@@ -1,0 +1,46 @@
+//! The file of workers that a command reads, and what its user says about it.
+
+use std::{fs::File, io::Read, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use veilpay_payroll::{
+    Error,
+    sheet::{Field, Layout, MAX_BYTES, SheetError},
+};
+
+use crate::exit::Exit;
+
+#[derive(Args)]
+pub struct FileArgs {
+    /// CSV or .xlsx, in dollars. It has the column address, and bonus to pay, or salary and optionally limit to hire
+    file: PathBuf,
+    /// Read a field from another column, such as address=Receiver or 'bonus=#3'. May be repeated
+    #[arg(long = "column", value_name = "FIELD=HEADER", value_parser = parse_column)]
+    columns: Vec<(Field, String)>,
+    /// The sheet of a workbook, if several list workers
+    #[arg(long, value_name = "NAME")]
+    sheet: Option<String>,
+    // Off by default, for the reason that `Layout::add_up` gives.
+    /// In a pay file, add up the bonuses of a worker who has several lines
+    #[arg(long)]
+    add_up: bool,
+}
+
+fn parse_column(text: &str) -> Result<(Field, String), &'static str> {
+    let (field, header) = text.split_once('=').ok_or("write it like address=Receiver")?;
+    Ok((field.trim().parse()?, header.into()))
+}
+
+impl FileArgs {
+    pub fn read<T>(self, parse: fn(&Layout, &[u8]) -> Result<T, SheetError>) -> Result<T> {
+        let (name, mut bytes) = (self.file.display(), Vec::new());
+        // One byte too many is enough to have it refused.
+        File::open(&self.file)
+            .and_then(|file| file.take(MAX_BYTES as u64 + 1).read_to_end(&mut bytes))
+            .map_err(|error| Exit::BadInput.because(format!("cannot read {name}: {error}")))?;
+        let layout =
+            Layout { columns: self.columns.into_iter().collect(), sheet: self.sheet, add_up: self.add_up };
+        parse(&layout, &bytes).map_err(Error::from).with_context(|| name.to_string())
+    }
+}

@@ -1,0 +1,83 @@
+//! Dollars as spreadsheets write them.
+
+use super::table::quoted;
+use crate::Cents;
+
+/// What marks the cents in a file. It is the same for all its amounts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Notation {
+    /// `1,250.50`
+    Point,
+    /// `1.250,50`
+    Comma,
+    /// No amount shows which, so only those are read that mean the same in both.
+    Unknown,
+}
+
+impl Notation {
+    /// Where commas mark cents, spreadsheets part cells with something else, and most often with semicolons.
+    pub fn of<'a>(separator: Option<char>, mut amounts: impl Iterator<Item = &'a str>) -> Self {
+        let shown_by = |cell| match (Self::Point.read(cell), Self::Comma.read(cell)) {
+            (Ok(_), Err(_)) if str::contains(cell, '.') => Some(Self::Point),
+            (Err(_), Ok(_)) if cell.contains(',') => Some(Self::Comma),
+            _ => None,
+        };
+        match separator {
+            None | Some(',') => Self::Point,
+            Some(';') => amounts.find_map(shown_by).unwrap_or(Self::Unknown),
+            Some(_) => amounts.find_map(shown_by).unwrap_or(Self::Point),
+        }
+    }
+
+    /// The error completes a sentence that begins with the name of the field.
+    pub fn read(self, cell: &str) -> Result<Cents, String> {
+        let text = without_dollars(cell);
+        let (by_point, by_comma) = (|| number(text, '.', ','), || number(text, ',', '.'));
+        let cents = match self {
+            // An accountant's zero.
+            _ if matches!(text, "-" | "–" | "—") => Some(Cents(0)),
+            Self::Point => by_point(),
+            Self::Comma => by_comma(),
+            Self::Unknown => by_point().filter(|&cents| Some(cents) == by_comma()),
+        };
+        let why = match cents {
+            Some(cents) => return Ok(cents),
+            _ if text.starts_with(['-', '−', '(']) || text.ends_with('-') => {
+                "is not allowed, since an amount cannot be negative"
+            }
+            _ if text.contains(['€', '£', '¥', '₹', '%']) => "is not in dollars",
+            _ if by_point().or_else(by_comma).is_some() => match self {
+                Self::Comma => "is not written like the file's other amounts, whose commas mark the cents",
+                _ => "could be misread. Write it like 1250.50, with a point before the cents",
+            },
+            _ if text.parse::<f64>().is_ok() && text.contains(['e', 'E']) => {
+                "has an exponent, so it may have lost digits. Write it out"
+            }
+            _ if text.parse::<f64>().is_ok()
+                && text.rsplit_once('.').is_some_and(|(_, end)| end.len() > 2) =>
+            {
+                "is not written in whole cents. Round it to two decimals"
+            }
+            _ => "is not an amount in dollars, such as 1250.50",
+        };
+        Err(format!("{} {why}", quoted(cell)))
+    }
+}
+
+fn without_dollars(cell: &str) -> &str {
+    let without = |sign| cell.strip_prefix(sign).or(cell.strip_suffix(sign));
+    ["USD", "US$", "$"].into_iter().find_map(without).unwrap_or(cell).trim()
+}
+
+fn number(text: &str, point: char, thousands: char) -> Option<Cents> {
+    let (whole, fraction) = text.split_once(point).unwrap_or((text, "0"));
+    // A database pads to four decimals. Three could be thousands.
+    let is_padded = fraction.len() > 3 && fraction.bytes().skip(2).all(|digit| digit == b'0');
+    let fraction = if is_padded { fraction.get(..2)? } else { fraction };
+    let groups: Vec<_> = whole.split([thousands, ' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’']).collect();
+    let is_grouped = (1..=3).contains(&groups[0].len())
+        && !whole.starts_with('0')
+        && groups[1..].iter().all(|group| group.len() == 3);
+    let is_number = !text.is_empty() && (groups.len() == 1 || is_grouped);
+    is_number.then(|| format!("0{}.{fraction}", groups.concat()).parse().ok())?
+}

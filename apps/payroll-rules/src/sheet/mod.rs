@@ -1,0 +1,253 @@
+//! The files that an employer hires and pays from: CSV with any usual separator, and `.xlsx`.
+//!
+//! A file is read whole, and every bad line is named, before anything is encrypted or sent. It gives what its
+//! author sees in it, or is refused. Columns are found by the header, so a file may have others, such as names,
+//! which never leave this machine. `vectors/sheets.json` has examples.
+
+mod amount;
+mod header;
+mod rows;
+mod table;
+mod text;
+mod unused;
+mod workbook;
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use alloy_primitives::Address;
+use serde::{Deserialize, Serialize};
+
+pub use self::unused::Column;
+use self::{
+    amount::Notation,
+    table::{MAX_CELLS, Record, Table, quoted},
+};
+use crate::Cents;
+
+/// The largest file that is read.
+pub const MAX_BYTES: usize = 32 << 20;
+
+/// A file that was read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sheet<T> {
+    pub rows: Vec<Row<T>>,
+    pub unused: Vec<Column>,
+    /// The lines that are not blank and are no worker's, such as titles and totals.
+    pub skipped: Vec<u64>,
+}
+
+/// One worker's line in a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row<T> {
+    pub line: u64,
+    pub worker: Address,
+    pub value: T,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// For each run.
+    pub salary: Cents,
+    pub limit: Option<Cents>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Problem {
+    pub line: u64,
+    pub reason: String,
+}
+
+/// All that is wrong with a file, in order of line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+pub struct SheetError(pub Vec<Problem>);
+
+impl SheetError {
+    /// Fails unless there are no `rows`, and gives each of them as a problem.
+    pub fn of_all<T>(rows: &[Row<T>], reason: impl Fn(&Row<T>) -> String) -> Result<(), Self> {
+        let problems: Vec<_> =
+            rows.iter().map(|row| Problem { line: row.line, reason: reason(row) }).collect();
+        if problems.is_empty() { Ok(()) } else { Err(Self(problems)) }
+    }
+}
+
+impl fmt::Display for SheetError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("nothing was sent, because of these lines")?;
+        self.0.iter().try_for_each(|Problem { line, reason }| write!(f, "\n  line {line}: {reason}"))
+    }
+}
+
+impl From<Problem> for SheetError {
+    fn from(problem: Problem) -> Self {
+        Self(vec![problem])
+    }
+}
+
+/// What a column may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Field {
+    Address,
+    Salary,
+    Limit,
+    Bonus,
+}
+
+impl Field {
+    const ALL: [Self; 4] = [Self::Address, Self::Salary, Self::Limit, Self::Bonus];
+
+    fn name(self) -> &'static str {
+        ["address", "salary", "limit", "bonus"][self as usize]
+    }
+}
+
+impl fmt::Display for Field {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Field {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let field = Self::ALL.into_iter().find(|field| field.name().eq_ignore_ascii_case(text));
+        field.ok_or("the fields are address, salary, limit and bonus")
+    }
+}
+
+/// What its user says about a file. By default, nothing.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Layout {
+    /// The header of a field's column, or its place, such as `#1`. An empty one says that there is no such column.
+    pub columns: BTreeMap<Field, String>,
+    /// Needed if several sheets of a workbook list workers.
+    pub sheet: Option<String>,
+    // Off by default. Gain: reads an export that has a line for each kind of earning. Why off: a line that was
+    // pasted twice would be paid twice. Turn on: for such an export. See journal/reading-files.md.
+    /// A worker may have several lines, whose bonuses are added up.
+    pub add_up: bool,
+}
+
+/// What there is to choose from in a file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Outline {
+    /// Those of a workbook that list workers.
+    pub sheets: Vec<String>,
+    pub header: Vec<String>,
+    /// The column of each field that was found, from 0.
+    pub columns: BTreeMap<Field, usize>,
+}
+
+impl Layout {
+    /// Reads the address, the salary and, if it is there, the limit. An empty limit gives no credit.
+    pub fn hires(&self, file: &[u8]) -> Result<Sheet<Terms>, SheetError> {
+        self.read(file, &[Field::Address, Field::Salary, Field::Limit], |amounts| Terms {
+            salary: amounts[&Field::Salary],
+            limit: amounts.get(&Field::Limit).copied(),
+        })
+    }
+
+    /// Reads the address and the bonus. An empty bonus is zero.
+    pub fn bonuses(&self, file: &[u8]) -> Result<Sheet<Cents>, SheetError> {
+        self.read(file, &[Field::Address, Field::Bonus], |amounts| amounts.into_values().sum())
+    }
+
+    /// Reads the address alone.
+    pub fn workers(&self, file: &[u8]) -> Result<Vec<Address>, SheetError> {
+        Ok(self.read(file, &[Field::Address], drop)?.rows.into_iter().map(|row| row.worker).collect())
+    }
+
+    /// As much as can be told, even of a file that is refused.
+    pub fn outline(&self, file: &[u8]) -> Outline {
+        let mut outline = Outline::default();
+        if let Ok(table) = self.table(file, &mut outline.sheets) {
+            let (_, header, _) = table.parts();
+            let found = |field| Some((field, header::column_of(header, field, self)?));
+            outline.header = header.texts().map(String::from).collect();
+            outline.columns = Field::ALL.into_iter().filter_map(found).collect();
+        }
+        outline
+    }
+
+    fn read<T>(
+        &self,
+        file: &[u8],
+        fields: &[Field],
+        value: impl Fn(rows::Amounts) -> T,
+    ) -> Result<Sheet<T>, SheetError> {
+        let table = self.table(file, &mut Vec::new()).map_err(|reason| Problem { line: 1, reason })?;
+        let Sheet { rows, unused, skipped } = rows::read(&table, fields, self)?;
+        let rows =
+            rows.into_iter().map(|it| Row { line: it.line, worker: it.worker, value: value(it.value) });
+        Ok(Sheet { rows: rows.collect(), unused, skipped })
+    }
+
+    fn table(&self, file: &[u8], sheets: &mut Vec<String>) -> Result<Table, String> {
+        let (records, separator) = match file {
+            _ if file.len() > MAX_BYTES => {
+                return Err(format!("the file is larger than {} MiB", MAX_BYTES >> 20));
+            }
+            [b'P', b'K', 3, 4, ..] => (self.chosen_sheet(file, sheets)?, None),
+            [0xd0, 0xcf, 0x11, 0xe0, ..] => {
+                return Err(
+                    "this workbook is an old .xls, or has a password. Save it as plain .xlsx or CSV".into()
+                );
+            }
+            _ => {
+                let text = text::decode(file);
+                if text.starts_with("%PDF") || text.lines().next().is_some_and(|line| line.contains('\0')) {
+                    return Err(
+                        "this is neither text nor a workbook. Save it as .xlsx, or as CSV in UTF-8".into()
+                    );
+                }
+                if text.matches(|it| it == '\n' || text::SEPARATORS.contains(&it)).count() > MAX_CELLS {
+                    return Err(
+                        "the file has too many cells. Save only the rows and columns that are needed".into(),
+                    );
+                }
+                let likeness = |separator: &char| {
+                    let top: Vec<_> = text::records(&text, *separator).take(header::ROWS_SEARCHED).collect();
+                    header::find(&top, self).map(|(_, likeness)| likeness)
+                };
+                // Of equals the last wins, and that is to be the comma.
+                let separator = text::SEPARATORS.into_iter().rev().max_by_key(likeness).unwrap_or(',');
+                (text::records(&text, separator).collect(), Some(separator))
+            }
+        };
+        let (header, _) = header::find(&records, self)
+            .ok_or("there is no header. The first line must have one column named \"address\"")?;
+        Ok(Table { records, header, separator })
+    }
+
+    fn chosen_sheet(&self, file: &[u8], names: &mut Vec<String>) -> Result<Vec<Record>, String> {
+        let mut sheets = workbook::sheets(file).map_err(|error| error.to_string())?;
+        sheets.retain(|(_, records)| records.iter().any(Record::has_address));
+        names.extend(sheets.iter().map(|(name, _)| name.clone()));
+        sheets.retain(|(name, _)| self.sheet.as_ref().is_none_or(|chosen| chosen.eq_ignore_ascii_case(name)));
+        match <[_; 1]>::try_from(sheets) {
+            Ok([(_, records)]) => Ok(records),
+            Err(_) if names.is_empty() => Err("no sheet of the workbook has a worker's address".into()),
+            Err(_) => {
+                let names: Vec<_> = names.iter().map(|name| quoted(name)).collect();
+                Err(format!("say which sheet is meant. These list workers: {}", names.join(", ")))
+            }
+        }
+    }
+}
+
+/// [`Layout::hires`], for a file of which nothing is said.
+pub fn hires(file: &[u8]) -> Result<Sheet<Terms>, SheetError> {
+    Layout::default().hires(file)
+}
+
+/// [`Layout::bonuses`], for a file of which nothing is said.
+pub fn bonuses(file: &[u8]) -> Result<Sheet<Cents>, SheetError> {
+    Layout::default().bonuses(file)
+}
+
+/// Reads a cell of an unused [`Column`] as dollars.
+pub(crate) fn amount(cell: &str) -> Result<Cents, String> {
+    Notation::Point.read(cell)
+}
