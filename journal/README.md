@@ -273,6 +273,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`no-request-on-record`](bugs/no-request-on-record.md) | A worker was told that nobody had asked, when an outsider had read their pay. |  | Fixed |
 | [`false-revocation`](bugs/false-revocation.md) | Revoking a mistyped address looked like success. | Y22 | Fixed |
 | [`sample-auditor`](bugs/sample-auditor.md) | A real firm was offered an auditor whose key is public. | Y20 | Fixed |
+| [`everyday-faults-of-the-pages`](bugs/everyday-faults-of-the-pages.md) | The pages fail with real wallets and hosts, print a worker's credit, and speak to programmers. | C18 | Fixed |
 | [`stop-hides-pay`](bugs/stop-hides-pay.md) | Stop returns to the file picker in silence, and everyone is paid. | C18 | Fixed |
 | [`disk-error-exits-3`](bugs/disk-error-exits-3.md) | A passing disk error ended a node with the code for a bad configuration. | D1 | Fixed |
 
@@ -336,6 +337,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [Cryptography in the browser](browser-cryptography.md) | 2027-01-04 | |
 | [Inputs of format 2](input-format-2.md) | 2027-01-08 | |
 | [Dealings that anyone can verify](verifiable-dealings.md) | 2027-01-08 | |
+| [Reading files as people have them](reading-files.md) | 2027-01-08 | |
 | [Running payroll's rules in the browser as WebAssembly](rules-in-webassembly.md) | 2027-01-08 | |
 
 ## Measuring

@@ -1,12 +1,14 @@
 import type { ComponentChildren } from 'preact'
 import { useEffect, useState } from 'preact/hooks'
-import { isAddress } from 'viem'
-import { shortHex } from './format.ts'
-import { browserWallet, type Session, sampleSession, walletSession } from './session.ts'
+import { parseAddress, shortHex } from './format.ts'
+import { recall, remember } from './reload.ts'
+import { type Session, sampleSession, walletSession } from './session.ts'
 import type { SampleAccount, Site } from './site.ts'
+import { Account } from './ui/Account.tsx'
 import { useTask } from './ui/hooks.ts'
 import { mayLeave } from './ui/leaving.ts'
 import { Avatar, Card, Failure } from './ui/parts.tsx'
+import { isConnected, type Wallet, watchWallets } from './wallets.ts'
 
 type Props = {
   site: Site
@@ -17,17 +19,49 @@ type Props = {
 
 /** Shows `children` once somebody has signed in. Signing out drops all that was decrypted. */
 export function SignIn({ site, title, accounts, children }: Props) {
-  const signIn = useTask<Session>()
-  const session = signIn.result
-  const provider = browserWallet()
+  const signIn = useTask<{ session: Session; wallet?: Wallet } | undefined>()
+  const { session, wallet } = signIn.result ?? {}
+  const [wallets, setWallets] = useState<Wallet[]>([])
+  useEffect(() => watchWallets(setWallets), [])
+  const { sample } = site
   // An employer can send its workers a link that names the firm.
   const linkedFirm = new URLSearchParams(location.search).get('firm')
   const [firm, setFirm] = useState(linkedFirm ?? site.sample?.payroll ?? '')
 
+  const enter = (open: () => Promise<Session | undefined>, wallet?: Wallet) =>
+    signIn.start(async () => {
+      const session = await open()
+      remember(
+        title,
+        session && { firm: session.firm, address: session.address, walletId: wallet?.id },
+      )
+      return session && { session, wallet }
+    })
+  const signOut = () => {
+    remember(title)
+    signIn.reset()
+  }
+
+  const [before] = useState(recall(title))
+  const walletBefore = wallets.find(({ id }) => id === before?.walletId)
   useEffect(() => {
-    if (session?.wallet.account.type !== 'json-rpc') return
-    provider?.on?.('accountsChanged', signIn.reset)
-    return () => provider?.removeListener?.('accountsChanged', signIn.reset)
+    if (!before || before !== recall(title)) return
+    const account = accounts.find(({ address }) => !before.walletId && address === before.address)
+    if (sample && account) enter(() => sampleSession(site, sample.payroll, account))
+    if (!walletBefore) return
+    enter(async () => {
+      if (!(await isConnected(walletBefore, site.ledger.chain, before.address))) return undefined
+      return walletSession(site, before.firm, walletBefore, before.address)
+    }, walletBefore)
+  }, [walletBefore?.id])
+
+  useEffect(() => {
+    // A wallet also says this when it is unlocked, with the same account.
+    const onChange = ([first]: string[]) => {
+      if (first?.toLowerCase() !== session?.address.toLowerCase()) signOut()
+    }
+    wallet?.provider.on?.('accountsChanged', onChange)
+    return () => wallet?.provider.removeListener?.('accountsChanged', onChange)
   }, [session])
 
   useEffect(() => {
@@ -48,8 +82,10 @@ export function SignIn({ site, title, accounts, children }: Props) {
           <h1>{title}</h1>
           <div class="row">
             <Avatar name={site.nameOf(session.address)} />
-            <strong title={session.address}>{site.nameOf(session.address)}</strong>
-            <button type="button" class="quiet" onClick={() => mayLeave() && signIn.reset()}>
+            <strong>
+              <Account name={site.nameOf(session.address)} address={session.address} />
+            </strong>
+            <button type="button" class="quiet" onClick={() => mayLeave() && signOut()}>
               Sign out
             </button>
           </div>
@@ -63,13 +99,15 @@ export function SignIn({ site, title, accounts, children }: Props) {
     )
   }
 
-  const connect = () =>
-    signIn.start(async () => {
-      if (!provider) throw new Error('This browser has no wallet. Install one, then reload.')
-      if (!isAddress(firm)) throw new Error("Enter the address of the firm's payroll contract.")
-      return walletSession(site, firm, provider)
-    })
-  const { sample } = site
+  const connect = (wallet?: Wallet) =>
+    enter(async () => {
+      if (!wallet) throw new Error('This browser has no wallet. Install one, then reload.')
+      return walletSession(
+        site,
+        parseAddress(firm, "the address of the firm's payroll contract"),
+        wallet,
+      )
+    }, wallet)
 
   return (
     <div class="stack narrow">
@@ -85,14 +123,17 @@ export function SignIn({ site, title, accounts, children }: Props) {
             onInput={(event) => setFirm(event.currentTarget.value.trim())}
           />
         </label>
-        <button
-          type="button"
-          class={provider && 'primary'}
-          disabled={signIn.busy}
-          onClick={connect}
-        >
-          Connect wallet
-        </button>
+        {(wallets.length > 0 ? wallets : [undefined]).map((wallet) => (
+          <button
+            key={wallet?.id}
+            type="button"
+            class={wallet && 'primary'}
+            disabled={signIn.busy}
+            onClick={() => connect(wallet)}
+          >
+            Connect {wallet?.name ?? 'a wallet'}
+          </button>
+        ))}
         <Failure error={signIn.error} />
       </Card>
       {sample && (
@@ -108,7 +149,7 @@ export function SignIn({ site, title, accounts, children }: Props) {
                 <button
                   type="button"
                   aria-label={`Continue as ${account.name}`}
-                  onClick={() => signIn.start(() => sampleSession(site, sample.payroll, account))}
+                  onClick={() => enter(() => sampleSession(site, sample.payroll, account))}
                 >
                   Continue
                 </button>

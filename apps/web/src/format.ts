@@ -1,4 +1,6 @@
-/** Amounts, as people write and read them. No amount is ever a floating-point number. */
+/** Amounts and addresses, as people write and read them. No amount is ever a floating-point number. */
+
+import { type Address, getAddress, isAddress } from 'viem'
 
 export const MICROS_PER_CENT = 10_000n
 
@@ -32,3 +34,20 @@ export const plural = (count: number, noun: string) =>
   `${formatCount(count)} ${noun}${count === 1 ? '' : 's'}`
 
 export const shortHex = (hex: string) => `${hex.slice(0, 6)}…${hex.slice(-4)}`
+
+/** A period's name on the ledger, which can have no spaces. */
+export const formatPeriod = (name: string) => name.replace('-to-', ' to ').replace(/^-+/, '')
+
+/** Capitals are a checksum only if they are mixed with small letters. `what` names the address. */
+export function parseAddress(text: string, what: string): Address {
+  if (text === '') throw new Error(`Enter ${what}.`)
+  if (!isAddress(text, { strict: false }))
+    throw new Error(
+      `That is not an address, which is 0x and then 40 digits and letters from a to f.`,
+    )
+  if (/[a-f]/.test(text) && /[A-F]/.test(text) && !isAddress(text))
+    throw new Error(
+      `The capitals of this address do not fit it, so it was probably mistyped. Copy ${what} again.`,
+    )
+  return getAddress(text)
+}

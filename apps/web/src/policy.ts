@@ -15,9 +15,11 @@ export const BUILT_IN_POLICY = [
   "form-action 'none'",
 ].join('; ')
 
-/** From now on the page can call its own server, the ledger and the gateways, and nobody else. */
+/** From now on the page can call its own server, the ledger, the gateways and the registrar, and nobody else. */
 export function restrictConnections(network: Network) {
-  const urls = [...ledgerUrls(network), ...network.gateways.map(({ url }) => url)]
+  const urls = [...ledgerUrls(network), ...network.gateways.map(({ url }) => url)].concat(
+    network.registrarUrl ?? [],
+  )
   const origins = urls.map((url) => new URL(url).origin)
   // A browser enforces every policy that it is given, so this one can only narrow the first.
   const policy = document.createElement('meta')

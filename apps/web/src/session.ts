@@ -7,7 +7,6 @@ import {
   type Client,
   createWalletClient,
   custom,
-  type EIP1193Provider,
   type EstimateGasParameters,
   type Transport,
 } from 'viem'
@@ -15,6 +14,7 @@ import { privateKeyToAccount } from 'viem/accounts'
 import { estimateGas } from 'viem/actions'
 import { type GenuinePayroll, verifyPayroll } from './payroll/genuine.ts'
 import type { SampleAccount, Site } from './site.ts'
+import { connect, type Wallet } from './wallets.ts'
 
 export type Session = ReturnType<typeof createSession>
 
@@ -61,18 +61,9 @@ export const sampleSession = async (site: Site, firm: Address, { key }: SampleAc
     ledgerTransport(site.network),
   )
 
-export const browserWallet = () => (window as { ethereum?: EIP1193Provider }).ethereum
-
-export async function walletSession(site: Site, firm: Address, provider: EIP1193Provider) {
+/** With an `address` that the wallet offers already, its user is asked nothing. */
+export async function walletSession(site: Site, firm: Address, wallet: Wallet, address?: Address) {
   const payroll = await verifyPayroll(site, firm)
-  const { chain } = site.ledger
-  const transport = custom(provider)
-  const wallet = createWalletClient({ transport })
-  const [address] = await wallet.requestAddresses()
-  if (!address) throw new Error('The wallet shared no account.')
-  if ((await wallet.getChainId()) !== chain.id) {
-    await wallet.addChain({ chain })
-    await wallet.switchChain(chain)
-  }
-  return createSession(site, payroll, { type: 'json-rpc', address }, transport)
+  address ??= await connect(wallet, site.ledger.chain)
+  return createSession(site, payroll, { type: 'json-rpc', address }, custom(wallet.provider))
 }

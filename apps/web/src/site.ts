@@ -1,7 +1,7 @@
 /** What the server of these pages says about its network. It is asked once, and told nothing. */
 
 import { ledgerChain, ledgerTransport, type Network, parseNetwork, veilActions } from '@veilpay/sdk'
-import { type Address, createPublicClient, type Hex, isAddressEqual } from 'viem'
+import { type Address, createPublicClient, type Hex } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { shortHex } from './format.ts'
 import { refuseFrames, restrictConnections } from './policy.ts'
@@ -22,6 +22,7 @@ export const POLL_MS = 1000
 
 function createSite(network: Network, sample?: Sample) {
   const people = sample ? [sample.employer, sample.auditor, ...sample.workers] : []
+  const names = new Map(people.map(({ address, name }) => [address.toLowerCase(), name]))
   return {
     network,
     sample,
@@ -34,14 +35,16 @@ function createSite(network: Network, sample?: Sample) {
       ccipRead: false,
     }).extend(veilActions({ network })),
     /** The ledger holds no names, so only sample accounts have one. */
-    nameOf: (address: Address) =>
-      people.find((person) => isAddressEqual(person.address, address))?.name ?? shortHex(address),
+    nameOf: (address: Address) => names.get(address.toLowerCase()) ?? shortHex(address),
   }
 }
 
+/** Some hosts answer an unknown path with index.html. */
+const isFound = ({ ok, headers }: Response) => ok && !headers.get('content-type')?.includes('html')
+
 async function loadSample(): Promise<Sample | undefined> {
   const response = await fetch('/sample.json')
-  if (!response.ok) return undefined
+  if (!isFound(response)) return undefined
   const { payroll, employer, auditor, workers } = (await response.json()) as Sample
   const withAddress = (who: SampleAccount) => ({ ...who, address: privateKeyToAddress(who.key) })
   return {
@@ -55,7 +58,8 @@ async function loadSample(): Promise<Sample | undefined> {
 export async function loadSite(): Promise<Site> {
   refuseFrames()
   const [response, sample] = await Promise.all([fetch('/network.json'), loadSample()])
-  if (!response.ok) throw new Error('This server does not describe a network. Run `veilpay up`.')
+  if (!isFound(response))
+    throw new Error('This server does not describe a network. Run `veilpay up`.')
   const network = parseNetwork(await response.json())
   restrictConnections(network)
   return createSite(network, sample)

@@ -644,10 +644,10 @@ test('a read that is refused for now is not taken for lost history', async () =>
   })
   await payRun.getByLabel('Period').fill(week('limited'))
   await upload(payRun, 'pay.csv', fileOf(bob))
-  await see(payRun, /pay\.csv|RPC Request failed/)
+  await see(payRun, /pay\.csv|slow down/)
   const text = await payRun.innerText()
   await payRun.page().unrouteAll({ behavior: 'wait' })
-  expect(text).toContain('RPC Request failed')
+  expect(text).toContain('slow down')
 })
 
 test("salaries are verified although a block's reads never all reach a fresh backend", async () => {

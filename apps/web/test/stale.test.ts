@@ -209,3 +209,16 @@ test.each([1996n, 4996n])(
     expect(await read()).toEqual(await query({ fromBlock: 0n, toBlock: 'latest' }))
   },
 )
+
+test('logs are followed at a provider that searches only 500 blocks at once', async () => {
+  const backend = { finalized: 3333n, isForked: false }
+  const request = async (call: Call) => answer(backend, call, true)
+  const ledger = createPublicClient({ transport: custom({ request }) })
+  const query = async (range: { fromBlock: bigint; toBlock: bigint | string }) => {
+    const length = Number(heightOf(backend, range.toBlock) - range.fromBlock) + 1
+    if (length > 500) throw new Error('too many blocks')
+    return Array.from({ length }, (_, i) => ({ blockNumber: range.fromBlock + BigInt(i) }))
+  }
+  const logs = await followLogs({ ledger } as unknown as Session, 0n, query, (logs) => logs)()
+  expect(logs.map(({ blockNumber }) => Number(blockNumber))).toEqual([...Array(3340).keys()])
+})

@@ -1,10 +1,12 @@
 import { type Progress, readNewest, shapeOf } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { type Address, isAddress, isAddressEqual, parseAbi, parseEventLogs } from 'viem'
+import { type Address, isAddressEqual, parseAbi, parseEventLogs } from 'viem'
+import { parseAddress } from '../format.ts'
 import { payrollAbi } from '../payroll/abi.ts'
 import { AMOUNT_NAMES, finalized, included, payrollOf } from '../payroll/contract.ts'
 import type { Firm } from '../payroll/firm.ts'
 import type { Session } from '../session.ts'
+import { Account } from '../ui/Account.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { useTask } from '../ui/hooks.ts'
 import { Avatar, Card, Failure, Notice } from '../ui/parts.tsx'
@@ -26,7 +28,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
   const isSampleFirm = sample && isAddressEqual(sample.payroll, session.firm)
   const exposed =
     sample && !isSampleFirm ? [sample.employer, sample.auditor, ...sample.workers] : []
-  const [address, setAddress] = useState<string>(isSampleFirm ? sample.auditor.address : '')
+  const [typed, setTyped] = useState<string>(isSampleFirm ? sample.auditor.address : '')
   const [chosenRun, setChosenRun] = useState<number>()
   const change = useTask<Revocation | undefined, Progress | undefined>()
   const { read, write } = payrollOf(session)
@@ -46,7 +48,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
     change.start(async (onProgress, signal) => {
       const chosen = runs.find((other) => other.run === run)
       if (!chosen) throw new Error('There is no run to show yet.')
-      if (!isAddress(address)) throw new Error("Enter the auditor's address.")
+      const address = parseAddress(typed, "the auditor's address")
       if (exposed.some((it) => isAddressEqual(it.address, address))) throw new Error(PUBLIC_KEY)
       const revocations = await readNewest(session.ledger, 'latest', (at) =>
         read.revocationsOf([address], at),
@@ -82,10 +84,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
     })
   }
   const revoke = (auditor: string) =>
-    change.start(async () => {
-      if (!isAddress(auditor)) throw new Error("Enter the auditor's address.")
-      return revokeAll(auditor)
-    })
+    change.start(async () => revokeAll(parseAddress(auditor, "the auditor's address")))
 
   return (
     <Card title="Auditors">
@@ -97,8 +96,8 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
         {[...auditors].map(([auditor, granted]) => (
           <li key={auditor}>
             <Avatar name={session.nameOf(auditor)} tone="info" />
-            <div class="grow" title={auditor}>
-              {session.nameOf(auditor)}
+            <div class="grow">
+              <Account name={session.nameOf(auditor)} address={auditor} />
               <div class="muted">May read run {[...granted.keys()].join(', ')}</div>
             </div>
             <button type="button" disabled={change.busy} onClick={() => revoke(auditor)}>
@@ -113,8 +112,8 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
           aria-label="Auditor's address"
           placeholder="0x…"
           spellcheck={false}
-          value={address}
-          onInput={(event) => setAddress(event.currentTarget.value.trim())}
+          value={typed}
+          onInput={(event) => setTyped(event.currentTarget.value.trim())}
         />
         <select
           aria-label="Run to show"
@@ -133,7 +132,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
       </form>
       <p class="muted">
         A grant whose outcome is unknown may still land.{' '}
-        <button type="button" class="quiet" disabled={change.busy} onClick={() => revoke(address)}>
+        <button type="button" class="quiet" disabled={change.busy} onClick={() => revoke(typed)}>
           Take back all from this address
         </button>
       </p>

@@ -2,6 +2,7 @@ import type { Address } from 'viem'
 import { finalized, included, payrollOf } from '../payroll/contract.ts'
 import type { Firm } from '../payroll/firm.ts'
 import type { Session } from '../session.ts'
+import { Account } from '../ui/Account.tsx'
 import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { useTask } from '../ui/hooks.ts'
@@ -43,11 +44,11 @@ export function DebtsCard({ session, firm: { debts }, vault }: Props) {
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       {closing.busy && <p class="muted">Waiting for the change to become final…</p>}
       <Failure error={opener.error ?? closing.error} />
-      <ul class="list scroll short">
+      <ul class="list scroll compact">
         {[...debts].map(([worker, owed]) => (
           <li key={worker}>
-            <span class="grow" title={worker}>
-              {session.nameOf(worker)}
+            <span class="grow">
+              <Account name={session.nameOf(worker)} address={worker} />
             </span>
             <Amount micros={vault.get(owed)} />
             <button

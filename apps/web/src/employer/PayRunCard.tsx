@@ -1,5 +1,6 @@
-import type { Progress, Quota } from '@veilpay/sdk'
+import type { Quota } from '@veilpay/sdk'
 import { useEffect, useState } from 'preact/hooks'
+import { explain } from '../explain.ts'
 import { plural } from '../format.ts'
 import { abandonRun, completeRun, judgeAbandoned } from '../payroll/batches.ts'
 import type { Firm } from '../payroll/firm.ts'
@@ -11,8 +12,9 @@ import { POLL_MS } from '../site.ts'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { downloadCsv } from '../ui/download.ts'
 import { usePoll, useTask } from '../ui/hooks.ts'
-import { Card, explain, Failure, Notice } from '../ui/parts.tsx'
-import { BatchProgress, FilePicker, Outcome, Problems, readSheet, useSending } from './batch.tsx'
+import { Card, Failure, Notice } from '../ui/parts.tsx'
+import { BatchProgress, Outcome, Problems, useSending } from './batch.tsx'
+import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { payments, QuotaWarning } from './QuotaCard.tsx'
 import { Approval, Figures, microsOf } from './Review.tsx'
 
@@ -30,22 +32,18 @@ function RejectedIn({ session, run }: { session: Session; run: number }) {
 }
 
 export function PayRunCard({ session, firm, quota }: Props) {
-  const review = useTask<Reviewed, Progress>()
   const payment = useSending()
   const abandoning = useTask<unknown>()
   const [latest] = usePoll(() => recentRuns(session, 1), POLL_MS, [session]).data ?? []
   const [period, setPeriod] = useState('')
+  const review = useFileReview((bytes, layout, options) =>
+    planPay(session, readBonuses(bytes, layout), period, options),
+  )
   const plan = review.result
 
   const pick = (file: File) => {
     payment.reset()
-    review.start(async (onProgress, signal) => {
-      const sheet = await readSheet(file, readBonuses)
-      return {
-        ...(await planPay(session, sheet, period, { onProgress, signal })),
-        fileName: file.name,
-      }
-    })
+    review.pick(file)
   }
   const pay = (choice: Choice) => {
     review.reset()
@@ -113,6 +111,12 @@ export function PayRunCard({ session, firm, quota }: Props) {
         </Notice>
       )}
       {plan && plan.problems.length > 0 && <Problems {...plan} />}
+      <Mapping
+        chosen={review.chosen}
+        fields={['address', 'bonus']}
+        isOpen={plan?.rows.length === 0}
+        onChange={review.relayout}
+      />
       {plan && plan.problems.length === 0 ? (
         <PlanReview plan={plan} quota={quota} onPay={pay} onCancel={review.reset} />
       ) : (
@@ -132,7 +136,11 @@ export function PayRunCard({ session, firm, quota }: Props) {
             </p>
           )}
           {review.status && <DecryptionSteps progress={review.status} />}
-          <FilePicker label="Choose or drop a pay file" columns="address,bonus" onPick={pick} />
+          <FilePicker
+            label="Choose or drop a pay file"
+            columns="the columns address and bonus"
+            onPick={pick}
+          />
         </>
       )}
     </Card>

@@ -6,50 +6,22 @@ import { reviewNewcomers } from '../payroll/review.ts'
 import { type HireReview, type Problem, type Row, readHires } from '../payroll/rules.ts'
 import { differences, type Roster } from '../payroll/terms.ts'
 import type { Session } from '../session.ts'
-import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { useTask } from '../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../ui/parts.tsx'
-import { useOpener, type Vault } from '../ui/vault.ts'
-import { BatchProgress, FilePicker, Outcome, Problems, readSheet, useSending } from './batch.tsx'
+import type { Vault } from '../ui/vault.ts'
+import { BatchProgress, Outcome, Problems, useSending } from './batch.tsx'
+import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { QuotaWarning } from './QuotaCard.tsx'
 import { Approval, Figures, microsOf } from './Review.tsx'
-
-const MAX_WORKERS_SHOWN = 200
+import { StaffList } from './StaffList.tsx'
 
 type Props = { session: Session; firm: Firm; vault: Vault; quota?: Quota }
 
 export function StaffCard({ session, firm, vault, quota }: Props) {
-  const opener = useOpener(session, vault)
-  const shown = [...firm.salaries].slice(0, MAX_WORKERS_SHOWN)
   return (
     <Card title="Staff" aside={<Badge tone="idle">{plural(firm.salaries.size, 'worker')}</Badge>}>
-      <ul class="list scroll short">
-        {shown.map(([worker, salary]) => (
-          <li key={worker}>
-            <span class="grow" title={worker}>
-              {session.nameOf(worker)}
-            </span>
-            {vault.hasAll([salary]) ? (
-              <Amount cents={vault.get(salary)} />
-            ) : (
-              <button
-                type="button"
-                class="quiet"
-                aria-label={`Show the salary of ${session.nameOf(worker)}`}
-                onClick={() => opener.open([salary])}
-              >
-                Show salary
-              </button>
-            )}
-          </li>
-        ))}
-        {firm.salaries.size > shown.length && (
-          <li class="muted">And {plural(firm.salaries.size - shown.length, 'other')}.</li>
-        )}
-      </ul>
-      {opener.busy && <DecryptionSteps progress={opener.status} />}
-      <Failure error={opener.error} />
+      <StaffList session={session} salaries={firm.salaries} vault={vault} />
       <Hiring session={session} quota={quota} />
     </Card>
   )
@@ -58,19 +30,19 @@ export function StaffCard({ session, firm, vault, quota }: Props) {
 type HirePlan = { fileName: string; rows: Row[]; review?: HireReview } & Roster
 
 function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
-  const review = useTask<HirePlan>()
+  const review = useFileReview(async (bytes, layout, { signal }) => {
+    const sheet = readHires(bytes, layout)
+    const roster = await settledRoster(session, sheet.rows, signal)
+    const problems = [...sheet.problems, ...roster.problems]
+    const review = problems.length > 0 ? undefined : await reviewNewcomers(session, sheet, roster)
+    return { rows: sheet.rows, ...roster, problems, review }
+  })
   const hire = useSending()
   const plan = review.result
 
   const pick = (file: File) => {
     hire.reset()
-    review.start(async (_, signal) => {
-      const sheet = await readSheet(file, readHires)
-      const roster = await settledRoster(session, sheet.rows, signal)
-      const problems = [...sheet.problems, ...roster.problems]
-      const review = problems.length > 0 ? undefined : await reviewNewcomers(session, sheet, roster)
-      return { fileName: file.name, rows: sheet.rows, ...roster, problems, review }
-    })
+    review.pick(file)
   }
   const start = (plan: HirePlan) => {
     const { newcomers, employed } = plan
@@ -84,11 +56,20 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
   }
 
   if (hire.busy) return <BatchProgress sending={hire} />
+  const mapping = (
+    <Mapping
+      chosen={review.chosen}
+      fields={['address', 'salary', 'limit']}
+      isOpen={plan?.rows.length === 0}
+      onChange={review.relayout}
+    />
+  )
   if (plan?.review) {
     const { summary } = plan.review
     const limits = plan.newcomers.filter(({ cents }) => cents.limit !== undefined)
     return (
       <>
+        {mapping}
         <p>
           <strong>{plan.fileName}</strong> has {plural(plan.newcomers.length, 'new worker')}.
         </p>
@@ -125,7 +106,12 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
         <p class="muted">Reading the ledger, and waiting for any earlier hire to become final…</p>
       )}
       {plan && <Problems {...plan} />}
-      <FilePicker label="Hire from a file" columns="address,salary,limit" onPick={pick} />
+      {mapping}
+      <FilePicker
+        label="Hire from a file"
+        columns="the columns address, salary and, if you give credit, limit"
+        onPick={pick}
+      />
     </>
   )
 }

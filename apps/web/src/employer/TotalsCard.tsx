@@ -1,11 +1,13 @@
-import { useState } from 'preact/hooks'
+import { useEffect, useState } from 'preact/hooks'
 import { isAddressEqual } from 'viem'
-import { exactDollars, formatCount, plural } from '../format.ts'
+import { exactDollars, formatCount, formatPeriod, plural } from '../format.ts'
 import type { Figures, Firm } from '../payroll/firm.ts'
+import { periodNameOf } from '../payroll/periods.ts'
 import { linesOf } from '../payroll/statement.ts'
 import type { Session } from '../session.ts'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { downloadCsv } from '../ui/download.ts'
+import { useTask } from '../ui/hooks.ts'
 import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { Statement } from '../ui/Statement.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
@@ -19,6 +21,11 @@ export function TotalsCard({ session, firm: { runs, employer }, copies, vault }:
   })
   const present =
     runs.find(({ run }) => run === chosenRun) ?? runs.find(({ run }) => copies?.has(run)) ?? runs[0]
+  const naming = useTask<string | null>()
+  useEffect(
+    () => present && naming.start(() => periodNameOf(session, present.run)),
+    [session, present?.run],
+  )
   if (!present) {
     return (
       <Card title="Totals">
@@ -37,10 +44,17 @@ export function TotalsCard({ session, firm: { runs, employer }, copies, vault }:
   ]
   const handles = [...Object.values(run.totals), run.treasury]
   const unpaid = Math.max(run.size - run.workersPaid, 0)
+  const period = formatPeriod(naming.result ?? '')
   const exportTotals = () =>
     downloadCsv(`totals-run-${run.run}.csv`, [
-      ['run', 'workers', ...lines.map(({ name }) => name), 'workers_unpaid'],
-      [run.run, run.workersPaid, ...lines.map(({ micros = 0n }) => exactDollars(micros)), unpaid],
+      ['run', 'workers', ...lines.map(({ name }) => name), 'workers_unpaid', 'period'],
+      [
+        run.run,
+        run.workersPaid,
+        ...lines.map(({ micros = 0n }) => exactDollars(micros)),
+        unpaid,
+        period,
+      ],
     ])
   const controls = (
     <div class="row">
@@ -57,7 +71,7 @@ export function TotalsCard({ session, firm: { runs, employer }, copies, vault }:
         ))}
       </select>
       {vault.hasAll(handles) ? (
-        <button type="button" onClick={exportTotals}>
+        <button type="button" disabled={naming.busy} onClick={exportTotals}>
           Export CSV
         </button>
       ) : (
@@ -75,6 +89,11 @@ export function TotalsCard({ session, firm: { runs, employer }, copies, vault }:
 
   return (
     <Card title="Totals" aside={controls}>
+      {period && (
+        <p>
+          For the period <strong>{period}</strong>.
+        </p>
+      )}
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       <Failure error={opener.error} />
       {unpaid > 0 && (

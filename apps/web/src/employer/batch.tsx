@@ -1,41 +1,14 @@
-/** What hiring and paying share: choosing a file, its problems, and the progress of its rows. */
+/** What hiring and paying share: a file's problems, and the progress of its rows. */
 
 import { useState } from 'preact/hooks'
 import { formatCount, plural } from '../format.ts'
 import { type Control, StoppedError, type Tally } from '../payroll/batches.ts'
-import { loadRules, type Problem, type Sheet } from '../payroll/rules.ts'
+import type { Problem } from '../payroll/rules.ts'
 import { useTask } from '../ui/hooks.ts'
 import { useLeaveGuard } from '../ui/leaving.ts'
 import { Failure, Meter, Notice } from '../ui/parts.tsx'
 
 const MAX_PROBLEMS_SHOWN = 50
-
-export async function readSheet(file: File, read: (bytes: Uint8Array) => Sheet): Promise<Sheet> {
-  const [bytes] = await Promise.all([file.arrayBuffer(), loadRules()])
-  return read(new Uint8Array(bytes))
-}
-
-export function FilePicker(props: {
-  label: string
-  columns: string
-  onPick: (file: File) => void
-}) {
-  const pick = ({ currentTarget: input }: { currentTarget: HTMLInputElement }) => {
-    const [file] = input.files ?? []
-    if (file) props.onPick(file)
-    // Or choosing the same file again, once it is corrected, would do nothing.
-    input.value = ''
-  }
-  return (
-    <label class="drop">
-      <strong>{props.label}</strong>
-      <span class="muted">
-        Columns: <code>{props.columns}</code>. The file stays on this device.
-      </span>
-      <input type="file" accept=".csv,text/csv" onChange={pick} />
-    </label>
-  )
-}
 
 export function Problems({ fileName, problems }: { fileName: string; problems: Problem[] }) {
   const hidden = problems.length - MAX_PROBLEMS_SHOWN
@@ -130,7 +103,7 @@ export function Outcome({ sending, done }: { sending: Sending; done: 'paid' | 'h
   return (
     <>
       <Failure error={error} />
-      {Boolean(error && tally?.onLedger) && tally && (
+      {Boolean(error) && tally && tally.onLedger > 0 && tally.doing !== 'finalizing' && (
         <p class="muted">
           Before this, at least {formatCount(tally.onLedger)} of {plural(tally.total, 'worker')} had
           been {done}.

@@ -2,6 +2,7 @@
 
 import type { Network } from '@veilpay/sdk'
 import { formatCount, plural } from '../format.ts'
+import { usePoll } from '../ui/hooks.ts'
 import { Badge, Card, type Tone } from '../ui/parts.tsx'
 import type { Health, Operator, Snapshot } from './overview.ts'
 
@@ -16,6 +17,7 @@ const TONES: Record<Health, Tone> = {
 const OPERATOR_TROUBLES = { 'catching up': 'Catching up', 'cut off': 'No workers', down: 'Down' }
 /** Statuses are gathered at slightly different moments, so a block or two means nothing. */
 const LAGGING_BLOCKS = 3
+const REGISTRAR_POLL_MS = 4000
 
 export const countUp = (nodes: Health[]) => nodes.filter((health) => health === 'up').length
 
@@ -34,7 +36,7 @@ function Nodes({ kind, nodes }: { kind: string; nodes: Health[] }) {
     <ul class="nodes">
       {[...nodes.entries()].map(([index, health]) => (
         <li key={index} class={`badge ${TONES[health]}`} title={`${kind} ${index} is ${health}`}>
-          {health === 'down' ? <s>{index}</s> : index}
+          {index} {health}
         </li>
       ))}
     </ul>
@@ -59,10 +61,13 @@ function OperatorTile({ index, address, health, blocksBehind, backlog, disagreem
   )
 }
 
-export function OperatorsCard({ network, now: { operators } }: Props) {
+export function OperatorsCard({ network, now: { operators, operatorQuorum } }: Props) {
   const nodes = operators.map(({ health }) => health)
   return (
-    <Card title="Operators" aside={<Quorum nodes={nodes} needed={network.operatorQuorum} />}>
+    <Card
+      title="Operators"
+      aside={<Quorum nodes={nodes} needed={operatorQuorum || network.operatorQuorum} />}
+    >
       <ul class="tiles">
         {operators.map((operator) => (
           <OperatorTile key={operator.index} {...operator} />
@@ -75,14 +80,43 @@ export function OperatorsCard({ network, now: { operators } }: Props) {
   )
 }
 
+/** No gateway speaks for it, and a page may learn only whether it answers. */
+function Registrar({ url }: { url: string }) {
+  const ask = () =>
+    fetch(`${url}/healthz`, {
+      mode: 'no-cors',
+      cache: 'no-store',
+      signal: AbortSignal.timeout(REGISTRAR_POLL_MS),
+    }).then(
+      () => true,
+      () => false,
+    )
+  const answers = usePoll(ask, REGISTRAR_POLL_MS, [url]).data
+  if (answers === undefined) return <Badge tone="idle">Asking…</Badge>
+  return answers ? (
+    <Badge tone="good">Answers</Badge>
+  ) : (
+    <Badge tone="bad">Silent: new firms get no quota</Badge>
+  )
+}
+
 export function KeyNodesCard({ network, now }: Props) {
   return (
-    <Card title="Key nodes" aside={<Quorum nodes={now.keyNodes} needed={network.keyThreshold} />}>
+    <Card
+      title="Key nodes"
+      aside={<Quorum nodes={now.keyNodes} needed={now.keyThreshold || network.keyThreshold} />}
+    >
       <Nodes kind="Key node" nodes={now.keyNodes} />
       <div class="row apart">
         <h3>Gateways</h3>
         <Nodes kind="Gateway" nodes={now.gateways} />
       </div>
+      {network.registrarUrl && (
+        <div class="row apart">
+          <h3>Registrar</h3>
+          <Registrar url={network.registrarUrl} />
+        </div>
+      )}
     </Card>
   )
 }

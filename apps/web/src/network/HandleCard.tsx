@@ -35,8 +35,10 @@ const TIMEOUT_MS = 20_000
 
 export const lookUpLink = (handle: Handle) => `#/network/${handle}`
 
+export const linkedHandle = () => location.hash.split('/')[2] ?? ''
+
 export function HandleCard({ site }: { site: Site }) {
-  const linked = location.hash.split('/')[2] ?? ''
+  const linked = linkedHandle()
   const [text, setText] = useState(linked)
   const [handle, setHandle] = useState(linked)
   const lookUp = (event: Event) => {
@@ -86,7 +88,7 @@ function Journey({ site: { ledger, network }, handle }: { site: Site; handle: Ha
       {step > 0 && (
         <p class="muted">
           Block {status.block} · {plural(shapeOf(handle).limbs, 'limb')} · {status.votes} of{' '}
-          {network.operators.length} operators agree, {network.operatorQuorum} needed
+          {status.operators.length} operators agree
         </p>
       )}
       {dissenters.length > 0 && (

@@ -5,7 +5,7 @@ import { POLL_MS, type Site } from '../site.ts'
 import { usePoll } from '../ui/hooks.ts'
 import { Badge, Failure } from '../ui/parts.tsx'
 import { countUp, KeyNodesCard, LedgerCard, OperatorsCard } from './Committees.tsx'
-import { HandleCard } from './HandleCard.tsx'
+import { HandleCard, linkedHandle } from './HandleCard.tsx'
 import { followOverview, ledgerHealth, type Snapshot } from './overview.ts'
 import { Trends } from './Trends.tsx'
 
@@ -14,6 +14,8 @@ export function NetworkPage({ site }: { site: Site }) {
   const read = useMemo(() => followOverview(network), [network])
   const { data: history, error } = usePoll(read, POLL_MS, [read])
   const now = history?.at(-1)
+  // Whoever follows a payslip's link has come for that handle, and may be on a phone.
+  const isLinked = linkedHandle() !== ''
 
   return (
     <>
@@ -25,21 +27,20 @@ export function NetworkPage({ site }: { site: Site }) {
         {now && <span class="muted">Block {formatCount(now.head)}</span>}
       </header>
       <Failure error={error} />
-      {history && now && (
-        <>
-          <Trends history={history} now={now} />
-          <div class="columns">
-            <div class="stack">
-              <OperatorsCard network={network} now={now} />
-              <LedgerCard now={now} />
-            </div>
-            <div class="stack">
-              <KeyNodesCard network={network} now={now} />
-              <HandleCard site={site} />
-            </div>
+      {isLinked && <HandleCard site={site} />}
+      {history && now && <Trends history={history} now={now} />}
+      <div class="columns">
+        {now && !error && (
+          <div class="stack">
+            <OperatorsCard network={network} now={now} />
+            <LedgerCard now={now} />
           </div>
-        </>
-      )}
+        )}
+        <div class="stack">
+          {now && !error && <KeyNodesCard network={network} now={now} />}
+          {!isLinked && <HandleCard site={site} />}
+        </div>
+      </div>
     </>
   )
 }
@@ -50,9 +51,9 @@ function Verdict({ network, history, now }: VerdictProps) {
   const ledger = ledgerHealth(history)
   if (ledger === 'stalled') return <Badge tone="bad">No new blocks: everything waits</Badge>
   const operators = now.operators.map(({ health }) => health)
-  if (countUp(operators) < network.operatorQuorum)
+  if (countUp(operators) < (now.operatorQuorum || network.operatorQuorum))
     return <Badge tone="bad">Too few operators: new results wait</Badge>
-  if (countUp(now.keyNodes) < network.keyThreshold)
+  if (countUp(now.keyNodes) < (now.keyThreshold || network.keyThreshold))
     return <Badge tone="bad">Too few key nodes: decryption waits</Badge>
   if (countUp(now.gateways) === 0)
     return <Badge tone="bad">No gateway is ready: decryption waits</Badge>

@@ -64,6 +64,9 @@ export type Snapshot = {
   finalized: number
   recordedThrough: number
   operators: Operator[]
+  /** A committee may have changed since the network file was made. Zero if the gateway does not say. */
+  operatorQuorum: number
+  keyThreshold: number
   keyNodes: Health[]
   gateways: Health[]
   reorgs: number
@@ -178,6 +181,8 @@ export function extend(
       statuses(overview.operators).map((status) => figure(status.recorded_through)),
     ),
     operators,
+    operatorQuorum: figure(overview.operator_quorum),
+    keyThreshold: figure(overview.key_threshold),
     keyNodes,
     gateways: overview.gateways.map((node) =>
       healthOf(node, usefulStreams(node.status), overview.key_threshold),
@@ -219,6 +224,8 @@ export function followOverview({ gateways }: Network): () => Promise<Snapshot[]>
         preferred = (preferred + 1) % gateways.length
       }
     }
-    throw new Error('No gateway is answering. What is shown may be out of date.')
+    throw new Error(
+      "No gateway is answering, so nothing can be opened, and no node's state is known.",
+    )
   }
 }

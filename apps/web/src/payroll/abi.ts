@@ -16,6 +16,7 @@ export const payrollAbi = parseAbi([
 
   'function treasury() view returns (bytes32)',
   'function year() view returns (uint16)',
+  'function taxesOf(address account, uint16 year_) view returns (bytes32[4])',
   'function rates() view returns (uint16 federal, uint16 state, uint16 social, uint16 retirement)',
   'function members(uint256 first, uint256 count) view returns (Member[] page)',
   'function recentRuns(uint256 count) view returns (uint32[] numbers, Run[] records)',

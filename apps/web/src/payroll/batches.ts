@@ -12,6 +12,7 @@ import {
   type TransactionReceipt,
   zeroHash,
 } from 'viem'
+import { explain } from '../explain.ts'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { checkAmounts, encryptCents, finalized, included, nextPoll, payrollOf } from './contract.ts'
@@ -235,12 +236,16 @@ export async function completeRun(session: Session, planned: PlannedRun, control
   if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
   if (due.length > 0) await planned.checkReview?.(signal)
 
-  const accepted = await complete(session, job, rows, control)
+  const accepted = await complete(session, job, rows, control).catch(async (error: unknown) => {
+    throw await withDismissals(session, job, due, error).catch(() => error)
+  })
   const tip = await getNewestBlock(session.ledger, 'finalized')
   const [{ read }, at] = [payrollOf(session), { blockHash: tip.hash }]
   const record = await untilFound(() => read.runOf([run], at))
   if (record.fingerprint !== file.fingerprint)
-    throw new Error(`Run ${run} was paid from another file, and not from this one.`)
+    throw new Error(
+      `Run ${run} was paid from another file, and not from this one. This file has paid nobody.`,
+    )
   const meant =
     start.periodName === zeroHash
       ? start.period
@@ -251,6 +256,19 @@ export async function completeRun(session: Session, planned: PlannedRun, control
   const runs = [...otherRuns, { ...record, run }]
   const rejections = await rejectionsOfRuns(session, tip, runs, accepted, signal)
   refuseAny(rejections, `All else in run ${run} is paid and final.`)
+}
+
+/** A batch that a dismissal overtakes fails in the wallet or in its block, where no reason is given. */
+async function withDismissals(session: Session, job: Job, rows: Row[], error: unknown) {
+  if (error instanceof StoppedError) return error
+  const unpaid = await remaining(session, job, rows, 'latest')
+  const gone = await remaining(session, employment(session), unpaid, 'latest')
+  if (gone.length === 0) return error
+  const whom = gone.map(({ line, worker }) => `${worker} (line ${line})`).join(', ')
+  const advice = 'Remove them from the file. If the run has begun, abandon it, and pay its rest.'
+  return new Error(`${explain(error)}\nThese were dismissed in the meantime: ${whom}. ${advice}`, {
+    cause: error,
+  })
 }
 
 /** Ends an unfinished run for good, and then fails if the network rejected an amount in it. */

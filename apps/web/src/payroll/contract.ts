@@ -17,6 +17,7 @@ import {
   getContract,
   type Hash,
   type Hex,
+  isAddress,
   type TransactionReceipt,
   UserRejectedRequestError,
   zeroHash,
@@ -64,7 +65,10 @@ export const encryptCents = ({ wallet, firm }: Session, value: bigint) =>
 export const checkAmounts = ({ wallet, firm }: Session, inputs: Hex[]) =>
   wallet.checkInputs({ app: firm, limbs: AMOUNT_LIMBS, inputs })
 
-const INCLUSION_TIMEOUT_MS = 60_000
+/** A transaction is given this many blocks to get into one, and at least as many seconds. */
+const INCLUSION_BLOCKS = 60
+/** Slower than any chain that is not idle. */
+const MAX_BLOCK_S = 15
 /** Two minutes or more. A ledger that makes no block in as many polls stands still. */
 const STANDSTILL_POLLS = 240
 
@@ -100,7 +104,9 @@ export const REFUSALS: Record<string, string> = {
 }
 
 export const reasonOf = (cause: unknown) =>
-  cause instanceof BaseError ? cause.details || cause.shortMessage : (cause as Error).message
+  `${cause instanceof BaseError ? cause.details || cause.shortMessage : (cause as Error).message}`.split(
+    '\n',
+  )[0]
 
 /** Something was sent, and may yet take effect. */
 export class UnknownOutcomeError extends Error {
@@ -117,10 +123,12 @@ export const unknown = (cause: unknown): never => {
 }
 
 /** The name of the contract's error. viem takes a node's internal error for a revert too, but that has none. */
-export function refusalOf(error: unknown): string | undefined {
+export const refusalOf = (error: unknown): string | undefined => revertOf(error)?.errorName
+
+function revertOf(error: unknown) {
   const revert =
     error instanceof BaseError && error.walk((e) => e instanceof ContractFunctionRevertedError)
-  return revert instanceof ContractFunctionRevertedError ? revert.data?.errorName : undefined
+  return revert instanceof ContractFunctionRevertedError ? revert.data : undefined
 }
 
 /**
@@ -148,12 +156,30 @@ async function explainUnsent(session: Session, error: unknown): Promise<never> {
   const name = refusalOf(error)
   if (name && error instanceof ContractFunctionExecutionError) {
     await confirmRefusal(session, error)
-    throw REFUSALS[name] ? new Error(REFUSALS[name], { cause: error }) : error
+    const [subject] = revertOf(error)?.args ?? []
+    const isOther = isAddress(`${subject}`) && subject !== session.address
+    const words = REFUSALS[name] ?? `The firm's contract refused this (${name}).`
+    throw new Error(isOther ? `${words}\nThe account is ${subject}.` : words, { cause: error })
   }
+  if (/insufficient funds|exceeds allowance \(0\)/i.test(error.message))
+    throw new Error(
+      `Your account cannot pay the ledger's fee. Ask whoever runs the network to send gas to ${session.address}, and then try again.`,
+      { cause: error },
+    )
   const isEarly = (e: unknown) =>
     e instanceof UserRejectedRequestError || e instanceof EstimateGasExecutionError
   if (error.walk(isEarly)) throw error
   return unknown(error)
+}
+
+async function patienceMs(ledger: Session['ledger']): Promise<number> {
+  const blockS = await ledger
+    .getBlock()
+    .then(async ({ timestamp, parentHash: blockHash }) =>
+      Number(timestamp - (await ledger.getBlock({ blockHash })).timestamp),
+    )
+    .catch(() => 1)
+  return 1000 * INCLUSION_BLOCKS * Math.min(Math.max(blockS || 1, 1), MAX_BLOCK_S)
 }
 
 /** Waits until a transaction is in a block, and puts a refusal by the contract into words. */
@@ -162,7 +188,11 @@ export async function included(
   send: () => Promise<Hash>,
 ): Promise<TransactionReceipt> {
   const hash = await send().catch((error) => explainUnsent(session, error))
-  const receipt = await waitForReceipt(session.ledger, hash, INCLUSION_TIMEOUT_MS).catch(unknown)
+  const receipt = await waitForReceipt(
+    session.ledger,
+    hash,
+    await patienceMs(session.ledger),
+  ).catch(unknown)
   // A reorganization may yet turn a revert into a success.
   return receipt.status === 'success' ? receipt : finalized(session, receipt)
 }
@@ -187,13 +217,14 @@ export async function finalized(
   { transactionHash: hash }: TransactionReceipt,
 ) {
   const pause = pausesWhileMoving(ledger)
+  const timeoutMs = await patienceMs(ledger)
   for (; ; await pause().catch(unknown)) {
-    const receipt = await waitForReceipt(ledger, hash, INCLUSION_TIMEOUT_MS).catch(unknown)
+    const receipt = await waitForReceipt(ledger, hash, timeoutMs).catch(unknown)
     // A stale backend may give the receipt of an abandoned fork, at a height that is final.
     if (receipt.blockHash === (await getFinalHash(ledger, receipt.blockNumber).catch(unknown))) {
       if (receipt.status === 'success') return receipt
       throw new Error(
-        'The transaction was refused, or ran out of gas. It changed nothing, so try again.',
+        "The firm's contract refused this, most likely because something changed while it was on its way. It changed nothing, so try again.",
       )
     }
   }

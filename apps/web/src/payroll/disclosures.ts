@@ -42,7 +42,12 @@ export function auditsOf(audits: Audit[], payments: Payment[]): Disclosure[] {
     return { ...audit.args, block: audit.blockNumber, spent }
   })
   return copies.flatMap(({ auditor, run, workersPaid, figures, block, spent }) => {
-    const as = (what: string) => ({ reader: auditor, block, handles: figures, what })
+    const as = (what: string) => ({
+      reader: auditor,
+      block,
+      handles: figures,
+      what: `As an auditor: ${what}`,
+    })
     if (spent.some(({ args }) => args.run === run))
       return workersPaid === 1
         ? as(`your pay in run ${run}, as the totals of you alone`)
@@ -110,7 +115,7 @@ export function followDisclosures(session: Session): () => Promise<Disclosure[]>
       reader: authority,
       block: blockNumber,
       handles: figures,
-      what: `taxes of ${year}`,
+      what: `As a tax authority: taxes of ${year}`,
     }))
     known = { blocks, disclosures: [...ofTaxes, ...auditsOf(audits, payments)] }
     return known.disclosures

@@ -14,6 +14,8 @@ import {
 import type { Site } from '../site.ts'
 
 const BLOCKS_PER_QUERY = 2000n
+/** Within a limit of 500, with room for the blocks that are not final, and above `MAX_FORK_BLOCKS`. */
+const FEWER_BLOCKS = 400n
 
 type Range = { fromBlock: bigint; toBlock: bigint | 'finalized' | 'latest' }
 
@@ -32,6 +34,7 @@ export function followLogs<Log extends { blockNumber: bigint }, Entry>(
   sift: (logs: Log[]) => Entry[] | Promise<Entry[]>,
 ) {
   let settled = { entries: [] as Entry[], next: start }
+  let span = BLOCKS_PER_QUERY
 
   return async () => {
     const [finalized, head] = await Promise.all([
@@ -46,14 +49,24 @@ export function followLogs<Log extends { blockNumber: bigint }, Entry>(
       settled = { entries, next }
     }
     // A backend that can answer for the whole range is on no fork as deep as the part that is kept.
-    while (next + BLOCKS_PER_QUERY <= finalized.number) {
-      const toBlock = next + BLOCKS_PER_QUERY - 1n
-      await settle(await query({ fromBlock: next, toBlock }), toBlock + 1n - MAX_FORK_BLOCKS)
-    }
-    if (next <= finalized.number) {
-      // The answer does not say how far its backend has finalized, except by its last log.
-      const logs = await query({ fromBlock: next, toBlock: 'finalized' })
-      await settle(logs, (logs.at(-1)?.blockNumber ?? next - 1n) + 1n)
+    for (let isCaughtUp = false; !isCaughtUp && next <= finalized.number; ) {
+      const size = span
+      const isLast = next + size > finalized.number
+      const logs = await query({
+        fromBlock: next,
+        toBlock: isLast ? 'finalized' : next + size - 1n,
+      }).catch((error: unknown) => {
+        // Each provider that limits a search has an error of its own for that.
+        if (size === FEWER_BLOCKS || next + FEWER_BLOCKS > finalized.number) throw error
+        span = FEWER_BLOCKS
+      })
+      if (!logs) continue
+      // The last answer does not say how far its backend has finalized, except by its last log.
+      const end = isLast
+        ? (logs.at(-1)?.blockNumber ?? next - 1n) + 1n
+        : next + size - MAX_FORK_BLOCKS
+      await settle(logs, end)
+      isCaughtUp = isLast
     }
     if (next > head) return entries
     return entries.concat(await sift(await query({ fromBlock: next, toBlock: 'latest' })))

@@ -78,3 +78,15 @@ export async function nameGivenBy(session: Session, record: RunRecord): Promise<
   }
   return known.get(key) ?? null
 }
+
+/** The name of the period that a run paid for, if it has one. */
+export async function periodNameOf(session: Session, run: number): Promise<string | null> {
+  const { read } = payrollOf(session)
+  const [namesPeriods, record] = await readNewest(session.ledger, 'latest', (at) =>
+    Promise.all([read.namesPeriods(at), read.runOf([run], at)]),
+  )
+  if (!namesPeriods) return null
+  const first = periodOf({ ...record, run })
+  const name = await nameGivenBy(session, { ...record, run })
+  return name ?? (first === run ? null : periodNameOf(session, first))
+}

@@ -27,9 +27,13 @@ export type WorkerRecord = {
   employer: Address
   employed: boolean
   salary: Handle
+  /** The tax year of the newest payslip. */
+  year: number
   credit: Credit
   /** In advances. The employer may read it once the worker is dismissed. */
   owed: Handle
+  /** The basis points of that which instalments have left. */
+  shareOwed: number
   /** Newest first, and only as many as were asked for. */
   payslips: Payslip[]
 }
@@ -81,10 +85,19 @@ export function followWorker(session: Session): (wanted: number) => Promise<Work
     heldHeadroom = headroom
     const payslips = await withEarlier(session, head, newest, wanted)
     known = { balance: worker.balance, payslips }
-    const { employed, salary, limit, owed, advances } = worker
+    const { employed, salary, limit, owed, advances, year } = worker
     // The limit, each advance and the end of a debt all raise the version. So may other changes.
     const mayHaveRepaid = isSet(worker.drawnUnder) && version >= advances + 3
     const credit = { version, headroom, limit, advances, mayHaveRepaid }
-    return { employer: session.payroll.creator, employed, salary, payslips, owed, credit }
+    return {
+      employer: session.payroll.creator,
+      employed,
+      salary,
+      payslips,
+      owed,
+      shareOwed: employed ? worker.shareOwed : 10_000,
+      credit,
+      year,
+    }
   }
 }

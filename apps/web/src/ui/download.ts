@@ -1,7 +1,9 @@
-/** Offers `rows` as a download. No cell may hold a comma or a quotation mark. */
-export function downloadCsv(fileName: string, rows: (string | number)[][]) {
-  const text = rows.map((row) => `${row.join(',')}\n`).join('')
-  const href = URL.createObjectURL(new Blob([text], { type: 'text/csv' }))
+export function download(fileName: string, text: string, type: string) {
+  const href = URL.createObjectURL(new Blob([text], { type }))
   Object.assign(document.createElement('a'), { href, download: fileName }).click()
   URL.revokeObjectURL(href)
 }
+
+/** No cell may hold a comma or a quotation mark. */
+export const downloadCsv = (fileName: string, rows: (string | number)[][]) =>
+  download(fileName, rows.map((row) => `${row.join(',')}\n`).join(''), 'text/csv')

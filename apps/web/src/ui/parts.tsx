@@ -1,8 +1,7 @@
 /** The small parts that every page is made of. Their looks are in styles/parts.css. */
 
-import { AccessDeniedError, VeilError } from '@veilpay/sdk'
 import type { ComponentChildren } from 'preact'
-import { BaseError } from 'viem'
+import { explain } from '../explain.ts'
 
 export type Tone = 'good' | 'warn' | 'bad' | 'info' | 'idle'
 
@@ -34,16 +33,6 @@ export function Notice({ tone, children }: Parent & { tone: Tone }) {
 
 export function Failure({ error }: { error: unknown }) {
   return error ? <Notice tone="bad">{explain(error)}</Notice> : null
-}
-
-export function explain(error: unknown): string {
-  // The SDK's advice is for the author of a contract, and this reader is an auditor.
-  if (error instanceof AccessDeniedError)
-    return `${error.shortMessage} Ask the employer to grant you this run.`
-  if (error instanceof VeilError) return `${error.shortMessage} ${error.advice}`
-  if (error instanceof BaseError) return error.shortMessage
-  // Wallets throw plain objects.
-  return (error as { message?: string }).message ?? String(error)
 }
 
 export function Avatar({ name, tone = 'good' }: { name: string; tone?: Tone }) {

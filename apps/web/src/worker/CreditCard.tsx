@@ -25,6 +25,8 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
   const opener = useOpener(session, vault)
   const advance = useTask<{ drawCents: bigint; left: Handle }, AdvanceStatus>()
   const [text, setText] = useState('')
+  // What the worker says holds for the credit as it stood, so no press after an advance repeats it.
+  const [newAt, setNewAt] = useState<bigint>()
   // Most visits are for a payslip, so nothing is asked until the worker has opened the limit.
   const isWanted = vault.hasAll([credit.limit])
   const check = async () => (isWanted ? checkCredit(session) : undefined)
@@ -35,6 +37,7 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
     return (
       <Card title="Advance">
         <p class="muted">You have no credit limit at this firm.</p>
+        <Owed session={session} worker={worker} vault={vault} />
         {credit.advances > 0 && (
           <Notice tone="info">
             You left before your advances were repaid in full, so you owe all of them. Any
@@ -89,7 +92,7 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
     })
   const submit = (event: Event) => {
     event.preventDefault()
-    take(parseCents(text))
+    take(parseCents(text), newAt)
   }
 
   return (
@@ -111,6 +114,7 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
       </div>
       {isOpen && !isShown && <p class="muted">Waiting for a change to become final…</p>}
       {isShown && <Meter total={Number(limit)} parts={[['good', Number(available)]]} />}
+      <Owed session={session} worker={worker} vault={vault} />
       {obstacle && <Notice tone="info">{obstacle}</Notice>}
       <p class="muted">
         Anyone can see that you took an advance, but not how much. Your employer learns what you owe
@@ -124,6 +128,16 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
           current={advance.status?.step ?? 0}
           detail={advance.status?.detail}
         />
+      )}
+      {isOpen && !obstacle && !advance.busy && credit.mayHaveRepaid && credit.advances === 0 && (
+        <label class="choice">
+          <input
+            type="checkbox"
+            checked={newAt === credit.version}
+            onChange={(event) => setNewAt(event.currentTarget.checked ? credit.version : undefined)}
+          />
+          This is a new advance, and not one that I asked for before my last pay.
+        </label>
       )}
       {isOpen && !obstacle && !advance.busy && (
         <form class="row" onSubmit={submit}>
@@ -162,5 +176,37 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
         error={opener.error ?? (repeat ? undefined : advance.error) ?? checked.error ?? final.error}
       />
     </Card>
+  )
+}
+
+function Owed({ session, worker: { credit, owed, shareOwed }, vault }: Omit<Props, 'onChange'>) {
+  const opener = useOpener(session, vault)
+  if (credit.advances === 0) return null
+  const whole = vault.get(owed)
+  if (whole !== undefined)
+    return (
+      <p>
+        You owe{' '}
+        <strong>
+          <Amount micros={(whole * BigInt(shareOwed)) / 10_000n} />
+        </strong>
+        .
+      </p>
+    )
+  return (
+    <>
+      <div class="row">
+        <button
+          type="button"
+          class="quiet"
+          disabled={opener.busy}
+          onClick={() => opener.open([owed])}
+        >
+          Show what I owe
+        </button>
+      </div>
+      {opener.busy && <DecryptionSteps progress={opener.status} />}
+      <Failure error={opener.error} />
+    </>
   )
 }

@@ -9,14 +9,17 @@ import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { Card, Failure } from '../ui/parts.tsx'
 import { Statement } from '../ui/Statement.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
+import { PaperPayslip } from './PaperPayslip.tsx'
 
 type Props = { session: Session; worker: WorkerRecord; vault: Vault; onEarlier: () => void }
 
 const dateOf = ({ paidAt }: Payslip) =>
   paidAt.toLocaleDateString(undefined, { dateStyle: 'medium' })
 
-export function PayslipCard({ session, worker: { payslips }, vault, onEarlier }: Props) {
+export function PayslipCard({ session, worker, vault, onEarlier }: Props) {
   const [chosenRun, setChosenRun] = useState<number>()
+  const [isOnPaper, setIsOnPaper] = useState(false)
+  const { payslips } = worker
   const opener = useOpener(session, vault)
   const payslip = payslips.find(({ run }) => run === chosenRun) ?? payslips[0]
   if (!payslip) {
@@ -35,18 +38,38 @@ export function PayslipCard({ session, worker: { payslips }, vault, onEarlier }:
     opener.open(handles, { urgent: [payslip.amounts.net], grants: [grantOf(payslip)] })
   }
   const chooser = (
-    <select
-      aria-label="Pay run"
-      value={payslip.run}
-      onChange={(event) => setChosenRun(Number(event.currentTarget.value))}
-    >
-      {payslips.map((slip) => (
-        <option key={slip.run} value={slip.run}>
-          Run {slip.run} · {dateOf(slip)}
-        </option>
-      ))}
-    </select>
+    <div class="row">
+      <select
+        aria-label="Pay run"
+        value={payslip.run}
+        onChange={(event) => setChosenRun(Number(event.currentTarget.value))}
+      >
+        {payslips.map((slip) => (
+          <option key={slip.run} value={slip.run}>
+            Run {slip.run} · {dateOf(slip)}
+          </option>
+        ))}
+      </select>
+      {Boolean(payslips.at(-1)?.previousPaidAt) && (
+        <button type="button" class="quiet" onClick={onEarlier}>
+          List earlier payslips
+        </button>
+      )}
+    </div>
   )
+  if (isOnPaper) {
+    return (
+      <Card title="Payslip" aside={chooser}>
+        <PaperPayslip
+          key={payslip.balance}
+          session={session}
+          worker={worker}
+          payslip={payslip}
+          onClose={() => setIsOnPaper(false)}
+        />
+      </Card>
+    )
+  }
 
   return (
     <Card title="Payslip" aside={chooser}>
@@ -82,11 +105,17 @@ export function PayslipCard({ session, worker: { payslips }, vault, onEarlier }:
           {payslip.amounts.net.slice(0, 12)}…
         </a>
       </p>
-      {Boolean(payslips.at(-1)?.previousPaidAt) && (
-        <button type="button" class="quiet" onClick={onEarlier}>
-          List earlier payslips
+      <div class="row">
+        <button
+          type="button"
+          onClick={() => {
+            setChosenRun(payslip.run)
+            setIsOnPaper(true)
+          }}
+        >
+          Full payslip, to print or save
         </button>
-      )}
+      </div>
     </Card>
   )
 }

@@ -3,6 +3,7 @@ import { type Disclosure, followDisclosures } from '../payroll/disclosures.ts'
 import { followReadings } from '../payroll/readings.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
+import { Account } from '../ui/Account.tsx'
 import { usePoll } from '../ui/hooks.ts'
 import { Avatar, Card, Failure } from '../ui/parts.tsx'
 
@@ -64,7 +65,7 @@ function Readings(props: Props & { disclosures: Disclosure[]; areCurrent: boolea
           <li key={id}>
             <Avatar name={session.nameOf(reader)} tone="warn" />
             <div class="grow">
-              <span title={reader}>{session.nameOf(reader)}</span>
+              <Account name={session.nameOf(reader)} address={reader} />
               <div class="muted">{what.join('; ')}</div>
             </div>
             <time class="muted" dateTime={at.toISOString()}>

@@ -39,7 +39,8 @@ function Pay({ session }: { session: Session }) {
   return (
     <>
       <Failure error={error} />
-      <div class="columns">
+      <p class="in-print">To print a payslip, first press “Full payslip”.</p>
+      <div class="columns private">
         <PayslipCard
           session={session}
           worker={worker}

@@ -101,9 +101,10 @@ test('the totals equal a plaintext run, on the page and in the export', async ()
   expect(shown.slice(0, 6)).toEqual(asShown(totals()))
   const [header, row] = readFileSync(await (await download).path(), 'utf8').split('\n')
   expect(header).toBe(
-    'run,workers,gross,federal,state,social,retirement,net,treasury,workers_unpaid',
+    'run,workers,gross,federal,state,social,retirement,net,treasury,workers_unpaid,period',
   )
   expect(row?.split(',').slice(0, 8)).toEqual(['2', '45', ...totals().map(exactDollars)])
+  expect(row).toMatch(/,0,2027-02$/)
 })
 
 test('an auditor reads the totals only between grant and revocation', async () => {

@@ -23,7 +23,9 @@ test('in all of that, no amount and no key left the browser or was stored', () =
     expect(sent).toContain(call)
   expect(findLeaks(sent, secrets)).toEqual([])
 
-  const allowed = [pages, network.ledger, ...network.gateways.map(({ url }) => url)]
+  const allowed = [pages, network.ledger, ...network.gateways.map(({ url }) => url)].concat(
+    network.registrarUrl ?? [],
+  )
   const origins = (urls: string[]) => [...new Set(urls.map((url) => new URL(url).origin))]
   expect(origins(allowed)).toEqual(
     expect.arrayContaining(origins(browser.traffic.map(({ url }) => url))),

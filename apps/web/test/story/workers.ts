@@ -91,7 +91,6 @@ test('an advance over the limit is refused, and one within it lowers the headroo
 
   // Afresh, so that the figure comes from the network and not from the page's own sum.
   await page.reload()
-  await press(page, 'Connect wallet')
   await press(page, 'Show headroom')
   await see(card(page, 'Advance'), formatMicros((LIMIT - DRAW) * 10_000n))
 })
