@@ -152,8 +152,10 @@ describe('with honest gateways', () => {
       employer.key,
       'Payroll',
       payroll,
-      'pay',
+      'payFromFile',
       99,
+      { fingerprint: `0x${'01'.repeat(16)}`, size: 1 },
+      { checkedRun: 1, period: 99, periodName: `0x${'61'.repeat(32)}`, despiteChange: false },
       [worker.account.address],
       [input],
     )

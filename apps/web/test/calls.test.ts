@@ -7,6 +7,7 @@ import { privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, test, vi } from 'vitest'
 import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
 import { card, press, see } from './support/browser.ts'
+import { useFirmWithoutPeriods } from './support/firms.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 const LATEST_RUN = 15
@@ -45,6 +46,7 @@ const searchedFrom = (calls: Call[]) =>
   )
 
 startForFile()
+beforeAll(useFirmWithoutPeriods)
 
 beforeAll(async () => {
   const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }

@@ -3,9 +3,10 @@
 import { veilActions } from '@veilpay/sdk'
 import { type Hex, toHex, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
-import { expect, test } from 'vitest'
+import { beforeAll, expect, test } from 'vitest'
 import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
 import { card, press, see, upload } from './support/browser.ts'
+import { useFirmWithoutPeriods } from './support/firms.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 const employer = () =>
@@ -36,6 +37,7 @@ async function open(name: string) {
 
 // Slow blocks, so that a page which does not wait is well ahead of finality.
 startForFile('--operators 4 --key-nodes 4 --gateways 2 --block-ms 750 --pad-scale 0')
+beforeAll(useFirmWithoutPeriods)
 
 test('a resumed hire leaves out its earlier batch only once that is final', async () => {
   const [staff, first] = [await open('Staff'), stranger()]
