@@ -29,6 +29,19 @@ impl Notation {
         }
     }
 
+    /// Also takes `-900` and `(900)`. An empty cell is zero.
+    pub fn read_signed(self, cell: &str) -> Result<i32, String> {
+        let text = without_dollars(cell);
+        let negated =
+            text.strip_prefix(['-', '−']).or(text.strip_prefix('(').and_then(|it| it.strip_suffix(')')));
+        let (sign, cents) = match negated.filter(|rest| !rest.is_empty()) {
+            _ if cell.is_empty() => return Ok(0),
+            Some(rest) => (-1, self.read(rest)?),
+            None => (1, self.read(cell)?),
+        };
+        i32::try_from(cents.0).map(|cents| sign * cents).map_err(|_| format!("{} is too large", quoted(cell)))
+    }
+
     /// The error completes a sentence that begins with the name of the field.
     pub fn read(self, cell: &str) -> Result<Cents, String> {
         let text = without_dollars(cell);

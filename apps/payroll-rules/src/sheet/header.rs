@@ -4,24 +4,13 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{
     Field, Layout, Problem,
+    field::Form,
     table::{Record, begins_as_address, quoted},
 };
 
 /// A header is looked for in so many rows.
 pub(super) const ROWS_SEARCHED: usize = 50;
 const COLUMNS_NAMED: usize = 30;
-
-impl Field {
-    /// Headers that can mean nothing else. `amount` and `annual salary` can.
-    fn synonyms(self) -> &'static [&'static str] {
-        match self {
-            Self::Address => &["walletaddress", "wallet", "ethaddress", "ethereumaddress", "employeewallet"],
-            Self::Salary => &["salary", "salaryamount"],
-            Self::Limit => &["limit", "creditlimit", "advancelimit"],
-            Self::Bonus => &["bonus", "bonuses", "bonusamount", "bonuspay"],
-        }
-    }
-}
 
 /// `Credit limit (USD)` becomes `creditlimit`. Any other unit stays, such as `%` or `€`.
 fn simplified(header: &str) -> String {
@@ -31,7 +20,7 @@ fn simplified(header: &str) -> String {
 }
 
 /// The columns that may be a field's. Its own name goes before any synonym.
-fn candidates(header: &Record, field: Field, layout: &Layout) -> Vec<usize> {
+pub(super) fn candidates(header: &Record, field: Field, layout: &Layout) -> Vec<usize> {
     let matching = |test: &dyn Fn(&str) -> bool| -> Vec<usize> {
         header.texts().enumerate().filter(|(_, text)| test(text)).map(|(column, _)| column).collect()
     };
@@ -43,7 +32,7 @@ fn candidates(header: &Record, field: Field, layout: &Layout) -> Vec<usize> {
             let columns = 0..header.texts().count();
             columns.filter(|column| name == format!("#{}", column + 1)).collect()
         }
-        _ => matching(&|text| field.synonyms().contains(&simplified(text).as_str())),
+        _ => matching(&|text| field.is_called(&simplified(text))),
     }
 }
 
@@ -54,7 +43,7 @@ pub(super) fn column_of(header: &Record, field: Field, layout: &Layout) -> Optio
 /// The row that is most like a header, and how much so. It names the most fields, and a worker follows it.
 pub(super) fn find(records: &[Record], layout: &Layout) -> Option<(usize, impl Ord + use<>)> {
     let likeness = |(index, record): (usize, &Record)| {
-        let named = Field::ALL.iter().filter(|&&field| !candidates(record, field, layout).is_empty()).count();
+        let named = Field::all().filter(|&field| !candidates(record, field, layout).is_empty()).count();
         let leads = record.cells.is_ok() && records.get(index + 1).is_some_and(Record::has_address);
         (index, (named, leads, record.filled(), Reverse(index)))
     };
@@ -66,13 +55,13 @@ pub(super) fn find(records: &[Record], layout: &Layout) -> Option<(usize, impl O
 pub(super) fn columns(
     above: &[Record],
     header: &Record,
-    fields: &[Field],
+    form: Form,
     layout: &Layout,
 ) -> Result<BTreeMap<Field, usize>, Problem> {
     let problem = |record: &Record, reason| Problem { line: record.line, reason };
     header.cells.as_ref().map_err(|reason| problem(header, reason.clone()))?;
     let mut columns = BTreeMap::new();
-    for &field in fields {
+    for field in form.fields() {
         let chosen = layout.columns.get(&field).filter(|name| !name.is_empty());
         match candidates(header, field, layout)[..] {
             [column] if columns.values().any(|&other| other == column) => {
@@ -82,7 +71,7 @@ pub(super) fn columns(
                 ));
             }
             [column] => _ = columns.insert(field, column),
-            [] if field == Field::Limit && chosen.is_none() => {}
+            [] if !form.needs(field) && chosen.is_none() => {}
             _ => {
                 let found: Vec<_> = header.texts().take(COLUMNS_NAMED).map(quoted).collect();
                 let reason = format!(

@@ -5,22 +5,29 @@
 //! which never leave this machine. `vectors/sheets.json` has examples.
 
 mod amount;
+mod field;
 mod header;
+mod kinds;
 mod rows;
 mod table;
 mod text;
 mod unused;
 mod workbook;
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt};
 
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 
-pub use self::unused::Column;
 use self::{
     amount::Notation,
+    field::Form,
     table::{MAX_CELLS, Record, Table, quoted},
+};
+pub use self::{
+    field::Field,
+    kinds::{Amounts, Items, NewTerms, Newcomer, Pay, Terms},
+    unused::Column,
 };
 use crate::Cents;
 
@@ -42,13 +49,6 @@ pub struct Row<T> {
     pub line: u64,
     pub worker: Address,
     pub value: T,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
-    /// For each run.
-    pub salary: Cents,
-    pub limit: Option<Cents>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -83,39 +83,6 @@ impl From<Problem> for SheetError {
     }
 }
 
-/// What a column may hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Field {
-    Address,
-    Salary,
-    Limit,
-    Bonus,
-}
-
-impl Field {
-    const ALL: [Self; 4] = [Self::Address, Self::Salary, Self::Limit, Self::Bonus];
-
-    fn name(self) -> &'static str {
-        ["address", "salary", "limit", "bonus"][self as usize]
-    }
-}
-
-impl fmt::Display for Field {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.name())
-    }
-}
-
-impl FromStr for Field {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let field = Self::ALL.into_iter().find(|field| field.name().eq_ignore_ascii_case(text));
-        field.ok_or("the fields are address, salary, limit and bonus")
-    }
-}
-
 /// What its user says about a file. By default, nothing.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
@@ -141,24 +108,6 @@ pub struct Outline {
 }
 
 impl Layout {
-    /// Reads the address, the salary and, if it is there, the limit. An empty limit gives no credit.
-    pub fn hires(&self, file: &[u8]) -> Result<Sheet<Terms>, SheetError> {
-        self.read(file, &[Field::Address, Field::Salary, Field::Limit], |amounts| Terms {
-            salary: amounts[&Field::Salary],
-            limit: amounts.get(&Field::Limit).copied(),
-        })
-    }
-
-    /// Reads the address and the bonus. An empty bonus is zero.
-    pub fn bonuses(&self, file: &[u8]) -> Result<Sheet<Cents>, SheetError> {
-        self.read(file, &[Field::Address, Field::Bonus], |amounts| amounts.into_values().sum())
-    }
-
-    /// Reads the address alone.
-    pub fn workers(&self, file: &[u8]) -> Result<Vec<Address>, SheetError> {
-        Ok(self.read(file, &[Field::Address], drop)?.rows.into_iter().map(|row| row.worker).collect())
-    }
-
     /// As much as can be told, even of a file that is refused.
     pub fn outline(&self, file: &[u8]) -> Outline {
         let mut outline = Outline::default();
@@ -166,22 +115,32 @@ impl Layout {
             let (_, header, _) = table.parts();
             let found = |field| Some((field, header::column_of(header, field, self)?));
             outline.header = header.texts().map(String::from).collect();
-            outline.columns = Field::ALL.into_iter().filter_map(found).collect();
+            outline.columns = Field::all().filter_map(found).collect();
         }
         outline
+    }
+
+    fn names_a_column(&self, file: &[u8], field: Field) -> bool {
+        self.table(file, &mut Vec::new())
+            .is_ok_and(|table| !header::candidates(table.parts().1, field, self).is_empty())
     }
 
     fn read<T>(
         &self,
         file: &[u8],
-        fields: &[Field],
-        value: impl Fn(rows::Amounts) -> T,
+        form: Form,
+        value: impl Fn(&rows::Cells) -> Result<T, String>,
     ) -> Result<Sheet<T>, SheetError> {
         let table = self.table(file, &mut Vec::new()).map_err(|reason| Problem { line: 1, reason })?;
-        let Sheet { rows, unused, skipped } = rows::read(&table, fields, self)?;
-        let rows =
-            rows.into_iter().map(|it| Row { line: it.line, worker: it.worker, value: value(it.value) });
-        Ok(Sheet { rows: rows.collect(), unused, skipped })
+        let Sheet { rows: cells, unused, skipped } = rows::read(&table, form, self)?;
+        let (mut rows, mut problems) = (Vec::new(), Vec::new());
+        for Row { line, worker, value: cells } in cells {
+            match value(&cells) {
+                Ok(value) => rows.push(Row { line, worker, value }),
+                Err(reason) => problems.push(Problem { line, reason }),
+            }
+        }
+        if problems.is_empty() { Ok(Sheet { rows, unused, skipped }) } else { Err(SheetError(problems)) }
     }
 
     fn table(&self, file: &[u8], sheets: &mut Vec<String>) -> Result<Table, String> {

@@ -7,6 +7,7 @@ use alloy_primitives::Address;
 use super::{
     Column, Field, Layout, Problem, Row, Sheet, SheetError,
     amount::Notation,
+    field::Form,
     header,
     table::{Record, Table, quoted},
     unused::{is_label, is_quantity},
@@ -16,28 +17,50 @@ use crate::{AMOUNT_LIMBS, Cents};
 const MAX_PROBLEMS: usize = 10_000;
 
 /// A field whose cell is empty is left out.
-pub(super) type Amounts = BTreeMap<Field, Cents>;
+type Amounts = BTreeMap<Field, Cents>;
+
+/// What a file says of one worker.
+pub(super) struct Cells<'a> {
+    pub amounts: Amounts,
+    texts: BTreeMap<Field, &'a str>,
+    pub notation: Notation,
+}
+
+impl Cells<'_> {
+    pub fn amount(&self, field: Field) -> Cents {
+        self.amounts.get(&field).copied().unwrap_or_default()
+    }
+
+    pub fn text(&self, field: Field) -> &str {
+        self.texts.get(&field).unwrap_or(&"")
+    }
+}
 
 struct Reader<'a> {
     header: &'a Record,
+    form: Form,
     columns: BTreeMap<Field, usize>,
     notation: Notation,
     /// In text, an unquoted `1,500.00` shows only by its extra cell. A workbook's rows end at their last value.
     counts_cells: bool,
 }
 
-pub(super) fn read(table: &Table, fields: &[Field], layout: &Layout) -> Result<Sheet<Amounts>, SheetError> {
+pub(super) fn read<'a>(
+    table: &'a Table,
+    form: Form,
+    layout: &Layout,
+) -> Result<Sheet<Cells<'a>>, SheetError> {
     let (above, header, body) = table.parts();
-    let columns = header::columns(above, header, fields, layout)?;
-    let amounts = columns.iter().filter(|(field, _)| **field != Field::Address);
+    let columns = header::columns(above, header, form, layout)?;
+    let amounts = columns.iter().filter(|(field, _)| form.is_amount(**field));
     let amounts = amounts.flat_map(|(_, &column)| body.iter().map(move |record| record.text(column)));
     let notation = Notation::of(table.separator, amounts);
-    let reader = Reader { header, columns, notation, counts_cells: table.separator.is_some() };
+    let reader = Reader { header, form, columns, notation, counts_cells: table.separator.is_some() };
 
     let width = body.iter().chain([header]).map(|record| record.texts().count()).max().unwrap_or(0);
     let unused = (0..width).filter(|column| !reader.columns.values().any(|used| used == column));
     let mut unused: BTreeMap<_, _> = unused.map(|it| (it, Column::new(it, header.text(it)))).collect();
-    let (mut rows, mut problems) = (Vec::<Row<Amounts>>::new(), Vec::new());
+    let (mut rows, mut problems) = (Vec::<Row<Cells>>::new(), Vec::new());
     let (mut seen, mut sums) = (HashMap::new(), Sums::default());
     let footer = reader.footer(body);
     let mut skipped: Vec<_> = above.iter().chain(&body[footer..]).map(|record| record.line).collect();
@@ -51,22 +74,26 @@ pub(super) fn read(table: &Table, fields: &[Field], layout: &Layout) -> Result<S
             }
             let worker = reader.worker(record)?;
             let (first, index) = *seen.entry(worker).or_insert((line, rows.len()));
-            if first != line && !(layout.add_up && fields.contains(&Field::Bonus)) {
+            if first != line && !(layout.add_up && form.required == Some(Field::Bonus)) {
                 return Err(format!("{worker} is already on line {first}"));
             }
             let value = reader.amounts(record)?;
-            if fields.contains(&Field::Salary) && !value.contains_key(&Field::Salary) {
-                return Err("the salary is missing".into());
+            if let Some(field) = form.required.filter(|it| *it != Field::Bonus && !value.contains_key(it)) {
+                return Err(format!("the {field} is missing"));
             }
             sums.add(&value);
             for (column, text) in record.texts().enumerate() {
                 unused.entry(column).and_modify(|column| column.note(line, text, notation));
             }
             if first == line {
-                rows.push(Row { line, worker, value });
+                rows.push(Row {
+                    line,
+                    worker,
+                    value: Cells { amounts: value, texts: reader.texts(record)?, notation },
+                });
             } else if let Some(row) = rows.get_mut(index).filter(|row| row.worker == worker) {
-                add(&mut row.value, &value);
-                let fits = row.value.values().try_for_each(|sum| sum.within(AMOUNT_LIMBS).map(drop));
+                add(&mut row.value.amounts, &value);
+                let fits = row.value.amounts.values().try_for_each(|sum| sum.within(AMOUNT_LIMBS).map(drop));
                 fits.map_err(|error| format!("with line {first}, the bonus {error}"))?;
             }
             Ok(())
@@ -178,7 +205,18 @@ impl Reader<'_> {
         self.columns
             .iter()
             .map(|(&field, &column)| (field, column))
-            .filter(|(field, _)| *field != Field::Address)
+            .filter(|(field, _)| self.form.is_amount(*field))
+    }
+
+    fn texts<'a>(&self, record: &'a Record) -> Result<BTreeMap<Field, &'a str>, String> {
+        let text = |&field| match record.text(*self.columns.get(&field)?) {
+            text if text.contains(char::REPLACEMENT_CHARACTER) => Some(Err(format!(
+                "the {field} {} has lost letters. Save the file as .xlsx, or as CSV in UTF-8",
+                quoted(text)
+            ))),
+            text => Some(Ok((field, text))),
+        };
+        self.form.texts.iter().filter_map(text).collect()
     }
 
     fn amounts(&self, record: &Record) -> Result<Amounts, String> {

@@ -1,0 +1,207 @@
+//! The kinds of file, and what a line of each gives.
+
+use alloy_primitives::Address;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Field::{
+        self, Bonus, Deductions, Federal, FirstName, Garnishment, Gross, Hours, LastName, Limit, Medicare,
+        Name, Net, Note, Rate, Reimbursement, Retirement, Salary, Social, State,
+    },
+    Layout, Sheet, SheetError,
+    field::Form,
+    rows::Cells,
+};
+use crate::{AMOUNT_LIMBS, Cents};
+
+const NAMES: &[Field] = &[Name, FirstName, LastName];
+const HIRE: Form = Form { required: Some(Salary), amounts: &[Limit], texts: &[] };
+const REGULAR: Form = Form { required: Some(Bonus), amounts: &[], texts: &[] };
+/// Its bonus only says what part of the gross is one. That may be negative, so it is read apart.
+const ITEMISED: Form = Form {
+    required: Some(Net),
+    amounts: &[Gross, Federal, State, Social, Medicare, Retirement, Garnishment, Deductions, Reimbursement],
+    texts: &[Bonus, Hours, Rate, Note],
+};
+
+/// What a worker is hired at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// For each run.
+    pub salary: Cents,
+    pub limit: Option<Cents>,
+}
+
+/// Somebody to hire.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Newcomer {
+    /// May be empty.
+    pub name: String,
+    /// The salary and the limit.
+    pub terms: Terms,
+}
+
+/// What is `None` stays as it is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct NewTerms {
+    pub salary: Option<Cents>,
+    pub limit: Option<Cents>,
+    pub name: Option<String>,
+}
+
+/// One worker's line of a pay file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pay {
+    /// What is paid.
+    pub amounts: Amounts,
+    /// For the payslip, such as the hours and the rate. May be empty.
+    pub note: String,
+}
+
+/// The two kinds of payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Amounts {
+    /// The salary and this bonus, at the firm's rates.
+    Bonus(Cents),
+    /// Figures from the firm's own payroll system.
+    Items(Items),
+}
+
+/// The lines of an itemised payment. Its gross is the sum of the first seven.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+#[allow(missing_docs)]
+pub struct Items {
+    /// Before reimbursements, and before an advance is repaid.
+    pub net: Cents,
+    pub federal: Cents,
+    pub state: Cents,
+    pub social: Cents,
+    pub retirement: Cents,
+    pub garnishment: Cents,
+    pub deductions: Cents,
+    pub reimbursement: Cents,
+    /// The cents of the gross that are a bonus. Negative if the lines are lowered to recover an earlier one.
+    pub bonus_cents: i32,
+}
+
+impl Items {
+    /// The net, the withholdings and the deductions together.
+    pub fn gross(&self) -> Cents {
+        self.net
+            + self.federal
+            + self.state
+            + self.social
+            + self.retirement
+            + self.garnishment
+            + self.deductions
+    }
+}
+
+impl Layout {
+    /// Reads the address, the salary and, if it is there, the limit. An empty limit gives no credit.
+    pub fn hires(&self, file: &[u8]) -> Result<Sheet<Terms>, SheetError> {
+        self.read(file, HIRE, |cells| Ok(terms(cells)))
+    }
+
+    /// Like [`hires`](Self::hires), with the names.
+    pub fn newcomers(&self, file: &[u8]) -> Result<Sheet<Newcomer>, SheetError> {
+        self.read(file, Form { texts: NAMES, ..HIRE }, |cells| {
+            Ok(Newcomer { name: name(cells), terms: terms(cells) })
+        })
+    }
+
+    /// Reads new salaries, limits and names. An empty cell changes nothing.
+    pub fn new_terms(&self, file: &[u8]) -> Result<Sheet<NewTerms>, SheetError> {
+        self.read(file, Form { required: None, amounts: &[Salary, Limit], texts: NAMES }, |cells| {
+            let [salary, limit] = [Salary, Limit].map(|field| cells.amounts.get(&field).copied());
+            match (salary.or(limit), Some(name(cells)).filter(|name| !name.is_empty())) {
+                (None, None) => Err("it has no salary, limit or name".into()),
+                (_, name) => Ok(NewTerms { salary, limit, name }),
+            }
+        })
+    }
+
+    /// Reads the address and the bonus. An empty bonus is zero.
+    pub fn bonuses(&self, file: &[u8]) -> Result<Sheet<Cents>, SheetError> {
+        self.read(file, REGULAR, |cells| Ok(cells.amount(Bonus)))
+    }
+
+    /// Reads itemised payments if the file has a column for the net, and otherwise bonuses.
+    pub fn payments(&self, file: &[u8]) -> Result<Sheet<Pay>, SheetError> {
+        if self.columns.get(&Net).is_some_and(|it| !it.is_empty()) || self.names_a_column(file, Net) {
+            return self.read(file, ITEMISED, |cells| {
+                Ok(Pay { amounts: Amounts::Items(items(cells)?), note: note(cells) })
+            });
+        }
+        self.read(file, Form { texts: &[Note], ..REGULAR }, |cells| {
+            Ok(Pay { amounts: Amounts::Bonus(cells.amount(Bonus)), note: note(cells) })
+        })
+    }
+
+    /// Reads the address alone.
+    pub fn workers(&self, file: &[u8]) -> Result<Vec<Address>, SheetError> {
+        Ok(self.read(file, Form::default(), |_| Ok(()))?.rows.into_iter().map(|row| row.worker).collect())
+    }
+}
+
+fn terms(cells: &Cells) -> Terms {
+    Terms { salary: cells.amount(Salary), limit: cells.amounts.get(&Limit).copied() }
+}
+
+fn name(cells: &Cells) -> String {
+    let fields = if cells.text(Name).is_empty() { &[FirstName, LastName][..] } else { &[Name] };
+    fields.iter().flat_map(|&field| cells.text(field).split_whitespace()).collect::<Vec<_>>().join(" ")
+}
+
+fn note(cells: &Cells) -> String {
+    let time = match (cells.text(Hours), cells.text(Rate)) {
+        ("", _) => String::new(),
+        (hours, "") => format!("{hours} hours."),
+        (hours, rate) => format!("{hours} hours at {rate}."),
+    };
+    format!("{time} {}", cells.text(Note)).trim().into()
+}
+
+fn items(cells: &Cells) -> Result<Items, String> {
+    let social = cells.amount(Social) + cells.amount(Medicare);
+    let mut items = Items {
+        net: cells.amount(Net),
+        federal: cells.amount(Federal),
+        state: cells.amount(State),
+        social: social.within(AMOUNT_LIMBS).map_err(|error| error.to_string())?,
+        retirement: cells.amount(Retirement),
+        garnishment: cells.amount(Garnishment),
+        deductions: cells.amount(Deductions),
+        reimbursement: cells.amount(Reimbursement),
+        bonus_cents: cells
+            .notation
+            .read_signed(cells.text(Bonus))
+            .map_err(|why| format!("the bonus {why}"))?,
+    };
+    match cells.amounts.get(&Gross) {
+        Some(&gross) if gross == items.gross() => {}
+        // Most payroll systems count a reimbursement into the net.
+        Some(&gross) if gross + items.reimbursement == items.gross() && items.net >= items.reimbursement => {
+            items.net.0 -= items.reimbursement.0;
+        }
+        Some(gross) => {
+            return Err(format!(
+                "the gross is {gross}, but the net and all that is withheld make {}",
+                items.gross()
+            ));
+        }
+        None if items.reimbursement.0 != 0 && items.net >= items.reimbursement => {
+            return Err(
+                "only the gross can show whether the net includes the reimbursement, so give that too".into(),
+            );
+        }
+        None => {}
+    }
+    if i64::from(items.bonus_cents) > items.gross().0 as i64 {
+        return Err(format!("the bonus must be a part of the gross, which is only {}", items.gross()));
+    }
+    Ok(items)
+}
