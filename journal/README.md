@@ -10,7 +10,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | Bug | What happened | Promises | State |
 |---|---|---|---|
 | [`lone-log-end`](bugs/lone-log-end.md) | A lone ledger whose log has lost its end starts, and replaces final blocks. | B1, B15, L1, L11 | Fixed |
-| [`restore-replays-checkpoints`](bugs/restore-replays-checkpoints.md) | After a ledger is restored, a stranger can record a lost block's checkpoint, and every operator halts for good. | B2, O5, O10 | Partly fixed |
+| [`restore-replays-checkpoints`](bugs/restore-replays-checkpoints.md) | After a ledger is restored, a stranger can record a lost block's checkpoint, and every operator halts for good. | B2, O5, O10 | Fixed |
 | [`index-gap`](bugs/index-gap.md) | A ready node serves an index with a hole, and runs a final transaction twice. | B1, L9, L11, L12 | Fixed |
 | [`torn-journal`](bugs/torn-journal.md) | After a power cut, a node refuses to start. | L1, L12 | Fixed |
 | [`store-holes`](bugs/store-holes.md) | An operator with a damaged page loses values, says `complete`, and never copies them back. | B15, O6 | Fixed |
@@ -106,7 +106,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`osaka-gas-cap`](bugs/osaka-gas-cap.md) | By default, 60 workers cannot be hired under Ethereum's present cap on gas. | D11 | Fixed |
 | [`interrupted-sample`](bugs/interrupted-sample.md) | After a badly timed Ctrl-C, `up --sample` fails from then on. | C1 | Fixed |
 | [`up-forgets-its-shape`](bugs/up-forgets-its-shape.md) | A plain `up` after `down` fails with replicas, or adds gateways without gas. | D5 | Fixed |
-| [`absent-key-node`](bugs/absent-key-node.md) | One key node that stays away at set-up keeps the key from being made. |  | Open |
+| [`absent-key-node`](bugs/absent-key-node.md) | One key node that stays away at set-up keeps the key from being made. |  | Fixed |
 | [`asked-again`](bugs/asked-again.md) | The checker let one outcome stand for every time that a public value was asked for. |  | Fixed |
 | [`audit-forges-on-readers-thread`](bugs/audit-forges-on-readers-thread.md) | The audit's lying key nodes held up the readers who were to name them. |  | Fixed |
 | [`block-size-rounds-down`](bugs/block-size-rounds-down.md) | Strangers had three times their budget of old blocks read. |  | Fixed |
@@ -152,7 +152,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`long-timeout-fires`](bugs/long-timeout-fires.md) | A very long time-out ended a read at once. |  | Fixed |
 | [`look-up-hog`](bugs/look-up-hog.md) | One caller could take all of a gateway's look-ups of handles. |  | Fixed |
 | [`lost-raft-files`](bugs/lost-raft-files.md) | A replica did not start without one of its consensus files, and three without any replaced final blocks. |  | Fixed |
-| [`lost-seats`](bugs/lost-seats.md) | A key node's seat cannot be replaced, and after five are lost nothing can be opened. |  | Open |
+| [`lost-seats`](bugs/lost-seats.md) | A key node's seat cannot be replaced, and after five are lost nothing can be opened. |  | Fixed |
 | [`new-pay-taken-for-a-rest`](bugs/new-pay-taken-for-a-rest.md) | A clerk who asked for new pay was told "done" by a run that paid an old period. |  | Fixed |
 | [`newcomer-hides-a-rest`](bugs/newcomer-hides-a-rest.md) | A tax year ended although a worker was still owed pay for it. |  | Fixed |
 | [`no-room-ends-raw-receipts`](bugs/no-room-ends-raw-receipts.md) | After one overload of the ledger, a node never asked for raw receipts again. |  | Fixed |
@@ -328,6 +328,8 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [A network that outlives its release](upgrades.md) | 2027-01-08 | |
+| [Committees that change](changing-committees.md) | 2027-01-08 | |
 | [The contracts](contracts.md) | 2027-01-04 | Its gas and access list are superseded by [programs-and-grants](programs-and-grants.md) |
 | [Programs, kept lists, permanent grants and quotas](programs-and-grants.md) | 2027-01-04 | |
 | [Debts that outlast a pay, and runs that stop half way](debts-and-runs.md) | 2027-01-04 | |

@@ -47,7 +47,7 @@ contract GasTest is Firm {
     }
 
     function test_aBatchOfOneCostsLittleMoreThanItsPayment() public {
-        vm.assertLe(_assertPayments(1, 402_000), 400_000 + LATER_PAYMENT_GAS);
+        vm.assertLe(_assertPayments(1, 414_000), 400_000 + LATER_PAYMENT_GAS);
     }
 
     function test_aBatchTakesTheSameGasInEitherTier() public {

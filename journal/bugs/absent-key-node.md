@@ -1,6 +1,6 @@
 # absent-key-node: one key node that stays away at set-up keeps the key from being made
 
-**State:** open
+**State:** fixed
 
 **Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](../admitted-and-suspected.md).
 
@@ -9,10 +9,12 @@ Nothing is at stake yet, so the network can be deployed again without that node.
 
 **Cause.** `KeyGeneration` wants a dealing and a confirmation from every key node. Only a node itself can tell whether the shares that were dealt to it are good.
 
-**Fix.** None was tried, since it needs a new protocol: dealings that anyone can verify. Asking for fewer confirmations is no fix. Bad dealers could then give bad shares to the nodes that have not confirmed, and the key could be lost.
+**Fix.** Anyone can verify a dealing, and every seat is dealt to whether it is present or not. So nine suffice. See [changing-committees](../changing-committees.md).
+Asking for fewer confirmations alone would have been no fix. Bad dealers could then give bad shares to the nodes that have not confirmed, and the key could be lost.
 
-**Cost.** None.
+**Cost.** A dealing has 25,040 bytes, and a committee at most 32 key nodes.
 
-**Test.** `test_theKeyIsMadeWhileOneKeyNodeIsAbsent`, in `contracts/test/KeyGeneration.t.sol`, is expected to fail.
+**Test.** `test_theKeyIsMadeWhileFourKeyNodesAreAbsentAndThenNothingChanges`, in `contracts/test/Ceremonies.t.sol`, takes the place of the test that was expected to fail.
+`the_key_is_made_without_an_absent_key_node_which_later_finds_its_share`, in `nodes/keynode/tests/ceremony.rs`, has real nodes.
 
-**Attack.** There is no fix to attack. An independent review traced the test, which fails for the stated reason, with `DealingsMissing`.
+**Attack.** None yet.

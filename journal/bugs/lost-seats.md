@@ -1,6 +1,6 @@
 # lost-seats: a key node's seat cannot be replaced, and after five are lost nothing can be opened
 
-**State:** open
+**State:** fixed
 
 **Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](../admitted-and-suspected.md).
 
@@ -9,11 +9,12 @@ A stolen identity likewise stays hostile for good. A lost disk alone loses nothi
 
 **Cause.** The committee is fixed, and nothing is dealt again once the key is active.
 
-**Fix.** None was tried. After the fifth loss none is possible: code that opened a value with eight shares would break the promise that nine are needed (B7).
-Before it, the others could deal new shares of the same key to a new committee. That is a new protocol.
+**Fix.** Nine key nodes give the seat to a newcomer, and deal new shares of the same key. See [changing-committees](../changing-committees.md).
+After the fifth loss no fix is possible: code that opened a value with eight shares would break the promise that nine are needed (B7).
 
-**Cost.** None.
+**Cost.** Nine key nodes can now also change the members and the code.
 
-**Test.** `test_theOthersCanDealNewSharesWhenASeatIsLost`, in `contracts/test/KeyGeneration.t.sol`, is expected to fail. It shows only that the first step of any replacement is refused. `eight_shares_open_nothing_and_the_ninth_does` shows the rest.
+**Test.** `test_theOthersCanDealNewSharesWhenFourSeatsAreLost`, in `contracts/test/Ceremonies.t.sol`, takes the place of the test that was expected to fail.
+`members_come_and_go_while_a_client_that_never_reconnects_computes_and_reads`, in `apps/cli/tests/e2e/committees.rs`, replaces a dead key node on a running network.
 
-**Attack.** There is no fix to attack. An independent review traced the test, which fails for the stated reason, with `AlreadyActive`.
+**Attack.** None yet.

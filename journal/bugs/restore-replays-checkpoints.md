@@ -1,6 +1,6 @@
 # restore-replays-checkpoints: after a ledger was restored from a backup, one stranger's transaction ended the network
 
-**State:** partly fixed. It is closed if whoever restores the ledger writes `blocks.lost`, and does not understate the height.
+**State:** fixed, by the second fix below. The first held only if whoever restored the ledger wrote `blocks.lost`, and did not understate the height.
 
 **Found by.** An independent tester of the operator's tools, on 6c8b07e.
 
@@ -34,5 +34,10 @@ The tester also found that the lost transactions are valid again. A stranger res
 A deposit with a reference and a pay run that were resent so were not doubled when the employer repeated them. ledger.md now says to repeat every revocation, but nothing enforces that.
 
 It checked the replaced test by reading, and found it as strict: all seven damages and their assertions are unchanged, and the one new line comes after the refusal has been asserted.
+
+**Second fix.** The guess that binding to the hash needs the contract to know it was wrong. Operators sign `(batch, blockHash, root)`, and the contract files the root under both, unchecked.
+A lost block's checkpoint lands under a hash that nobody asks for, and `crates/chain/src/checkpoints.rs` drops its event before any node sees it.
+`an_old_copy_of_a_whole_folder_gets_no_transaction_at_a_height_that_was_lost` was about heights, which may now be used again. In its place `a_lost_blocks_checkpoint_for_a_height_that_has_other_work_halts_nobody`
+records false roots for 32 heights around one that has work, and wants the true root recorded and no operator halted, on empty folders too.
 
 **Commits.** 0e33078, 57f7d67, f83e681.

@@ -1,6 +1,7 @@
 // Writes src/artifacts.ts: the ABI and creation code of each of the network's own contracts, and the code that it leaves.
 
 import { existsSync, readdirSync, readFileSync, writeFileSync } from 'node:fs'
+import { keccak256 } from 'viem'
 
 const path = (relative) => new URL(relative, import.meta.url)
 const abiOf = (name) =>
@@ -15,14 +16,27 @@ const exports = readdirSync(path('../../contracts/src'))
     `export const ${name[0].toLowerCase()}${name.slice(1)}Abi = ${abiOf(name)} as const\n`,
   ])
 
-const runtimes = readdirSync(path('../../contracts/artifacts'))
-  .filter((file) => file.endsWith('.runtime'))
-  .map((file) => {
-    const code = readFileSync(path(`../../contracts/artifacts/${file}`), 'utf8')
-    const name = file.replace('.runtime', '')
-    return `  ${name}: { creation: ${name}, runtime: '0x${code}' as string },\n`
-  })
-exports.push(`export const platform = {\n${runtimes.join('')}}\n`)
+const codeOf = (file) => `0x${readFileSync(path(`../../contracts/${file}`), 'utf8')}`
+const whole = (name, file) =>
+  `  ${name}: { creation: '${codeOf(`${file}.bin`)}' as Hex, runtime: '${codeOf(`${file}.runtime`)}' as string },\n`
+const platform = [
+  ...['Releases', 'Proxy', 'Executor', 'Decryption', 'AppRegistry'].map((name) =>
+    whole(name, `artifacts/${name}`),
+  ),
+  ...['Committees', 'KeyGeneration', 'Checkpoints'].map((name) =>
+    whole(`Founding${name}`, `released/b170554/${name}`),
+  ),
+]
+exports.push(`export const platform = {\n${platform.join('')}}\n`)
+
+// Code that runs behind a proxy has no arguments and no immutables, so its hashes are enough.
+const hashes = ['Committees', 'Checkpoints'].map((name) => {
+  const [creation, runtime] = ['bin', 'runtime'].map((kind) =>
+    keccak256(codeOf(`artifacts/${name}.${kind}`)),
+  )
+  return [name.toLowerCase(), { creation, runtime }]
+})
+exports.push(`export const firstCode = ${JSON.stringify(Object.fromEntries(hashes))} as const\n`)
 
 const header = "// Written by scripts/embed-artifacts.mjs.\n\nimport type { Hex } from 'viem'\n\n"
 writeFileSync(path('../src/artifacts.ts'), header + exports.join(''))

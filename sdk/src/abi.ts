@@ -3,7 +3,7 @@
 export {
   appRegistryAbi,
   checkpointsAbi,
+  committeesAbi,
   decryptionAbi,
   executorAbi,
-  keyGenerationAbi,
 } from './artifacts.ts'

@@ -4,6 +4,7 @@ import { concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
 import { at, ELEMENT_BYTES } from './cipher/group.ts'
 import { type OpenJob, type Plaintext, shareLength } from './cipher/share.ts'
 import type { Context } from './context.ts'
+import type { Epoch } from './epochs.ts'
 import type { DecryptUpdate } from './gateway/api.ts'
 import { foldedLimbs, type Shape, shapeOf } from './handle.ts'
 import type { JobOptions } from './job-queue.ts'
@@ -39,6 +40,8 @@ export class Collector {
   /** Those that have been checked alone. */
   readonly #checked = new WeakSet<Answer>()
   #hasBatchFailed = false
+  /** Of the key nodes whose answers it holds. */
+  #epoch: Epoch
   readonly #shapes: (Shape & { foldedLimbs: number })[]
 
   constructor(
@@ -46,6 +49,7 @@ export class Collector {
     private readonly request: Request,
     private readonly options: JobOptions,
   ) {
+    this.#epoch = context.epochs.newest
     const { handles, fold } = request.signed.request
     this.#shapes = handles
       .map(shapeOf)
@@ -53,11 +57,11 @@ export class Collector {
   }
 
   count() {
-    return { have: this.#agreeing().length, need: this.context.network.keyThreshold }
+    return { have: this.#agreeing().length, need: this.#epoch.threshold }
   }
 
   hasEnough() {
-    return this.#agreeing().length >= this.context.network.keyThreshold
+    return this.#agreeing().length >= this.#epoch.threshold
   }
 
   /**
@@ -65,11 +69,15 @@ export class Collector {
    * sign, which may be their fault or the gateway's.
    */
   async add(groups: AnswerGroup[]): Promise<number[]> {
+    if (this.context.epochs.newest.number !== this.#epoch.number) this.#answers.clear()
+    this.#epoch = this.context.epochs.newest
     // One line has at most one answer from each key node, and the first that it names counts.
-    const unnamed = new Set(this.context.network.keyNodes.keys())
+    const unnamed = new Set(this.#epoch.keyNodes.keys())
     const spoiled: number[] = []
     for (const { ciphertexts, shares } of groups.slice(0, unnamed.size)) {
-      const named = shares.filter(({ key_node }) => unnamed.delete(key_node))
+      const named = shares.filter(
+        ({ key_node, epoch }) => epoch === this.#epoch.number && unnamed.delete(key_node),
+      )
       if (named.length === 0) continue
       const digests = ciphertexts.map((bytes) => sha256(bytes))
       const outcomes = await Promise.all(named.map((answer) => this.#unseal(digests, answer)))
@@ -100,13 +108,10 @@ export class Collector {
       const chosen = this.#chosen()
       const doubted = chosen.filter(isInDoubt)
       if (doubted.length > 0) {
-        this.#dropWrong(
-          doubted,
-          await engine('checkShares', await this.#job(doubted), this.options),
-        )
+        this.#dropWrong(doubted, await engine('checkShares', this.#job(doubted), this.options))
         continue
       }
-      const outcome = await engine('openShares', await this.#job(chosen), this.options)
+      const outcome = await engine('openShares', this.#job(chosen), this.options)
       if ('plaintexts' in outcome) {
         // A threshold vouches for these ciphertexts, so any others are wrong.
         for (const { keyNode, digests } of this.#answers)
@@ -120,9 +125,9 @@ export class Collector {
   }
 
   /** For answers that agree on the ciphertexts. */
-  async #job(answers: Answer[]): Promise<OpenJob> {
+  #job(answers: Answer[]): OpenJob {
     return {
-      publicKeys: await this.context.publicKeys(),
+      publicKeys: this.#epoch.publicKeys,
       requestId: hexToBytes(this.request.id),
       subjects: this.#shapes.map(({ bound, foldedLimbs }, i) => ({
         handle: hexToBytes(at(this.request.signed.request.handles, i)),
@@ -150,7 +155,7 @@ export class Collector {
   }
 
   #chosen() {
-    return this.#agreeing().slice(0, this.context.network.keyThreshold)
+    return this.#agreeing().slice(0, this.#epoch.threshold)
   }
 
   /** The most key nodes that answered about the same ciphertexts, each with its first answer. */
@@ -167,7 +172,7 @@ export class Collector {
   async #unseal(digests: Hex[], answer: SealedShare) {
     const [{ network, engine }, { id, key }] = [this.context, this.request]
     // No ledger has a height that JSON cannot carry, and the signature cannot be checked without it.
-    if (answer.block === null || answer.epoch !== 0) return 'unsigned'
+    if (answer.block === null) return 'unsigned'
     const contents = sha256(concat([...digests, sha256(answer.sealed)]))
     const hash = hashTypedData({
       domain: decryptionDomain(network),
@@ -181,7 +186,7 @@ export class Collector {
       hash: hexToBytes(hash),
       signature: hexToBytes(answer.signature),
       keyNode: answer.key_node,
-      address: hexToBytes(at(network.keyNodes, answer.key_node).address),
+      address: hexToBytes(at(this.#epoch.keyNodes, answer.key_node)),
       key,
       requestId: hexToBytes(id),
       sealed: hexToBytes(answer.sealed),

@@ -2,9 +2,10 @@
 
 import { type Client, createClient, custom, hexToBytes } from 'viem'
 import { readContract } from 'viem/actions'
-import { keyGenerationAbi } from './abi.ts'
+import { committeesAbi } from './abi.ts'
 import { type NewestTag, readLasting } from './blocks.ts'
 import { type Engine, inlineEngine } from './engine.ts'
+import { Epochs } from './epochs.ts'
 import { KeyNotActiveError } from './errors.ts'
 import { GatewayRanking } from './gateway/ranking.ts'
 import { type ReadLimiter, readLimiterFor } from './gateway/read-limiter.ts'
@@ -45,6 +46,8 @@ export type Context = {
   liars: Set<number>
   /** Resolves once the ledger is known to hold the network's genuine contracts. */
   verified: (signal?: AbortSignal) => Promise<void>
+  epochs: Epochs
+  /** As of the first look. Only the network key, which comes first, is the same in every epoch. */
   publicKeys: (signal?: AbortSignal) => Promise<Uint8Array>
 }
 
@@ -54,10 +57,22 @@ export function createContext(client: Client, config: VeilConfig): Context {
   const urls = network.gateways.map(({ url }) => url)
   const [gateways, reads] = [new GatewayRanking(urls, config.firstGateway), readLimiterFor(urls)]
   const verified = untilSuccess(() => verifyNetwork(ledger, network))
-  // A key that a reorganization could replace must never be encrypted to.
-  const publicKeys = untilSuccess(() => readPublicKeys(ledger, network, 'finalized'))
+  const epochs = new Epochs(ledger, network)
+  const publicKeys = untilSuccess(async () => (await epochs.look()).publicKeys)
   const liars = new Set<number>()
-  return { client, ledger, network, engine, onFault, gateways, reads, liars, verified, publicKeys }
+  return {
+    client,
+    ledger,
+    network,
+    engine,
+    onFault,
+    gateways,
+    reads,
+    liars,
+    verified,
+    publicKeys,
+    epochs,
+  }
 }
 
 /** By default viem lets any contract that it reads send it to a web server of that contract's choice. */
@@ -94,7 +109,7 @@ export async function readPublicKeys(
   network: Network,
   blockTag: NewestTag,
 ): Promise<Uint8Array> {
-  const contract = { address: network.contracts.keyGeneration, abi: keyGenerationAbi }
+  const contract = { address: network.contracts.committees, abi: committeesAbi }
   const keys = await readLasting(
     ledger,
     blockTag,

@@ -251,3 +251,13 @@ export class WaitTimeoutError extends VeilError {
     )
   }
 }
+
+export class FoundersLeftError extends VeilError {
+  override name = 'FoundersLeftError'
+  constructor(readonly app: Hex) {
+    super(
+      `${app} is of the first release, and takes a public value only from founding key nodes. Too few of them remain.`,
+      'Its data still opens. Deploy it again for anything that needs a public value.',
+    )
+  }
+}

@@ -14,17 +14,27 @@ import { checkAddresses } from './platform.ts'
 
 export type Member = { address: Address; url: string }
 
-/** Each contract, and its key in the file. */
-const CONTRACT_KEYS = {
+/** Each contract that both releases have, and its key in the file. */
+const SHARED_KEYS = {
   factory: 'factory',
   committees: 'committees',
-  keyGeneration: 'key_generation',
   checkpoints: 'checkpoints',
-  executor: 'executor',
   decryption: 'decryption',
   appRegistry: 'app_registry',
 }
 
+const CONTRACT_KEYS = { ...SHARED_KEYS, releases: 'releases', executor: 'executor' }
+const FOUNDING_KEYS = { ...SHARED_KEYS, keyGeneration: 'key_generation' }
+
+/** The contracts with which a network of the first release began. Its executor is still the same. */
+export type Founding = Record<keyof typeof FOUNDING_KEYS, Address> & {
+  /** The block of the upgrade. */
+  since: bigint
+  /** The hash of the block before that, to which inputs are bound. */
+  seed: Hex
+}
+
+/** Its members are those that it began with. Clients learn of later ones from the ledger. */
 export type Network = {
   chainId: number
   /** The ledger's JSON-RPC endpoint. */
@@ -38,6 +48,9 @@ export type Network = {
   /** Where it can be asked for a quota, if it grants on request. */
   registrarUrl?: string
   contracts: Record<keyof typeof CONTRACT_KEYS, Address>
+  /** From the approval of new members or code until the change. */
+  changeDelayS: number
+  founding?: Founding
   operators: Member[]
   keyNodes: (Member & { sealingKey: Hex })[]
   gateways: Member[]
@@ -79,9 +92,24 @@ function threshold(json: unknown, name: string, size: number): number {
   return needed
 }
 
+const addresses = <Name extends string>(json: unknown, keys: Record<Name, string>) =>
+  Object.fromEntries(
+    Object.entries<string>(keys).map(([name, key]) => [name, address(json, key)]),
+  ) as Record<Name, Address>
+
+const founding = (json: unknown): Founding => ({
+  ...addresses(json, FOUNDING_KEYS),
+  since: BigInt(field(json, 'since', isCount)),
+  seed: field(json, 'seed', isKey),
+})
+
 /** Checks the network file, given as parsed JSON or TOML. */
 export function parseNetwork(json: unknown): Network {
   const contracts = field(json, 'contracts', isTable)
+  if ('key_generation' in Object(contracts))
+    throw new InvalidNetworkError(
+      'it is of the first release; get the one that `veilpay network upgrade` wrote',
+    )
   const operators = field(json, 'operators', isList).map(member)
   const keyNodes = field(json, 'key_nodes', isList).map(keyNode)
   const network = {
@@ -92,9 +120,9 @@ export function parseNetwork(json: unknown): Network {
     keyThreshold: threshold(json, 'key_threshold', keyNodes.length),
     ...('registrar' in Object(json) && { registrar: address(json, 'registrar') }),
     ...('registrar_url' in Object(json) && { registrarUrl: url(json, 'registrar_url') }),
-    contracts: Object.fromEntries(
-      Object.entries(CONTRACT_KEYS).map(([name, key]) => [name, address(contracts, key)]),
-    ) as Network['contracts'],
+    contracts: addresses(contracts, CONTRACT_KEYS),
+    changeDelayS: field(contracts, 'change_delay_s', isCount),
+    ...('founding' in contracts && { founding: founding(contracts.founding) }),
     operators,
     keyNodes,
     gateways: field(json, 'gateways', isList).map(member),

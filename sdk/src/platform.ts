@@ -15,86 +15,174 @@ import {
   isAddressEqual,
   keccak256,
   parseAbiParameters,
+  stringToHex,
   toHex,
   zeroAddress,
   zeroHash,
 } from 'viem'
-import { call } from 'viem/actions'
-import { NetworkProbe, platform } from './artifacts.ts'
-import { readLasting } from './blocks.ts'
+import { call, readContract } from 'viem/actions'
+import { checkpointsAbi, firstCode, NetworkProbe, platform } from './artifacts.ts'
+import { readLasting, readNewest } from './blocks.ts'
 import { UnverifiedNetworkError } from './errors.ts'
-import type { Network } from './network.ts'
+import type { Founding, Member, Network } from './network.ts'
 
 type Artifact = keyof typeof platform
-type Immutables = Record<string, Address | number>
-type Creation = { name: string; address: Address; artifact: Artifact; immutables: Immutables }
+type Immutables = Record<string, Hex | number>
+type Creation = { name: string; address: Address; codeHash: () => Hex }
 
-/** Throws unless each contract is where the genuine one must be. It takes no ledger. */
+const encode = (types: string, ...values: unknown[]) =>
+  encodeAbiParameters(parseAbiParameters(types), values)
+const addressesOf = (members: Member[]) => members.map(({ address }) => address)
+const codeName = (name: string) => stringToHex(name, { size: 32 })
+
+/** Gives the function that notes what the factory at `from` creates, and where. */
+const factory =
+  (from: Address, creations: Creation[]) =>
+  (name: string, artifact: Artifact, immutables: Immutables, args: Hex) => {
+    const bytecode = concat([platform[artifact].creation, args])
+    const address = getCreate2Address({ from, salt: zeroHash, bytecode })
+    creations.push({ name, address, codeHash: () => codeHashOf(artifact, immutables) })
+    return address
+  }
+
+function expect(name: string, named: Address, derived: Address) {
+  if (!isAddressEqual(named, derived))
+    throw new UnverifiedNetworkError(
+      `its \`${name}\` contract does not follow from this release's code and the file's committees`,
+    )
+}
+
+/**
+ * Throws unless each contract is where the genuine one must be. It takes no ledger.
+ * crates/protocol/src/platform.rs has the same list.
+ */
 export function checkAddresses(network: Network): Creation[] {
-  const { contracts, operators, keyNodes } = network
-  const creations: Creation[] = []
-  const expect = (
-    name: keyof typeof contracts,
-    artifact: Artifact,
-    immutables: Immutables,
-    types: string,
-    ...values: unknown[]
-  ) => {
-    const args = encodeAbiParameters(parseAbiParameters(types), values)
-    const initCode = concat([platform[artifact].creation, args])
+  const { contracts, founding, keyNodes } = network
+  const creations = founding ? checkFounding(network, founding) : []
+  const create = factory(contracts.factory, creations)
+
+  const codes = Object.entries(firstCode).map(([name, { creation, runtime }]) => {
     const address = getCreate2Address({
       from: contracts.factory,
       salt: zeroHash,
-      bytecode: initCode,
+      bytecodeHash: creation,
     })
-    if (!isAddressEqual(address, contracts[name]))
-      throw new UnverifiedNetworkError(
-        `its \`${name}\` contract does not follow from this release's code and the file's committees`,
-      )
-    creations.push({ name, address, artifact, immutables })
+    creations.push({ name: `${name}' code`, address, codeHash: () => runtime })
+    return address
+  })
+  const founders = encode('(address[], uint8, address[], bytes32[], uint8, uint32, address)', [
+    addressesOf(network.operators),
+    network.operatorQuorum,
+    addressesOf(keyNodes),
+    keyNodes.map(({ sealingKey }) => sealingKey),
+    network.keyThreshold,
+    network.changeDelayS,
+    founding?.keyGeneration ?? zeroAddress,
+  ])
+  const table = encode(
+    'bytes32[], address[], bytes',
+    Object.keys(firstCode).map(codeName),
+    codes,
+    founders,
+  )
+  const releases = create('releases', 'Releases', { committees: contracts.committees }, table)
+  const proxies = [
+    ['committees', founders],
+    ['checkpoints', encode('address', founding?.checkpoints ?? zeroAddress)],
+  ] as const
+  for (const [name, wiring] of proxies) {
+    const args = encode(
+      'address, address, bytes32, bytes',
+      zeroAddress,
+      releases,
+      codeName(name),
+      wiring,
+    )
+    expect(
+      name,
+      contracts[name],
+      create(name, 'Proxy', { _releases: releases, _name: codeName(name) }, args),
+    )
   }
+  expect('releases', contracts.releases, releases)
+  if (!founding) checkExecutor(network, contracts, creations)
+  checkAppContracts(network, contracts, creations)
+  return creations
+}
 
-  const { operatorQuorum, keyThreshold } = network
-  // crates/protocol/src/platform.rs has the same list.
-  expect(
-    'committees',
-    'Committees',
-    { operatorQuorum, keyThreshold, keyNodeCount: keyNodes.length },
+function checkFounding(network: Network, founding: Founding): Creation[] {
+  const [{ operatorQuorum, keyThreshold, keyNodes }, { committees }] = [network, founding]
+  const creations: Creation[] = []
+  const create = factory(founding.factory, creations)
+  const members = encode(
     'address[], uint8, address[], bytes32[], uint8',
-    operators.map(({ address }) => address),
+    addressesOf(network.operators),
     operatorQuorum,
-    keyNodes.map(({ address }) => address),
+    addressesOf(keyNodes),
     keyNodes.map(({ sealingKey }) => sealingKey),
     keyThreshold,
   )
-  const { committees, checkpoints, executor, decryption } = contracts
-  expect(
-    'keyGeneration',
-    'KeyGeneration',
-    { committees, _size: keyNodes.length },
-    'address',
-    committees,
-  )
-  expect('checkpoints', 'Checkpoints', { committees }, 'address', committees)
-  const registrar = network.registrar ?? zeroAddress
-  expect(
+  for (const [name, artifact, immutables, args] of [
+    [
+      'committees',
+      'FoundingCommittees',
+      { operatorQuorum, keyThreshold, keyNodeCount: keyNodes.length },
+      members,
+    ],
+    [
+      'keyGeneration',
+      'FoundingKeyGeneration',
+      { committees, _size: keyNodes.length },
+      encode('address', committees),
+    ],
+    ['checkpoints', 'FoundingCheckpoints', { committees }, encode('address', committees)],
+  ] as const)
+    expect(
+      `founding.${name}`,
+      founding[name],
+      create(`founding.${name}`, artifact, immutables, args),
+    )
+  checkExecutor(network, founding, creations)
+  checkAppContracts(network, founding, creations)
+  return creations
+}
+
+function checkExecutor(
+  network: Network,
+  beside: Founding | Network['contracts'],
+  creations: Creation[],
+) {
+  const [registrar, { checkpoints }] = [network.registrar ?? zeroAddress, beside]
+  const args = encode('address, address', registrar, checkpoints)
+  const executor = factory(beside.factory, creations)(
     'executor',
     'Executor',
     { registrar, checkpoints },
-    'address, address',
-    registrar,
-    checkpoints,
+    args,
   )
+  expect('executor', network.contracts.executor, executor)
+}
+
+function checkAppContracts(
+  network: Network,
+  named: Founding | Network['contracts'],
+  creations: Creation[],
+) {
+  const [{ executor }, { committees, decryption }] = [network.contracts, named]
+  const [create, args] = [
+    factory(named.factory, creations),
+    encode('address, address', executor, committees),
+  ]
   expect(
     'decryption',
-    'Decryption',
-    { executor, committees },
-    'address, address',
-    executor,
-    committees,
+    decryption,
+    create('decryption', 'Decryption', { executor, committees }, args),
   )
-  expect('appRegistry', 'AppRegistry', { decryption }, 'address', decryption)
-  return creations
+  expect(
+    'appRegistry',
+    named.appRegistry,
+    create('appRegistry', 'AppRegistry', { decryption }, encode('address', decryption)),
+  )
 }
 
 /**
@@ -125,14 +213,30 @@ export async function verifyNetwork(ledger: Client, network: Network): Promise<v
     if (found === zeroHash)
       throw new UnverifiedNetworkError(`the ledger has no \`${name}\` contract`)
     // The address leaves one way for other code to be there: a ledger that set it outright.
-    if (found !== codeHashOf(creation))
+    if (found !== creation.codeHash())
       throw new UnverifiedNetworkError(`its \`${name}\` contract does not have this release's code`)
   }
   if (network.deployedAt > deployedAt)
     throw new UnverifiedNetworkError(`its \`deployed_at\` hides what followed block ${deployedAt}`)
+  if (network.founding) await verifyUpgrade(ledger, network, network.founding)
 }
 
-function codeHashOf({ artifact, immutables }: Creation): Hex {
+/** These two depend on the fork, so they are read from a final block. */
+async function verifyUpgrade(ledger: Client, { contracts }: Network, named: Founding) {
+  const checkpoints = { address: contracts.checkpoints, abi: checkpointsAbi }
+  const [since, seed] = await readNewest(ledger, 'finalized', (at) =>
+    Promise.all([
+      readContract(ledger, { ...checkpoints, functionName: 'since', ...at }),
+      readContract(ledger, { ...checkpoints, functionName: 'seed', ...at }),
+    ]),
+  )
+  if (since !== named.since || seed !== named.seed.toLowerCase())
+    throw new UnverifiedNetworkError(
+      'its `since` and `seed` are not those of the upgrade on the ledger',
+    )
+}
+
+function codeHashOf(artifact: Artifact, immutables: Immutables): Hex {
   let code = platform[artifact].runtime
   for (const [name, value] of Object.entries(immutables))
     code = code.replaceAll(`{${name}}`, toHex(BigInt(value), { size: 32 }).slice(2))

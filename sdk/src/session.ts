@@ -64,11 +64,12 @@ export class DecryptSession {
     if (await this.#absorbing) return undefined
 
     const { signed } = this.request
-    const { keyNodes, keyThreshold } = this.context.network
+    const { epochs } = this.context
+    const { keyNodes, threshold } = epochs.newest
     const spoiled = new Set<number>()
     const onSpoiled = (keyNode: number) => {
       // That is more unsigned garbage than all the key nodes that can be bad could account for.
-      const isOneTooMany = spoiled.size === keyNodes.length - keyThreshold && !spoiled.has(keyNode)
+      const isOneTooMany = spoiled.size === keyNodes.length - threshold && !spoiled.has(keyNode)
       if (isOneTooMany) blame('it passes on answers that no key node signed')
       spoiled.add(keyNode)
     }
@@ -78,6 +79,11 @@ export class DecryptSession {
     try {
       for await (const { stage, answers } of gateway.decrypt({ ...signed, hedge })) {
         clearInterval(silence)
+        // A gateway that makes an epoch up holds up only its own call.
+        const epoch = answers
+          .flatMap(({ shares }) => shares)
+          .reduce((most, { epoch }) => Math.max(most, epoch), 0)
+        await epochs.reach(epoch, gateway.signal)
         const absorbed = this.#absorbing.then(() => this.#absorb(answers, onSpoiled))
         this.#absorbing = absorbed
         const opened = await absorbed

@@ -31,12 +31,10 @@ function reader() {
     network: {
       chainId: 1,
       contracts: { decryption: ADDRESS },
-      keyNodes: Array(13).fill({ address: ADDRESS }),
-      keyThreshold: 9,
     },
     liars: new Set(),
     onFault: ({ index }: Fault) => named.push(index),
-    publicKeys: async () => new Uint8Array(),
+    epochs: { newest: { number: 0, keyNodes: Array(13).fill(ADDRESS), threshold: 9 } },
     engine: async (name: keyof typeof jobs, job: OpenJob) => jobs[name](job),
   }
   const request = {

@@ -62,13 +62,19 @@ function read(urls: string[], parts: object) {
     network: {
       chainId: 1,
       contracts: { decryption: zeroAddress },
-      keyNodes: Array(13).fill({ address: zeroAddress }),
-      keyThreshold: 9,
     },
     gateways: new GatewayRanking(urls),
     reads: new ReadLimiter(2),
     liars: new Set(),
-    publicKeys: async () => OPEN_JOB.publicKeys,
+    epochs: {
+      newest: {
+        number: 0,
+        keyNodes: Array(13).fill(zeroAddress),
+        threshold: 9,
+        publicKeys: OPEN_JOB.publicKeys,
+      },
+      reach: async () => {},
+    },
     ...parts,
   } as unknown as Context
   const request = {

@@ -1,5 +1,6 @@
 //! The `veilpay` command.
 
+mod committee;
 mod demo;
 mod exit;
 mod local;
@@ -10,7 +11,9 @@ mod parties;
 mod payroll;
 mod quota;
 mod sample;
+mod seat;
 mod status;
+mod upgrade;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -80,6 +83,12 @@ enum Task {
     Pages(pages::Args),
     /// Top up the gas money of accounts, or of every node of a network
     Fund(parties::FundArgs),
+    /// See who sits in the committees; as a key node, approve new members, fresh shares or new code
+    #[command(subcommand)]
+    Committee(committee::Command),
+    /// Look after a network as a whole
+    #[command(subcommand)]
+    Network(upgrade::Command),
 }
 
 impl Task {
@@ -97,6 +106,8 @@ impl Task {
             Self::Deploy(args) => parties::deploy(args, output).await,
             Self::Pages(args) => pages::run(args, output).await,
             Self::Fund(args) => parties::fund(args, output).await,
+            Self::Committee(command) => committee::run(command, output).await,
+            Self::Network(command) => upgrade::run(command, output).await,
         }
     }
 }

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use rustix::io::Errno;
+use veilpay_localnet::Role;
 use veilpay_node::{
     Alarm, CancellationToken, Context,
     process::{cancel_on_signal, keep_stop_signals_pending},
 };
 
-use crate::exit::Exit;
+use crate::{exit::Exit, seat};
 
 /// Many nodes may share a machine, and each role has threads of its own for heavy work.
 const IO_THREADS: usize = 4;
@@ -42,10 +43,11 @@ impl Command {
     pub fn run(self) -> Result<()> {
         veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn,openraft=off");
         let ended = match self {
-            Self::Operator(args) => run_operator(args),
-            Self::Keynode(args) => run_role(args, "keynode", veilpay_keynode::run),
-            Self::Gateway(args) => run_role(args, "gateway", veilpay_gateway::run),
-            Self::Registrar(args) => run_role(args, "registrar", veilpay_registrar::run),
+            Self::Operator(args) => run_member(args, Role::Operator, "operator", veilpay_operator::run),
+            Self::Keynode(args) => run_member(args, Role::Key, "keynode", veilpay_keynode::run),
+            Self::Gateway(args) => run_member(args, Role::Gateway, "gateway", veilpay_gateway::run),
+            // Like a gateway, it has no seat.
+            Self::Registrar(args) => run_member(args, Role::Gateway, "registrar", veilpay_registrar::run),
             Self::Worker(args) => {
                 let shutdown = CancellationToken::new();
                 run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))
@@ -74,19 +76,24 @@ fn is_of_the_machine(error: &anyhow::Error) -> bool {
     errno.is_some_and(|errno| !of_a_wrong_setting.contains(&errno)) && !error.is::<Alarm>()
 }
 
-/// An operator may restart itself, so no signal to stop may reach the handler that other roles go by.
-fn run_operator(args: RoleArgs) -> Result<()> {
+/// These may restart themselves, so no signal to stop may reach the handler that other roles go by.
+fn run_member(
+    args: RoleArgs,
+    role: Role,
+    table: &'static str,
+    run: impl AsyncFnOnce(Context) -> Result<()>,
+) -> Result<()> {
     let stop = keep_stop_signals_pending()?;
     if stop.is_cancelled() {
         return Ok(());
     }
-    run_role(args, "operator", async |context: Context| {
+    run_role(args, table, async |context: Context| {
         let shutdown = context.shutdown.clone();
         tokio::spawn(async move {
             stop.cancelled().await;
             shutdown.cancel();
         });
-        veilpay_operator::run(context).await
+        seat::follow(context, role, run).await
     })
 }
 

@@ -6,10 +6,10 @@ use alloy_primitives::{U256, utils::parse_ether};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde::Serialize;
-use veilpay_chain::{Rpc, SendError, Sender, Watcher};
+use veilpay_chain::{Rpc, SendError, Sender, Tag, Watcher};
 use veilpay_localnet::deployment::{self, CommitteeFile, Deployment};
 use veilpay_node::{identity_file, network_file};
-use veilpay_protocol::{Address, B256, Contracts, Identity};
+use veilpay_protocol::{Address, B256, Contracts, Identity, KeyNodeInfo};
 
 use crate::{exit::Exit, output::Output};
 
@@ -42,7 +42,10 @@ pub fn keygen(args: KeygenArgs, output: Output) -> Result<()> {
     if args.address {
         return output.result(&identity.address());
     }
-    output.result(&PublicHalf { address: identity.address(), sealing_key: identity.sealing_key() })
+    output.result(&PublicHalf {
+        address: identity.address(),
+        sealing_key: deployment::first_dealing_key(&identity),
+    })
 }
 
 #[derive(Args)]
@@ -84,6 +87,14 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
         let blank = committee.clone().on(&args.ledger, Deployment::default());
         blank.validate().with_context(|| format!("cannot use {name}"))?;
         veilpay_node::cleartext::check_committees(&blank).with_context(|| format!("cannot use {name}"))?;
+        let is_dealing_key = |node: &&KeyNodeInfo| veilpay_cipher::DealingKey::is_usable(&node.sealing_key.0);
+        if let Some(KeyNodeInfo { address, .. }) =
+            committee.key_nodes.iter().find(|node| !is_dealing_key(node))
+        {
+            anyhow::bail!(
+                "the `sealing_key` of {address} is not one that this release's `veilpay keygen` prints"
+            );
+        }
         anyhow::ensure!(!args.out.exists(), "{} exists, and may describe a live network", args.out.display());
         Ok((committee, identity_file::read(&args.key)?))
     };
@@ -143,13 +154,15 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
     let funder = identity_file::read(&args.key).map_err(|error| Exit::BadInput.because(error))?;
     let mut accounts = args.accounts;
     let are_nodes = accounts.is_empty();
+    let funder = connect(&network.ledger, funder).await?;
     if are_nodes {
+        let (network, _) =
+            funder.rpc().sitting(&network, Tag::Head).await.map_err(|error| Exit::Down.because(error))?;
         accounts.extend(network.operators.iter().map(|node| node.address));
         accounts.extend(network.key_nodes.iter().map(|node| node.address));
         accounts.extend(network.gateways.iter().map(|node| node.address));
         accounts.extend(network.registrar);
     }
-    let funder = connect(&network.ledger, funder).await?;
     let advice = "Run the same command again; nobody is funded twice";
     send_within(args.timeout, advice, deployment::top_up(&funder, &accounts, args.ether)).await?;
     output.result(&Funded { accounts, are_nodes })
@@ -157,7 +170,11 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
 
 /// Runs work that sends several transactions. Only the ledger's own verdict on one of them ends it with another code
 /// than that for an unknown outcome, since a read may fail between any two.
-async fn send_within<T>(timeout_s: u64, advice: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn send_within<T>(
+    timeout_s: u64,
+    advice: &str,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
     let outcome = tokio::time::timeout(Duration::from_secs(timeout_s), work).await;
     outcome.unwrap_or_else(|_| Err(anyhow!("it was not final after {timeout_s} s"))).map_err(|error| {
         match error.downcast_ref() {

@@ -43,6 +43,8 @@ struct Status {
     operators: Group,
     key_nodes: Group,
     gateways: Group,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    change: Option<crate::committee::Underway>,
 }
 
 #[derive(Serialize)]
@@ -101,6 +103,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let network = args.network.read()?;
     let ask_in_turn = async {
         let ledger = heights(&network.ledger, Duration::from_secs(args.wait)).await;
+        let sitting = if ledger.is_some() { self::ledger::committees(&network).await.ok() } else { None };
+        let (network, change) = sitting.unwrap_or_else(|| (network.clone(), None));
         let moving = ledger.as_ref().filter(|ledger| ledger.sealing);
         let (head, finalized) = moving.map_or((0, 0), |ledger| (ledger.head, ledger.finalized));
         let expected = Expected { head, finalized, streams: 0, key_nodes: &[] };
@@ -129,10 +133,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
                 .into_iter()
                 .for_each(|group| group.discount_above(head));
         }
-        (ledger, operators, key_nodes, gateways)
+        (ledger, operators, key_nodes, gateways, change)
     };
     let replicas = join_all(network.ledger.split(',').map(|url| Node::ask_replica(url.trim())));
-    let ((ledger, operators, key_nodes, gateways), replicas, verified) =
+    let ((ledger, operators, key_nodes, gateways, change), replicas, verified) =
         tokio::join!(ask_in_turn, replicas, verify(&network));
 
     let groups = [&operators, &key_nodes, &gateways];
@@ -155,6 +159,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         operators,
         key_nodes,
         gateways,
+        change,
     })?;
     if has_ledger {
         verified?;
@@ -273,7 +278,8 @@ impl fmt::Display for Status {
             }
             false => writeln!(f, "contracts  not verified")?,
         }
-        write!(f, "operators  {}key nodes  {}gateways   {}", self.operators, self.key_nodes, self.gateways)
+        write!(f, "operators  {}key nodes  {}gateways   {}", self.operators, self.key_nodes, self.gateways)?;
+        self.change.iter().try_for_each(|change| change.fmt(f))
     }
 }
 

@@ -56,7 +56,7 @@ impl Firm {
     /// What is public about the firm in the final state, with its latest run in the newest block if that differs.
     pub async fn summary(&self) -> Result<Summary, Error> {
         let at = Tag::Finalized;
-        let (registry, app) = (self.client.network().contracts.app_registry, self.address());
+        let (registry, app) = (self.app.registry(), self.address());
         if self.rpc().call(registry, &AppRegistry::originOfCall { app }, at).await?.codeHash.is_zero() {
             return Err(ClientError::NotFinal.into());
         }

@@ -35,6 +35,14 @@ impl Founding<'_> {
         timeout: Duration,
     ) -> Result<(Employer, When), Error> {
         let salt = if self.reference.is_empty() { B256::ZERO } else { keccak256(self.reference) };
+        if let Some(founding) = client.network().contracts.for_founding_apps() {
+            let (address, _) =
+                contract::deploy(&founding, identity.address(), self.rates.clone(), self.year, salt);
+            match Firm::open(client, watcher, address).await {
+                Err(Error::NoPayroll(_)) => {}
+                found => return Ok((Employer::new(found?, identity)?, When::Before)),
+            }
+        }
         let (address, tx) =
             contract::deploy(&client.network().contracts, identity.address(), self.rates, self.year, salt);
         let when = match Firm::open(client, watcher, address).await {

@@ -134,6 +134,7 @@ impl Worker {
             .firm
             .client
             .decrypt_public(&[check])
+            .for_app(self.firm.address())
             .timeout(timeout)
             .await
             .map_err(|error| unknown(error.into()))?;

@@ -5,9 +5,9 @@ import type { Network } from '@veilpay/sdk'
 import {
   appRegistryAbi,
   checkpointsAbi,
+  committeesAbi,
   decryptionAbi,
   executorAbi,
-  keyGenerationAbi,
 } from '@veilpay/sdk'
 import { type Abi, type AbiParameter, encodeAbiParameters, type Hex } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
@@ -29,7 +29,7 @@ import { bonusesIn, hiresIn } from './support/rules.ts'
 test.each<[string, Abi]>([
   ['Payroll', payrollAbi],
   ['Decryption', decryptionAbi],
-  ['KeyGeneration', keyGenerationAbi],
+  ['Committees', committeesAbi],
   ['Checkpoints', checkpointsAbi],
   ['Executor', executorAbi],
   ['AppRegistry', appRegistryAbi],

@@ -3,12 +3,13 @@ pragma solidity ^0.8.28;
 
 import {AppRegistry} from "../../src/AppRegistry.sol";
 import {Checkpoints} from "../../src/Checkpoints.sol";
-import {Committees} from "../../src/Committees.sol";
+import {Committees, IFoundingKey} from "../../src/Committees.sol";
 import {Decryption} from "../../src/Decryption.sol";
 import {Executor} from "../../src/Executor.sol";
 import {eint} from "../../src/Veil.sol";
 import {ReadAccess} from "../../src/executor/ReadAccess.sol";
 import {Op} from "../../src/lib/Handles.sol";
+import {Deployer} from "./Deployer.sol";
 import {Vm, vm} from "./Test.sol";
 import {Ran, Step, Trace} from "./Trace.sol";
 
@@ -16,6 +17,7 @@ import {Ran, Step, Trace} from "./Trace.sol";
 /// operators: an input is its value in the clear, and `_evaluate` replays the executor's events.
 abstract contract Network {
     address internal constant REGISTRAR = address(0x4e6);
+    uint32 internal constant DELAY = 2 days;
 
     Committees internal committees;
     Checkpoints internal checkpoints;
@@ -38,13 +40,22 @@ abstract contract Network {
     constructor() {
         operatorKeys = _sortedKeys(100, 20);
         keyNodeKeys = _sortedKeys(200, 13);
-        committees = new Committees(
-            _addresses(operatorKeys), 14, _addresses(keyNodeKeys), _sealingKeys(13), 9
-        );
-        checkpoints = new Checkpoints(committees);
+        (committees, checkpoints) = new Deployer().deploy(_founders(), address(0));
         executor = new Executor(_registrar(), checkpoints);
         decryption = new Decryption(executor, committees);
         appRegistry = new AppRegistry(address(decryption));
+    }
+
+    function _founders() internal view returns (Committees.Founders memory) {
+        return Committees.Founders(
+            _addresses(operatorKeys),
+            14,
+            _addresses(keyNodeKeys),
+            _dealingKeys(13),
+            9,
+            DELAY,
+            IFoundingKey(address(0))
+        );
     }
 
     function _registrar() internal pure virtual returns (address) {
@@ -58,14 +69,28 @@ abstract contract Network {
 
     /// @dev Records the checkpoint of a block's best-effort work.
     function _record(uint256 blockNumber) internal {
-        (uint64 batch, bytes32 root) = (uint64(2 * blockNumber + 1), "root");
-        bytes32 message =
-            keccak256(abi.encode(keccak256("Checkpoint(uint64 batch,bytes32 root)"), batch, root));
-        Checkpoints.SignedCheckpoint[] memory signed = new Checkpoints.SignedCheckpoint[](1);
-        signed[0] = Checkpoints.SignedCheckpoint(
-            batch, root, _signAll(operatorKeys, 14, _digest(address(checkpoints), message))
+        uint64 batch = uint64(2 * blockNumber + 1);
+        _record(
+            batch, "block", "root", _signAll(operatorKeys, 14, _endorsed(batch, "block", "root"))
         );
+    }
+
+    function _record(uint64 batch, bytes32 blockHash, bytes32 root, bytes memory signatures)
+        internal
+    {
+        Checkpoints.SignedCheckpoint[] memory signed = new Checkpoints.SignedCheckpoint[](1);
+        signed[0] = Checkpoints.SignedCheckpoint(batch, blockHash, root, signatures);
         checkpoints.record(signed);
+    }
+
+    function _endorsed(uint64 batch, bytes32 blockHash, bytes32 root)
+        internal
+        view
+        returns (bytes32)
+    {
+        bytes32 typeHash = keccak256("Checkpoint(uint64 batch,bytes32 blockHash,bytes32 root)");
+        return
+            _digest(address(checkpoints), keccak256(abi.encode(typeHash, batch, blockHash, root)));
     }
 
     /// @dev Runs code that needs no operand and no input.
@@ -224,7 +249,7 @@ abstract contract Network {
         }
     }
 
-    function _sealingKeys(uint256 count) internal pure returns (bytes32[] memory keys) {
+    function _dealingKeys(uint256 count) internal pure returns (bytes32[] memory keys) {
         keys = new bytes32[](count);
         for (uint256 i; i < count; ++i) {
             keys[i] = bytes32(i + 1);

@@ -8,12 +8,14 @@
 //! - [`verify_network`] checks that the ledger holds the contracts that a network file promises.
 
 mod access;
+mod checkpoints;
 mod finality;
 mod fitness;
 mod follow;
 mod receipts;
 mod rpc;
 mod send;
+mod sitting;
 mod verify;
 
 pub use finality::{Backends, FinalHashes, Link, MAX_FORK_BLOCKS};

@@ -5,7 +5,8 @@ use std::time::Duration;
 use alloy_primitives::{B256, Bytes, hex};
 use alloy_sol_types::SolValue;
 use serde_json::json;
-use veilpay_protocol::{Network, NetworkError, Platform};
+use veilpay_protocol::abi::Checkpoints::{seedCall, sinceCall};
+use veilpay_protocol::{Founding, Network, NetworkError, Platform};
 
 use crate::{Rpc, RpcError, Tag};
 
@@ -26,6 +27,8 @@ pub enum VerifyError {
     WrongCode(&'static str),
     #[error("`deployed_at` is {named}, which would hide the operations since block {actual}")]
     LateStart { named: u64, actual: u64 },
+    #[error("the file's `since` and `seed` are not those of the upgrade on the ledger")]
+    WrongUpgrade,
     #[error(transparent)]
     Ledger(#[from] RpcError),
 }
@@ -64,20 +67,36 @@ pub async fn verify_network(rpc: &Rpc, network: &Network) -> Result<(), VerifyEr
     if network.deployed_at > actual {
         return Err(VerifyError::LateStart { named: network.deployed_at, actual });
     }
-    Ok(())
+    match network.contracts.founding {
+        Some(founding) => verify_upgrade(rpc, network, founding).await,
+        None => Ok(()),
+    }
 }
 
-/// [`verify_network`] for a node, which outwaits a ledger that is down or behind.
+/// These two depend on the fork, so they are read from a final block.
+async fn verify_upgrade(rpc: &Rpc, network: &Network, named: Founding) -> Result<(), VerifyError> {
+    let (contract, tag) = (network.contracts.checkpoints, rpc.header(Tag::Finalized).await?.tag());
+    let found = tokio::try_join!(rpc.call(contract, &sinceCall, tag), rpc.call(contract, &seedCall, tag))?;
+    if found == (named.since, named.seed) { Ok(()) } else { Err(VerifyError::WrongUpgrade) }
+}
+
+/// [`verify_network`] for a node, which outwaits a ledger that is down or behind. It never returns for a view that
+/// is outdated, since a node must not begin work with members who have left. That node is started again.
 pub async fn wait_until_verified(rpc: &Rpc, network: &Network) -> Result<(), VerifyError> {
     let mut retries = 0;
     loop {
-        match verify_network(rpc, network).await {
+        let is_outdated = async {
+            verify_network(rpc, network).await?;
+            Ok::<_, VerifyError>(rpc.is_outdated(network).await?)
+        };
+        match is_outdated.await {
+            Ok(true) => {}
             Err(error) if !error.is_mismatch() => {
                 if retries % RETRIES_PER_WARNING == 0 {
                     tracing::warn!(%error, "cannot verify the network's contracts yet");
                 }
             }
-            verdict => return verdict,
+            verdict => return verdict.map(drop),
         }
         retries += 1;
         tokio::time::sleep(RETRY).await;

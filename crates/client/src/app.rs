@@ -20,6 +20,7 @@ pub struct AppCode {
 pub struct App {
     address: Address,
     creator: Address,
+    registry: Address,
 }
 
 impl AppCode {
@@ -47,6 +48,11 @@ impl App {
         self.address
     }
 
+    /// The registry that created it. An upgraded network has two.
+    pub fn registry(&self) -> Address {
+        self.registry
+    }
+
     /// Who chose the constructor's arguments. Anyone can create a genuine application.
     pub fn creator(&self) -> Address {
         self.creator
@@ -54,15 +60,19 @@ impl App {
 }
 
 impl Client {
-    /// Checks that `address` was created from `code` for this network, with one call that never reaches it.
+    /// Checks that `address` was created from `code` for this network, by calls that never reach it.
     pub async fn verify_app(&self, address: Address, code: &AppCode) -> Result<App, Error> {
-        let registry = self.network().contracts.app_registry;
+        let Contracts { app_registry, founding, .. } = self.network().contracts;
+        let registries = [Some(app_registry), founding.map(|founding| founding.app_registry)];
         // Any block will do, because the address fixes its record on every fork. A stale backend may not have
         // the record at its head, and so a refusal is confirmed by the newest blocks that are known.
         for tag in [Tag::Latest, Tag::Head, Tag::Finalized] {
-            let origin = self.rpc().call(registry, &AppRegistry::originOfCall { app: address }, tag).await?;
-            if origin.codeHash == code.hash {
-                return Ok(App { address, creator: origin.creator });
+            for registry in registries.into_iter().flatten() {
+                let origin =
+                    self.rpc().call(registry, &AppRegistry::originOfCall { app: address }, tag).await?;
+                if origin.codeHash == code.hash {
+                    return Ok(App { address, creator: origin.creator, registry });
+                }
             }
         }
         Err(Error::UnverifiedApp(address))

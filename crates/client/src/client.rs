@@ -5,14 +5,14 @@ use alloy_primitives::{Address, Bytes};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use veilpay_chain::{Rpc, Tag, verify_network};
-use veilpay_cipher::{Combiner, InputContext, InputKey, PublicKeys};
-use veilpay_protocol::abi::KeyGeneration;
+use veilpay_cipher::{InputContext, InputKey, PublicKeys};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 
 use crate::Error;
 use crate::gateways::Gateways;
 use crate::quota::Quotas;
+use crate::sitting::{Epoch, Sitting};
 
 type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
 
@@ -26,14 +26,14 @@ pub struct Client {
 }
 
 pub(crate) struct Shared {
-    pub network: Arc<Network>,
+    /// As of connecting.
+    first: Arc<Epoch>,
     pub rpc: Rpc,
     pub gateways: Gateways,
     pub quotas: Quotas,
-    pub combiner: Arc<Combiner>,
-    keys: Arc<PublicKeys>,
+    pub sitting: Arc<Sitting>,
     pub input_key: Arc<InputKey>,
-    liars: Mutex<BTreeSet<u8>>,
+    liars: Mutex<BTreeSet<Address>>,
 }
 
 /// An amount for a contract's `fromExternal`.
@@ -56,25 +56,18 @@ impl Client {
     pub async fn connect_through(rpc: Rpc, network: impl Into<Arc<Network>>) -> Result<Self, Error> {
         let network: Arc<Network> = network.into();
         verify_network(&rpc, &network).await?;
-        // An input under a key that a reorganization replaced would be lost, so only a final key will do.
-        let call = KeyGeneration::publicKeysCall {};
         let finalized = rpc.header(Tag::Finalized).await?;
         if finalized.number < network.deployed_at {
             return Err(Error::NoKey);
         }
-        let keys = rpc.call(network.contracts.key_generation, &call, finalized.tag()).await?;
-        if keys.is_empty() {
-            return Err(Error::NoKey);
-        }
-        let keys = PublicKeys::from_bytes(&keys)?;
+        let first = Arc::new(Epoch::read(&rpc, &network, finalized.tag()).await?);
         let shared = Shared {
             gateways: Gateways::new(&network.gateways),
-            combiner: Arc::new(Combiner::new(&keys, network.key_nodes.threshold)?),
-            input_key: Arc::new(InputKey::new(&keys)),
-            liars: Mutex::default(),
-            keys: Arc::new(keys),
             quotas: Quotas::new(rpc.clone(), &network),
-            network,
+            sitting: Arc::new(Sitting::new(first.clone())),
+            input_key: Arc::new(InputKey::new(&first.keys)),
+            liars: Mutex::default(),
+            first,
             rpc,
         };
         Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), verifiers: None })
@@ -83,14 +76,13 @@ impl Client {
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
     /// lied. It is cheap: the two share their sockets and the network's key.
     pub fn separate(&self) -> Self {
-        let Shared { network, rpc, gateways, quotas, combiner, keys, input_key, liars: _ } = &*self.shared;
+        let Shared { first, rpc, gateways, quotas, sitting, input_key, liars: _ } = &*self.shared;
         let shared = Shared {
-            network: network.clone(),
+            first: first.clone(),
             rpc: rpc.clone(),
             gateways: gateways.separate(),
             quotas: quotas.clone(),
-            combiner: combiner.clone(),
-            keys: keys.clone(),
+            sitting: sitting.clone(),
             input_key: input_key.clone(),
             liars: Mutex::default(),
         };
@@ -107,8 +99,9 @@ impl Client {
         Self { verifiers: Some(threads), ..self }
     }
 
+    /// With the members who sat when the client connected.
     pub fn network(&self) -> &Arc<Network> {
-        &self.shared.network
+        &self.shared.first.network
     }
 
     pub fn rpc(&self) -> &Rpc {
@@ -116,12 +109,17 @@ impl Client {
     }
 
     pub fn public_keys(&self) -> &PublicKeys {
-        &self.shared.keys
+        &self.shared.first.keys
     }
 
-    /// The key nodes that have signed a wrong answer to this client.
+    /// The seats of the key nodes that have signed a wrong answer to this client.
     pub fn lying_key_nodes(&self) -> Vec<u8> {
-        self.shared.liars.lock().iter().copied().collect()
+        let (epoch, liars) = (self.shared.sitting.newest(), self.shared.liars.lock());
+        (0..)
+            .zip(&epoch.network.key_nodes)
+            .filter(|(_, node)| liars.contains(&node.address))
+            .map(|(seat, _)| seat)
+            .collect()
     }
 
     /// Encrypts `value` in `limbs` bytes. Only `sender` can use the result, and only with the contract `app`.
@@ -156,9 +154,9 @@ impl Client {
 }
 
 impl Shared {
-    pub fn name_liar(&self, key_node: u8) {
+    pub fn name_liar(&self, key_node: Address) {
         if self.liars.lock().insert(key_node) {
-            tracing::warn!(key_node, "a key node signed a wrong answer");
+            tracing::warn!(%key_node, "a key node signed a wrong answer");
         }
     }
 }

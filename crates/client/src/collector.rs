@@ -20,6 +20,8 @@ pub(crate) struct Collector {
     handles: Vec<Handle>,
     fold: Fold,
     key: SealingKey,
+    /// Of the key nodes whose answers it holds.
+    epoch: Option<u32>,
     /// Between replies, only each key node's latest signed answers.
     groups: Vec<Group>,
     replies: u64,
@@ -66,18 +68,23 @@ pub(crate) struct Verified {
 impl Collector {
     pub fn new(id: RequestId, request: &Request, key: SealingKey, liars: Vec<u8>) -> Self {
         let (handles, fold) = (request.handles.clone(), request.fold);
-        Self { id, handles, fold, key, groups: Vec::new(), replies: 0, doubted: liars }
+        Self { id, handles, fold, key, epoch: None, groups: Vec::new(), replies: 0, doubted: liars }
     }
 
     pub fn absorb(&mut self, answers: Vec<AnswerGroup>, network: &Network, combiner: &Combiner) -> Findings {
         self.replies += 1;
+        let epoch = network.key_nodes.epoch;
+        if self.epoch.replace(epoch) != Some(epoch) {
+            self.groups.clear();
+        }
         // One reply has at most one answer from each key node, and the first that it names counts.
         let mut is_named = vec![false; network.key_nodes.len()];
         for AnswerGroup { ciphertexts, mut shares } in answers.into_iter().take(network.key_nodes.len()) {
             shares.retain(|answer| {
-                is_named
-                    .get_mut(usize::from(answer.key_node))
-                    .is_some_and(|named| !std::mem::replace(named, true))
+                answer.epoch == epoch
+                    && is_named
+                        .get_mut(usize::from(answer.key_node))
+                        .is_some_and(|named| !std::mem::replace(named, true))
             });
             let index =
                 self.groups.iter().position(|group| group.ciphertexts == ciphertexts).unwrap_or_else(|| {

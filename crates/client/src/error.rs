@@ -47,6 +47,10 @@ pub enum Error {
     KeyChanged,
     #[error("input {index} would count as zero: it was made for another sender, contract, width or network")]
     BadInput { index: usize },
+    #[error(
+        "this contract is of the first release, and takes a public value only from founding key nodes, too many of whom have left"
+    )]
+    FoundersLeft,
     #[error(transparent)]
     Ledger(#[from] RpcError),
     #[error(transparent)]
@@ -69,6 +73,7 @@ impl Error {
             | ForeignHandle { .. }
             | CarriesTooLarge
             | Folded
+            | FoundersLeft
             | Cipher(_) => false,
             KeyChanged | BadInput { .. } => false,
         }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use alloy_primitives::Bytes;
 use tokio::time::timeout_at;
 use veilpay_chain::{RpcError, Tag};
-use veilpay_protocol::abi::Checkpoints;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::gateway::{HANDLES_PATH, HandleStage, HandleStatus, Problem, ProblemKind};
 use veilpay_protocol::{Digest, Handle};
@@ -73,8 +72,8 @@ impl Client {
         ciphertext: &[u8],
         proof: &InclusionProof,
     ) -> Result<bool, RpcError> {
-        let call = Checkpoints::rootOfCall { batch: proof.batch.0 };
-        let root = self.rpc().call(self.network().contracts.checkpoints, &call, Tag::Finalized).await?;
+        let root =
+            self.rpc().root_of(self.network().contracts.checkpoints, proof.batch, Tag::Finalized).await?;
         Ok(proof.digest == Digest::of(ciphertext) && proof.root(handle) == root)
     }
 

@@ -8,7 +8,7 @@ use alloy_primitives::Log;
 use futures::future::join_all;
 use veilpay_chain::{RpcError, Tag};
 use veilpay_cipher::{InputContext, PublicKeys};
-use veilpay_protocol::abi::KeyGeneration;
+use veilpay_protocol::abi::Committees;
 use veilpay_protocol::{Event, Handle, Input, Operation};
 
 use crate::client::off_thread;
@@ -51,16 +51,17 @@ impl Client {
 
     /// Another chain, or a network that is set up anew, may have the same addresses, but never the same key.
     async fn check_key(&self) -> Result<(), Error> {
-        let call = KeyGeneration::publicKeysCall {};
-        let read = |tag| self.rpc().call(self.network().contracts.key_generation, &call, tag);
+        let call = Committees::publicKeysCall {};
+        let read = |tag| self.rpc().call(self.network().contracts.committees, &call, tag);
         let keys = match read(Tag::Latest).await {
             Ok(keys) if !keys.is_empty() => keys,
             // A stale backend may be from before the key.
             Ok(_) | Err(RpcError::Malformed(_)) => read(Tag::Head).await?,
             Err(error) => return Err(error.into()),
         };
+        // The network key comes first. The public shares after it change with each epoch.
         match PublicKeys::from_bytes(&keys) {
-            Ok(keys) if keys == *self.public_keys() => Ok(()),
+            Ok(keys) if keys.to_bytes()[..32] == self.public_keys().to_bytes()[..32] => Ok(()),
             _ => Err(Error::KeyChanged),
         }
     }

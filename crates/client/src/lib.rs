@@ -29,6 +29,7 @@ mod inputs;
 mod public;
 mod quota;
 mod session;
+mod sitting;
 
 pub use app::{App, AppCode};
 pub use carries::carry_inputs;

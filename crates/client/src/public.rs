@@ -2,17 +2,22 @@
 
 use std::time::Duration;
 
-use alloy_primitives::{Bytes, FixedBytes, I256};
+use alloy_primitives::{Address, B256, Bytes, FixedBytes, I256, b256};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
+use serde_json::json;
 use tokio::time::{Instant, sleep_until, timeout_at};
+use veilpay_chain::{Tag, until_found};
 use veilpay_protocol::gateway::{ClaimCall, ClaimReply, ProblemKind};
-use veilpay_protocol::{Handle, Network, RequestId, Signature, plaintext_hash};
+use veilpay_protocol::{Handle, Network, RequestId, Signature, Verifier, plaintext_hash};
 
 use crate::decrypt::deadline_in;
 use crate::gateways::Blame;
 use crate::hedge::Hedge;
 use crate::{Client, Decrypt, Decrypted, Error, Opened, Waiting};
+
+/// Where `Veil.connect` keeps an app's Decryption contract.
+const DECRYPTION_SLOT: B256 = b256!("0xd12d21f272d96a9b9560aa2a40f6688390dac7ec773071b5767dc84b3021a501");
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attested {
@@ -23,41 +28,51 @@ pub struct Attested {
 
 /// A public decryption that has not been sent yet. Await it.
 #[must_use = "nothing is sent until this is awaited"]
-pub struct DecryptPublic(Decrypt);
+pub struct DecryptPublic {
+    decrypt: Decrypt,
+    app: Option<Address>,
+}
 
 impl Client {
     /// Decrypts handles that a contract has made publicly decryptable. Any others are [`Error::Denied`].
     ///
     /// Ask for one at a time. Gateways serve several in one request only as best effort.
     pub fn decrypt_public(&self, handles: &[Handle]) -> DecryptPublic {
-        DecryptPublic(self.decrypt_as_anyone(handles))
+        DecryptPublic { decrypt: self.decrypt_as_anyone(handles), app: None }
     }
 }
 
 impl DecryptPublic {
     pub fn id(&self) -> RequestId {
-        self.0.id()
+        self.decrypt.id()
     }
 
     /// See [`Decrypt::request`].
     pub fn request(&self) -> &veilpay_protocol::SignedRequest {
-        self.0.request()
+        self.decrypt.request()
+    }
+
+    /// Names the contract that will check the signatures. One of the first release takes other ones than later apps do.
+    pub fn for_app(self, app: Address) -> Self {
+        Self { app: Some(app), ..self }
     }
 
     /// See [`Decrypt::timeout`].
     pub fn timeout(self, timeout: Duration) -> Self {
-        Self(self.0.timeout(timeout))
+        Self { decrypt: self.decrypt.timeout(timeout), ..self }
     }
 
     /// See [`Decrypt::on_progress`].
     pub fn on_progress(self, report: impl FnMut(Waiting) + Send + Sync + 'static) -> Self {
-        Self(self.0.on_progress(report))
+        Self { decrypt: self.decrypt.on_progress(report), ..self }
     }
 
     async fn run(self) -> Result<Attested, Error> {
-        let (client, deadline) = (self.0.client.clone(), deadline_in(self.0.timeout));
-        let decrypted = self.0.run().await?;
+        let (client, deadline) = (self.decrypt.client.clone(), deadline_in(self.decrypt.timeout));
+        let verifier = verifier_of(&client, self.app).await?;
+        let decrypted = self.decrypt.run().await?;
         let claim = ClaimCall {
+            verifier,
             handles: decrypted.values.iter().map(|opened| opened.handle).collect(),
             values: decrypted.values.iter().map(|opened| I256::unchecked_from(opened.value)).collect(),
         };
@@ -75,6 +90,21 @@ impl IntoFuture for DecryptPublic {
     fn into_future(self) -> Self::IntoFuture {
         Box::pin(self.run())
     }
+}
+
+async fn verifier_of(client: &Client, app: Option<Address>) -> Result<Verifier, Error> {
+    let Some((app, founding)) = app.zip(client.network().contracts.founding) else {
+        return Ok(Verifier::Current);
+    };
+    let params = json!([app, DECRYPTION_SLOT, client.rpc().header(Tag::Head).await?.tag()]);
+    let named: B256 = until_found(|| client.rpc().request("eth_getStorageAt", params.clone())).await?;
+    if named != founding.decryption.into_word() {
+        return Ok(Verifier::Current);
+    }
+    let network = &client.shared.sitting.newest().network;
+    let founders = network.key_nodes_known_to(Verifier::Founding);
+    let sitting = founders.iter().filter_map(|node| network.key_node_index(node.address)).count();
+    if sitting < founders.threshold { Err(Error::FoundersLeft) } else { Ok(Verifier::Founding) }
 }
 
 /// Brings a claim to the gateways, each a moment after the last, until one returns good signatures.
@@ -100,7 +130,9 @@ async fn gather(
             else => return None,
         };
         match &reply {
-            Ok(ClaimReply { signatures }) if attest(client.network(), values, signatures) => {
+            Ok(ClaimReply { signatures })
+                if attest(&client.shared.sitting.newest().network, claim.verifier, values, signatures) =>
+            {
                 return Some(signatures.clone());
             }
             Ok(_) => gateways.blame(ranked[rank], Blame::Lied),
@@ -115,17 +147,18 @@ async fn gather(
 }
 
 /// The contract's own test, so that no gas is spent on signatures that it would refuse.
-fn attest(network: &Network, values: &[Opened], signatures: &[Bytes]) -> bool {
+fn attest(network: &Network, verifier: Verifier, values: &[Opened], signatures: &[Bytes]) -> bool {
+    let known = network.key_nodes_known_to(verifier);
     let is_quorum = |(opened, bytes): (&Opened, &Bytes)| {
         let (signatures, []) = bytes.as_chunks::<65>() else { return false };
-        if !(network.key_nodes.threshold..=network.key_nodes.len()).contains(&signatures.len()) {
+        if !(known.threshold..=known.len()).contains(&signatures.len()) {
             return false;
         }
-        let hash = plaintext_hash(network, opened.handle, opened.value);
+        let hash = plaintext_hash(network, verifier, opened.handle, opened.value);
         let key_node = |&bytes| {
             Signature(FixedBytes(bytes))
                 .signer(hash)
-                .filter(|&signer| network.key_node_index(signer).is_some())
+                .filter(|&signer| known.iter().any(|node| node.address == signer))
         };
         let signers: Option<Vec<_>> = signatures.iter().map(key_node).collect();
         signers.is_some_and(|signers| signers.is_sorted_by(|a, b| a < b))

@@ -75,6 +75,7 @@ impl<'a> DecryptSession<'a> {
         let liars = self.client.lying_key_nodes();
         let collector = Collector::new(self.query.id, &self.query.signed.request, key, liars);
         let opening = timeout_at(self.deadline, async {
+            Box::pin(self.client.shared.sitting.refresh(self.client.rpc())).await;
             let verified = self.collect(collector).await?;
             Ok(off_thread(self.client.verifiers.as_deref(), move || verified.decode(expected)).await?)
         })
@@ -123,7 +124,13 @@ impl<'a> DecryptSession<'a> {
         let next = move |open: Option<(Updates, Query)>| async move {
             let (mut updates, query) = open?;
             let event = match updates.next().await {
-                Ok(Some(update)) => return Some((Event::Update(update), Some((updates, query)))),
+                Ok(Some(update)) => {
+                    // A gateway that makes an epoch up holds up only its own call.
+                    let shares = update.answers.iter().flat_map(|group| &group.shares);
+                    let epoch = shares.map(|share| share.epoch).max().unwrap_or(0);
+                    Box::pin(client.shared.sitting.reach(epoch, client.rpc())).await;
+                    return Some((Event::Update(update), Some((updates, query))));
+                }
                 Ok(None) => Event::Ended(None),
                 Err(problem) if matches!(problem.error, ProblemKind::Denied | ProblemKind::Expired) => {
                     let refusal = Box::pin(ledger_refusal(client, query.id, &query.signed, on_denial)).await;
@@ -146,17 +153,17 @@ impl<'a> DecryptSession<'a> {
         if answers.is_empty() {
             return (collector, None);
         }
-        let shared = self.client.shared.clone();
+        let epoch = self.client.shared.sitting.newest();
+        let network = epoch.network.clone();
         let (findings, collector) = off_thread(self.client.verifiers.as_deref(), move || {
-            (collector.absorb(answers, &shared.network, &shared.combiner), collector)
+            (collector.absorb(answers, &epoch.network, &epoch.combiner), collector)
         })
         .await;
         for (key_node, answer) in &findings.lies {
-            self.client.shared.name_liar(*key_node);
+            self.client.shared.name_liar(network.key_nodes[usize::from(*key_node)].address);
             (self.client.on_lie)(self.query.id, *key_node, answer);
         }
         // That is more unsigned garbage than all the key nodes that can be bad could account for.
-        let network = self.client.network();
         if findings.spoiled.len() > network.key_nodes.len() - network.key_nodes.threshold {
             self.blame(rank, Blame::Lied);
         }

@@ -18,9 +18,17 @@ pub struct NodeConfig {
     pub network: PathBuf,
     /// The identity key, the only thing that a node cannot rebuild.
     pub identity: PathBuf,
+    // Off by default. Gain: a key node's stolen disk holds no share of an epoch that ended over 30 days ago. Why off:
+    // it takes a second disk, and without one the identity key alone brings a node back. Turn on: at any key node that
+    // has such a disk. See journal/changing-committees.md.
+    /// A folder on another disk. With it a key node makes a fresh dealing key for each epoch, and keeps a copy there.
+    pub backup: Option<PathBuf>,
     /// The data folder. It is created if it is missing.
     pub data: PathBuf,
     pub listen: SocketAddr,
+    /// Where other nodes find this one, which it registers on the ledger. A member that the network file lists there
+    /// needs none. With it, a node that has no seat waits for one.
+    pub url: Option<String>,
     // A key node must set it, since its endpoint decides what it releases. For the others it is off by default.
     // Gain: the network file's endpoint cannot hold the party up, and has less to do. Not measured. Why off: it
     // needs an endpoint of the party's own. Turn on: whenever the party has one. See
@@ -93,6 +101,8 @@ impl NodeConfig {
             identity: "identity.key".into(),
             data: "data".into(),
             listen,
+            url: None,
+            backup: None,
             ledger: None,
             io_threads: None,
             ca: None,
@@ -119,7 +129,7 @@ impl NodeConfig {
         let folder = path.parent().unwrap_or(Path::new(""));
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let always = [&mut config.network, &mut config.identity, &mut config.data];
-        for file in always.into_iter().chain(&mut config.ca).chain(tls) {
+        for file in always.into_iter().chain(&mut config.ca).chain(&mut config.backup).chain(tls) {
             *file = folder.join(&*file);
         }
         Ok(config)

@@ -84,6 +84,12 @@ impl Context {
         }
         let network = network_file::read(&config.network)?;
         cleartext::check_committees(&network)?;
+        if let Some(url) = &config.url {
+            cleartext::check(
+                &url.parse().with_context(|| format!("`{url}` is no URL"))?,
+                "nodes' credentials",
+            )?;
+        }
         let context = Self {
             ledger_url: config.ledger.clone().unwrap_or_else(|| network.ledger.clone()),
             network: Arc::new(network),

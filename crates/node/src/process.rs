@@ -52,10 +52,18 @@ pub fn keep_stop_signals_pending() -> io::Result<CancellationToken> {
 /// Runs this program anew under the same process id, with no thread or open file of the old one left. It returns only
 /// if that fails. Only a process that has called [`keep_stop_signals_pending`] is sure not to forget a signal to stop.
 pub fn start_again() -> io::Error {
+    start_again_with(&[])
+}
+
+/// [`start_again`], with these added to its environment.
+pub fn start_again_with(variables: &[(&str, &str)]) -> io::Error {
     // An upgrade may have replaced the file. Otherwise its path is better, since that names the process.
     let path = env::current_exe().ok().filter(|path| path.exists());
     crate::flush_logs();
-    Command::new(path.unwrap_or_else(|| "/proc/self/exe".into())).args(env::args_os().skip(1)).exec()
+    Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()))
+        .args(env::args_os().skip(1))
+        .envs(variables.iter().copied())
+        .exec()
 }
 
 /// The usual soft limit of 1,024 open files is below what one gateway's clients need.

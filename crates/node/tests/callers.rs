@@ -35,6 +35,8 @@ fn identity(number: u8) -> Arc<Identity> {
 fn network() -> Arc<Network> {
     let (address, url) = (|number| identity(number).address(), String::new);
     Arc::new(Network {
+        urls: Default::default(),
+        deployed: None,
         chain_id: 1,
         ledger: url(),
         deployed_at: 0,

@@ -95,25 +95,86 @@ sol! {
     interface Checkpoints {
         struct SignedCheckpoint {
             uint64 batch;
+            bytes32 blockHash;
             bytes32 root;
             bytes signatures;
         }
 
-        event Recorded(uint64 indexed batch, bytes32 root);
+        event Recorded(uint64 indexed batch, bytes32 root, bytes32 blockHash);
 
         function record(SignedCheckpoint[] checkpoints) external;
-        function rootOf(uint64 batch) external view returns (bytes32);
+        function rootOf(uint64 batch, bytes32 blockHash) external view returns (bytes32);
+        function carry(uint64[] batches) external;
+        function uncarried(uint64 first, uint64 count) external view returns (uint64[]);
+        function since() external view returns (uint64);
+        function seed() external view returns (bytes32);
     }
 
-    interface KeyGeneration {
-        function attempt() external view returns (uint32);
-        function deal(uint32 attempt, bytes dealing) external;
-        function dealtAt(uint32 attempt) external view returns (uint64[] blockNumbers);
-        function dealingOf(uint32 attempt, uint8 index) external view returns (bytes);
-        function confirm(uint32 attempt, bytes publicKeys) external;
-        function hasConfirmed(uint32 attempt, uint8 index) external view returns (bool);
-        function restart(uint32 attempt) external;
+    interface Committees {
+        struct Founders {
+            address[] operators;
+            uint8 operatorQuorum;
+            address[] keyNodes;
+            bytes32[] dealingKeys;
+            uint8 keyThreshold;
+            uint32 delay;
+            address foundingKey;
+        }
+
+        struct Change {
+            uint8 role;
+            address[] members;
+            uint8 threshold;
+            bytes32[] names;
+            address[] codes;
+        }
+
+        struct Roster {
+            uint32 epoch;
+            uint8 threshold;
+            address[] members;
+        }
+
+        struct Ceremony {
+            Roster roster;
+            uint32 previous;
+            bytes32[] dealingKeys;
+            uint8[] dealers;
+            bytes publicKeys;
+        }
+
+        function register(bytes32 dealingKey, string url) external;
+        function cardOf(address account) external view returns (bytes32 dealingKey, string url);
+
+        function approve(bytes32 id, Change change) external;
+        function withdraw() external;
+        function execute() external;
+        function idOf(Change change) external view returns (bytes32);
+        function approvalOf(address keyNode) external view returns (bytes32);
+        function latestChange() external view returns (Change);
+        function progress() external view returns (uint32 serial, uint64 readyAt, bool isDealing);
+
+        function deal(uint32 serial, bytes dealing) external;
+        function confirm(uint32 serial, bytes publicKeys) external;
+        function ceremonyOf(uint32 serial) external view returns (Ceremony);
+        function dealingOf(uint32 serial, uint8 dealer) external view returns (bytes);
+        function confirmationOf(uint32 serial, address keyNode) external view returns (bytes32);
+
         function publicKeys() external view returns (bytes);
+        function epochs() external view returns (uint32 operators, uint32 keyNodes);
+        function sitting() external view returns (Roster operators, Ceremony keyNodes);
+    }
+
+    /// Of the first release. Its founders rebuild their shares from it.
+    interface FoundingKeyGeneration {
+        function attempt() external view returns (uint32);
+        function dealingOf(uint32 attempt, uint8 index) external view returns (bytes);
+        function publicKeys() external view returns (bytes);
+    }
+
+    /// Of the first release.
+    interface FoundingCheckpoints {
+        event Recorded(uint64 indexed batch, bytes32 root);
     }
 }
 
@@ -142,6 +203,7 @@ pub(crate) mod typed {
 
         struct Checkpoint {
             uint64 batch;
+            bytes32 blockHash;
             bytes32 root;
         }
 

@@ -25,7 +25,7 @@ pub struct Block {
     pub parent: B256,
     /// Unix seconds.
     pub timestamp: u64,
-    /// In ledger order.
+    /// In ledger order, but for the records of checkpoints, which may come last.
     pub events: Vec<Event>,
 }
 

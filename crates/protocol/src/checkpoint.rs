@@ -191,23 +191,38 @@ impl InclusionProof {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
     pub batch: BatchId,
+    /// Of the batch's block. A height alone would also name the block that takes its place in a restored ledger.
+    pub block_hash: B256,
     pub root: B256,
     pub signature: Signature,
 }
 
 impl Endorsement {
-    pub fn sign(network: &Network, operator: &Identity, batch: BatchId, root: B256) -> Self {
-        Self { batch, root, signature: operator.sign(signing_hash(network, batch, root)) }
+    pub fn sign(
+        network: &Network,
+        operator: &Identity,
+        batch: BatchId,
+        block_hash: B256,
+        root: B256,
+    ) -> Self {
+        Self {
+            batch,
+            block_hash,
+            root,
+            signature: operator.sign(signing_hash(network, batch, block_hash, root)),
+        }
     }
 
     /// The index of the operator that signed, if one did.
     pub fn endorser(&self, network: &Network) -> Option<usize> {
-        network.operator_index(self.signature.signer(signing_hash(network, self.batch, self.root))?)
+        let hash = signing_hash(network, self.batch, self.block_hash, self.root);
+        network.operator_index(self.signature.signer(hash)?)
     }
 }
 
-fn signing_hash(network: &Network, batch: BatchId, root: B256) -> B256 {
-    network.signing_hash(network.contracts.checkpoints, &typed::Checkpoint { batch: batch.0, root })
+fn signing_hash(network: &Network, batch: BatchId, block_hash: B256, root: B256) -> B256 {
+    let message = typed::Checkpoint { batch: batch.0, blockHash: block_hash, root };
+    network.signing_hash(network.contracts.checkpoints, &message)
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 /// It can be used as the slice of its members. A member's place in that is its seat.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Committee<M> {
     /// Zero for the members that the network began with. It grows with each change, though not always by one.
     pub epoch: u32,

@@ -6,7 +6,7 @@ use alloy_primitives::{Bytes, I256};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Approval, Digest, Handle, MAX_REQUEST_HANDLES, Request, RequestId, Signature, SignedRequest,
+    Approval, Digest, Handle, MAX_REQUEST_HANDLES, Request, RequestId, Signature, SignedRequest, Verifier,
     bounded::at_most, checkpoint::InclusionProof,
 };
 
@@ -107,6 +107,8 @@ pub struct ClaimCall {
     /// Decimal strings, one for each handle.
     #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub values: Vec<I256>,
+    #[serde(default)]
+    pub verifier: Verifier,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -53,9 +53,15 @@ impl Identity {
         Zeroizing::new(hex::encode_prefixed(self.secret.secret_bytes()))
     }
 
-    /// The X25519 secret that key shares are sealed to.
+    /// An X25519 secret. The first release sealed key shares to it.
     pub fn sealing_secret(&self) -> Zeroizing<[u8; 32]> {
         let hash = Sha256::new_with_prefix(b"veilpay/sealing-key").chain_update(self.secret.secret_bytes());
+        Zeroizing::new(hash.finalize().into())
+    }
+
+    /// The seed of a key node's first dealing key, which so needs no backup of its own.
+    pub fn dealing_seed(&self) -> Zeroizing<[u8; 32]> {
+        let hash = Sha256::new_with_prefix(b"veilpay/dealing-key").chain_update(self.secret.secret_bytes());
         Zeroizing::new(hash.finalize().into())
     }
 

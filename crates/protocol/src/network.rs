@@ -1,15 +1,19 @@
 //! The network file: all that a node or a client must know beforehand.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain};
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Platform};
+use crate::abi::Committees::{Ceremony, Roster};
+use crate::{Committee, Contracts, Platform, Verifier, contracts::wrap_founding_contracts};
 
 /// Sets of committee members fit in one machine word.
 pub(crate) const MAX_COMMITTEE: usize = 64;
+/// A dealing to more would not fit Ethereum's cap on a transaction's gas. The first release allowed 64.
+pub const MAX_KEY_NODES: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "NetworkFile", into = "NetworkFile")]
@@ -35,6 +39,10 @@ pub struct Network {
     pub operators: Committee<OperatorInfo>,
     pub key_nodes: Committee<KeyNodeInfo>,
     pub gateways: Vec<GatewayInfo>,
+    /// This party's own ways to members, in place of the URLs that they have registered.
+    pub urls: BTreeMap<Address, String>,
+    /// The file's view, if this one is of a later epoch.
+    pub deployed: Option<Arc<Network>>,
 }
 
 /// A [`Network`] as it is written down. It lists the members of epoch 0.
@@ -54,6 +62,8 @@ struct NetworkFile {
     operators: Vec<OperatorInfo>,
     key_nodes: Vec<KeyNodeInfo>,
     gateways: Vec<GatewayInfo>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    urls: BTreeMap<Address, String>,
 }
 
 impl From<NetworkFile> for Network {
@@ -73,12 +83,15 @@ impl From<NetworkFile> for Network {
             operators,
             key_nodes,
             gateways,
+            urls: file.urls,
+            deployed: None,
         }
     }
 }
 
 impl From<Network> for NetworkFile {
     fn from(network: Network) -> Self {
+        let network = network.as_deployed().clone();
         Self {
             chain_id: network.chain_id,
             ledger: network.ledger,
@@ -91,21 +104,9 @@ impl From<Network> for NetworkFile {
             operators: network.operators.members,
             key_nodes: network.key_nodes.members,
             gateways: network.gateways,
+            urls: network.urls,
         }
     }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Contracts {
-    /// It created the others, whose addresses follow from its own. See [`Platform`].
-    pub factory: Address,
-    pub committees: Address,
-    pub key_generation: Address,
-    pub checkpoints: Address,
-    pub executor: Address,
-    pub decryption: Address,
-    pub app_registry: Address,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +120,7 @@ pub struct OperatorInfo {
 #[serde(deny_unknown_fields)]
 pub struct KeyNodeInfo {
     pub address: Address,
+    /// What its share is encrypted to: its dealing key, or an X25519 key for a founder of the first release.
     pub sealing_key: B256,
     pub url: String,
 }
@@ -134,8 +136,12 @@ pub struct GatewayInfo {
 pub enum NetworkError {
     #[error("the network file does not parse: {0}")]
     Syntax(#[from] toml::de::Error),
-    #[error("there must be 1 to {MAX_COMMITTEE} {committee}, not {size}")]
-    Size { committee: &'static str, size: usize },
+    #[error(
+        "it describes a network of the first release; get the new file, or see `veilpay network upgrade --help`"
+    )]
+    NotUpgraded,
+    #[error("there must be 1 to {most} {committee}, not {size}")]
+    Size { committee: &'static str, size: usize, most: usize },
     #[error("{needed} of {size} {committee} is unsafe: it takes more than two thirds, and at most all")]
     Threshold { committee: &'static str, needed: usize, size: usize },
     #[error("{0} is listed twice")]
@@ -150,10 +156,74 @@ pub enum NetworkError {
 impl Network {
     /// Refuses a file whose committees are unsafe, or whose contracts cannot be the genuine ones.
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
-        let network: Self = toml::from_str(text)?;
+        let network = Self::from_toml_of_any_release(text)?;
+        if network.needs_upgrade() { Err(NetworkError::NotUpgraded) } else { Ok(network) }
+    }
+
+    /// Also takes a file of the first release. That network [needs an upgrade](Self::needs_upgrade) before any use.
+    pub fn from_toml_of_any_release(text: &str) -> Result<Self, NetworkError> {
+        let network: Self = match wrap_founding_contracts(toml::from_str(text)?) {
+            Some(file) => file.try_into()?,
+            None => toml::from_str(text)?,
+        };
         network.validate()?;
         Platform::check(&network)?;
         Ok(network)
+    }
+
+    /// Whether it has only its founding contracts.
+    pub fn needs_upgrade(&self) -> bool {
+        self.contracts.founding.is_some_and(|founding| founding.since == 0)
+    }
+
+    /// The view of epoch 0, which the file gives and from which the contracts' addresses follow.
+    pub fn as_deployed(&self) -> &Self {
+        self.deployed.as_deref().unwrap_or(self)
+    }
+
+    /// The view in which these sit. A member's URL is the first that `urls`, `registered` and the file give.
+    pub fn seated(
+        &self,
+        operators: &Roster,
+        key_nodes: &Ceremony,
+        registered: &BTreeMap<Address, String>,
+    ) -> Self {
+        let file = self.as_deployed();
+        let url = |address| {
+            let of_operator = || Some(&file.operators[file.operator_index(address)?].url);
+            let of_key_node = || Some(&file.key_nodes[file.key_node_index(address)?].url);
+            let known = file.urls.get(&address).or(registered.get(&address));
+            known.or_else(of_operator).or_else(of_key_node).cloned().unwrap_or_default()
+        };
+        let seats = key_nodes.roster.members.iter().zip(&key_nodes.dealingKeys);
+        Self {
+            operators: Committee {
+                epoch: operators.epoch,
+                members: operators
+                    .members
+                    .iter()
+                    .map(|&address| OperatorInfo { address, url: url(address) })
+                    .collect(),
+                threshold: operators.threshold.into(),
+            },
+            key_nodes: Committee {
+                epoch: key_nodes.roster.epoch,
+                members: seats
+                    .map(|(&address, &sealing_key)| KeyNodeInfo { address, sealing_key, url: url(address) })
+                    .collect(),
+                threshold: key_nodes.roster.threshold.into(),
+            },
+            deployed: Some(Arc::new(file.clone())),
+            ..file.clone()
+        }
+    }
+
+    /// Those whose signatures on a public value this contract takes.
+    pub fn key_nodes_known_to(&self, verifier: Verifier) -> &Committee<KeyNodeInfo> {
+        match verifier {
+            Verifier::Current => &self.key_nodes,
+            Verifier::Founding => &self.as_deployed().key_nodes,
+        }
     }
 
     pub fn to_toml(&self) -> String {
@@ -168,6 +238,10 @@ impl Network {
     pub fn validate(&self) -> Result<(), NetworkError> {
         Self::check_committee("operators", self.operators.threshold, self.operators.len())?;
         Self::check_committee("key nodes", self.key_nodes.threshold, self.key_nodes.len())?;
+        let (size, most) = (self.key_nodes.len(), MAX_KEY_NODES);
+        if size > most && self.contracts.founding.is_none() {
+            return Err(NetworkError::Size { committee: "key nodes", size, most });
+        }
         let mut seen = HashSet::new();
         let operators = self.operators.iter().map(|operator| operator.address);
         let mut members = operators.chain(self.key_nodes.iter().map(|node| node.address));
@@ -179,7 +253,7 @@ impl Network {
     /// Above two thirds, any two quorums share an honest member even if all whom one can do without lie.
     pub fn check_committee(committee: &'static str, needed: usize, size: usize) -> Result<(), NetworkError> {
         if !(1..=MAX_COMMITTEE).contains(&size) {
-            return Err(NetworkError::Size { committee, size });
+            return Err(NetworkError::Size { committee, size, most: MAX_COMMITTEE });
         }
         if needed > size || 3 * needed <= 2 * size {
             return Err(NetworkError::Threshold { committee, needed, size });

@@ -4,10 +4,11 @@
 //! arguments. A contract at that address ran that constructor, which rules out other code, other wiring, other
 //! members and planted storage alike. The factory only seeds the addresses, and is not trusted.
 
-use alloy_primitives::{Address, B256, U256, hex, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U256, hex, keccak256};
 use alloy_sol_types::SolValue;
 
-use crate::{Contracts, Network, NetworkError};
+use crate::abi::Committees::Founders;
+use crate::{Contracts, Founding, Network, NetworkError};
 
 /// The contracts of a network whose deployer was honest.
 pub struct Platform {
@@ -18,12 +19,12 @@ pub struct Platform {
 
 /// How one contract comes to be.
 pub struct Creation {
-    /// Its key in the network file.
+    /// Its key in the network file, if it has one.
     pub name: &'static str,
+    pub factory: Address,
     pub address: Address,
     pub code: Vec<u8>,
     pub arguments: Vec<u8>,
-    address_in: fn(&Contracts) -> Address,
     /// The code that the constructor leaves, in hex, with each immutable as its `{name}`.
     runtime: &'static str,
     immutables: Vec<(&'static str, Vec<u8>)>,
@@ -42,49 +43,77 @@ impl Creation {
     }
 }
 
+/// Notes what one factory creates.
+struct Factory<'a> {
+    address: Address,
+    creations: &'a mut Vec<Creation>,
+}
+
+/// Gives the contract's address. Each of its immutables is listed with its value.
+macro_rules! create {
+    ($factory:ident, $name:literal = $artifact:literal($($argument:expr),*) $(, $immutable:ident: $value:expr)*) => {{
+        let code = include_str!(concat!("../../../contracts/", $artifact, ".bin"));
+        let code = hex::decode(code).expect("the artifact is hex");
+        let (factory, arguments) = ($factory.address, ($($argument,)*).abi_encode_params());
+        let address = factory.create2_from_code(B256::ZERO, [&code[..], &arguments].concat());
+        let runtime = include_str!(concat!("../../../contracts/", $artifact, ".runtime"));
+        let immutables = vec![$((concat!("{", stringify!($immutable), "}"), $value.abi_encode())),*];
+        $factory.creations.push(Creation { name: $name, factory, address, code, arguments, runtime, immutables });
+        address
+    }};
+}
+
 impl Platform {
-    /// What `factory` must create for the committees of `network`. `sdk/src/platform.ts` has the same list.
+    /// What `factory` must create for the first committees of `network`, after what the founding one did.
+    /// `sdk/src/platform.ts` has the same list.
     ///
-    /// A constructor in it may not use `msg.sender`, and its immutables may depend on its arguments alone.
-    /// Each immutable is listed with its value.
+    /// A constructor in it may give `msg.sender` no power, and its immutables may not depend on the block.
     pub fn derive(network: &Network, factory: Address) -> Self {
-        let mut creations = Vec::new();
-        macro_rules! create {
-            ($field:ident = $artifact:literal($($argument:expr),*), $($immutable:ident: $value:expr),*) => {
-                let code = include_str!(concat!("../../../contracts/artifacts/", $artifact, ".bin"));
-                let code = hex::decode(code).expect("the artifact is hex");
-                let arguments = ($($argument,)*).abi_encode_params();
-                let address = factory.create2_from_code(B256::ZERO, [&code[..], &arguments].concat());
-                let (name, address_in) = (stringify!($field), |contracts: &Contracts| contracts.$field);
-                let runtime = include_str!(concat!("../../../contracts/artifacts/", $artifact, ".runtime"));
-                let immutables = vec![$((concat!("{", stringify!($immutable), "}"), $value.abi_encode())),*];
-                creations.push(Creation { name, address, code, arguments, address_in, runtime, immutables });
-                let $field = address;
-            };
-        }
+        let (network, mut creations) = (network.as_deployed(), Vec::new());
+        let founded = network.contracts.founding.map(|named| derive_founding(network, named, &mut creations));
+        let (founding, change_delay_s) =
+            (founded.map(|(founding, _)| founding), network.contracts.change_delay_s);
+        let (old, by) =
+            (founding.unwrap_or_default(), Factory { address: factory, creations: &mut creations });
 
-        let operators: Vec<_> = network.operators.iter().map(|operator| operator.address).collect();
-        let key_nodes: Vec<_> = network.key_nodes.iter().map(|node| node.address).collect();
-        let sealing_keys: Vec<_> = network.key_nodes.iter().map(|node| node.sealing_key).collect();
-        let [quorum, threshold] = [network.operators.threshold, network.key_nodes.threshold].map(U256::from);
-        let (size, registrar) = (U256::from(key_nodes.len()), network.registrar.unwrap_or_default());
+        let (names, codes): (Vec<_>, Vec<_>) = [
+            (code_name("committees"), create!(by, "committees' code" = "artifacts/Committees"())),
+            (code_name("checkpoints"), create!(by, "checkpoints' code" = "artifacts/Checkpoints"())),
+        ]
+        .into_iter()
+        .unzip();
+        let founders = Founders { foundingKey: old.key_generation, ..founders(network) };
+        let founders = Bytes::from(founders.abi_encode());
+        let releases = create!(by, "releases" = "artifacts/Releases"(names, codes, founders.clone()));
+        let (name, at) = (code_name("committees"), by.creations.len() - 1);
+        let committees = create!(by, "committees" = "artifacts/Proxy"(Address::ZERO, releases, name, founders),
+            _releases: releases, _name: name);
+        by.creations[at].immutables.push(("{committees}", committees.abi_encode()));
+        let (name, wiring) = (code_name("checkpoints"), Bytes::from(old.checkpoints.abi_encode()));
+        let checkpoints = create!(by, "checkpoints" = "artifacts/Proxy"(Address::ZERO, releases, name, wiring),
+            _releases: releases, _name: name);
 
-        create!(committees = "Committees"(operators, quorum, key_nodes, sealing_keys, threshold),
-            operatorQuorum: quorum, keyThreshold: threshold, keyNodeCount: size);
-        create!(key_generation = "KeyGeneration"(committees), committees: committees, _size: size);
-        create!(checkpoints = "Checkpoints"(committees), committees: committees);
-        create!(executor = "Executor"(registrar, checkpoints), registrar: registrar, checkpoints: checkpoints);
-        create!(decryption = "Decryption"(executor, committees), executor: executor, committees: committees);
-        create!(app_registry = "AppRegistry"(decryption), decryption: decryption);
+        let registrar = network.registrar.unwrap_or_default();
+        let executor = match founded {
+            Some((_, executor)) => executor,
+            None => create!(by, "executor" = "artifacts/Executor"(registrar, checkpoints),
+                registrar: registrar, checkpoints: checkpoints),
+        };
+        let decryption = create!(by, "decryption" = "artifacts/Decryption"(executor, committees),
+            executor: executor, committees: committees);
+        let app_registry =
+            create!(by, "app_registry" = "artifacts/AppRegistry"(decryption), decryption: decryption);
 
         let contracts = Contracts {
             factory,
+            releases,
             committees,
-            executor,
-            key_generation,
             checkpoints,
+            executor,
             decryption,
             app_registry,
+            change_delay_s,
+            founding,
         };
         Self { contracts, creations }
     }
@@ -92,12 +121,70 @@ impl Platform {
     /// The contracts that `network` names, if each is where the genuine one must be. It takes no ledger.
     pub fn check(network: &Network) -> Result<Self, NetworkError> {
         let platform = Self::derive(network, network.contracts.factory);
-        for &Creation { name, address: expected, address_in, .. } in &platform.creations {
-            let named = address_in(&network.contracts);
-            if named != expected {
-                return Err(NetworkError::NotGenuine { name, named, expected });
-            }
+        let listed = |contracts: &Contracts| {
+            let old = contracts.founding.unwrap_or_default();
+            let new = if network.needs_upgrade() { Contracts::default() } else { *contracts };
+            [
+                ("founding.committees", old.committees),
+                ("founding.key_generation", old.key_generation),
+                ("founding.checkpoints", old.checkpoints),
+                ("committees", new.committees),
+                ("releases", new.releases),
+                ("checkpoints", new.checkpoints),
+                ("executor", contracts.executor),
+                ("founding.decryption", old.decryption),
+                ("founding.app_registry", old.app_registry),
+                ("decryption", new.decryption),
+                ("app_registry", new.app_registry),
+            ]
+        };
+        match listed(&network.contracts).into_iter().zip(listed(&platform.contracts)).find(|(a, b)| a != b) {
+            Some(((name, named), (_, expected))) => Err(NetworkError::NotGenuine { name, named, expected }),
+            None => Ok(platform),
         }
-        Ok(platform)
     }
+}
+
+/// A name in `Releases`, as the contracts take it.
+///
+/// # Panics
+/// If it has more than 32 bytes.
+pub fn code_name(name: &str) -> B256 {
+    B256::right_padding_from(name.as_bytes())
+}
+
+fn founders(network: &Network) -> Founders {
+    Founders {
+        operators: network.operators.iter().map(|operator| operator.address).collect(),
+        operatorQuorum: network.operators.threshold as u8,
+        keyNodes: network.key_nodes.iter().map(|node| node.address).collect(),
+        dealingKeys: network.key_nodes.iter().map(|node| node.sealing_key).collect(),
+        keyThreshold: network.key_nodes.threshold as u8,
+        delay: network.contracts.change_delay_s,
+        foundingKey: Address::ZERO,
+    }
+}
+
+/// What the first release created, and its executor.
+fn derive_founding(network: &Network, named: Founding, creations: &mut Vec<Creation>) -> (Founding, Address) {
+    let by = Factory { address: named.factory, creations };
+    let Founders { operators, keyNodes: key_nodes, dealingKeys: keys, .. } = founders(network);
+    let [quorum, threshold, size] =
+        [network.operators.threshold, network.key_nodes.threshold, key_nodes.len()].map(U256::from);
+    let registrar = network.registrar.unwrap_or_default();
+
+    let committees = create!(by,
+        "founding.committees" = "released/b170554/Committees"(operators, quorum, key_nodes, keys, threshold),
+        operatorQuorum: quorum, keyThreshold: threshold, keyNodeCount: size);
+    let key_generation = create!(by, "founding.key_generation" = "released/b170554/KeyGeneration"(committees),
+        committees: committees, _size: size);
+    let checkpoints = create!(by, "founding.checkpoints" = "released/b170554/Checkpoints"(committees),
+        committees: committees);
+    let executor = create!(by, "executor" = "released/b170554/Executor"(registrar, checkpoints),
+        registrar: registrar, checkpoints: checkpoints);
+    let decryption = create!(by, "founding.decryption" = "released/b170554/Decryption"(executor, committees),
+        executor: executor, committees: committees);
+    let app_registry = create!(by, "founding.app_registry" = "released/b170554/AppRegistry"(decryption),
+        decryption: decryption);
+    (Founding { committees, key_generation, checkpoints, decryption, app_registry, ..named }, executor)
 }

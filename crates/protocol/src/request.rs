@@ -5,7 +5,7 @@ use alloy_sol_types::SolStruct;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Approval, Fold, Handle, Identity, MAX_GRANTS, MAX_LIMBS, Network, Partner,
+    Approval, Fold, Handle, Identity, MAX_GRANTS, MAX_LIMBS, Network, Partner, Verifier,
     abi::{Decryption, typed},
     approval::pair_hash,
     bounded::at_most,
@@ -201,9 +201,9 @@ fn words(handles: &[Handle]) -> Vec<B256> {
 }
 
 /// What key nodes sign to say that a publicly decryptable handle holds `value`.
-pub fn plaintext_hash(network: &Network, handle: Handle, value: i128) -> B256 {
+pub fn plaintext_hash(network: &Network, verifier: Verifier, handle: Handle, value: i128) -> B256 {
     let message = typed::Plaintext { handle: handle.0, value: I256::unchecked_from(value) };
-    network.signing_hash(network.contracts.decryption, &message)
+    network.signing_hash(network.contracts.decryption_of(verifier), &message)
 }
 
 #[cfg(test)]

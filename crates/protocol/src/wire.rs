@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     BatchId, Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedVotes,
+    Verifier,
     abi::typed,
     bounded::at_most,
     checkpoint::{Endorsement, InclusionProof, ManifestPage},
@@ -199,6 +200,7 @@ pub struct Claim {
     /// A key node's index, and what its sealed answer held.
     #[serde(deserialize_with = "at_most::<MAX_COMMITTEE, _, _>")]
     pub shares: Vec<(u8, Bytes)>,
+    pub verifier: Verifier,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

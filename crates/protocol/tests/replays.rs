@@ -37,19 +37,21 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
 
     let signatures = [
         SignedVotes::sign(&home, &signer, votes.clone()).signature,
-        Endorsement::sign(&home, &signer, BatchId(2), WORD).signature,
+        Endorsement::sign(&home, &signer, BatchId(2), WORD, WORD).signature,
         request.clone().sign(&home, &signer).signature.signature,
         answer.signature,
-        signer.sign(plaintext_hash(&home, handle, 1)),
+        signer.sign(plaintext_hash(&home, Default::default(), handle, 1)),
         Credential::sign(&home, &signer, reader, 1).signature,
     ];
     let passes_as = |network: &Network, signature: Signature| {
         [
             SignedVotes { votes: votes.clone(), signature }.voter(network).is_some(),
-            Endorsement { batch: BatchId(2), root: WORD, signature }.endorser(network).is_some(),
+            Endorsement { batch: BatchId(2), block_hash: WORD, root: WORD, signature }
+                .endorser(network)
+                .is_some(),
             SignedRequest { request: request.clone(), signature: signature.into() }.verify(network).is_ok(),
             Answer { signature, ..answer.clone() }.signer(network, WORD).is_some(),
-            signature.signer(plaintext_hash(network, handle, 1)) == Some(reader),
+            signature.signer(plaintext_hash(network, Default::default(), handle, 1)) == Some(reader),
             Credential { expiry: 1, signature }.seat(network, reader).is_some(),
         ]
     };

@@ -40,6 +40,11 @@ pub fn check_committees(network: &Network) -> Result<(), Exposed> {
     urls.filter_map(|url| url.parse().ok()).try_for_each(|url| check(&url, "nodes' credentials"))
 }
 
+/// Whether this is a URL to which a node may send its credentials.
+pub fn is_safe_for_credentials(url: &str) -> bool {
+    url.parse().is_ok_and(|url| check(&url, "nodes' credentials").is_ok())
+}
+
 /// Whether a connection with this address may carry a secret without TLS.
 pub fn is_private_link(other_end: IpAddr) -> bool {
     other_end.to_canonical().is_loopback() || *IS_NETWORK_TRUSTED

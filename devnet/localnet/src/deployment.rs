@@ -6,9 +6,11 @@ use alloy_primitives::{Address, B256, U256, hex};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use veilpay_chain::{SendError, Sender, Tag, Tx};
+use veilpay_chain::{MAX_TX_GAS, SendError, Sender, Tag, Tx};
+use veilpay_cipher::DealingKey;
 use veilpay_protocol::{
-    Committee, Contracts, GatewayInfo, KeyNodeInfo, Network, OperatorInfo, Platform, abi::Create2Factory,
+    Committee, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo, Platform,
+    abi::Create2Factory,
 };
 
 /// The committee file: every party's public half and URL. It holds no secret.
@@ -17,6 +19,9 @@ use veilpay_protocol::{
 pub struct CommitteeFile {
     pub operator_quorum: usize,
     pub key_threshold: usize,
+    /// From the approval of a change until it can be executed.
+    #[serde(default = "default_change_delay_s")]
+    pub change_delay_s: u32,
     // Off by default. Gain: with quotas, a stranger's work is best effort and waits behind payslips. In
     // `hostile-tenants` the payslip p99 fell from 321 to 7.09 s with quotas and direct reads together
     // (results/round-2.md, single runs); quotas were not measured alone. Why off: somebody has to say who is
@@ -36,11 +41,29 @@ pub struct CommitteeFile {
     pub gateways: Vec<GatewayInfo>,
 }
 
+/// Two days, in which users can see a change coming.
+pub fn default_change_delay_s() -> u32 {
+    2 * 24 * 3600
+}
+
+/// What a committee file lists as a key node's `sealing_key`.
+pub fn first_dealing_key(identity: &Identity) -> B256 {
+    DealingKey::from_seed(&identity.dealing_seed()).public().into()
+}
+
 impl CommitteeFile {
     /// The network of these members and `deployment`'s contracts.
     pub fn on(self, ledger: &str, deployment: Deployment) -> Network {
-        let Self { operator_quorum, key_threshold, registrar, registrar_url, operators, key_nodes, gateways } =
-            self;
+        let Self {
+            operator_quorum,
+            key_threshold,
+            registrar,
+            registrar_url,
+            operators,
+            key_nodes,
+            gateways,
+            ..
+        } = self;
         let Deployment { chain_id, deployed_at, contracts } = deployment;
         let ledger = ledger.to_owned();
         Network {
@@ -53,6 +76,7 @@ impl CommitteeFile {
             operators: Committee::new(operator_quorum, operators),
             key_nodes: Committee::new(key_threshold, key_nodes),
             gateways,
+            ..Network::default()
         }
     }
 }
@@ -75,12 +99,18 @@ impl From<&Network> for Deployment {
 // the arguments at most two slots of storage.
 const CREATION_GAS: usize = 1_000_000;
 const GAS_PER_CODE_BYTE: usize = 250;
-const GAS_PER_ARGUMENT_BYTE: usize = 1_500;
+const GAS_PER_ARGUMENT_BYTE: usize = 2_000;
 
 /// Deploys the contracts, and returns once they are final. Anyone can verify that the deployer kept no power.
 pub async fn deploy(deployer: &Sender, committee: &CommitteeFile) -> Result<Deployment> {
-    let blank = committee.clone().on("", Deployment::default());
+    let mut blank = committee.clone().on("", Deployment::default());
+    blank.contracts.change_delay_s = committee.change_delay_s;
     blank.validate()?;
+    create_contracts(deployer, &blank).await
+}
+
+/// Creates all but the founding contracts of `network`, from a new factory.
+pub(crate) async fn create_contracts(deployer: &Sender, network: &Network) -> Result<Deployment> {
     let send = async |tx| deployer.send(tx).await.context("cannot deploy a contract");
 
     let seed = hex::decode(include_str!("../../../contracts/artifacts/FactorySeed.bin"))?;
@@ -89,15 +119,15 @@ pub async fn deploy(deployer: &Sender, committee: &CommitteeFile) -> Result<Depl
     let factory = send(Tx::create([&seed[..], &salt[..]].concat())).await?;
     let nonce = factory.included().await?.nonce;
     let address = deployer.address().create(nonce).create2_from_code(salt, [&code[..], &owner[..]].concat());
-    let Platform { contracts, creations } = Platform::derive(&blank, address);
+    let Platform { contracts, creations } = Platform::derive(network, address);
 
     let mut sent = Vec::new();
-    for creation in creations {
+    for creation in creations.iter().filter(|creation| creation.factory == address) {
         let gas = CREATION_GAS
             + GAS_PER_CODE_BYTE * creation.code.len()
             + GAS_PER_ARGUMENT_BYTE * creation.arguments.len();
         let call = Create2Factory::createCall { initCode: creation.init_code().into() };
-        sent.push((creation.name, send(Tx::call(address, &call).gas(gas as u64)).await?));
+        sent.push((creation.name, send(Tx::call(address, &call).gas(MAX_TX_GAS.min(gas as u64))).await?));
     }
     for (name, pending) in sent {
         pending.finalized().await.with_context(|| format!("cannot create the `{name}` contract"))?;

@@ -70,9 +70,12 @@ pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Resu
     let detour = node.ledger_url.as_ref().or_else(|| node.peer_urls.get(&NodeId::LEDGER));
     let required = (node.id.role == Role::Key).then(|| network.ledger.clone());
     config.ledger = detour.cloned().or(config.ledger).or(required);
+    if plan.is_newcomer(node.id) {
+        config.url = Some(node.url.clone());
+    }
     if !node.peer_urls.is_empty() {
         config.network = "network.toml".into();
-        let own = plan.committee(&node.peer_urls).on(&network.ledger, network.into());
+        let own = plan.network(&node.peer_urls, network.into());
         network_file::write(&node.dir.join(&config.network), &own)?;
     }
     let mut settings = match node.id.role {

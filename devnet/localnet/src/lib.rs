@@ -13,6 +13,7 @@
 //! # Ok(()) }
 //! ```
 
+pub mod changes;
 pub mod deployment;
 mod launch;
 mod localnet;
@@ -22,6 +23,7 @@ mod plan;
 mod ports;
 mod processes;
 mod roles;
+pub mod upgrade;
 
 pub use launch::rewrite_pad;
 pub use localnet::Localnet;

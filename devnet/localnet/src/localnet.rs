@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitStatus, sync::A
 
 use alloy_primitives::{Address, Bytes, U256, uint};
 use anyhow::{Context, Result, ensure};
-use futures::{TryStreamExt, stream::FuturesUnordered};
+use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use rustix::process::Signal;
 use serde_json::json;
 use veilpay_chain::{Rpc, Sender, Tag, Watcher};
@@ -13,10 +13,12 @@ use veilpay_protocol::{Identity, Network};
 
 use crate::{
     NodeId, NodePlan, Pad, Plan, Role,
+    changes::{self, role_of},
     deployment::{self, Deployment},
     launch,
-    nodes::{Nodes, PATIENCE},
-    plan::on_another_ledger,
+    nodes::{Nodes, PATIENCE, POLL},
+    plan::{CHANGE_DELAY_S, on_another_ledger},
+    upgrade,
 };
 
 /// 10,000 ether, the gas of a whole payday at a gwei.
@@ -48,6 +50,11 @@ impl Localnet {
         let earlier = earlier_deployment(plan, &rpc).await?;
         let set_up = async {
             deployment::fund(&funder, &new_accounts(plan), GAS_MONEY_WEI).await?;
+            if let Some(old) = plan.earlier.as_ref().filter(|old| old.needs_upgrade()) {
+                tracing::info!("upgrading the network");
+                let network = upgrade::deploy(&funder, old, CHANGE_DELAY_S).await?;
+                return upgrade::carry(&funder, &network).await.map(|()| Deployment::from(&network));
+            }
             if let Some(deployment) = earlier {
                 return Ok(deployment);
             }
@@ -63,13 +70,17 @@ impl Localnet {
         let deployment = tokio::time::timeout(PATIENCE, set_up).await.with_context(|| {
             format!("the ledger has not made the network's transactions final after {PATIENCE:?}")
         })??;
-        let network = committee.on(&plan.ledger_url(), deployment);
+        let network = plan.network(&BTreeMap::new(), deployment);
         launch::forget_earlier_ledger(plan)?;
         network_file::write(&plan.network_file(), &network)?;
 
         tracing::info!("starting {} nodes, and waiting for the key", members().count());
         members().try_for_each(|node| launch::configure(plan, node, &network))?;
-        tokio::try_join!(start_all(&nodes, members()), nodes.start_registrar())?;
+        let (sitting, _) = rpc.sitting(&network, Tag::Head).await?;
+        let sits = |node: &&NodePlan| {
+            node.id.role == Role::Gateway || role_of(&sitting, node.identity.address()).is_some()
+        };
+        tokio::try_join!(start_all(&nodes, members().filter(sits)), nodes.start_registrar())?;
         Ok(Self { network: Arc::new(network), rpc, watcher, funder, nodes })
     }
 
@@ -162,6 +173,39 @@ impl Localnet {
         if self.pid(id).is_some() { self.nodes.signal(id, Signal::HUP) } else { Ok(()) }
     }
 
+    /// Gives the seat of the first of each pair to the second, a [newcomer](Plan::add_newcomer), and stops the first.
+    /// All must have one role. With no pairs it refreshes the key nodes' shares.
+    pub async fn replace(&self, pairs: &[(NodeId, NodeId)]) -> Result<()> {
+        let (sitting, _) = self.rpc.sitting(&self.network, Tag::Finalized).await?;
+        let addresses: Vec<_> = pairs
+            .iter()
+            .map(|&(old, new)| (self.identity(old).address(), self.identity(new).address()))
+            .collect();
+        let change = match pairs {
+            [] => changes::same_roster(&sitting, Role::Key),
+            _ => changes::replacement(&sitting, &addresses)?,
+        };
+        self.fund(&Vec::from_iter(addresses.iter().map(|&(_, new)| new))).await?;
+        pairs.iter().try_for_each(|&(_, new)| self.start(new))?;
+
+        let key_nodes = self
+            .plan()
+            .nodes_of(Role::Key)
+            .filter(|node| role_of(&sitting, node.identity.address()).is_some());
+        let key_nodes: Vec<_> =
+            key_nodes.map(|node| Sender::new(&self.watcher, Arc::new(node.identity.clone()))).collect();
+        let seated = async {
+            try_join_all(key_nodes.iter().map(|node| changes::approve(node, &sitting, &change))).await?;
+            while !self.rpc.is_outdated(&sitting).await.unwrap_or(false) {
+                tokio::time::sleep(POLL).await;
+            }
+            anyhow::Ok(())
+        };
+        tokio::time::timeout(PATIENCE, seated).await.context("the change has not ended")??;
+        pairs.iter().for_each(|&(old, _)| self.kill(old));
+        try_join_all(pairs.iter().map(|&(_, new)| self.wait_ready(new))).await.map(drop)
+    }
+
     /// Shuts every node down cleanly.
     pub async fn stop(&self) {
         self.nodes.terminate_all().await;
@@ -178,7 +222,7 @@ async fn start_all(nodes: &Nodes, which: impl Iterator<Item = &NodePlan>) -> Res
 /// The contracts of an earlier start in the same folder.
 async fn earlier_deployment(plan: &Plan, rpc: &Rpc) -> Result<Option<Deployment>> {
     let Some(old) = &plan.earlier else { return Ok(None) };
-    let code: Bytes = rpc.request("eth_getCode", json!([old.contracts.key_generation, Tag::Latest])).await?;
+    let code: Bytes = rpc.request("eth_getCode", json!([old.contracts.executor, Tag::Latest])).await?;
     ensure!(!code.is_empty(), "{}", on_another_ledger(plan.dir(), old));
     Ok(Some(old.into()))
 }

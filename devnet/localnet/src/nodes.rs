@@ -13,7 +13,7 @@ use crate::{NodeId, Plan, Process, ProcessGroup, Role, launch};
 /// Only a bound on a hang: a busy machine may take minutes to start 37 processes and make a key.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(300);
 const STOP_PATIENCE: Duration = Duration::from_secs(20);
-const POLL: Duration = Duration::from_millis(100);
+pub(crate) const POLL: Duration = Duration::from_millis(100);
 const LOG_LINES_SHOWN: usize = 5;
 
 #[derive(Debug)]

@@ -12,10 +12,15 @@ use parking_lot::Mutex;
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
-use crate::{Ledger, Localnet, Options, Ports, Registrar, Role, deployment::CommitteeFile};
+use crate::{
+    Ledger, Localnet, Options, Ports, Registrar, Role,
+    deployment::{CommitteeFile, Deployment, first_dealing_key},
+};
 
 /// What the ledger's replicas know each other by.
 pub(crate) const REPLICAS_SECRET: &str = "ledger-secret.key";
+/// Whoever runs a local network holds every key, and needs no warning of a change.
+pub(crate) const CHANGE_DELAY_S: u32 = 2;
 const NETWORK_FILE: &str = "network.toml";
 const CONFIG_FILE: &str = "node.toml";
 const IDENTITY_FILE: &str = "identity.key";
@@ -69,6 +74,20 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
+    fn new(network_dir: &Path, id: NodeId, listen: SocketAddr) -> Result<Self> {
+        let dir = network_dir.join(id.to_string());
+        Ok(Self {
+            id,
+            identity: keep_identity(&dir, IDENTITY_FILE)?,
+            dir,
+            listen,
+            url: format!("http://{listen}"),
+            ledger_url: None,
+            peer_urls: BTreeMap::new(),
+            settings: toml::Table::new(),
+        })
+    }
+
     /// The node itself, whatever stands at [`url`](Self::url).
     pub fn direct_url(&self) -> String {
         format!("http://{}", self.listen)
@@ -137,18 +156,7 @@ impl Plan {
         for id in
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }))
         {
-            let (dir, listen) = (dir.join(id.to_string()), ports.take()?);
-            let node = NodePlan {
-                id,
-                identity: keep_identity(&dir, IDENTITY_FILE)?,
-                dir,
-                listen,
-                url: format!("http://{listen}"),
-                ledger_url: None,
-                peer_urls: BTreeMap::new(),
-                settings: toml::Table::new(),
-            };
-            nodes.insert(id, node);
+            nodes.insert(id, NodePlan::new(&dir, id, ports.take()?)?);
         }
         let controls = (0..ledgers).filter(|_| control).map(|_| ports.take()).collect::<Result<_>>()?;
         if ledgers > 1 {
@@ -160,14 +168,50 @@ impl Plan {
             let account = keep_identity(&dir, IDENTITY_FILE)?.address();
             registrar = Some(RegistrarPlan { dir, account, listen: ports.take()? });
         }
-        Ok(Self { dir, options, earlier, nodes, funder, controls, registrar, ports: Mutex::new(ports) })
+        let mut plan =
+            Self { dir, options, earlier, nodes, funder, controls, registrar, ports: Mutex::new(ports) };
+        for role in [Role::Operator, Role::Key] {
+            while plan.dir.join(plan.next_id(role).to_string()).join(CONFIG_FILE).exists() {
+                plan.add_newcomer(role)?;
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Plans an operator or key node that has no seat. It runs once [`Localnet::replace`] gives it one.
+    pub fn add_newcomer(&mut self, role: Role) -> Result<NodeId> {
+        let id = self.next_id(role);
+        self.nodes.insert(id, NodePlan::new(&self.dir, id, self.free_address()?)?);
+        Ok(id)
+    }
+
+    fn next_id(&self, role: Role) -> NodeId {
+        NodeId { role, index: self.nodes_of(role).count() }
+    }
+
+    /// Whether it is an operator or key node that the network did not begin with.
+    pub fn is_newcomer(&self, id: NodeId) -> bool {
+        match id.role {
+            Role::Operator => id.index >= self.options.operators,
+            Role::Key => id.index >= self.options.key_nodes,
+            _ => false,
+        }
+    }
+
+    /// The network file, with the members at their advertised URLs or at those that `detours` gives.
+    pub(crate) fn network(&self, detours: &BTreeMap<NodeId, String>, deployment: Deployment) -> Network {
+        // Ports change from start to start, sooner than a newcomer can register its new one.
+        let newcomers = self.nodes().filter(|node| self.is_newcomer(node.id));
+        let urls = newcomers
+            .map(|node| (node.identity.address(), detours.get(&node.id).unwrap_or(&node.url).clone()));
+        Network { urls: urls.collect(), ..self.committee(detours).on(&self.ledger_url(), deployment) }
     }
 
     /// The network that was deployed from `dir`, if any was.
     pub fn earlier_network(dir: &Path) -> Result<Option<Network>> {
         let file = dir.join(NETWORK_FILE);
         if file.try_exists()? {
-            return network_file::read(&file).map(Some);
+            return network_file::read_of_any_release(&file).map(Some);
         }
         // Nodes are configured only once the network file has been written.
         let is_configured = |node: fs::DirEntry| node.path().join(CONFIG_FILE).exists();
@@ -264,11 +308,18 @@ impl Plan {
     pub(crate) fn committee(&self, detours: &BTreeMap<NodeId, String>) -> CommitteeFile {
         let members = |role| {
             let url = |node: &NodePlan| detours.get(&node.id).unwrap_or(&node.url).clone();
-            self.nodes_of(role).map(move |node| (&node.identity, node.identity.address(), url(node)))
+            self.nodes_of(role)
+                .filter(|node| !self.is_newcomer(node.id))
+                .map(move |node| (&node.identity, node.identity.address(), url(node)))
+        };
+        let deployed_key = |address| {
+            let earlier = self.earlier.as_ref()?;
+            Some(earlier.key_nodes[earlier.key_node_index(address)?].sealing_key)
         };
         CommitteeFile {
             operator_quorum: self.options.operator_quorum,
             key_threshold: self.options.key_threshold,
+            change_delay_s: CHANGE_DELAY_S,
             registrar: match self.options.registrar {
                 Registrar::Account(account) => Some(account),
                 _ => self.registrar.as_ref().map(|registrar| registrar.account),
@@ -280,7 +331,7 @@ impl Plan {
             key_nodes: members(Role::Key)
                 .map(|(identity, address, url)| KeyNodeInfo {
                     address,
-                    sealing_key: identity.sealing_key(),
+                    sealing_key: deployed_key(address).unwrap_or_else(|| first_dealing_key(identity)),
                     url,
                 })
                 .collect(),
@@ -297,7 +348,7 @@ fn check_same(dir: &Path, old: &Network, new: &Options) -> Result<()> {
     ensure!(
         sizes == [new.operator_quorum, new.operators, new.key_threshold, new.key_nodes],
         "{name} holds a network with {quorum} of {operators} operators and {threshold} of {key_nodes} key nodes, \
-         and committees cannot change",
+         and committees cannot change but by `veilpay committee`",
     );
     let own_registrar = match (new.registrar, old.registrar) {
         (Registrar::OnRequest, Some(account)) => Some((REGISTRAR_DIR.to_owned(), account)),

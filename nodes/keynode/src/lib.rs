@@ -6,7 +6,7 @@
 //! - [`keygen`] decides each step of key generation.
 //! - [`run`] is the shell that does their IO.
 
-pub mod keygen;
+mod ceremony;
 mod machine;
 mod sealer;
 mod shell;

@@ -15,7 +15,7 @@ use crate::{Bounds, Job};
 pub struct Sealer {
     network: Arc<Network>,
     identity: Arc<Identity>,
-    share: KeyShare,
+    share: Arc<KeyShare>,
     combiner: Combiner,
     /// A handle has one accepted ciphertext for ever, so these never go stale.
     partials: Mutex<LruCache<(Handle, Fold), Arc<Partial>>>,
@@ -26,12 +26,18 @@ impl Sealer {
         network: Arc<Network>,
         identity: Arc<Identity>,
         keys: &PublicKeys,
-        share: KeyShare,
+        share: impl Into<Arc<KeyShare>>,
         bounds: Bounds,
     ) -> Result<Self, Error> {
         let combiner = Combiner::new(keys, network.key_nodes.threshold)?;
         let capacity = NonZeroUsize::new(bounds.ciphertexts).unwrap_or(NonZeroUsize::MIN);
-        Ok(Self { network, identity, share, combiner, partials: Mutex::new(LruCache::new(capacity)) })
+        Ok(Self {
+            network,
+            identity,
+            share: share.into(),
+            combiner,
+            partials: Mutex::new(LruCache::new(capacity)),
+        })
     }
 
     /// Makes the signed, sealed answer to a request.
@@ -53,7 +59,9 @@ impl Sealer {
         if !is_well_formed || self.shows(job, claim) != Ok(true) {
             return Err(ClaimRefusal::Wrong);
         }
-        let sign = |(&handle, &value)| self.identity.sign(plaintext_hash(&self.network, handle, value));
+        let sign = |(&handle, &value)| {
+            self.identity.sign(plaintext_hash(&self.network, claim.verifier, handle, value))
+        };
         Ok(handles.iter().zip(&claim.values).map(sign).collect())
     }
 

@@ -10,18 +10,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use alloy_primitives::hex;
-use alloy_sol_types::SolCall;
+use alloy_primitives::{Bytes, hex};
+use alloy_sol_types::{SolCall, SolValue};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
 use veilpay_ledger::{Args, Fate, Ledger};
-use veilpay_localnet::deployment::{CommitteeFile, deploy};
+use veilpay_localnet::deployment::{CommitteeFile, deploy, first_dealing_key};
 use veilpay_node::{Context, NodeConfig, identity_file, network_file};
-use veilpay_protocol::abi::KeyGeneration::{
-    attemptCall, dealCall, dealingOfCall, dealtAtCall, publicKeysCall,
-};
+use veilpay_protocol::abi::Committees::{Ceremony, ceremonyOfCall, dealCall, dealingOfCall, publicKeysCall};
 use veilpay_protocol::{B256, BlockId, Digest, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
 const KEY_NODES: usize = 4;
@@ -65,10 +63,11 @@ impl Site {
 
         let key_node = |node: Identity| KeyNodeInfo {
             address: node.address(),
-            sealing_key: node.sealing_key(),
+            sealing_key: first_dealing_key(&node),
             url: NOWHERE.into(),
         };
         let committee = CommitteeFile {
+            change_delay_s: 0,
             registrar: None,
             registrar_url: None,
             operator_quorum: 1,
@@ -114,24 +113,29 @@ impl Site {
 
     async fn deal_garbage(&self) {
         let garbage = Tx::call(
-            self.network.contracts.key_generation,
-            &dealCall { attempt: 0, dealing: vec![7; 480].into() },
+            self.network.contracts.committees,
+            &dealCall { serial: 0, dealing: vec![7; 32 * 3 + 1_904 * KEY_NODES].into() },
         );
         let cheat = Sender::new(&self.watcher, Arc::new(identity(3)));
         cheat.send(garbage).await.unwrap().finalized().await.unwrap();
     }
 
-    async fn dealings(&self) -> usize {
-        let (rpc, contract) = (self.watcher.rpc(), self.network.contracts.key_generation);
-        let blocks = rpc.call(contract, &dealtAtCall { attempt: 0 }, Tag::Latest).await.unwrap();
-        blocks.iter().filter(|&&block| block > 0).count()
+    async fn ceremony(&self) -> Ceremony {
+        let call = ceremonyOfCall { serial: 0 };
+        self.watcher.rpc().call(self.network.contracts.committees, &call, Tag::Latest).await.unwrap()
     }
 
-    /// The attempt and its public keys, which are empty unless active and final.
-    async fn outcome(&self) -> (u32, Vec<u8>) {
-        let (rpc, contract) = (self.watcher.rpc(), self.network.contracts.key_generation);
-        let keys = rpc.call(contract, &publicKeysCall {}, Tag::Finalized).await.unwrap();
-        (rpc.call(contract, &attemptCall {}, Tag::Finalized).await.unwrap(), keys.into())
+    async fn dealings(&self) -> usize {
+        self.ceremony().await.dealers.len()
+    }
+
+    /// The public keys, which are empty unless active and final.
+    async fn outcome(&self) -> Bytes {
+        self.watcher
+            .rpc()
+            .call(self.network.contracts.committees, &publicKeysCall, Tag::Finalized)
+            .await
+            .unwrap()
     }
 }
 
@@ -145,7 +149,7 @@ async fn every_key_node_can_lose_its_disk_at_once_and_the_key_stays() {
     let nodes = site.start_all();
     all_ready(&nodes).await;
     let before = site.outcome().await;
-    assert_eq!(before.1.len(), 32 * (1 + KEY_NODES));
+    assert_eq!(before.len(), 32 * (1 + KEY_NODES));
 
     for (index, node) in nodes.into_iter().enumerate() {
         site.wipe(index, node).await;
@@ -164,10 +168,9 @@ async fn the_key_outlives_a_ledger_that_has_pruned_the_blocks_of_its_dealings() 
     }
 
     let (rpc, mut pruned) = (site.watcher.rpc().clone(), Vec::new());
-    let (contract, call) =
-        (site.network.contracts.key_generation, dealtAtCall { attempt: site.outcome().await.0 });
-    for number in rpc.call(contract, &call, Tag::Finalized).await.unwrap() {
-        pruned.push(rpc.final_header(number).await.unwrap().hash.to_string());
+    for number in site.network.deployed_at..rpc.header(Tag::Finalized).await.unwrap().number {
+        let block = rpc.final_header(number).await.unwrap();
+        pruned.extend((!block.transactions.is_empty()).then(|| block.hash.to_string()));
     }
     let pruning = proxy::start(rpc, move |_, params| match pruned.iter().any(|hash| params[0] == *hash) {
         true => proxy::Handling::Answer(Value::Null),
@@ -207,7 +210,7 @@ async fn a_key_node_gets_to_the_dealings_although_each_call_takes_five_blocks() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_backend_that_is_still_at_a_failed_attempt_raises_no_alarm_over_the_active_key() {
+async fn a_backend_that_is_still_before_the_dealings_raises_no_alarm_over_the_active_key() {
     let mut site = Site::new().await;
     site.deal_garbage().await;
     let rpc = site.watcher.rpc().clone();
@@ -216,16 +219,18 @@ async fn a_backend_that_is_still_at_a_failed_attempt_raises_no_alarm_over_the_ac
     all_ready(&nodes).await;
     site.wipe(0, nodes.remove(0)).await;
 
-    // The stale backend takes over once the node has read the key, and until it has read the attempt.
-    let [keys, attempt] = [publicKeysCall::SELECTOR, attemptCall::SELECTOR].map(hex::encode_prefixed);
+    // The stale backend takes over once the node has read the key, and until it has read a dealing.
+    let [keys, dealing] = [ceremonyOfCall::SELECTOR, dealingOfCall::SELECTOR].map(hex::encode_prefixed);
     let is_stale = AtomicBool::new(false);
     let balancer = proxy::start(rpc, move |_, params| {
-        if params[0]["data"] == keys {
+        let calls =
+            |selector: &str| params[0]["data"].as_str().is_some_and(|data| data.starts_with(selector));
+        if calls(&keys) {
             is_stale.store(true, SeqCst);
-        } else if params[0]["data"] == attempt {
+        } else if calls(&dealing) {
             is_stale.store(false, SeqCst);
             if params[1] == "finalized" || params[1]["blockHash"] == old["hash"] {
-                return proxy::Handling::Answer(json!(B256::ZERO));
+                return proxy::Handling::Answer(json!(Bytes::from(Bytes::new().abi_encode())));
             }
         } else if params[0] == "finalized" && is_stale.load(SeqCst) {
             return proxy::Handling::Answer(old.clone());
@@ -281,20 +286,28 @@ async fn a_key_node_that_is_two_blocks_from_the_head_does_not_serve_yet() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_bad_dealing_restarts_the_ceremony() {
+async fn a_bad_dealing_is_passed_over() {
     let site = Site::new().await;
     site.deal_garbage().await;
     all_ready(&site.start_all()).await;
-    assert!(site.outcome().await.0 > 0);
+    assert_eq!(site.ceremony().await.dealers[0], 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_key_is_made_without_an_absent_key_node_which_later_finds_its_share() {
+    let site = Site::new().await;
+    let nodes: Vec<Running> = (1..KEY_NODES).map(|index| site.start(index)).collect();
+    all_ready(&nodes).await;
+    all_ready(&[site.start(0)]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_ceremony_survives_dropped_dealings_and_a_dealer_that_loses_its_disk() {
     let site = Site::new().await;
-    let mut nodes: Vec<Running> = (0..KEY_NODES - 1).map(|index| site.start(index)).collect();
+    let mut nodes: Vec<Running> = (0..KEY_NODES - 2).map(|index| site.start(index)).collect();
     eventually("a dealing is in a block", async || site.dealings().await > 0).await;
     site.ledger.reorg(6, Fate::Drop, 1).await.unwrap();
-    eventually("three dealings are in blocks", async || site.dealings().await == 3).await;
+    eventually("two dealings are in blocks", async || site.dealings().await == 2).await;
     assert!(nodes.iter().all(|node| !node.ctx.is_ready()));
 
     site.wipe(0, nodes.remove(0)).await;

@@ -178,7 +178,7 @@ fn endorsements(
     let Operator { ctx, store, .. } = operator;
     let endorse = |batch| {
         let root = store.packs().complete(batch).map_err(Refusal::unavailable).transpose()?;
-        Some(root.map(|it| Endorsement::sign(&ctx.network, &ctx.identity, batch, it.root)))
+        Some(root.map(|it| Endorsement::sign(&ctx.network, &ctx.identity, batch, it.block.hash, it.root)))
     };
     batches.into_iter().filter_map(endorse).take(MAX_ENDORSEMENTS).collect()
 }

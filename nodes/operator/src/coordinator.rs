@@ -68,8 +68,12 @@ impl Coordinator {
         let start = choose_start(&operator, &mut engine, own).await?;
         *operator.recording.lock() = Recording::new(network, operator.index, start);
         operator.status.lock().recorded_through = settled;
-        let rules =
-            InputRules { chain_id: network.chain_id, executor: network.contracts.executor, public_keys };
+        let rules = InputRules {
+            chain_id: network.chain_id,
+            executor: network.contracts.executor,
+            public_keys,
+            seed: network.contracts.input_seed().0,
+        };
         Ok(Self {
             engine,
             catch_up: CatchUp::new(operator.index, network.operators.len()),

@@ -41,7 +41,7 @@ use tokio::{
 };
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
 use veilpay_node::{BadConfig, Context, Peer, process::start_again};
-use veilpay_protocol::{Digest, Handle, PerClass, abi::KeyGeneration};
+use veilpay_protocol::{Digest, Handle, PerClass, abi::Committees};
 pub use veilpay_scheduler::Stage;
 use veilpay_scheduler::{Recording, Subscriptions};
 
@@ -231,9 +231,9 @@ async fn coordinate(
 
 /// Inputs are checked against the network key, so it must be final before the first verdict.
 async fn await_key(operator: &Operator) -> Bytes {
-    let contract = operator.ctx.network.contracts.key_generation;
+    let contract = operator.ctx.network.contracts.committees;
     loop {
-        match operator.rpc.call(contract, &KeyGeneration::publicKeysCall {}, Tag::Finalized).await {
+        match operator.rpc.call(contract, &Committees::publicKeysCall {}, Tag::Finalized).await {
             Ok(keys) if !keys.is_empty() => return keys.0,
             _ => tokio::time::sleep(KEY_POLL).await,
         }

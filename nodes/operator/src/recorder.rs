@@ -16,7 +16,7 @@ const BACK_OFF: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const BATCHES_PER_ASK: usize = 256;
 const CHECKPOINTS_PER_TRANSACTION: u64 = 32;
-const GAS_PER_CHECKPOINT: u64 = 60_000;
+const GAS_PER_CHECKPOINT: u64 = 100_000;
 const GAS_PER_SIGNATURE: u64 = 20_000;
 
 pub async fn run(operator: &Operator) -> Infallible {

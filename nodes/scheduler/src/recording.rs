@@ -35,6 +35,8 @@ impl Record {
 #[derive(Default)]
 struct Duty {
     root: Option<B256>,
+    /// Known once the root is.
+    block_hash: B256,
     /// The head from which on this operator submits.
     turn_at: u64,
     /// Signatures on `root`, by operator.
@@ -120,7 +122,7 @@ impl Recording {
         let duty = self.duties.entry(batch.id()).or_default();
         let turn = (self.index + batch.block.number) % self.operators;
         (duty.root, duty.record) = (Some(batch.root), duty.record.or(batch.record));
-        duty.turn_at = self.head + turn;
+        (duty.block_hash, duty.turn_at) = (batch.block.hash, self.head + turn);
     }
 
     /// Covered batches that the committee has recorded and this operator has not finished, with their roots.
@@ -153,7 +155,8 @@ impl Recording {
     pub fn endorsed(&mut self, operator: usize, endorsement: Endorsement) -> bool {
         let Some(duty) = self.duties.get_mut(&endorsement.batch) else { return false };
         if duty.root == Some(endorsement.root) {
-            duty.endorsements.insert(operator, endorsement.signature).is_none()
+            endorsement.block_hash == duty.block_hash
+                && duty.endorsements.insert(operator, endorsement.signature).is_none()
         } else {
             duty.dissent.entry(operator).or_insert(endorsement);
             false
@@ -174,7 +177,12 @@ impl Recording {
                 .collect();
             (signed.len() == quorum).then(|| {
                 duty.turn_at = head + RESUBMIT_BLOCKS;
-                SignedCheckpoint { batch: batch.0, root, signatures: Signature::concatenate(signed) }
+                SignedCheckpoint {
+                    batch: batch.0,
+                    blockHash: duty.block_hash,
+                    root,
+                    signatures: Signature::concatenate(signed),
+                }
             })
         });
         submissions.take(most).collect()

@@ -38,9 +38,19 @@ export async function verifyApp(
 ): Promise<App> {
   const address = getAddress(parameters.address)
   const expected = 'bytecode' in parameters ? keccak256(parameters.bytecode) : parameters.codeHash
-  const registry = { address: context.network.contracts.appRegistry, abi: appRegistryAbi }
-  const originAt = (at: object) =>
-    readContract(context.ledger, { ...registry, functionName: 'originOf', args: [address], ...at })
+  const { contracts, founding } = context.network
+  const originAt = async (at: object) => {
+    const ask = (registry: Address) =>
+      readContract(context.ledger, {
+        address: registry,
+        abi: appRegistryAbi,
+        functionName: 'originOf',
+        args: [address],
+        ...at,
+      })
+    const origin = await ask(contracts.appRegistry)
+    return origin[1] === zeroHash && founding ? ask(founding.appRegistry) : origin
+  }
   // The latest block will do, because the address fixes its record on every fork.
   const newest = await readLasting(
     context.ledger,

@@ -82,6 +82,7 @@ export async function decryptLimbs(
   for (const handle of handles) shapeOf(handle)
 
   await wait.forLedger(context.publicKeys)
+  await wait.forLedger(() => context.epochs.refresh())
 
   const distinct = [...new Set(handles)]
   const first = distinct.filter((handle) => urgent.includes(handle))

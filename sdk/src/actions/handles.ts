@@ -3,6 +3,7 @@
 import { type Hex, zeroHash } from 'viem'
 import { readContract } from 'viem/actions'
 import { checkpointsAbi } from '../abi.ts'
+import { getAncestorHash, getNewestBlock } from '../blocks.ts'
 import { checkpointRoot } from '../checkpoint.ts'
 import type { Context } from '../context.ts'
 import { NotRecordedError } from '../errors.ts'
@@ -23,7 +24,7 @@ export type HandleProof = {
   ciphertext: Hex
   /** A block that holds its operation. */
   blockNumber: bigint
-  /** The part of that block whose checkpoint holds it: the argument of `rootOf`. */
+  /** The part of that block whose checkpoint holds it: the first argument of `rootOf`. */
   batch: bigint
   /** That checkpoint, as a final block of the ledger records it. */
   root: Hex
@@ -92,11 +93,14 @@ async function verify(
 ): Promise<HandleProof | undefined> {
   if (!proof || !ciphertext) return undefined
   const batch = BigInt(proof.batch)
+  const finalized = await getNewestBlock(ledger, 'finalized')
+  if (batch / 2n > finalized.number) return undefined
+  const blockHash = await getAncestorHash(ledger, finalized, batch / 2n)
   const root = await readContract(ledger, {
     address: network.contracts.checkpoints,
     abi: checkpointsAbi,
     functionName: 'rootOf',
-    args: [batch],
+    args: [batch, blockHash],
     blockTag: 'finalized',
   })
   if (root === zeroHash) return undefined

@@ -111,7 +111,7 @@ const handleStatus = object({
 /** What a gateway says of a handle. It is for display, and proves nothing. */
 export type HandleStatus = ReturnType<typeof handleStatus>
 
-export type Claim = { handles: Handle[]; values: string[] }
+export type Claim = { handles: Handle[]; values: string[]; verifier?: 'founding' }
 
 export class Gateway {
   constructor(

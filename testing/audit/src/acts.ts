@@ -26,7 +26,7 @@ const head = ({ cluster }: Stage) =>
     Number(await rpc(must(cluster.all('ledger')[0]).url, 'eth_blockNumber')),
   )
 
-const RECORDED = toEventSelector('Recorded(uint64,bytes32)')
+const RECORDED = toEventSelector('Recorded(uint64,bytes32,bytes32)')
 
 /** The batches whose checkpoints are in the blocks up to `last` at this moment. */
 const recordedBatches = ({ cluster }: Stage, last: number) =>

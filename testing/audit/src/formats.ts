@@ -26,8 +26,8 @@ export const networkAbi = parseAbi([
   'event ProgramRan(address app, address sponsor, uint64 id, uint64[] buildsOn, bytes code, bytes operands, bytes[] inputs, bytes results)',
   'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Grantor[] grantors, bool isFolded)',
   'event Denied(bytes32 indexed id, address reader, uint8 reason)',
-  'event Recorded(uint64 indexed batch, bytes32 root)',
-  'struct SignedCheckpoint { uint64 batch; bytes32 root; bytes signatures; }',
+  'event Recorded(uint64 indexed batch, bytes32 root, bytes32 blockHash)',
+  'struct SignedCheckpoint { uint64 batch; bytes32 blockHash; bytes32 root; bytes signatures; }',
   'function record(SignedCheckpoint[] checkpoints)',
   'function publicKeys() view returns (bytes)',
 ])
@@ -169,7 +169,7 @@ const MESSAGES = {
   Plaintext: ['decryption', 'bytes32 handle,int256 value'],
   Answer: ['decryption', 'bytes32 request,uint32 epoch,uint64 block,bytes32 contents'],
   Credential: ['committees', 'address callee,uint64 expiry'],
-  Checkpoint: ['checkpoints', 'uint64 batch,bytes32 root'],
+  Checkpoint: ['checkpoints', 'uint64 batch,bytes32 blockHash,bytes32 root'],
   Votes: ['checkpoints', 'bytes32 hash'],
 } as const
 

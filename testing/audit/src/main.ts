@@ -111,7 +111,7 @@ async function play(record: RunRecord, root: string) {
   await load.deploy(registrar)
   await cluster.ready()
   const publicKeys = { abi: networkAbi, functionName: 'publicKeys' } as const
-  const call = { to: network.contracts.keyGeneration, data: encodeFunctionData(publicKeys) }
+  const call = { to: network.contracts.committees, data: encodeFunctionData(publicKeys) }
   record.network.publicKeys = decodeFunctionResult({
     ...publicKeys,
     data: await rpc(ledger.url, 'eth_call', call, 'latest'),

@@ -131,7 +131,7 @@ export const calls = {
   endorsements: call(
     'endorsements',
     list(number),
-    list(struct({ batch: number, root: bytes, signature: bytes })),
+    list(struct({ batch: number, blockHash: bytes, root: bytes, signature: bytes })),
   ),
   manifest: call(
     'manifest',
@@ -145,6 +145,7 @@ export const calls = {
       block: number,
       values: list(zigzag),
       shares: list(struct({ keyNode: byte, opened: bytes })),
+      verifier: number,
     }),
     claimReply,
   ),

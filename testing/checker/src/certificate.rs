@@ -33,14 +33,19 @@ pub struct Certificate {
 
 /// `None` unless this is a direct call of `record`.
 pub fn certificates(calldata: &[u8], setup: &Setup) -> Option<Vec<Certificate>> {
-    let arguments = calldata.strip_prefix(&keccak256("record((uint64,bytes32,bytes)[])")[..4])?;
+    let arguments = calldata.strip_prefix(&keccak256("record((uint64,bytes32,bytes32,bytes)[])")[..4])?;
     let (length, items) = Abi(arguments).array(0)?;
     let domain = Domain::new(setup.chain_id, setup.checkpoints);
     let certificate = |index| {
         let item = items.nested(index)?;
-        let (batch, root) = (item.number(0)?, item.word(1)?);
-        let hash = domain.hash(&[keccak256("Checkpoint(uint64 batch,bytes32 root)"), word(batch), root]);
-        let signers: Vec<_> = item.bytes(2)?.as_chunks().0.iter().filter_map(|s| signer(hash, s)).collect();
+        let (batch, block_hash, root) = (item.number(0)?, item.word(1)?, item.word(2)?);
+        let hash = domain.hash(&[
+            keccak256("Checkpoint(uint64 batch,bytes32 blockHash,bytes32 root)"),
+            word(batch),
+            block_hash,
+            root,
+        ]);
+        let signers: Vec<_> = item.bytes(3)?.as_chunks().0.iter().filter_map(|s| signer(hash, s)).collect();
         let signers = setup.operators.iter().filter(|operator| signers.contains(operator)).count();
         Some(Certificate { batch, root, signers })
     };

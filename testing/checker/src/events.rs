@@ -27,7 +27,7 @@ static TOPICS: LazyLock<[B256; 8]> = LazyLock::new(|| {
         "MadePublic(bytes32)",
         "Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[],bool)",
         "Denied(bytes32,address,uint8)",
-        "Recorded(uint64,bytes32)",
+        "Recorded(uint64,bytes32,bytes32)",
     ]
     .map(keccak256)
 });

@@ -102,6 +102,7 @@ async fn deploy(funder: &Sender, rng: &mut ChaCha8Rng) -> Result<Network> {
     let [operator, key_node, gateway] = [(); 3].map(|()| Identity::generate(rng));
     let url = || funder.rpc().url().to_string();
     let committee = CommitteeFile {
+        change_delay_s: 0,
         operator_quorum: 1,
         key_threshold: 1,
         registrar: Some(funder.address()),

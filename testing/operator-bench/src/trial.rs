@@ -10,7 +10,7 @@ use serde::Serialize;
 use tokio::{task::block_in_place, time::sleep};
 use veilpay_chain::Tag;
 use veilpay_node::Peer;
-use veilpay_protocol::{B256, BatchId, Tier, abi::KeyGeneration, wire::AskEndorsements};
+use veilpay_protocol::{B256, BatchId, Tier, abi::Committees, wire::AskEndorsements};
 
 use crate::{
     Args,
@@ -134,9 +134,8 @@ impl Trial {
     async fn start(args: &Args, slots: usize, seconds: usize) -> Result<Self> {
         let site = Site::start(args.binary(), slots).await?;
         let (rpc, network) = (site.net.rpc(), site.net.network());
-        let keys = rpc
-            .call(network.contracts.key_generation, &KeyGeneration::publicKeysCall {}, Tag::Latest)
-            .await?;
+        let keys =
+            rpc.call(network.contracts.committees, &Committees::publicKeysCall {}, Tag::Latest).await?;
         let payroll = Payroll::new(network, &keys, seconds, args.payments_per_s(), args.seed)?;
         Ok(Self { site, payroll, handles: 0 })
     }

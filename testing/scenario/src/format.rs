@@ -25,7 +25,7 @@ pub struct Scenario {
     // journal/deep-chains.md for `chain` and `hot`, journal/benchmark.md for `flood`, journal/lanes.md for
     // the advances of `credit`, journal/attacks.md for `attack`, journal/many-machines.md for `reorg`, and
     // journal/faults.md for `fault`. No entry covers `revoke` or `bad_input`. The benchmark refuses
-    // `replace`, since no committee can change yet (journal/bugs/lost-seats.md).
+    // `replace` so far.
     #[serde(default, rename = "chain")]
     pub chains: Vec<Chain>,
     /// Additions into one shared account, which its owner reads once a second.

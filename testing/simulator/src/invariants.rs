@@ -60,7 +60,10 @@ impl World {
         let signatures =
             checkpoint.signatures.as_chunks::<65>().0.iter().map(|bytes| Signature(bytes.into()));
         let signers: BTreeSet<_> = signatures
-            .filter_map(|signature| Endorsement { batch, root, signature }.endorser(&self.network))
+            .filter_map(|signature| {
+                Endorsement { batch, block_hash: checkpoint.blockHash, root, signature }
+                    .endorser(&self.network)
+            })
             .collect();
         assert!(signers.len() >= self.network.operators.threshold, "{batch} was submitted without a quorum");
         self.check_root(batch, root);

@@ -261,7 +261,9 @@ impl World {
             let endorse = |batch| {
                 let root = other.engine.archive().root(batch)?;
                 let root = if lies { B256::repeat_byte(1) } else { root };
-                Some(Endorsement::sign(&self.network, &other.identity, batch, root))
+                let block =
+                    self.ledger.final_blocks().iter().rfind(|block| block.number == BatchId::block(batch))?;
+                Some(Endorsement::sign(&self.network, &other.identity, batch, block.hash, root))
             };
             let given: Vec<_> =
                 self.operators[index].recording.wanted_from(peer).filter_map(endorse).collect();

@@ -152,6 +152,8 @@ impl World {
         let key_nodes = KEY_THRESHOLD + usize::from(rng.gen_bool(0.3));
         let identities: Vec<_> = (0..size).map(|_| Identity::generate(&mut rng)).collect();
         let network = Rc::new(Network {
+            urls: Default::default(),
+            deployed: None,
             chain_id: 1,
             ledger: String::new(),
             deployed_at: 0,

@@ -1,7 +1,7 @@
 //! The process that owns a local network.
 
 use anyhow::Result;
-use veilpay_localnet::Localnet;
+use veilpay_localnet::{Localnet, Plan};
 use veilpay_node::{CancellationToken, Server, process::cancel_on_signal};
 
 use super::{UpArgs, folder::Summary};
@@ -24,6 +24,9 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
     if !plan.network_file().exists() {
         output
             .progress("The first start deploys the contracts and makes the key, which takes some 30 blocks");
+    }
+    if Plan::earlier_network(plan.dir())?.is_some_and(|network| network.needs_upgrade()) {
+        output.progress("This network is of the first release. It is being upgraded, and keeps all its data");
     }
     let Some(net) = stop.run_until_cancelled(plan.start()).await.transpose()? else { return Ok(()) };
 

@@ -8,6 +8,7 @@ use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, verify_network};
 use veilpay_protocol::Network;
 
 use super::{PATIENCE, POLL_INTERVAL, State};
+use crate::committee::{self, Underway};
 
 /// For how long a call is repeated at an endpoint that cannot be reached.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1_500);
@@ -66,6 +67,14 @@ pub async fn verify(network: &Network) -> Result<(), VerifyError> {
         }
     };
     Backoff::new().retry(2 * PATIENCE, ask).await?
+}
+
+/// Who sits now, and the change that is under way.
+pub async fn committees(file: &Network) -> Result<(Network, Option<Underway>), RpcError> {
+    let (rpc, mut backoff) = (Rpc::new(&file.ledger)?, Backoff::new());
+    let network = backoff.retry(2 * PATIENCE, || committee::sitting(&rpc, file)).await?;
+    let change = backoff.retry(2 * PATIENCE, || Underway::read(&rpc, &network)).await;
+    Ok((network, change.ok().flatten()))
 }
 
 /// Only a replica that is in touch with its leader gives the head. Any that is up gives the chain's id.

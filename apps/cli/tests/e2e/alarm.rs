@@ -53,15 +53,17 @@ async fn an_operator_halts_with_an_alarm_if_a_checkpoint_contradicts_its_own_res
     let (block, _) = calculator.run(&[Operation::Constant(1)]).await.unwrap();
     let ask = AskEndorsements([Tier::Covered, Tier::BestEffort].map(|tier| BatchId::new(block, tier)).into());
     let peer = Peer::new(honest.direct_url());
-    let Endorsement { batch, .. } =
+    let Endorsement { batch, block_hash, .. } =
         eventually("it has a root of its own", async || peer.call(&ask, PATIENCE).await.ok()?.pop()).await;
 
     let root = B256::repeat_byte(1);
     let signatures = Signature::concatenate(others.map(|id| {
         let signer = net.identity(id);
-        (signer.address(), Endorsement::sign(net.network(), signer, batch, root).signature)
+        (signer.address(), Endorsement::sign(net.network(), signer, batch, block_hash, root).signature)
     }));
-    let record = recordCall { checkpoints: vec![SignedCheckpoint { batch: batch.0, root, signatures }] };
+    let record = recordCall {
+        checkpoints: vec![SignedCheckpoint { batch: batch.0, blockHash: block_hash, root, signatures }],
+    };
     let sent = calculator.sender.send(Tx::call(net.network().contracts.checkpoints, &record)).await;
     sent.unwrap().included().await.unwrap();
 

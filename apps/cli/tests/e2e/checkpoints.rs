@@ -8,7 +8,7 @@ use veilpay_localnet::{NodeId, Options, Role};
 use veilpay_node::Peer;
 use veilpay_protocol::{
     B256, BatchId, Operation, Signature, Tier,
-    abi::Checkpoints::{SignedCheckpoint, recordCall, rootOfCall},
+    abi::Checkpoints::{SignedCheckpoint, recordCall},
     checkpoint::Endorsement,
     wire::{AskEndorsements, AskProofs},
 };
@@ -35,12 +35,14 @@ async fn a_handle_is_proved_by_its_third_batch_if_only_that_is_recorded() {
         complete.push((own, handles[0]));
     }
 
-    let (Endorsement { batch, root, .. }, handle) = complete[2];
+    let (Endorsement { batch, block_hash, root, .. }, handle) = complete[2];
     let signatures = Signature::concatenate(others.map(|id| {
         let signer = net.identity(id);
-        (signer.address(), Endorsement::sign(net.network(), signer, batch, root).signature)
+        (signer.address(), Endorsement::sign(net.network(), signer, batch, block_hash, root).signature)
     }));
-    let record = recordCall { checkpoints: vec![SignedCheckpoint { batch: batch.0, root, signatures }] };
+    let record = recordCall {
+        checkpoints: vec![SignedCheckpoint { batch: batch.0, blockHash: block_hash, root, signatures }],
+    };
     calculator.sender.send(Tx::call(net.network().contracts.checkpoints, &record)).await.unwrap();
     eventually("the proof leads to the checkpoint", async || {
         let proof = peer.call(&AskProofs(vec![handle]), PATIENCE).await.ok()?.pop()??;
@@ -79,12 +81,12 @@ async fn checkpoints_of_lost_blocks_harm_no_network_whose_ledger_was_restored() 
 
     // What the operators would have signed for the lost blocks, which anyone may have kept.
     let sign = |batch: BatchId| {
-        let root = B256::repeat_byte(1);
+        let (block_hash, root) = (B256::repeat_byte(2), B256::repeat_byte(1));
         let signatures = Signature::concatenate([1, 2, 3].map(|index| {
             let signer = net.identity(NodeId::operator(index));
-            (signer.address(), Endorsement::sign(net.network(), signer, batch, root).signature)
+            (signer.address(), Endorsement::sign(net.network(), signer, batch, block_hash, root).signature)
         }));
-        SignedCheckpoint { batch: batch.0, root, signatures }
+        SignedCheckpoint { batch: batch.0, blockHash: block_hash, root, signatures }
     };
     let tiers = |block| [Tier::Covered, Tier::BestEffort].map(|tier| sign(BatchId::new(block, tier)));
     let lost: Vec<_> = (kept + 1..=kept + LOST_BLOCKS).flat_map(tiers).collect();
@@ -94,9 +96,9 @@ async fn checkpoints_of_lost_blocks_harm_no_network_whose_ledger_was_restored() 
     }
     let (block, handles) = calculator.run(&[Operation::Constant(7)]).await.unwrap();
     assert!(block > kept + LOST_BLOCKS, "the height of a lost block has work again");
-    let root_of = rootOfCall { batch: BatchId::new(block, Tier::Covered).0 };
+    let batch = BatchId::new(block, Tier::Covered);
     eventually("the new work is recorded", async || {
-        net.rpc().call(checkpoints, &root_of, Tag::Finalized).await.ok().filter(|root| !root.is_zero())
+        net.rpc().root_of(checkpoints, batch, Tag::Finalized).await.ok().filter(|root| !root.is_zero())
     })
     .await;
     assert_eq!(calculator.read(&handles).await, [7]);
@@ -129,10 +131,50 @@ async fn an_operator_that_cannot_afford_a_whole_backlog_of_checkpoints_records_w
     give(balance().await - fee_of_transfer * U256::from(30)).await;
 
     net.start(OPERATOR).unwrap();
-    let call = rootOfCall { batch: BatchId::new(blocks[0], Tier::Covered).0 };
+    let batch = BatchId::new(blocks[0], Tier::Covered);
     eventually("the oldest is recorded", async || {
-        let root = net.rpc().call(net.network().contracts.checkpoints, &call, Tag::Latest).await.unwrap();
+        let root = net.rpc().root_of(net.network().contracts.checkpoints, batch, Tag::Latest).await.unwrap();
         (root != B256::ZERO).then_some(())
     })
     .await;
+}
+
+/// As after a restore that reuses a lost height, with no floor for nonces either: anyone can send such a checkpoint.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_blocks_checkpoint_for_a_height_that_has_other_work_halts_nobody() {
+    let net = TestNet::start(Options::small()).await;
+    let (calculator, checkpoints) = (Calculator::deploy(&net).await, net.network().contracts.checkpoints);
+    let operators = [0, 1, 2, 3].map(NodeId::operator);
+    operators[1..].iter().for_each(|&id| net.kill(id));
+    let (block, handles) = calculator.run(&[Operation::Constant(7)]).await.unwrap();
+
+    // Of these blocks some are final when the record lands, some are not, and some do not exist yet.
+    let sign = |block| {
+        let (batch, block_hash, root) =
+            (BatchId::new(block, Tier::Covered), B256::repeat_byte(2), B256::repeat_byte(1));
+        let signers = operators.map(|id| net.identity(id));
+        let signed = signers.map(|it| {
+            (it.address(), Endorsement::sign(net.network(), it, batch, block_hash, root).signature)
+        });
+        SignedCheckpoint {
+            batch: batch.0,
+            blockHash: block_hash,
+            root,
+            signatures: Signature::concatenate(signed),
+        }
+    };
+    let record = recordCall { checkpoints: (block - 8..block + 24).map(sign).collect() };
+    calculator.sender.send(Tx::call(checkpoints, &record)).await.unwrap().finalized().await.unwrap();
+
+    for restarted in [&operators[1..], &operators] {
+        restarted.iter().for_each(|&id| net.wipe(id).and_then(|()| net.start(id)).unwrap());
+        assert_eq!(calculator.read(&handles).await, [7]);
+        let root = eventually("the true root is recorded", async || {
+            let root =
+                net.rpc().root_of(checkpoints, BatchId::new(block, Tier::Covered), Tag::Finalized).await;
+            root.ok().filter(|root| !root.is_zero())
+        });
+        assert_ne!(root.await, B256::repeat_byte(1));
+        assert!(operators.iter().all(|&id| net.exit_status(id).is_none()));
+    }
 }

@@ -189,6 +189,7 @@ async fn fail_after_sending(net: &TestNet, method: &'static str) {
 pub fn write_committee(net: &TestNet) {
     let Network { operators, key_nodes, gateways, .. } = Network::clone(net.network());
     let committee = CommitteeFile {
+        change_delay_s: 0,
         operator_quorum: operators.threshold,
         key_threshold: key_nodes.threshold,
         registrar: None,

@@ -11,7 +11,7 @@ use veilpay_localnet::{Localnet, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::{
     BatchId, Class, Fold, Handle, Operation, Request, RequestId, Tier,
-    abi::{Checkpoints, Decryption},
+    abi::Decryption,
     stream::{Refused, Want},
     wire::Answer,
 };
@@ -52,8 +52,8 @@ async fn thirteen_votes_accept_nothing_and_the_fourteenth_does() {
         () = temptation => {}
     }
 
-    let root_of = Checkpoints::rootOfCall { batch: BatchId::new(block, Tier::Covered).0 };
-    let root = net.rpc().call(net.network().contracts.checkpoints, &root_of, Tag::Latest).await.unwrap();
+    let batch = BatchId::new(block, Tier::Covered);
+    let root = net.rpc().root_of(net.network().contracts.checkpoints, batch, Tag::Latest).await.unwrap();
     assert!(root.is_zero(), "a checkpoint was recorded on 13 signatures");
 
     net.start(NodeId::operator(13)).unwrap();

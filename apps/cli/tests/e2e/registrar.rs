@@ -8,10 +8,7 @@ use veilpay_client::{Bucket, HandleStage, Quotas};
 use veilpay_localnet::{NodeId, Options, Pad, PadMode, Registrar};
 use veilpay_node::identity_file;
 use veilpay_payroll::{Employer, Firm, PayOptions, sheet};
-use veilpay_protocol::{
-    Address, BatchId, Operation, Tier,
-    abi::{Checkpoints, Executor},
-};
+use veilpay_protocol::{Address, BatchId, Operation, Tier, abi::Executor};
 
 use crate::{
     anvil::on_anvil,
@@ -154,8 +151,8 @@ async fn junk_holds_up_no_covered_checkpoint_and_is_recorded_in_the_end() {
     let (hostile, honest) = tokio::join!(Calculator::deploy(&net), Calculator::deploy(&net));
     run(net.plan().dir(), &format!("quota request {}", honest.address)).await.succeeded();
     let is_recorded = async |block, tier| {
-        let call = Checkpoints::rootOfCall { batch: BatchId::new(block, tier).0 };
-        !net.rpc().call(net.network().contracts.checkpoints, &call, Tag::Latest).await.unwrap().is_zero()
+        let batch = BatchId::new(block, tier);
+        !net.rpc().root_of(net.network().contracts.checkpoints, batch, Tag::Latest).await.unwrap().is_zero()
     };
 
     // A chain that takes longer than any test waits, and one more link beside each attempt of the honest work.

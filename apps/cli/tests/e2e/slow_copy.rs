@@ -11,7 +11,6 @@ use veilpay_localnet::{NodeId, Options};
 use veilpay_node::{CancellationToken, Peer, Refusal, RouterExt, Server};
 use veilpay_protocol::{
     BatchId, Operation, Tier,
-    abi::Checkpoints,
     wire::{AskCiphertexts, AskManifest, Call},
 };
 
@@ -86,9 +85,9 @@ async fn wait_for_new_value(delay: Duration) -> Duration {
         }
         assert!(round < 8, "the ledger never took it all in one block");
     };
-    let root = Checkpoints::rootOfCall { batch: BatchId::new(block, Tier::Covered).0 };
+    let batch = BatchId::new(block, Tier::Covered);
     eventually("the block is recorded", async || {
-        let root = net.rpc().call(net.network().contracts.checkpoints, &root, Tag::Latest).await.unwrap();
+        let root = net.rpc().root_of(net.network().contracts.checkpoints, batch, Tag::Latest).await.unwrap();
         (!root.is_zero()).then_some(())
     })
     .await;

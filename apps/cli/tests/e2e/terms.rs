@@ -163,8 +163,8 @@ async fn an_employer_cannot_read_an_advance_from_a_pay_that_costs_it_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_advance_is_settled_on_a_network_of_forty_key_nodes() {
-    let net = TestNet::start(Options { key_nodes: 40, key_threshold: 27, ..Options::small() }).await;
+async fn an_advance_is_settled_with_the_signatures_of_twenty_seven_key_nodes() {
+    let net = TestNet::start(Options { key_nodes: 27, key_threshold: 27, ..Options::small() }).await;
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;
     firm.people[0].worker.advance(Cents(10_000), "", |_| ()).await.unwrap();

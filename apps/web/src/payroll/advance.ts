@@ -178,6 +178,7 @@ async function settle(session: Session, advance: Advance, request: Request): Pro
   const { value, signatures } = await session.wallet
     .decryptPublic({
       handle: check,
+      app: session.firm,
       signal,
       onProgress: (progress) => report({ step: 2, detail: describeProgress(progress) }),
     })

@@ -68,6 +68,10 @@ export async function proveCover(session: Session, cover: Cover, options: WaitOp
     )
 
   const { check } = claimed.args
-  const { signatures } = await wallet.decryptPublic({ handle: check, ...options })
+  const { signatures } = await wallet.decryptPublic({
+    handle: check,
+    app: session.firm,
+    ...options,
+  })
   await included(session, () => write.confirmCover([check, signatures]))
 }

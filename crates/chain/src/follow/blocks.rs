@@ -7,6 +7,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use veilpay_protocol::{Block, BlockId, Contracts, Event, Program};
 
 use super::Linked;
+use crate::checkpoints::Record;
 use crate::rpc::off_thread;
 use crate::{Header, RawLog, Rpc, RpcError};
 
@@ -97,26 +98,31 @@ impl Rpc {
         scope: Scope,
     ) -> Result<(Block, usize), RpcError> {
         let receipts = self.receipts(&header).await?;
-        off_thread(move || {
-            let mut events = Vec::new();
+        let Header { number, hash, parent, timestamp, .. } = header;
+        let size_bytes = receipts.size_bytes();
+        let decoded = off_thread(move || {
+            let (mut events, mut records) = (Vec::new(), Vec::new());
             for receipt in receipts.iter() {
                 for log in receipt?.logs() {
                     let log = log?;
-                    if scope != Scope::WithoutPrograms || !Event::is_program(log.topics()) {
+                    if let Some(record) = Record::decode(&contracts, number, &log) {
+                        records.push(record);
+                    } else if scope != Scope::WithoutPrograms || !Event::is_program(log.topics()) {
                         let event = Event::decode(&contracts, log.address, log.topics(), log.data);
                         events.extend(event.map_err(RpcError::malformed)?);
                     }
                 }
             }
-            events.shrink_to_fit();
-            let Header { number, hash, parent, timestamp, .. } = header;
             let block = Block { number, hash, parent, timestamp, events };
             if let Scope::Derived { chain_id } = scope {
                 check_handles(&block, chain_id, contracts.executor)?;
             }
-            Ok((block, receipts.size_bytes()))
-        })
-        .await
+            Ok::<_, RpcError>((block, records))
+        });
+        let (mut block, records) = decoded.await?;
+        block.events.extend(self.own_records(&header, records).await?);
+        block.events.shrink_to_fit();
+        Ok((block, size_bytes))
     }
 
     /// The logs of one block that `keep` picks.

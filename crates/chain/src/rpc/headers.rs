@@ -1,5 +1,6 @@
 //! Headers, from an endpoint whose backends may be stale. A height alone never names a block here.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
 
@@ -12,6 +13,8 @@ use super::{Rpc, RpcError, Tag, until_found};
 use crate::finality::{Backends, Link};
 
 const BY_NUMBER: &str = "eth_getBlockByNumber";
+/// Nearly every checkpoint is of a block that is this recent.
+const KEPT_FINAL_HASHES: usize = 4096;
 
 /// The parts of a block that come without its receipts.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -57,6 +60,7 @@ fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error>
 pub(super) struct Furthest {
     finalized: Option<Header>,
     head: u64,
+    final_hashes: BTreeMap<u64, B256>,
 }
 
 impl Furthest {
@@ -64,7 +68,17 @@ impl Furthest {
     fn newest_finalized(&mut self, heard: Header) -> Header {
         match &self.finalized {
             Some(known) if known.number > heard.number => known.clone(),
-            _ => self.finalized.insert(heard).clone(),
+            _ => {
+                self.keep_final_hash(heard.id());
+                self.finalized.insert(heard).clone()
+            }
+        }
+    }
+
+    fn keep_final_hash(&mut self, block: BlockId) {
+        self.final_hashes.insert(block.number, block.hash);
+        if self.final_hashes.len() > KEPT_FINAL_HASHES {
+            self.final_hashes.pop_first();
         }
     }
 
@@ -97,6 +111,24 @@ impl Rpc {
         let hash = self.endpoint.final_hashes.get(&Calls(self), number).await?;
         let header = self.header_by_hash(hash).await?;
         if header.number == number { Ok(header) } else { Err(RpcError::malformed("it named another block")) }
+    }
+
+    /// The hash of [`Self::final_header`], from memory if it is recent. So it cannot show that finality was broken.
+    pub(crate) async fn final_hash(&self, number: u64) -> Result<B256, RpcError> {
+        if let Some(&hash) = self.endpoint.furthest.lock().final_hashes.get(&number) {
+            return Ok(hash);
+        }
+        let hash = self.endpoint.final_hashes.get(&Calls(self), number).await?;
+        self.endpoint.furthest.lock().keep_final_hash(BlockId { number, hash });
+        Ok(hash)
+    }
+
+    /// The lower of `number` and the finalized height. It makes no call if that block is known to be final.
+    pub(crate) async fn finalized_up_to(&self, number: u64) -> Result<u64, RpcError> {
+        if self.endpoint.furthest.lock().finalized.as_ref().is_some_and(|known| known.number >= number) {
+            return Ok(number);
+        }
+        Ok(self.header(Tag::Finalized).await?.number.min(number))
     }
 
     /// The block at this height in the chain that ends with `tip`, for a height that was read from `tip`'s state.

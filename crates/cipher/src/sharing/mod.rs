@@ -38,6 +38,15 @@ impl DealingKey {
     pub fn public(&self) -> [u8; 32] {
         RistrettoPoint::mul_base(&self.0).compress().0
     }
+
+    /// Whether a seat that registers these bytes is dealt to.
+    pub fn is_usable(public: &[u8; 32]) -> bool {
+        Self::decode(public).is_some()
+    }
+
+    fn decode(public: &Word) -> Option<PublicKey> {
+        encoding::point(public).filter(|point| !point.is_identity()).map(PublicKey::from)
+    }
 }
 
 impl fmt::Debug for DealingKey {
@@ -196,9 +205,7 @@ impl Sharing {
     /// that it knows too few shares to know its secret, and the last could cancel the others' and choose the key.
     fn seats(&self) -> Result<Vec<Option<PublicKey>>> {
         check_threshold(self.threshold.into(), self.dealing_keys.len())?;
-        let decode =
-            |key: &Word| encoding::point(key).filter(|point| !point.is_identity()).map(PublicKey::from);
-        let seats: Vec<_> = self.dealing_keys.iter().map(decode).collect();
+        let seats: Vec<_> = self.dealing_keys.iter().map(DealingKey::decode).collect();
         check_threshold(self.threshold.into(), seats.iter().flatten().count())?;
         Ok(seats)
     }

@@ -344,7 +344,7 @@ async fn progress_and_the_time_out_say_what_is_awaited() {
 async fn signatures_that_a_contract_would_refuse_are_not_returned() {
     let world = World::new();
     let attesting = |signers: usize, value: u64| {
-        let hash = plaintext_hash(&world.network, world.handle, value.into());
+        let hash = plaintext_hash(&world.network, Default::default(), world.handle, value.into());
         let signed = world.key_nodes[..signers].iter().map(|node| (node.address(), node.sign(hash)));
         let reply = ClaimReply { signatures: vec![Signature::concatenate(signed)] };
         (reply.signatures.clone(), world.honest_gateway().route(CLAIMS_PATH, post(async move || Json(reply))))
@@ -359,7 +359,7 @@ async fn signatures_that_a_contract_would_refuse_are_not_returned() {
 }
 
 fn right_reply(world: &World) -> ClaimReply {
-    let hash = plaintext_hash(&world.network, world.handle, VALUE.into());
+    let hash = plaintext_hash(&world.network, Default::default(), world.handle, VALUE.into());
     let signed = world.key_nodes[..9].iter().map(|node| (node.address(), node.sign(hash)));
     ClaimReply { signatures: vec![Signature::concatenate(signed)] }
 }

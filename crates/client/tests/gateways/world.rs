@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{InputContext, InputKey, Subject};
 use veilpay_client::Client;
-use veilpay_protocol::abi::{AppRegistry, Checkpoints, Decryption, Executor, KeyGeneration};
+use veilpay_protocol::abi::{AppRegistry, Checkpoints, Committees, Decryption, Executor};
 use veilpay_protocol::gateway::{
     AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptUpdate, Problem, ProblemKind, SealedShares, Stage,
 };
@@ -164,7 +164,13 @@ impl World {
     }
 
     pub async fn client(&self, ledger: Ledger, gateways: impl IntoIterator<Item = Router>) -> Client {
-        let keys = Bytes::from(self.dealer.public_keys().to_bytes());
+        let members = self.network.key_nodes.iter().map(|node| node.address).collect();
+        let seats = Committees::Ceremony {
+            roster: Committees::Roster { epoch: 0, threshold: 9, members },
+            dealingKeys: vec![B256::ZERO; 13],
+            publicKeys: self.dealer.public_keys().to_bytes().into(),
+            ..Default::default()
+        };
         let creations = Platform::check(&self.network).unwrap().creations;
         let code_hashes: Vec<_> = creations.iter().map(|creation| creation.code_hash()).collect();
         let probed = Bytes::from((self.network.chain_id, 0u64, code_hashes).abi_encode_params());
@@ -174,7 +180,7 @@ impl World {
                 Some(blocks) if ledger.refuses(&blocks) => {
                     json!({ "id": call["id"], "error": { "code": -32005, "message": "too many logs" } })
                 }
-                _ => json!({ "id": call["id"], "result": ledger.answer(&call, &head, &keys, &probed) }),
+                _ => json!({ "id": call["id"], "result": ledger.answer(&call, &head, &seats, &probed) }),
             })
         };
         let mut network =
@@ -192,7 +198,7 @@ impl Ledger {
             || self.stuffed.is_some_and(|block| blocks.contains(&block))
     }
 
-    fn answer(&self, call: &Value, head: &AtomicU64, keys: &Bytes, probed: &Bytes) -> Value {
+    fn answer(&self, call: &Value, head: &AtomicU64, seats: &Committees::Ceremony, probed: &Bytes) -> Value {
         let zero = B256::ZERO;
         let number = |block: &Value| match block.as_str() {
             Some("latest") => head.load(Ordering::SeqCst),
@@ -227,19 +233,24 @@ impl Ledger {
                 let data: Bytes = call["params"][0]["data"].as_str().unwrap().parse().unwrap();
                 let at = &call["params"][1];
                 let is_stale = self.is_latest_stale && at == "latest";
+                let keys = || match is_stale {
+                    true => Bytes::new(),
+                    _ if self.has_forked_key && number(at.get("blockHash").unwrap_or(at)) != FINALIZED => {
+                        Dealer::new(9, 13, 2).public_keys().to_bytes().into()
+                    }
+                    _ => seats.publicKeys.clone(),
+                };
                 json!(Bytes::from(match *data.first_chunk().unwrap() {
                     AppRegistry::originOfCall::SELECTOR => {
                         let exists =
                             !is_stale && number(at.get("blockHash").unwrap_or(at)) >= self.app_created_in;
                         (Address::ZERO, if exists { self.app_code_hash } else { zero }).abi_encode()
                     }
-                    KeyGeneration::publicKeysCall::SELECTOR if is_stale => Bytes::new().abi_encode(),
-                    KeyGeneration::publicKeysCall::SELECTOR
-                        if self.has_forked_key && number(at.get("blockHash").unwrap_or(at)) != FINALIZED =>
-                    {
-                        Bytes::from(Dealer::new(9, 13, 2).public_keys().to_bytes()).abi_encode()
+                    Committees::publicKeysCall::SELECTOR => keys().abi_encode(),
+                    Committees::sittingCall::SELECTOR => {
+                        let key_nodes = Committees::Ceremony { publicKeys: keys(), ..seats.clone() };
+                        (Committees::Roster::default(), key_nodes).abi_encode_params()
                     }
-                    KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
                     Executor::quotaOfCall::SELECTOR => [U256::from(!is_stale); 4].abi_encode(),
                     Decryption::mayReadCall::SELECTOR => {
                         head.fetch_add(u64::from(!self.is_idle), Ordering::SeqCst);

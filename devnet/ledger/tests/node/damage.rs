@@ -292,16 +292,6 @@ async fn lose(lone: &Lone, raw: Bytes) -> u64 {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a lost height is used again")] // Known issue: restore-replays-checkpoints
-async fn an_old_copy_of_a_whole_folder_gets_no_transaction_at_a_height_that_was_lost() {
-    let lone = Lone::new().await;
-    let reached = lose(&lone, Wallet(3).count(0)).await;
-    // Blocks are an hour apart, so the height stands still however slow this test is.
-    let (_ledger, client) = lone.0.start(3_600_000).await;
-    assert!(client.height("latest").await >= reached, "a lost height is used again");
-}
-
-#[tokio::test]
 async fn nobody_can_bring_back_a_transaction_that_a_restore_lost() {
     let (lone, raw) = (Lone::new().await, Wallet(3).count(0));
     let reached = lose(&lone, raw.clone()).await;

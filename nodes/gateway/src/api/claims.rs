@@ -17,7 +17,7 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use veilpay_chain::Tag;
 use veilpay_cipher::{Combiner, Error, Plaintext, PublicKeys, SealingKey, Share, Subject};
 use veilpay_node::Threads;
-use veilpay_protocol::abi::KeyGeneration;
+use veilpay_protocol::abi::Committees::ceremonyOfCall;
 use veilpay_protocol::gateway::{AnswerGroup, ClaimCall, ClaimReply, Problem, ProblemKind, Stage};
 use veilpay_protocol::wire::{Claim, ClaimRefusal};
 use veilpay_protocol::{
@@ -51,7 +51,8 @@ pub struct Claims {
     flows_at_addresses: Turns<(IpAddr, Option<Flow>)>,
     hasher: RandomState,
     opening: UnderWay<Arc<Opened>>,
-    signing: UnderWay<ClaimReply>,
+    /// For each `Verifier`.
+    signing: [UnderWay<ClaimReply>; 2],
 }
 
 /// So many turns for each key. Keys share no queue, or a claim that holds one turn while it waits for its address's
@@ -105,12 +106,12 @@ impl Claims {
             flows_at_addresses: Turns::new(TURNS_PER_FLOW),
             hasher: RandomState::new(),
             opening: UnderWay::default(),
-            signing: UnderWay::default(),
+            signing: Default::default(),
         }
     }
 
     pub async fn gather(self: &Arc<Self>, call: ClaimCall, caller: IpAddr) -> Result<ClaimReply, Problem> {
-        let (gateway, ClaimCall { handles, values }) = (&self.gateway, call);
+        let (gateway, ClaimCall { handles, values, verifier }) = (&self.gateway, call);
         let values: Vec<i128> =
             values.into_iter().map(TryInto::try_into).collect::<Result<_, _>>().map_err(malformed)?;
         if values.len() != handles.len() {
@@ -136,12 +137,13 @@ impl Claims {
             return Err(Problem::new(ProblemKind::WrongClaim, ClaimRefusal::Wrong));
         }
         let shares = opened.shares.iter().map(|it| (it.key_node, it.bytes.clone().into())).collect();
-        let (claims, claim) = (self.clone(), Claim { request: id, block: opened.block, values, shares });
+        let (claims, claim) =
+            (self.clone(), Claim { request: id, block: opened.block, values, shares, verifier });
         let sign = async move {
             let _turn = claims.queue(opened.flow).acquire().await;
             claims.ask_key_nodes(&claim, &request.handles).await
         };
-        self.signing.join(id, sign.boxed()).await
+        self.signing[verifier as usize].join(id, sign.boxed()).await
     }
 
     /// Waits until a threshold of the request's answers are right.
@@ -184,9 +186,10 @@ impl Claims {
     async fn combiner(&self) -> Result<&Combiner, Problem> {
         let Gateway { rpc, ctx, .. } = &*self.gateway;
         let fetch = async || {
-            let call = KeyGeneration::publicKeysCall {};
-            let keys = rpc.call(ctx.network.contracts.key_generation, &call, Tag::Finalized).await;
-            let keys = PublicKeys::from_bytes(&keys.map_err(unavailable)?).map_err(unavailable)?;
+            let call = ceremonyOfCall { serial: ctx.network.key_nodes.epoch };
+            let ceremony = rpc.call(ctx.network.contracts.committees, &call, Tag::Finalized).await;
+            let keys =
+                PublicKeys::from_bytes(&ceremony.map_err(unavailable)?.publicKeys).map_err(unavailable)?;
             Combiner::new(&keys, ctx.network.key_nodes.threshold).map_err(unavailable)
         };
         self.combiner.get_or_try_init(fetch).await
@@ -208,13 +211,16 @@ impl Claims {
     /// For each handle, the good signatures of a threshold of key nodes.
     async fn ask_key_nodes(&self, claim: &Claim, handles: &[Handle]) -> Result<ClaimReply, Problem> {
         let network = &self.gateway.ctx.network;
-        let hash = |(&handle, &value)| plaintext_hash(network, handle, value);
+        let hash = |(&handle, &value)| plaintext_hash(network, claim.verifier, handle, value);
         let hashes: Vec<B256> = handles.iter().zip(&claim.values).map(hash).collect();
+        // One signature of a key node that the contract does not know would make it revert.
+        let known = network.key_nodes_known_to(claim.verifier);
         let mut replies: FuturesUnordered<_> = (self.gateway.key_nodes.iter().zip(&network.key_nodes))
+            .filter(|(_, info)| known.iter().any(|node| node.address == info.address))
             .map(async |(peer, info)| (info.address, peer.call(claim, CALL_TIMEOUT).await))
             .collect();
         let (mut signed, mut busy) = (Vec::new(), 0);
-        while signed.len() + replies.len() >= network.key_nodes.threshold
+        while signed.len() + replies.len() >= known.threshold
             && let Some((key_node, reply)) = replies.next().await
         {
             match reply {
@@ -224,7 +230,7 @@ impl Claims {
                 Ok(Err(ClaimRefusal::Busy)) => busy += 1,
                 _ => {}
             }
-            if signed.len() == network.key_nodes.threshold {
+            if signed.len() == known.threshold {
                 let quorum =
                     |at| Signature::concatenate(signed.iter().map(|(signer, all)| (*signer, all[at])));
                 return Ok(ClaimReply { signatures: (0..hashes.len()).map(quorum).collect() });

@@ -12,7 +12,6 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::Tag;
 use veilpay_fair::TokenBucket;
 use veilpay_node::{OnePerAddress, Peer};
-use veilpay_protocol::abi::Checkpoints;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::gateway::{HandleStage, HandleStatus, OperatorView, Problem};
 use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, HandleReport, HandleState};
@@ -112,8 +111,7 @@ impl Handles {
     ) -> Option<InclusionProof> {
         let proof = operator.call(&AskProofs(vec![handle]), CALL_TIMEOUT).await.ok()?.pop()??;
         let checkpoints = self.gateway.ctx.network.contracts.checkpoints;
-        let call = Checkpoints::rootOfCall { batch: proof.batch.0 };
-        let root = self.gateway.rpc.call(checkpoints, &call, Tag::Finalized).await.ok()?;
+        let root = self.gateway.rpc.root_of(checkpoints, proof.batch, Tag::Finalized).await.ok()?;
         (proof.digest == digest && proof.root(handle) == root).then_some(proof)
     }
 }

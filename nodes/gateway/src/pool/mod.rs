@@ -159,6 +159,7 @@ enum Timer {
 /// Times are milliseconds on any clock that never runs backward.
 #[derive(Debug)]
 pub struct RequestPool {
+    epoch: u32,
     threshold: usize,
     key_nodes: usize,
     entries: HashMap<Serial, Entry>,
@@ -188,6 +189,7 @@ pub struct RequestPool {
 impl RequestPool {
     pub fn new(network: &Network, settings: Settings) -> Self {
         Self {
+            epoch: network.key_nodes.epoch,
             threshold: network.key_nodes.threshold,
             key_nodes: network.key_nodes.len(),
             entries: HashMap::default(),

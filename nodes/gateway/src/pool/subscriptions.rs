@@ -107,6 +107,9 @@ impl RequestPool {
                 continue;
             }
             let (asked, answers_before) = (&mut entry.asked, entry.answers.len());
+            // Readers look up any epoch that is new to them, so no key node may make them wait for a false one.
+            let outcome =
+                outcome.and_then(|it| if it.epoch == self.epoch { Ok(it) } else { Err(Refused::Shed) });
             match outcome.and_then(|answer| entry.answers.insert(key_node, answer, &entry.signed.request)) {
                 Ok(()) => {
                     asked.answered = asked.answered.with(key_node);

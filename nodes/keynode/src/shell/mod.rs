@@ -1,6 +1,5 @@
 //! The IO around the state machines.
 
-mod ceremony;
 mod disk;
 mod routes;
 mod service;
@@ -9,12 +8,14 @@ mod streams;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
+use axum::Router;
+use tokio::sync::oneshot;
 use veilpay_chain::{FollowError, Header, Rpc, RpcError, Tag, wait_until_verified};
 use veilpay_node::{BadConfig, Context, cleartext};
 use veilpay_protocol::BlockId;
 
-use crate::{Bounds, Sealer};
+use crate::{Bounds, Sealer, ceremony};
 use disk::Disk;
 use routes::Front;
 pub use routes::Status;
@@ -23,17 +24,6 @@ use service::Service;
 /// Long, so that a slow link still works.
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 const LEDGER_RETRY: Duration = Duration::from_millis(200);
-
-fn own_index(ctx: &Context) -> Result<usize> {
-    let address = ctx.identity.address();
-    let index =
-        ctx.network.key_node_index(address).with_context(|| format!("{address} is not a key node"))?;
-    ensure!(
-        ctx.network.key_nodes[index].sealing_key == ctx.identity.sealing_key(),
-        "the network file lists another sealing key for key node {index}"
-    );
-    Ok(index)
-}
 
 /// The endpoint decides what the node releases. The network file's would give its one owner every share, and one
 /// without TLS would give them to anyone on the path.
@@ -51,23 +41,33 @@ fn own_ledger(ctx: &Context) -> Result<Rpc> {
 
 /// Runs a key node until shutdown.
 pub async fn run(ctx: Context) -> Result<()> {
-    let index = own_index(&ctx).context(BadConfig)?;
     let bounds: Bounds = ctx.settings()?;
     let rpc = own_ledger(&ctx).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
+    let (on_key, key) = oneshot::channel();
+    let committee = async {
+        wait_until_verified(&rpc, &ctx.network).await?;
+        Err(ceremony::attend(&ctx, &rpc, on_key).await)
+    };
+    let Some(index) = ctx.network.key_node_index(ctx.identity.address()) else {
+        return tokio::select! {
+            served = ctx.serve(Router::new()) => served,
+            failed = committee => failed,
+        };
+    };
     let disk = Arc::new(Disk::open(&ctx.data_dir, &ctx.network));
     let service = Arc::new(OnceLock::new());
     let front = Front::new(ctx.clone(), index, disk.clone(), service.clone());
 
     let work = async {
-        wait_until_verified(&rpc, &ctx.network).await?;
-        let (keys, share) = ceremony::obtain_share(&ctx, &rpc, index).await?;
+        let (keys, share) = key.await?;
         let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share, bounds)?;
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
-        let started = Arc::new(Service::new(ctx.clone(), rpc, index, bounds, sealer, disk, &start));
+        let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), index, bounds, sealer, disk, &start));
         service.get_or_init(|| started).clone().run(start.id()).await
     };
     tokio::select! {
         served = ctx.serve(front.router()) => served,
+        failed = committee => failed,
         failed = work => failed,
     }
 }

@@ -14,7 +14,6 @@ use tracing::{debug, warn};
 use veilpay_chain::{GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
 use veilpay_node::process::give_way;
 use veilpay_node::{Context, Outbox, Peer, READY_FOR};
-use veilpay_protocol::abi::Checkpoints::rootOfCall;
 use veilpay_protocol::abi::Executor::Access;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::stream::{Shares, WantResults};
@@ -258,10 +257,9 @@ impl Service {
         let proofs: Vec<_> =
             call.0.into_iter().zip(reply).filter_map(|(handle, proof)| Some((handle, proof?))).collect();
         let batches: BTreeSet<_> = proofs.iter().map(|(_, proof)| proof.batch).collect();
-        let calls: Vec<_> =
-            batches.iter().take(MAX_ROOTS_PER_REPLY).map(|batch| rootOfCall { batch: batch.0 }).collect();
+        let batches: Vec<_> = batches.into_iter().take(MAX_ROOTS_PER_REPLY).collect();
         // The record need not be final: a reorganization can drop it, but not unsign its quorum.
-        let roots = self.rpc.call_each(self.ctx.network.contracts.checkpoints, &calls, Tag::Latest).await?;
+        let roots = self.rpc.roots_of(self.ctx.network.contracts.checkpoints, &batches, Tag::Latest).await?;
         Ok((proofs, batches.into_iter().zip(roots).collect()))
     }
 

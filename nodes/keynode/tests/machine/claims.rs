@@ -23,7 +23,13 @@ fn true_claim(world: &World, asked: &Requested) -> Claim {
         let partials: Vec<_> = subjects.map(|subject| key.partial(&subject)).collect();
         (index, key.share(&asked.id, &partials, &mut rand::thread_rng()).bytes.into())
     });
-    Claim { request: asked.id, block: 1, values: vec![10, 70_000], shares: shares.collect() }
+    Claim {
+        verifier: Default::default(),
+        request: asked.id,
+        block: 1,
+        values: vec![10, 70_000],
+        shares: shares.collect(),
+    }
 }
 
 fn submit(world: &mut World, claim: &Claim) -> Result<Vec<Signature>, ClaimRefusal> {
@@ -43,7 +49,7 @@ fn true_values_are_signed_once_the_request_is_final() {
     let signatures = submit(&mut world, &claim).unwrap();
     assert_eq!(signatures.len(), 2);
     for ((&handle, &value), signature) in asked.handles.iter().zip(&claim.values).zip(signatures) {
-        let signer = signature.signer(plaintext_hash(&world.network, handle, value));
+        let signer = signature.signer(plaintext_hash(&world.network, Default::default(), handle, value));
         assert_eq!(signer, Some(world.network.key_nodes[0].address));
     }
 }

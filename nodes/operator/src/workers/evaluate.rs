@@ -15,7 +15,7 @@ const PRODUCTS_WORTH_HALVING: usize = 3;
 
 /// Keeps the input key from one task to the next.
 pub struct Evaluator {
-    key: Option<(Bytes, InputKey)>,
+    key: Option<(InputRules, InputKey)>,
     decoded: Decoded,
 }
 
@@ -88,10 +88,10 @@ impl Evaluator {
             return Ok(HashMap::default());
         }
         let key = match &mut self.key {
-            Some((keys, key)) if *keys == rules.public_keys => key,
+            Some((known, key)) if known == rules => key,
             stale => {
-                let key = InputKey::new(&PublicKeys::from_bytes(&rules.public_keys)?);
-                &mut stale.insert((rules.public_keys.clone(), key)).1
+                let key = InputKey::new(&PublicKeys::from_bytes(&rules.public_keys)?).with_seed(rules.seed);
+                &mut stale.insert((rules.clone(), key)).1
             }
         };
         let verdicts = key.verify_all(&inputs).into_iter().zip(&inputs);

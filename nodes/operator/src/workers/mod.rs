@@ -29,11 +29,12 @@ use crate::{PadMode, Settings};
 const RESERVE_PER_SLOT: usize = 7;
 
 /// What an input's proof is checked against, beside what the input itself names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct InputRules {
     pub chain_id: u64,
     pub executor: Address,
     pub public_keys: Bytes,
+    pub seed: [u8; 32],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

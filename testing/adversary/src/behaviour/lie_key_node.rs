@@ -60,7 +60,9 @@ fn wrong_share(key_node: u8, asked: &Asked<'_>, ciphertexts: &[Bytes]) -> Share 
 
 /// Signatures on other values than those claimed.
 pub fn claim(signer: &Signer, request: &Requested, values: &[i128]) -> Vec<Signature> {
-    let hash = |(&handle, value): (&B256, &i128)| plaintext_hash(&signer.network, Handle(handle), value ^ 1);
+    let hash = |(&handle, value): (&B256, &i128)| {
+        plaintext_hash(&signer.network, Default::default(), Handle(handle), value ^ 1)
+    };
     request.handles.iter().zip(values).map(hash).map(|hash| signer.identity.sign(hash)).collect()
 }
 

@@ -89,7 +89,8 @@ pub fn state(handle: Handle, state: &mut HandleState) {
 pub struct Roots(Mutex<HashMap<BatchId, B256>>);
 
 impl Roots {
-    pub async fn endorse(&self, signer: &Signer, node: &Peer, batch: BatchId) -> Option<Endorsement> {
+    pub async fn endorse(&self, signer: &Signer, node: &Peer, honest: Endorsement) -> Option<Endorsement> {
+        let Endorsement { batch, block_hash, .. } = honest;
         let known = self.0.lock().get(&batch).copied();
         let root = match known {
             Some(root) => root,
@@ -104,6 +105,6 @@ impl Roots {
                 *roots.entry(batch).or_insert(root)
             }
         };
-        Some(Endorsement::sign(&signer.network, &signer.identity, batch, root))
+        Some(Endorsement::sign(&signer.network, &signer.identity, batch, block_hash, root))
     }
 }

@@ -109,6 +109,7 @@ async fn sample(
     let public =
         logs.iter().filter_map(|log| Requested::decode_log_data(&log.data).ok()).find(|it| it.isPublic);
     let claim = public.map(|Requested { id, handles, .. }| Claim {
+        verifier: Default::default(),
         request: id,
         block: number,
         values: vec![FALSE_VALUE; handles.len()],

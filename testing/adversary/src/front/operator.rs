@@ -72,7 +72,7 @@ impl OperatorFront {
         } else if let Some((_, honest)) = exchange.open::<AskEndorsements>() {
             let mut forged = Vec::new();
             for endorsement in honest {
-                forged.extend(self.roots.endorse(signer, &self.node, endorsement.batch).await);
+                forged.extend(self.roots.endorse(signer, &self.node, endorsement).await);
             }
             exchange.replace::<AskEndorsements>(&forged);
         }

@@ -323,7 +323,13 @@ async fn strangers_get_nothing(bench: &Bench, permanent: u16, answered: &SignedR
     let value = bench.amounts[usize::from(permanent)].value;
     let bare = (0..KEY_NODES).map(|key_node| bench.want(key_node, Want::OnLedger { id, block: granted }));
     assert!(join_all(bare).await.iter().flatten().all(Result::is_err), "a bare id was answered");
-    let claim = Claim { request: id, block: granted, values: vec![value], shares: Vec::new() };
+    let claim = Claim {
+        verifier: Default::default(),
+        request: id,
+        block: granted,
+        values: vec![value],
+        shares: Vec::new(),
+    };
     let replies = join_all(bench.callers.iter().map(|[gateway, _]| gateway.call(&claim, PATIENCE))).await;
     assert!(replies.into_iter().all(|reply| reply.unwrap().is_err()), "a private value was signed");
 }

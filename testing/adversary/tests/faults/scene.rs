@@ -14,7 +14,6 @@ use veilpay_checker::{Entry, Gap, History, Opened, Record, Recorder, Verdict, ch
 use veilpay_client::{Client, Error};
 use veilpay_localnet::{Localnet, NodeId, Options, Plan, Role};
 use veilpay_node::Peer;
-use veilpay_protocol::abi::Checkpoints;
 use veilpay_protocol::{Address, BatchId, Handle, Identity, Operation, RequestId, Tier};
 use veilpay_scenario::FaultKind;
 
@@ -73,8 +72,8 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 }
 
 pub async fn is_recorded(net: &Localnet, sum: Sum) -> bool {
-    let call = Checkpoints::rootOfCall { batch: BatchId::new(sum.block, Tier::Covered).0 };
-    let root = net.rpc().call(net.network().contracts.checkpoints, &call, Tag::Finalized).await;
+    let batch = BatchId::new(sum.block, Tier::Covered);
+    let root = net.rpc().root_of(net.network().contracts.checkpoints, batch, Tag::Finalized).await;
     root.is_ok_and(|root| !root.is_zero())
 }
 

@@ -209,7 +209,7 @@ export class Intruder {
     // With real shares in hand: a signature on a private value, or on a public one that is off by one.
     const values = [own.isPublic ? value + 1n : value]
     const shares = [...own.shares].map(([keyNode, bytes]) => ({ keyNode, opened: hex(bytes) }))
-    const claim = { request: id, block: answer.block, values, shares }
+    const claim = { request: id, block: answer.block, values, shares, verifier: 0 }
     const reply = await ask(must(this.keyNodes[keyNode]).url, calls.claims, claim).catch(
       () => undefined,
     )

@@ -167,13 +167,13 @@ export function lyingOperator(
     const hash = rootOf(votes)
     return { votes, signature: await account.signTypedData(typed(network, 'Votes', { hash })) }
   }
-  const endorse = async ({ batch }: { batch: number }) => {
+  const endorse = async ({ batch, blockHash }: { batch: number; blockHash: Hex }) => {
     const root = rootOf(must(await askManifest(source.url, batch)).map(falseVote))
-    const message = typed(network, 'Checkpoint', { batch: BigInt(batch), root })
-    return { batch, root, signature: await account.signTypedData(message) }
+    const message = typed(network, 'Checkpoint', { batch: BigInt(batch), blockHash, root })
+    return { batch, blockHash, root, signature: await account.signTypedData(message) }
   }
   const endorsed = new Map<number, ReturnType<typeof endorse>>()
-  const endorseOnce = (truth: { batch: number }) =>
+  const endorseOnce = (truth: { batch: number; blockHash: Hex }) =>
     must(endorsed.get(truth.batch) ?? endorsed.set(truth.batch, endorse(truth)).get(truth.batch))
   const forgeBytes = async (handles: Hex[]) => handles.map((handle) => hex(falseBytes(handle)))
   const twists = [

@@ -79,8 +79,8 @@ export const CHECKS = {
   ) {
     for (const [batch, { root, tx }] of roots) {
       const { args } = decodeFunctionData({ abi: networkAbi, data: must(checkpointCalls[tx]) })
-      const { signatures } = must(args?.[0]?.find((one) => one.batch === BigInt(batch)))
-      const hash = hashTypedData(typed(network, 'Checkpoint', { batch, root }))
+      const { blockHash, signatures } = must(args?.[0]?.find((one) => one.batch === BigInt(batch)))
+      const hash = hashTypedData(typed(network, 'Checkpoint', { batch, blockHash, root }))
       if ((await countSigners(hash, signatures, network.operators)) < QUORUM)
         yield `too few signed batch ${batch}`
     }

@@ -220,7 +220,10 @@ fn each_time_that_a_request_is_made_is_judged_by_its_own_outcome() {
 fn with_a_wrong_root() -> Story {
     let mut story = Story::honest();
     remove!(story, Record::Manifest { .. } | Record::Certificate { .. });
-    *story.logs(3) = vec![log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2, root: OTHER })];
+    *story.logs(3) = vec![log(
+        CHECKPOINTS,
+        &Checkpoints::Recorded { blockHash: Default::default(), batch: 2, root: OTHER },
+    )];
     edit!(story, Record::Endorsement { root, .. } => *root = OTHER);
     story.add(ENDED_MS, certificate(OTHER, &[0, 1, 2]));
     story
@@ -314,7 +317,9 @@ fn a_second_quorum_on_a_handle_is_a_change_and_a_minority_is_only_dissent() {
 fn a_checkpoint_is_recorded_once() {
     for (root, violation) in [(Story::honest().root, "miscounted"), (OTHER, "changed")] {
         let mut story = Story::honest();
-        story.logs(2).push(log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2, root }));
+        story
+            .logs(2)
+            .push(log(CHECKPOINTS, &Checkpoints::Recorded { blockHash: Default::default(), batch: 2, root }));
         assert_eq!(story.violations(), [(violation, 1)]);
     }
 }

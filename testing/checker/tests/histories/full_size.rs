@@ -73,7 +73,10 @@ fn payday(payments: u64, firms: u64, mut record: impl FnMut(Record)) {
         }
         let digests: Vec<_> = handles.iter().copied().map(digest_of).collect();
         let root = checkpoint_root(handles.into_iter().zip(digests.iter().copied())).unwrap();
-        logs.push(log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2 * number, root }));
+        logs.push(log(
+            CHECKPOINTS,
+            &Checkpoints::Recorded { blockHash: B256::ZERO, batch: 2 * number, root },
+        ));
         record(block(number, logs));
         record(Record::Manifest { batch: 2 * number, digests });
     }

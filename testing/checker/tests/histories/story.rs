@@ -62,7 +62,9 @@ pub fn key_node(index: u8) -> Identity {
 
 /// Key node 0 signs that each handle holds its value.
 pub fn signed(request: B256, values: &[(B256, i128)]) -> Record {
-    let sign = |&(handle, value): &_| key_node(0).sign(plaintext_hash(&network(), Handle(handle), value));
+    let sign = |&(handle, value): &_| {
+        key_node(0).sign(plaintext_hash(&network(), Default::default(), Handle(handle), value))
+    };
     let signatures = values.iter().map(sign).map(|Signature(bytes)| bytes.into()).collect();
     Record::Signed {
         key_node: 0,
@@ -151,9 +153,11 @@ pub fn network() -> Network {
 /// The call that records block 1's checkpoint, with a signature from each of these identities.
 pub fn certificate(root: B256, signers: &[u8]) -> Record {
     let network = network();
-    let sign = |&index: &u8| Endorsement::sign(&network, &operator(index), BatchId(2), root).signature;
+    let sign =
+        |&index: &u8| Endorsement::sign(&network, &operator(index), BatchId(2), B256::ZERO, root).signature;
     let signatures = signers.iter().map(sign).flat_map(|Signature(bytes)| bytes.0).collect();
-    let checkpoints = vec![Checkpoints::SignedCheckpoint { batch: 2, root, signatures }];
+    let checkpoints =
+        vec![Checkpoints::SignedCheckpoint { batch: 2, blockHash: B256::ZERO, root, signatures }];
     Record::Certificate { calldata: Checkpoints::recordCall { checkpoints }.abi_encode().into() }
 }
 
@@ -200,7 +204,16 @@ impl Story {
         story.add(ENDED_MS, Record::Ended { can_accept: true, can_answer: true });
         story.add(ENDED_MS, block(1, logs));
         story.add(ENDED_MS, block(2, vec![request(REQUEST, net, false)]));
-        story.add(ENDED_MS, block(3, vec![log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2, root })]));
+        story.add(
+            ENDED_MS,
+            block(
+                3,
+                vec![log(
+                    CHECKPOINTS,
+                    &Checkpoints::Recorded { blockHash: Default::default(), batch: 2, root },
+                )],
+            ),
+        );
         story.add(ENDED_MS, certificate(root, &[0, 1, 2]));
         story
             .add(ENDED_MS, Record::Manifest { batch: 2, digests: manifest.map(|vote| vote.digest.0).into() });

@@ -270,10 +270,11 @@ impl Plan {
         let quorum = |role| 2 * self.nodes(role).count() / 3 + 1;
         let key_node = |(key, url): (Identity, _)| KeyNodeInfo {
             address: key.address(),
-            sealing_key: key.sealing_key(),
+            sealing_key: veilpay_localnet::deployment::first_dealing_key(&key),
             url,
         };
         Ok(CommitteeFile {
+            change_delay_s: 0,
             operator_quorum: quorum(Role::Operator),
             key_threshold: quorum(Role::Key),
             registrar: Some(self.identity(REGISTRAR)?.address()),

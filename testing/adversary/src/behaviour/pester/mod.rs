@@ -131,6 +131,8 @@ mod tests {
         let (identity, peer) =
             (Identity::from_secret(&[1; 32]).unwrap(), Identity::from_secret(&[2; 32]).unwrap().address());
         let network = Arc::new(Network {
+            urls: Default::default(),
+            deployed: None,
             chain_id: 1,
             ledger: String::new(),
             deployed_at: 0,

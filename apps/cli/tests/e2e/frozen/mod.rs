@@ -1,5 +1,7 @@
 //! What the first release stored opens whole, and goes on working. See testing/frozen.
 
+mod stores;
+
 use std::{fs, path::Path, process::Command, sync::Arc};
 
 use alloy_primitives::I256;
@@ -9,13 +11,13 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
-use veilpay_localnet::{Ports, ProcessGroup};
-use veilpay_node::{http, identity_file, network_file};
+use veilpay_localnet::{NodeId, Options, Plan, Ports, ProcessGroup, Registrar, Role};
+use veilpay_node::{CancellationToken, Server, identity_file, network_file};
 use veilpay_protocol::{Address, Handle, Identity};
 
 use crate::{
     support::{
-        command::{command, veilpay},
+        command::{BINARY, command, veilpay},
         network::{PATIENCE, checkout, eventually, tool},
     },
     tally::Tally,
@@ -144,6 +146,8 @@ impl Thawed {
         let advance =
             veilpay(self.dir(), &format!("advance 99.99 --payroll {boss} --key ann.key --json")).await;
         assert_eq!(advance.json()["headroom"], "400.01");
+        let create = "payroll create --year 2025 --federal 10 --state 0 --social 7.65 --retirement 0 --key baker.key --json";
+        assert_eq!(veilpay(self.dir(), create).await.json()["payroll"], format!("{baker:#x}"));
     }
 
     async fn use_the_apps(&self, client: &Client) {
@@ -160,7 +164,8 @@ impl Thawed {
         transact(&di, Tx::call(open.address, &Tally::contributeCall { input })).await;
         transact(&di, Tx::call(open.address, &Tally::closeCall {})).await;
         let sealed = client.rpc().call(open.address, &Tally::sealedTotalCall {}, Tag::Latest).await.unwrap();
-        let mut attested = client.decrypt_public(&[Handle(sealed)]).timeout(PATIENCE).await.unwrap();
+        let mut attested =
+            client.decrypt_public(&[Handle(sealed)]).for_app(open.address).timeout(PATIENCE).await.unwrap();
         let (total_, signatures) = (I256::unchecked_from(open.sum + 9), attested.signatures.remove(0));
         transact(&di, Tx::call(open.address, &Tally::revealCall { total_, signatures })).await;
     }
@@ -176,27 +181,12 @@ impl Drop for Thawed {
     }
 }
 
-/// The operators that have computed or copied anything, once they have all of the chain so far.
-async fn operators_that_worked(client: &Client) -> Vec<usize> {
-    let (head, mut worked) = (client.rpc().header(Tag::Latest).await.unwrap().number, Vec::new());
-    for (index, operator) in client.network().operators.iter().enumerate() {
-        let status = eventually("an operator has caught up", async || {
-            let reply = http::client().get(format!("{}/v1/status", operator.url)).send().await.ok()?;
-            let status: Value = serde_json::from_slice(&reply.bytes().await.ok()?).ok()?;
-            (status["recorded_through"].as_u64()? >= head).then_some(status)
-        });
-        let status = status.await;
-        if ["evaluated", "adopted"].map(|count| status[count].as_u64().unwrap()) != [0, 0] {
-            worked.push(index);
-        }
-    }
-    worked
-}
-
 async fn assert_opens_whole(thawed: &Thawed, options: &str, operators_without_a_store: &[usize]) {
+    let last = stores::old_final_block(&thawed.dir().join(".veilpay"));
     let client = thawed.up(options).await;
     thawed.assert_every_figure(&client).await;
-    assert_eq!(operators_that_worked(&client).await, operators_without_a_store);
+    assert_eq!(stores::operators_that_worked(&client).await, operators_without_a_store);
+    stores::assert_all_history(&client, last).await;
     thawed.assert_that_life_goes_on(&client).await;
 }
 
@@ -208,12 +198,13 @@ async fn a_released_network_of_full_size_opens_whole() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_network_with_three_ledger_nodes_opens_whole_and_only_a_lost_store_is_filled_again() {
     let thawed = Thawed::unpack("three-ledgers");
-    fs::remove_dir_all(thawed.dir().join(".veilpay/operator-02/data/store")).unwrap();
+    let folder = thawed.dir().join(".veilpay");
+    fs::remove_dir_all(folder.join("operator-02/data/store")).unwrap();
     assert_opens_whole(&thawed, "", &[2]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_released_network_on_anvil_opens_whole() {
+async fn a_released_network_on_anvil_is_upgraded_by_a_stranger_and_opens_whole() {
     let (thawed, group, mut ports) =
         (Thawed::unpack("anvil"), ProcessGroup::new().unwrap(), Ports::new("anvil"));
     let (address, mut anvil) = (ports.take().unwrap(), tool("anvil"));
@@ -221,6 +212,72 @@ async fn a_released_network_on_anvil_opens_whole() {
     anvil.args(["--port", &address.port().to_string(), "--load-state"]).arg(thawed.dir().join("anvil.json"));
     let _anvil = group.spawn(&mut anvil, &thawed.dir().join("anvil.log")).unwrap();
     let url = format!("http://{address}");
-    eventually("anvil is up", async || Rpc::new(&url).unwrap().chain_id().await.ok()).await;
+    eventually("anvil has the state of a final block", async || {
+        Rpc::new(&url).unwrap().balance(Address::ZERO, Tag::Finalized).await.ok()
+    })
+    .await;
+
+    let file = thawed.dir().join(".veilpay/network.toml");
+    let mut old: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    let operator = Server::bind(ports.take().unwrap()).await.unwrap();
+    for listed in old["operators"].as_array_mut().unwrap() {
+        listed["url"] = format!("http://{}", operator.address()).into();
+    }
+    old["ledger"] = url.clone().into();
+    fs::write(&file, old.to_string()).unwrap();
+    veilpay(thawed.dir(), "status").await.failed(3, "veilpay network upgrade");
+    let upgrade = "network upgrade --network .veilpay/network.toml --out new.toml --key ed.key --json";
+    let stop = CancellationToken::new();
+    let refused = async {
+        veilpay(thawed.dir(), upgrade).await.failed(4, "still run");
+        stop.cancel();
+    };
+    tokio::join!(operator.run(axum::Router::new().fallback(async || "alive"), stop.clone()), refused);
+    let first = veilpay(thawed.dir(), upgrade).await.json();
+    assert_eq!(veilpay(thawed.dir(), upgrade).await.json(), first);
+    fs::rename(thawed.dir().join("new.toml"), file).unwrap();
     assert_opens_whole(&thawed, &format!("--ledger {url} --funder .veilpay/funder.key"), &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_released_network_opens_whole_after_all_33_seats_were_replaced() {
+    let thawed = Thawed::unpack("one-ledger");
+    let last = stores::old_final_block(&thawed.dir().join(".veilpay"));
+    let options = Options {
+        binary: BINARY.into(),
+        registrar: Registrar::OnRequest,
+        block_ms: 300,
+        ..Options::default()
+    };
+    let mut plan = Plan::new(thawed.dir().join(".veilpay"), options).unwrap();
+    let [operators, key_nodes] = [Role::Operator, Role::Key].map(|role| {
+        let founders: Vec<NodeId> = plan.nodes_of(role).map(|node| node.id).collect();
+        Vec::from_iter(founders.into_iter().map(|founder| (founder, plan.add_newcomer(role).unwrap())))
+    });
+    let net = plan.start().await.unwrap();
+    for pairs in operators.chunks(6).chain(key_nodes.chunks(4)) {
+        net.replace(pairs).await.unwrap();
+    }
+    net.stop().await;
+    drop(net);
+
+    let client = thawed.up("").await;
+    let (sitting, founders) = (client.network(), client.network().as_deployed());
+    assert!(founders.operators.iter().all(|node| sitting.operator_index(node.address).is_none()));
+    assert!(founders.key_nodes.iter().all(|node| sitting.key_node_index(node.address).is_none()));
+    thawed.assert_every_figure(&client).await;
+    stores::operators_that_worked(&client).await;
+    stores::assert_all_history(&client, last).await;
+    let for_an_old_app =
+        client.decrypt_public(&[Handle(Default::default())]).for_app(thawed.expected.apps.open.address);
+    assert!(matches!(for_an_old_app.await, Err(veilpay_client::Error::FoundersLeft)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_released_replica_has_the_whole_chain_by_itself() {
+    let check = async |seat| {
+        let thawed = Thawed::unpack("three-ledgers");
+        stores::assert_replica_has_the_chain(seat, &thawed.dir().join(".veilpay")).await;
+    };
+    tokio::join!(check(0), check(1), check(2));
 }

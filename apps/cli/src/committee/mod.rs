@@ -1,0 +1,225 @@
+//! `veilpay committee`: who sits, and the key nodes' approval of changes.
+
+mod proposal;
+mod report;
+
+use std::{fmt, path::PathBuf, str::FromStr};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand, ValueEnum};
+use serde::Serialize;
+use veilpay_chain::{Rpc, Sender, Tag, Tx, verify_network};
+use veilpay_localnet::changes;
+use veilpay_node::identity_file;
+use veilpay_protocol::{Address, Network, abi::Committees::withdrawCall};
+
+pub use self::report::{Underway, sitting};
+use crate::{
+    exit::Exit,
+    local::NetworkArg,
+    output::Output,
+    parties::{connect, send_within},
+};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show who sits, how far a change has come, and who is missing from it
+    Show {
+        #[command(flatten)]
+        network: NetworkArg,
+    },
+    #[command(flatten)]
+    Approve(Proposal),
+    /// Take back your approval of a change that has not reached the threshold
+    Withdraw(KeyNodeArgs),
+}
+
+/// A threshold of key nodes each run the same command. The nodes do the rest.
+#[derive(Subcommand)]
+pub enum Proposal {
+    /// Approve giving seats of one committee to newcomers
+    Replace {
+        /// A member's address and its successor's
+        #[arg(value_name = "OLD=NEW", required = true, value_parser = pair::<Address>)]
+        seats: Vec<(Address, Address)>,
+        #[command(flatten)]
+        by: KeyNodeArgs,
+    },
+    /// Approve further seats
+    Add {
+        /// The committee
+        role: Seat,
+        /// The newcomers
+        #[arg(value_name = "ADDRESS", required = true)]
+        members: Vec<Address>,
+        #[command(flatten)]
+        threshold: ThresholdArg,
+        #[command(flatten)]
+        by: KeyNodeArgs,
+    },
+    /// Approve giving up seats of one committee
+    Remove {
+        /// Those who leave
+        #[arg(value_name = "ADDRESS", required = true)]
+        members: Vec<Address>,
+        #[command(flatten)]
+        threshold: ThresholdArg,
+        #[command(flatten)]
+        by: KeyNodeArgs,
+    },
+    /// Approve new shares for the same key nodes. It has no delay, and cancels any change that is under way
+    Refresh {
+        #[command(flatten)]
+        by: KeyNodeArgs,
+    },
+    /// Approve new code for the network's contracts. It can do anything, so check it first
+    Release {
+        /// A name, such as checkpoints, and where its new code is deployed
+        #[arg(value_name = "NAME=ADDRESS", required = true, value_parser = pair::<String>)]
+        codes: Vec<(String, Address)>,
+        #[command(flatten)]
+        by: KeyNodeArgs,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Seat {
+    Operator,
+    Keynode,
+}
+
+#[derive(Args)]
+pub struct ThresholdArg {
+    /// How many of the new committee must agree [default: the fewest above two thirds]
+    #[arg(long, value_name = "COUNT")]
+    threshold: Option<u8>,
+}
+
+#[derive(Args)]
+pub struct KeyNodeArgs {
+    /// Your key node's identity key
+    #[arg(long, default_value = "identity.key", value_name = "FILE")]
+    key: PathBuf,
+    /// Go on despite the consequences that the command names
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    network: NetworkArg,
+    /// Your own ledger endpoint, from which the present members are read [default: the network file's]
+    #[arg(long, value_name = "URL")]
+    ledger: Option<String>,
+    /// How long to wait for finality
+    #[arg(long, default_value_t = 3600, value_name = "SECONDS")]
+    timeout: u64,
+}
+
+fn pair<T: FromStr<Err: Into<anyhow::Error>>>(text: &str) -> Result<(T, Address)> {
+    let (left, right) = text.split_once('=').context("it has no `=`")?;
+    Ok((left.parse().map_err(Into::into)?, right.parse()?))
+}
+
+impl KeyNodeArgs {
+    async fn connect(&self) -> Result<(Sender, Network)> {
+        let file = self.network.read()?;
+        let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
+        let sender = connect(self.ledger.as_ref().unwrap_or(&file.ledger), identity).await?;
+        verify(sender.rpc(), &file).await?;
+        let (network, _) = sender.rpc().sitting(&file, Tag::Finalized).await?;
+        match network.key_node_index(sender.address()) {
+            Some(_) => Ok((sender, network)),
+            None => Err(Exit::Refused
+                .because(format!("{} is not a key node, and only they approve changes", sender.address()))),
+        }
+    }
+}
+
+async fn verify(rpc: &Rpc, network: &Network) -> Result<()> {
+    let verdict = verify_network(rpc, network).await;
+    verdict.map_err(|error| if error.is_mismatch() { Exit::BadInput } else { Exit::Down }.because(error))
+}
+
+#[derive(Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+enum Outcome {
+    Approved { approvals: usize, needed: usize, missing: Vec<Address> },
+    UnderWay,
+    Done,
+    Withdrawn,
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Approved { approvals, needed, missing } => {
+                writeln!(
+                    f,
+                    "Approved. It has {approvals} of the {needed} approvals that it needs. These have not given theirs:"
+                )?;
+                missing.iter().try_for_each(|node| writeln!(f, "  {node}"))
+            }
+            Self::UnderWay => {
+                write!(f, "Enough key nodes have approved. `veilpay committee show` says how far it is.")
+            }
+            Self::Done => write!(f, "The committee is already as you ask. Nothing was sent."),
+            Self::Withdrawn => write!(f, "You now approve no change."),
+        }
+    }
+}
+
+const ADVICE: &str = "Run the same command again";
+
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Show { network } => {
+            let file = network.read()?;
+            let rpc = Rpc::new(&file.ledger)?;
+            verify(&rpc, &file).await?;
+            output.result(&report::Report::read(&rpc, &file).await?)
+        }
+        Command::Approve(proposal) => output.result(&approve(proposal, output).await?),
+        Command::Withdraw(by) => {
+            let (sender, network) = by.connect().await?;
+            let tx = Tx::call(network.contracts.committees, &withdrawCall);
+            send_within(by.timeout, ADVICE, async { Ok(sender.send(tx).await?.finalized().await?) }).await?;
+            output.result(&Outcome::Withdrawn)
+        }
+    }
+}
+
+async fn approve(proposal: Proposal, output: Output) -> Result<Outcome> {
+    let (Proposal::Replace { by, .. }
+    | Proposal::Add { by, .. }
+    | Proposal::Remove { by, .. }
+    | Proposal::Refresh { by }
+    | Proposal::Release { by, .. }) = &proposal;
+    let (sender, network) = by.connect().await?;
+    let Some(change) = proposal.change(&network).map_err(|error| Exit::BadInput.because(error))? else {
+        return Ok(Outcome::Done);
+    };
+    let rpc = sender.rpc();
+    let consequences = proposal::consequences(rpc, &network, &change).await?;
+    if !consequences.is_empty() && !by.yes {
+        return Err(Exit::BadInput.because(format!(
+            "nothing was sent. If you mean this, add --yes:\n  {}",
+            consequences.join("\n  ")
+        )));
+    }
+    output.progress("Approving, and waiting for finality");
+    send_within(by.timeout, ADVICE, changes::approve(&sender, &network, &change)).await?;
+
+    let approvers = changes::approvers(rpc, &network, &change).await?;
+    // Approvals are spent by reaching the threshold.
+    if !approvers.contains(&sender.address()) {
+        return match changes::is_latest(rpc, &network, &change).await? {
+            true => Ok(Outcome::UnderWay),
+            false => Err(Exit::Refused
+                .because("another change was approved first, which voids the approvals of this one")),
+        };
+    }
+    let missing = network.key_nodes.iter().map(|node| node.address).filter(|node| !approvers.contains(node));
+    Ok(Outcome::Approved {
+        approvals: approvers.len(),
+        needed: network.key_nodes.threshold,
+        missing: missing.collect(),
+    })
+}

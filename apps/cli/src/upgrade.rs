@@ -1,0 +1,100 @@
+//! `veilpay network upgrade`.
+
+use std::{fmt, path::PathBuf};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use veilpay_chain::verify_network;
+use veilpay_localnet::{deployment::default_change_delay_s, upgrade};
+use veilpay_node::{identity_file, network_file};
+use veilpay_protocol::Contracts;
+
+use crate::{
+    exit::Exit,
+    output::Output,
+    parties::{connect, send_within},
+};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Upgrade a network of the first release, once its nodes are stopped. One party does this, and hands the new
+    /// file to all others. Every value, grant and app stays. `veilpay up` does it for its own folder
+    Upgrade(UpgradeArgs),
+}
+
+#[derive(Args)]
+pub struct UpgradeArgs {
+    /// The network file of the first release. It is left as it is
+    #[arg(long, env = "VEILPAY_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+    /// The new network file to write. If it is there already, the upgrade that it describes is finished
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The account that pays. It keeps no power, which every node and client verifies
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The time from the approval of new members or code until the change. It is fixed for good
+    #[arg(long, default_value_t = default_change_delay_s(), value_name = "SECONDS")]
+    change_delay: u32,
+    /// How long to wait for each of the two steps to be final
+    #[arg(long, default_value_t = 3600, value_name = "SECONDS")]
+    timeout: u64,
+}
+
+#[derive(Serialize)]
+struct Upgraded {
+    network_file: PathBuf,
+    contracts: Contracts,
+}
+
+impl fmt::Display for Upgraded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "Upgraded. Give {} to every party. Nodes start on their old folders.",
+            self.network_file.display()
+        )
+    }
+}
+
+pub async fn run(Command::Upgrade(args): Command, output: Output) -> Result<()> {
+    let read_inputs = || {
+        let old = network_file::read_of_any_release(&args.network)?;
+        anyhow::ensure!(old.needs_upgrade(), "{} is of this release already", args.network.display());
+        let begun =
+            args.out.try_exists()?.then(|| network_file::read_of_any_release(&args.out)).transpose()?;
+        let is_its_upgrade =
+            begun.as_ref().is_none_or(|new| new.label() == old.label() && !new.needs_upgrade());
+        anyhow::ensure!(is_its_upgrade, "{} exists, and is not this network's upgrade", args.out.display());
+        Ok((old, begun, identity_file::read(&args.key)?))
+    };
+    let (old, begun, payer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
+    let payer = connect(&old.ledger, payer).await?;
+
+    let network = match begun {
+        Some(network) => {
+            verify_network(payer.rpc(), &network).await.map_err(|error| Exit::Refused.because(error))?;
+            network
+        }
+        None => {
+            let running =
+                upgrade::check(payer.rpc(), &old).await.map_err(|error| Exit::Refused.because(error))?;
+            if !running.is_empty() {
+                output.progress(format!(
+                    "Operators {running:?} still run, so they must come back on empty data folders"
+                ));
+            }
+            output.progress("Deploying, and waiting for finality");
+            let advice =
+                "No network file was written. Run the same command again; this try has cost only gas";
+            let network =
+                send_within(args.timeout, advice, upgrade::deploy(&payer, &old, args.change_delay)).await?;
+            network_file::create(&args.out, &network)?;
+            network
+        }
+    };
+    output.progress("Nodes can start now. Carrying the old checkpoints over");
+    send_within(args.timeout, "Run the same command again", upgrade::carry(&payer, &network)).await?;
+    output.result(&Upgraded { network_file: args.out, contracts: network.contracts })
+}

@@ -1,0 +1,162 @@
+//! Members join and leave a running network, through `veilpay committee`.
+
+use std::{fs, path::Path};
+
+use futures::future::join_all;
+use serde_json::Value;
+use veilpay_chain::{Tag, Tx};
+use veilpay_localnet::{NodeId, Options, Role};
+use veilpay_node::NodeConfig;
+use veilpay_protocol::abi::Committees::{cardOfCall, registerCall};
+use veilpay_protocol::{B256, Operation};
+
+use crate::support::{
+    calculator::Calculator,
+    command::{Ran, veilpay},
+    network::{TestNet, eventually},
+};
+
+async fn committee(net: &TestNet, arguments: &str) -> Ran {
+    veilpay(net.plan().dir(), &format!("committee {arguments} --network network.toml --json")).await
+}
+
+async fn approve(net: &TestNet, key_node: usize, change: &str) -> Ran {
+    committee(net, &format!("{change} --key {}/identity.key", NodeId::key(key_node))).await
+}
+
+/// Has these key nodes approve, and gives the committees once change `serial` has seated one of them.
+async fn enact(net: &TestNet, key_nodes: &[usize], change: &str, serial: u32) -> Value {
+    join_all(key_nodes.iter().map(async |&key_node| approve(net, key_node, change).await.succeeded())).await;
+    eventually("the change has ended", async || {
+        let shown = committee(net, "show").await.json();
+        (shown["operators"]["epoch"] == serial || shown["key_nodes"]["epoch"] == serial).then_some(shown)
+    })
+    .await
+}
+
+fn address(net: &TestNet, id: NodeId) -> String {
+    format!("{:#x}", net.identity(id).address())
+}
+
+async fn join(net: &TestNet, newcomer: NodeId) {
+    net.fund(&[net.identity(newcomer).address()]).await.unwrap();
+    net.start(newcomer).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_come_and_go_while_a_client_that_never_reconnects_computes_and_reads() {
+    let net = TestNet::start_with(Options::small(), |plan| {
+        [Role::Operator, Role::Key, Role::Key]
+            .into_iter()
+            .for_each(|role| _ = plan.add_newcomer(role).unwrap());
+    })
+    .await;
+    let calculator = Calculator::deploy(&net).await;
+    let (_, first) = calculator.run(&[Operation::Constant(1_000)]).await.unwrap();
+    let (operator, key) = (|at| address(&net, NodeId::operator(at)), |at| address(&net, NodeId::key(at)));
+
+    let changes = async {
+        // A key node is lost for good, after it has registered junk.
+        net.kill(NodeId::key(3));
+        let junk = registerCall { dealingKey: B256::repeat_byte(0xff), url: "\n not a URL".into() };
+        let lost = veilpay_chain::Sender::new(net.watcher(), net.identity(NodeId::key(3)).clone().into());
+        lost.send(Tx::call(net.network().contracts.committees, &junk))
+            .await
+            .unwrap()
+            .finalized()
+            .await
+            .unwrap();
+        approve(&net, 0, "refresh").await.failed(3, "has registered no dealing key");
+        enact(&net, &[0, 1, 2], "refresh --yes", 1).await;
+
+        let replace = format!("replace {}={}", key(3), key(4));
+        approve(&net, 4, &replace).await.failed(4, "is not a key node");
+        approve(&net, 0, &format!("replace {}={}", key(3), operator(0))).await.failed(3, "two seats");
+        approve(&net, 0, &format!("remove {} {}", operator(0), operator(1)))
+            .await
+            .failed(3, "3 operators must stay");
+        for _ in 0..2 {
+            assert_eq!(approve(&net, 0, &replace).await.json()["approvals"], 1);
+        }
+        join_all([1, 2].map(async |at| approve(&net, at, &replace).await.succeeded())).await;
+        assert_eq!(committee(&net, "show").await.json()["change"]["not_registered"][0], key(4));
+        approve(&net, 0, "refresh").await.failed(3, "cancels change 2");
+        join(&net, NodeId::key(4)).await;
+        enact(&net, &[], "", 2).await;
+        assert_eq!(approve(&net, 0, &replace).await.json()["state"], "done");
+
+        tokio::join!(join(&net, NodeId::operator(4)), join(&net, NodeId::key(5)));
+        enact(&net, &[0, 1, 2, 4], &format!("replace {}={}", operator(1), operator(4)), 3).await;
+        let grown = enact(&net, &[0, 1, 4], &format!("add keynode {}", key(5)), 4).await;
+        assert_eq!(grown["key_nodes"]["threshold"], 4);
+        enact(&net, &[0, 1, 4, 5], &format!("remove {} {}", key(0), key(1)), 5).await;
+    };
+    let work = async {
+        for value in 0.. {
+            let (_, handles) = calculator.run(&[Operation::Constant(value)]).await.unwrap();
+            assert_eq!(calculator.read(&[first[0], handles[0]]).await, [1_000, value.into()]);
+        }
+    };
+    tokio::select! { () = Box::pin(changes) => {}, () = work => {} }
+
+    for retired in [NodeId::operator(1), NodeId::key(0), NodeId::key(1)] {
+        assert_eq!(eventually("it has ended", async || net.exit_status(retired)).await.code(), Some(3));
+    }
+    // Every newcomer is now needed, and none has a data folder.
+    net.kill(NodeId::operator(0));
+    let needed = [[2, 3, 4].map(NodeId::operator), [2, 4, 5].map(NodeId::key)].concat();
+    needed.into_iter().for_each(|id| net.wipe(id).and_then(|()| net.start(id)).unwrap());
+    assert_eq!(calculator.read(&first).await, [1_000]);
+    let status = eventually("status finds the new members", async || {
+        let status = veilpay(net.plan().dir(), "status --network network.toml --json").await;
+        (status.code == 0).then(|| status.json())
+    });
+    assert_eq!(status.await["key_nodes"]["ready"], 3);
+}
+
+fn delete_dealing_keys(node_dir: &Path) {
+    let is_keys = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("dealing-keys");
+    fs::remove_dir_all(fs::read_dir(node_dir).unwrap().flatten().find(is_keys).unwrap().path()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_is_found_at_its_registered_url_and_a_lost_dealing_key_comes_back_from_its_backup_or_a_refresh()
+ {
+    let (options, newcomer) = (Options { gateways: 1, ..Options::small() }, NodeId::key(4));
+    let net = TestNet::start_with(options, |plan| _ = plan.add_newcomer(Role::Key).unwrap()).await;
+    let (calculator, node) = (Calculator::deploy(&net).await, net.plan().node(newcomer));
+    let (_, handles) = calculator.run(&[Operation::Constant(7)]).await.unwrap();
+    let file = veilpay_protocol::Network { urls: Default::default(), ..(**net.network()).clone() };
+    veilpay_node::network_file::write(&net.network_file(), &file).unwrap();
+    fs::create_dir(node.dir.join("backup")).unwrap();
+    let config =
+        NodeConfig { backup: Some("backup".into()), ..NodeConfig::read(&node.config_file()).unwrap() };
+    config.write(&node.config_file()).unwrap();
+    net.replace(&[(NodeId::key(3), newcomer)]).await.unwrap();
+
+    let contract = net.network().contracts.committees;
+    let registered = async || {
+        let call = cardOfCall { account: node.identity.address() };
+        net.rpc().call(contract, &call, Tag::Finalized).await.unwrap().dealingKey
+    };
+    let next_key = async |last| {
+        eventually("it has a new key", async || Some(registered().await).filter(|&it| it != last)).await
+    };
+    let in_use = net.rpc().sitting(net.network(), Tag::Finalized).await.unwrap().0.key_nodes[3].sealing_key;
+    assert_ne!(in_use, veilpay_localnet::deployment::first_dealing_key(&node.identity));
+    let spare = next_key(in_use).await;
+
+    net.wipe(newcomer).unwrap();
+    delete_dealing_keys(&node.dir);
+    net.start(newcomer).unwrap();
+    net.wait_ready(newcomer).await.unwrap();
+
+    net.wipe(newcomer).unwrap();
+    delete_dealing_keys(&node.dir.join("backup"));
+    net.start(newcomer).unwrap();
+    next_key(spare).await;
+    assert!(fs::read_to_string(node.log_file()).unwrap().contains("it has no share"));
+    net.replace(&[]).await.unwrap();
+    net.kill(NodeId::key(0));
+    assert_eq!(calculator.read(&handles).await, [7]);
+}

@@ -1,0 +1,91 @@
+//! The key nodes that a client takes answers from, as they change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use veilpay_chain::{Rpc, Tag};
+use veilpay_cipher::{Combiner, PublicKeys};
+use veilpay_protocol::Network;
+
+use crate::Error;
+
+/// For so long after a change, retired key nodes and a gateway could pass for the committee.
+const TRUSTED_FOR: Duration = Duration::from_secs(60);
+/// An old payslip needs no ledger, so one that is down delays a read by no more than this.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(200);
+
+/// One epoch of the key nodes.
+pub(crate) struct Epoch {
+    pub network: Arc<Network>,
+    pub keys: PublicKeys,
+    pub combiner: Combiner,
+}
+
+impl Epoch {
+    /// `block` must be final. An input under a key that a reorganization replaced would be lost.
+    pub async fn read(rpc: &Rpc, network: &Network, block: Tag) -> Result<Self, Error> {
+        let (network, keys) = rpc.sitting(network, block).await?;
+        if keys.is_empty() {
+            return Err(Error::NoKey);
+        }
+        let keys = PublicKeys::from_bytes(&keys)?;
+        Ok(Self {
+            combiner: Combiner::new(&keys, network.key_nodes.threshold)?,
+            network: Arc::new(network),
+            keys,
+        })
+    }
+
+    pub fn number(&self) -> u32 {
+        self.network.key_nodes.epoch
+    }
+}
+
+/// The newest epoch that the ledger has shown.
+pub(crate) struct Sitting {
+    newest: Mutex<Arc<Epoch>>,
+    /// Held during a look at the ledger, so that any number of reads make one.
+    looked_at: tokio::sync::Mutex<Instant>,
+}
+
+impl Sitting {
+    pub fn new(epoch: Arc<Epoch>) -> Self {
+        Self { newest: Mutex::new(epoch), looked_at: Instant::now().into() }
+    }
+
+    pub fn newest(&self) -> Arc<Epoch> {
+        self.newest.lock().clone()
+    }
+
+    /// For the start of a read.
+    pub async fn refresh(&self, rpc: &Rpc) {
+        self.look_unless_within(TRUSTED_FOR, LEDGER_PATIENCE, rpc).await;
+    }
+
+    /// Returns once this epoch or a later one is final, which may be never.
+    pub async fn reach(&self, number: u32, rpc: &Rpc) {
+        while self.newest().number() < number {
+            self.look_unless_within(POLL, TRUSTED_FOR, rpc).await;
+            if self.newest().number() < number {
+                sleep(POLL).await;
+            }
+        }
+    }
+
+    async fn look_unless_within(&self, age: Duration, patience: Duration, rpc: &Rpc) {
+        let Ok(mut looked_at) = timeout(patience, self.looked_at.lock()).await else { return };
+        if looked_at.elapsed() < age {
+            return;
+        }
+        let known = self.newest();
+        if let Ok(Ok(found)) = timeout(patience, Epoch::read(rpc, &known.network, Tag::Finalized)).await
+            && found.number() > known.number()
+        {
+            *self.newest.lock() = Arc::new(found);
+        }
+        *looked_at = Instant::now();
+    }
+}

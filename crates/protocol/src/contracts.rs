@@ -1,0 +1,82 @@
+//! A network's contracts, as its file names them.
+
+use alloy_primitives::{Address, B256};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contracts {
+    /// It created the others, whose addresses follow from its own. See [`Platform`](crate::Platform).
+    pub factory: Address,
+    pub releases: Address,
+    pub committees: Address,
+    pub checkpoints: Address,
+    pub executor: Address,
+    pub decryption: Address,
+    pub app_registry: Address,
+    /// From the approval of a change until it can be executed.
+    pub change_delay_s: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub founding: Option<Founding>,
+}
+
+/// The contracts with which a network of the first release began. Its executor is still the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founding {
+    /// The block of the upgrade, or zero before it.
+    #[serde(default)]
+    pub since: u64,
+    /// The hash of the block before that.
+    #[serde(default)]
+    pub seed: B256,
+    pub factory: Address,
+    pub committees: Address,
+    pub key_generation: Address,
+    pub checkpoints: Address,
+    pub decryption: Address,
+    pub app_registry: Address,
+}
+
+/// The Decryption contract that is to check a public value. An app of the first release knows only the founding one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verifier {
+    #[default]
+    Current,
+    Founding,
+}
+
+impl Contracts {
+    /// What inputs of format 2 are bound to. Only an upgraded network needs one.
+    pub fn input_seed(&self) -> B256 {
+        self.founding.unwrap_or_default().seed
+    }
+
+    /// The zero address if there is no such contract.
+    pub fn decryption_of(&self, verifier: Verifier) -> Address {
+        match verifier {
+            Verifier::Current => self.decryption,
+            Verifier::Founding => self.founding.unwrap_or_default().decryption,
+        }
+    }
+
+    /// These contracts as the first release's apps know them, if the network has any.
+    pub fn for_founding_apps(&self) -> Option<Self> {
+        self.founding.map(|Founding { decryption, app_registry, .. }| Self {
+            decryption,
+            app_registry,
+            ..*self
+        })
+    }
+}
+
+/// If this is a network file of the first release, makes its contracts the founding ones.
+pub(crate) fn wrap_founding_contracts(mut file: toml::Table) -> Option<toml::Table> {
+    let contracts =
+        file.get_mut("contracts")?.as_table_mut().filter(|it| it.contains_key("key_generation"))?;
+    let mut founding = std::mem::replace(contracts, toml::Table::try_from(Contracts::default()).ok()?);
+    contracts.insert("executor".into(), founding.remove("executor")?);
+    contracts.insert("founding".into(), founding.into());
+    Some(file)
+}

@@ -1,0 +1,106 @@
+//! Changing a network: what key nodes approve, and how. `veilpay committee` and a local network do it the same way.
+
+use anyhow::{Context, Result, ensure};
+use veilpay_chain::{Rpc, Sender, Tag, Tx};
+use veilpay_protocol::abi::Committees::{
+    Change, approvalOfCall, approveCall, idOfCall, latestChangeCall, progressCall,
+};
+use veilpay_protocol::{Address, Network};
+
+use crate::Role;
+
+/// `Committees.Role`
+pub const OPERATOR: u8 = 1;
+/// `Committees.Role`
+pub const KEY_NODE: u8 = 2;
+/// Whoever happens to approve last also pays for storing the change.
+const STORING_GAS_PER_ITEM: u64 = 50_000;
+const STORING_GAS: u64 = 400_000;
+
+/// The change that leaves a committee as it is. For key nodes that is a refresh of their shares.
+pub fn same_roster(network: &Network, role: Role) -> Change {
+    let Network { operators, key_nodes, .. } = network;
+    let (role, members, threshold) = match role {
+        Role::Operator => {
+            (OPERATOR, operators.iter().map(|node| node.address).collect(), operators.threshold)
+        }
+        _ => (KEY_NODE, key_nodes.iter().map(|node| node.address).collect(), key_nodes.threshold),
+    };
+    Change { role, members, threshold: threshold as u8, ..Change::default() }
+}
+
+/// The committee in which `member` sits.
+pub fn role_of(network: &Network, member: Address) -> Option<Role> {
+    network
+        .operator_index(member)
+        .map(|_| Role::Operator)
+        .or(network.key_node_index(member).map(|_| Role::Key))
+}
+
+/// Gives the seat of the first of each pair to the second.
+pub fn replacement(network: &Network, pairs: &[(Address, Address)]) -> Result<Change> {
+    let &(first, _) = pairs.first().context("no seat is named")?;
+    let mut change =
+        same_roster(network, role_of(network, first).with_context(|| format!("{first} has no seat"))?);
+    for &(old, new) in pairs {
+        ensure!(
+            role_of(network, new).is_none() && !change.members.contains(&new),
+            "{new} would have two seats"
+        );
+        let seat = change.members.iter_mut().find(|member| **member == old);
+        *seat.with_context(|| format!("{old} is not in the same committee as {first}"))? = new;
+    }
+    Ok(change)
+}
+
+/// Whether a threshold has approved this change, and it has not ended yet.
+pub async fn is_under_way(rpc: &Rpc, network: &Network, change: &Change) -> Result<bool> {
+    let (contract, tag) = (network.contracts.committees, rpc.header(Tag::Finalized).await?.tag());
+    let progress = rpc.call(contract, &progressCall, tag).await?;
+    Ok((progress.readyAt != 0 || progress.isDealing)
+        && rpc.call(contract, &latestChangeCall, tag).await? == *change)
+}
+
+/// Returns once the sender's approval is final, or enough others have approved. `network` is the view that the change
+/// was made for: a roster that was edited from an older one would undo whatever has changed since.
+pub async fn approve(key_node: &Sender, network: &Network, change: &Change) -> Result<()> {
+    let (rpc, contract) = (key_node.rpc(), network.contracts.committees);
+    let tag = rpc.header(Tag::Finalized).await?.tag();
+    let (id, serial) = (
+        rpc.call(contract, &idOfCall { change: change.clone() }, tag).await?,
+        rpc.call(contract, &progressCall, tag).await?.serial,
+    );
+    if is_under_way(rpc, network, change).await? {
+        return Ok(());
+    }
+    ensure!(
+        !rpc.is_outdated(network).await?,
+        "the committees have just changed; look at them, and try again"
+    );
+
+    let spare_gas = STORING_GAS + STORING_GAS_PER_ITEM * (change.members.len() + change.codes.len()) as u64;
+    let tx = Tx::call(contract, &approveCall { id, change: change.clone() }).spare_gas(spare_gas);
+    let Err(error) = async { key_node.send(tx).await?.finalized().await }.await else { return Ok(()) };
+    let is_next = rpc.call(contract, &progressCall, Tag::Head).await?.serial > serial;
+    if is_next && is_latest(rpc, network, change).await? { Ok(()) } else { Err(error.into()) }
+}
+
+/// Whether this is the last change that a threshold approved, even if that is not final yet.
+pub async fn is_latest(rpc: &Rpc, network: &Network, change: &Change) -> Result<bool> {
+    Ok(rpc.call(network.contracts.committees, &latestChangeCall, Tag::Head).await? == *change)
+}
+
+/// The sitting key nodes whose final approval is of this change.
+pub async fn approvers(rpc: &Rpc, network: &Network, change: &Change) -> Result<Vec<Address>> {
+    let (contract, tag) = (network.contracts.committees, rpc.header(Tag::Finalized).await?.tag());
+    let id = rpc.call(contract, &idOfCall { change: change.clone() }, tag).await?;
+    let calls: Vec<_> =
+        network.key_nodes.iter().map(|node| approvalOfCall { keyNode: node.address }).collect();
+    let approvals = rpc.call_each(contract, &calls, tag).await?;
+    Ok(calls
+        .iter()
+        .zip(approvals)
+        .filter(|&(_, approval)| approval == id)
+        .map(|(call, _)| call.keyNode)
+        .collect())
+}

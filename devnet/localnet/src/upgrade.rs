@@ -1,0 +1,97 @@
+//! Upgrading a network of the first release, by ordinary transactions.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use veilpay_chain::{Rpc, Sender, Tag, Tx};
+use veilpay_node::http;
+use veilpay_protocol::abi::Checkpoints::{carryCall, seedCall, sinceCall, uncarriedCall};
+use veilpay_protocol::abi::FoundingKeyGeneration::publicKeysCall;
+use veilpay_protocol::{BatchId, Founding, Network, Tier};
+
+use crate::deployment::create_contracts;
+
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(5);
+/// At about 5,000 gas each, these fit Ethereum's cap on a transaction.
+const BATCHES_PER_CALL: usize = 2_000;
+const CALLS_AT_ONCE: usize = 8;
+
+/// Fails unless the network can be upgraded now. It sends nothing, and gives the seats of operators that still run.
+///
+/// The first release's operators reject inputs of format 2. So they must have lost their quorum before one can exist,
+/// even if every bad operator helps them.
+pub async fn check(rpc: &Rpc, network: &Network) -> Result<Vec<usize>> {
+    let founding = network.contracts.founding.context("it is not a network of the first release")?;
+    let chain_id = rpc.chain_id().await?;
+    ensure!(
+        chain_id == network.chain_id,
+        "the file is for chain {}, but the ledger is chain {chain_id}",
+        network.chain_id
+    );
+    let keys = rpc.call(founding.key_generation, &publicKeysCall, Tag::Finalized).await;
+    ensure!(
+        !keys.context("cannot read the network's key")?.is_empty(),
+        "the network never made its key; deploy a new one"
+    );
+
+    let client = http::client();
+    let asked = network
+        .operators
+        .iter()
+        .map(|node| client.get(format!("{}/healthz", node.url.trim_end_matches('/'))));
+    let replies = join_all(asked.map(|request| request.timeout(OPERATOR_PATIENCE).send())).await;
+    let running: Vec<_> = (0..replies.len())
+        .filter(|&seat| replies[seat].as_ref().is_ok_and(|it| it.status().is_success()))
+        .collect();
+    let most = 2 * network.operators.threshold - network.operators.len() - 1;
+    ensure!(
+        running.len() <= most,
+        "operators {running:?} still run, and at most {most} may; have them stopped first"
+    );
+    Ok(running)
+}
+
+/// Deploys this release's contracts beside the founding ones, and gives the new network once they are final.
+pub async fn deploy(sender: &Sender, old: &Network, change_delay_s: u32) -> Result<Network> {
+    let mut network = old.clone();
+    network.contracts.change_delay_s = change_delay_s;
+    network.contracts = create_contracts(sender, &network).await?.contracts;
+    let (rpc, checkpoints) = (sender.rpc(), network.contracts.checkpoints);
+    let since = rpc.call(checkpoints, &sinceCall, Tag::Finalized).await?;
+    let seed = rpc.call(checkpoints, &seedCall, Tag::Finalized).await?;
+    ensure!(!seed.is_zero(), "this ledger does not tell contracts the hash of the previous block");
+    network.contracts.founding =
+        network.contracts.founding.map(|founding| Founding { since, seed, ..founding });
+    Ok(network)
+}
+
+/// Carries every root of the founding contract over, and returns once that is final.
+pub async fn carry(sender: &Sender, network: &Network) -> Result<()> {
+    let batches = uncarried(sender.rpc(), network).await?;
+    let carry =
+        |batches: &[u64]| Tx::call(network.contracts.checkpoints, &carryCall { batches: batches.to_vec() });
+    let mut sent = Vec::new();
+    for batches in batches.chunks(BATCHES_PER_CALL) {
+        sent.push(sender.send(carry(batches)).await.context("cannot carry the checkpoints over")?);
+    }
+    for pending in sent {
+        pending.finalized().await.context("cannot carry the checkpoints over")?;
+    }
+    Ok(())
+}
+
+/// The batches whose roots the first change of operators would void.
+pub async fn uncarried(rpc: &Rpc, network: &Network) -> Result<Vec<u64>> {
+    let since = network.contracts.founding.unwrap_or_default().since;
+    let [start, end] = [network.deployed_at, since].map(|block| BatchId::new(block, Tier::Covered).0);
+    let find = |first| async move {
+        let call = uncarriedCall { first, count: (end - first).min(BATCHES_PER_CALL as u64) };
+        rpc.call(network.contracts.checkpoints, &call, Tag::Finalized).await
+    };
+    Ok(stream::iter((start..end).step_by(BATCHES_PER_CALL))
+        .map(find)
+        .buffered(CALLS_AT_ONCE)
+        .try_concat()
+        .await?)
+}

@@ -1,0 +1,64 @@
+//! One ceremony's dealings, read from final blocks and verified.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use tokio::task::spawn_blocking;
+use veilpay_chain::{Rpc, Tag};
+use veilpay_cipher::{Error, PreviousCommittee, PublicKeys, Sharing, VerifiedDealing};
+use veilpay_protocol::Network;
+use veilpay_protocol::abi::Committees::{Ceremony, ceremonyOfCall, dealingOfCall};
+
+/// The first valid dealings in the ledger's order make the shares, so every node picks the same without a word.
+pub struct Dealings {
+    pub sharing: Arc<Sharing>,
+    valid: Vec<VerifiedDealing>,
+    judged: usize,
+}
+
+impl Dealings {
+    /// `ceremony` must be from a final block: whoever is dealt to gets the key, whatever a reorganization says later.
+    pub async fn of(rpc: &Rpc, network: &Network, ceremony: &Ceremony) -> Result<Self> {
+        let (contract, serial) = (network.contracts.committees, ceremony.roster.epoch);
+        let mut previous = None;
+        if ceremony.previous != serial {
+            let dealers =
+                rpc.call(contract, &ceremonyOfCall { serial: ceremony.previous }, Tag::Finalized).await?;
+            if !dealers.publicKeys.is_empty() {
+                let keys = PublicKeys::from_bytes(&dealers.publicKeys)?;
+                previous = Some(PreviousCommittee { keys, threshold: dealers.roster.threshold });
+            }
+        }
+        let sharing = Sharing {
+            chain_id: network.chain_id,
+            contract: contract.into_array(),
+            serial,
+            threshold: ceremony.roster.threshold,
+            dealing_keys: ceremony.dealingKeys.iter().map(|key| key.0).collect(),
+            previous,
+        };
+        Ok(Self { sharing: Arc::new(sharing), valid: Vec::new(), judged: 0 })
+    }
+
+    /// The dealings that count, once these `dealers` have made enough valid ones. Each is verified only once.
+    pub async fn chosen(&mut self, rpc: &Rpc, dealers: &[u8]) -> Result<Option<Vec<VerifiedDealing>>> {
+        while self.valid.len() < self.sharing.dealings_needed() {
+            let Some(&dealer) = dealers.get(self.judged) else { return Ok(None) };
+            let (sharing, serial) = (self.sharing.clone(), self.sharing.serial);
+            let bytes =
+                rpc.call(sharing.contract.into(), &dealingOfCall { serial, dealer }, Tag::Finalized).await?;
+            ensure!(
+                bytes.len() == sharing.dealing_len(),
+                "the ledger lacks the dealing of key node {dealer}"
+            );
+            match spawn_blocking(move || sharing.verify(dealer, &bytes)).await? {
+                Err(Error::BadDealing { .. }) => {
+                    tracing::warn!(serial, dealer, "passing over a dealing that is wrong")
+                }
+                verdict => self.valid.push(verdict?),
+            }
+            self.judged += 1;
+        }
+        Ok(Some(self.valid.clone()))
+    }
+}
