@@ -452,7 +452,7 @@ describe('a bad gateway costs time, never a right answer', () => {
   test.each([1, 2 ** 53, 2 ** 64])(
     'one key node that names block %d spoils no other answer',
     async (block) => {
-      const junk = { key_node: 0, block, sealed: '0x', signature: `0x${'00'.repeat(65)}` }
+      const junk = { key_node: 0, epoch: 0, block, sealed: '0x', signature: `0x${'00'.repeat(65)}` }
       const relay = await bad(({ reply }) => {
         reply.answers.unshift({ ciphertexts: ['0x'], shares: [junk] })
       })
