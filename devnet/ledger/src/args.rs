@@ -1,6 +1,7 @@
 //! How a node is configured.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use alloy_primitives::Address;
@@ -12,8 +13,9 @@ const DEFAULT_BUFFERED_MB: u32 = 1_024;
 const DEFAULT_CHAIN_ID: u64 = 31_337;
 const DEFAULT_FINALITY_DEPTH: u64 = 6;
 const DEFAULT_MIN_FREE_MB: u64 = 256;
+const MAX_DEFAULT_THREADS: usize = 16;
 
-/// Run a ledger node: alone, or as one of three replicas.
+/// Run a ledger node: alone, as one of three replicas, or as a mirror.
 #[derive(Clone, Debug, Parser)]
 pub struct Args {
     /// Folder for the block log and its index.
@@ -79,6 +81,18 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "replicas")]
     pub secret_file: Option<PathBuf>,
 
+    // Off by default. Gain: a party reads from a node of its own, and the source sends each block once for it, and
+    // not once for each follower. Why off: it needs a ledger to follow. Turn on: beside each party's nodes. See
+    // journal/a-ledger-for-ten-paydays.md.
+    /// Be a read-only copy of this ledger, whose genesis options it takes. Transactions are passed on to it.
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["replicas", "control", "genesis", "fund", "chain_id", "finality_depth"])]
+    pub mirror_of: Vec<Url>,
+
+    /// How many transactions to run at once [default: one for each core, up to 16]
+    #[arg(long, value_name = "COUNT")]
+    pub execution_threads: Option<NonZeroU8>,
+
     /// Write nothing while the disk has less room than this. A lone node pauses, and a replica exits.
     #[arg(long, default_value_t = DEFAULT_MIN_FREE_MB)]
     pub min_free_mb: u64,
@@ -89,6 +103,16 @@ pub struct Args {
 }
 
 impl Args {
+    pub(crate) fn is_alone(&self) -> bool {
+        self.replicas.is_empty() && self.mirror_of.is_empty()
+    }
+
+    pub(crate) fn execution_thread_count(&self) -> usize {
+        let by_cores =
+            || std::thread::available_parallelism().map_or(1, usize::from).min(MAX_DEFAULT_THREADS);
+        self.execution_threads.map_or_else(by_cores, |count| count.get().into())
+    }
+
     pub(crate) fn min_free_bytes(&self) -> u64 {
         self.min_free_mb.saturating_mul(1 << 20)
     }
@@ -109,6 +133,8 @@ impl Args {
             replicas: Vec::new(),
             seat: None,
             secret_file: None,
+            mirror_of: Vec::new(),
+            execution_threads: None,
             min_free_mb: DEFAULT_MIN_FREE_MB,
             buffered_mb: DEFAULT_BUFFERED_MB,
         }

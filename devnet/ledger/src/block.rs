@@ -1,5 +1,6 @@
 //! A sealed block: all that it did, in the form in which it is stored, replicated and served.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use alloy_consensus::{EMPTY_ROOT_HASH, Header, ReceiptEnvelope};
@@ -7,17 +8,19 @@ use alloy_eips::Decodable2718;
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
 use alloy_primitives::map::B256Map;
 use alloy_primitives::{Address, B256, Bloom, Bytes, keccak256};
-use alloy_rlp::Decodable;
 use serde::{Deserialize, Serialize};
 
 use crate::evm::BASE_FEE_WEI;
 use crate::json::Json;
 use crate::limits::BLOCK_GAS;
+use crate::record;
 use crate::state::StateDiff;
 use crate::store::{Location, StoreError};
+use crate::thread_pool::{NEW_BLOCKS, SERVING};
 use crate::transaction::Transaction;
 
-const COMPRESSION_LEVEL: i32 = 1;
+/// One thread encodes the receipts of so much of a block.
+const RECEIPTS_PIECE_BYTES: usize = 2 << 20;
 
 /// What the producer records about itself in each header's `extraData`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -103,7 +106,8 @@ pub struct Block {
     /// Set once the block is in this node's log.
     pub location: OnceLock<Location>,
     positions: B256Map<usize>,
-    raw_receipts: OnceLock<Arc<Json>>,
+    raw_receipts: OnceLock<Vec<Arc<Json>>>,
+    record: OnceLock<bytes::Bytes>,
 }
 
 impl Block {
@@ -121,6 +125,7 @@ impl Block {
             positions,
             location: OnceLock::new(),
             raw_receipts: OnceLock::new(),
+            record: OnceLock::new(),
         }
     }
 
@@ -143,11 +148,27 @@ impl Block {
         self.body.iter().map(Executed::size_bytes).sum()
     }
 
-    /// The answer to `debug_getRawReceipts`. Every follower asks for it at the same moment; one of them
-    /// encodes it while the others wait.
-    pub fn raw_receipts(&self) -> Arc<Json> {
-        let encode = || Json::hex_array(self.body.iter().map(|executed| &executed.raw_receipt[..]));
-        self.raw_receipts.get_or_init(|| Arc::new(encode())).clone()
+    pub fn transactions_bytes(&self) -> usize {
+        self.body.iter().map(|executed| executed.raw_transaction.len()).sum()
+    }
+
+    /// The answer to `debug_getRawReceipts`, in pieces. Every follower asks for it at the same moment; one of them
+    /// has it encoded and compressed while the others wait.
+    pub fn raw_receipts(&self) -> Vec<Arc<Json>> {
+        let encode = || {
+            let chunks = chunks_of(&self.body, RECEIPTS_PIECE_BYTES);
+            SERVING.map(chunks.len().max(1), |piece| {
+                let receipts = self.body[chunks.get(piece).cloned().unwrap_or_default()].iter();
+                let ends =
+                    [if piece == 0 { "[" } else { "," }, if piece + 1 >= chunks.len() { "]" } else { "" }];
+                let json = Json::hex_list(receipts.map(|executed| &executed.raw_receipt[..]), ends);
+                if chunks.len() > 1 {
+                    json.zstd_frame().ok();
+                }
+                Arc::new(json)
+            })
+        };
+        self.raw_receipts.get_or_init(encode).clone()
     }
 
     /// For a transaction that is sent while this block is the head. Only the producer knows what took its time,
@@ -156,22 +177,36 @@ impl Block {
         u64::from(self.header.nonce).into()
     }
 
-    pub fn encode(&self) -> Result<Vec<u8>, StoreError> {
-        let record = (alloy_rlp::encode(&self.header), &self.body, &self.state);
-        let plain = postcard::to_stdvec(&record).map_err(StoreError::corrupt)?;
-        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
-        compressor.include_checksum(true)?;
-        Ok(compressor.compress(&plain)?)
+    /// The block's [`record`], which is made once for the log, the other replicas and every mirror.
+    pub fn encode(&self) -> Result<bytes::Bytes, StoreError> {
+        if let Some(record) = self.record.get() {
+            return Ok(record.clone());
+        }
+        let record = record::encode(self)?.into_boxed_slice();
+        Ok(self.record.get_or_init(|| record.into()).clone())
     }
 
-    pub fn decode_all(records: &[impl AsRef<[u8]>]) -> Result<Vec<Arc<Self>>, StoreError> {
-        records.iter().map(|record| Self::decode(record.as_ref()).map(Arc::new)).collect()
+    /// For new blocks.
+    pub fn decode_all(records: &[bytes::Bytes]) -> Result<Vec<Arc<Self>>, StoreError> {
+        let decode = |bytes: &bytes::Bytes| {
+            Ok(Arc::new(Self { record: bytes.clone().into(), ..record::decode(bytes, &NEW_BLOCKS)? }))
+        };
+        records.iter().map(decode).collect()
     }
+}
 
-    pub fn decode(record: &[u8]) -> Result<Self, StoreError> {
-        let plain = zstd::decode_all(record).map_err(StoreError::corrupt)?;
-        let (mut header, body, state): (&[u8], _, _) =
-            postcard::from_bytes(&plain).map_err(StoreError::corrupt)?;
-        Ok(Self::new(Header::decode(&mut header).map_err(StoreError::corrupt)?, body, state))
+/// Cuts `body` wherever the next transaction would take a chunk beyond `bytes`.
+pub fn chunks_of(body: &[Executed], bytes: usize) -> Vec<Range<usize>> {
+    let (mut chunks, mut used) = (Vec::<Range<usize>>::new(), 0);
+    for (position, executed) in body.iter().enumerate() {
+        used += executed.size_bytes();
+        match chunks.last_mut().filter(|_| used <= bytes) {
+            Some(chunk) => chunk.end += 1,
+            None => {
+                used = executed.size_bytes();
+                chunks.push(position..position + 1);
+            }
+        }
     }
+    chunks
 }

@@ -5,7 +5,7 @@
 //! least the height at which it made its last announcement before it answers anyone: a lone node seals one
 //! block, and a replica catches up with the leader.
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Rules {
     pub chain_id: u64,
     pub depth: u64,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Args;
 use crate::block::{Block, Stamp};
+use crate::limits::GENESIS_GAS;
 use crate::state::{Account, StateDiff};
 
 const FUNDING_WEI: u128 = 10u128.pow(27);
@@ -42,7 +43,11 @@ pub fn block(args: &Args) -> anyhow::Result<Block> {
 
     // With the whole configuration in the hash, nodes that disagree on any of it share no block.
     let identity: B256 = keccak256(postcard::to_stdvec(&(args.chain_id, args.finality_depth, &alloc))?);
-    let header = Header { state_root: identity, ..Stamp { sequence: 0, floor: 0 }.blank_header() };
+    let header = Header {
+        state_root: identity,
+        gas_limit: GENESIS_GAS,
+        ..Stamp { sequence: 0, floor: 0 }.blank_header()
+    };
 
     let mut state = StateDiff::default();
     for (address, Allocation { balance, nonce, code, storage }) in alloc {

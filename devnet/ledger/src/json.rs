@@ -25,14 +25,14 @@ impl Json {
     }
 
     /// Hex needs no escaping, so this skips the serializer's scan of every byte. A full block's text is not copied.
-    pub fn hex_array<'a>(items: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+    pub fn hex_list<'a>(items: impl Iterator<Item = &'a [u8]> + Clone, [before, after]: [&str; 2]) -> Self {
         let size: usize = items.clone().map(|item| 2 * item.len() + r#","0x""#.len()).sum();
         let mut text = String::with_capacity(size + "[]".len());
-        text.push('[');
+        text.push_str(before);
         for (position, item) in items.enumerate() {
             text.extend([if position == 0 { "" } else { "," }, "\"0x", &hex::encode(item), "\""]);
         }
-        text.push(']');
+        text.push_str(after);
         Self::from_text(text)
     }
 

@@ -18,6 +18,8 @@ use veilpay_node::{Alarm, BadConfig, Limits, Server, TlsFiles};
 
 use crate::block::Block;
 use crate::chain::Chain;
+use crate::finality::Rules;
+use crate::mirror::Mirror;
 use crate::node::Node;
 use crate::producer::{self, Fate, Reorg};
 use crate::replica::{self, Replica};
@@ -25,7 +27,7 @@ use crate::{Args, genesis, lanes, rpc, store};
 
 /// How long a stopping node waits for its last blocks to be written, and then for its files to close.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-/// No call to the ledger is a long poll, so no connection needs many at once.
+/// No call to the ledger waits for long, so no connection needs many at once.
 const MAX_STREAMS: u32 = 256;
 
 /// The threads for a node's network IO. Its heavy work has threads of its own.
@@ -82,11 +84,16 @@ fn check_options(args: &Args) -> anyhow::Result<(Block, Option<(u64, B256)>)> {
     Ok((genesis::block(args)?, replica::check_options(args)?))
 }
 
-/// Starts a node in this process. A lone node is ready when this returns; a replica depends on the
+/// Starts a node in this process. A lone node is ready when this returns; a replica or a mirror depends on
 /// others, so wait for [`Ledger::ready`].
-pub async fn start(args: Args) -> anyhow::Result<Ledger> {
-    let (genesis, membership) = check_options(&args).context(BadConfig)?;
-    let (alone, stop) = (membership.is_none(), CancellationToken::new());
+pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
+    let (mut genesis, membership) = check_options(&args).context(BadConfig)?;
+    let mirror = Mirror::of(&args).context(BadConfig)?.map(Arc::new);
+    if let Some(mirror) = &mirror {
+        (Rules { chain_id: args.chain_id, depth: args.finality_depth }, genesis) =
+            mirror.fetch_genesis().await;
+    }
+    let (alone, stop) = (args.is_alone(), CancellationToken::new());
     let _also_when_dropped = stop.clone().drop_guard();
     let recover = {
         let args = args.clone();
@@ -95,7 +102,8 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     let (view, disk, index) =
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
     let chain = Chain::new(view);
-    let (mut node, mut tasks) = (Node::new(chain.clone()), JoinSet::new());
+    let (mut node, mut tasks) =
+        (Node { mirror, ..Node::new(chain.clone(), args.execution_thread_count()) }, JoinSet::new());
     tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if let Some((seat, secret)) = membership {
         let (replica, log_writer) = Replica::open(&args, seat, secret, &node)?;
@@ -123,9 +131,10 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
         tasks.spawn(serve(control, rpc::control_routes(), node.clone()));
     }
     let interval = Duration::from_millis(args.block_ms);
-    match node.replica.clone() {
-        Some(replica) => tasks.spawn(replica.run(node.clone(), interval)),
-        None => tasks.spawn(run_alone(node.clone(), interval)),
+    match (node.replica.clone(), node.mirror.clone()) {
+        (Some(replica), _) => tasks.spawn(replica.run(node.clone(), interval)),
+        (_, Some(mirror)) => tasks.spawn(mirror.follow(node.clone())),
+        _ => tasks.spawn(run_alone(node.clone(), interval)),
     };
 
     let supervisor = tokio::spawn(supervise(node.clone(), tasks));
@@ -195,8 +204,7 @@ async fn run_alone(node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
     let restart_height = node.chain.view().head().number();
     let shared = node.clone();
     let producer = spawn_blocking(move || {
-        let Node { inbox, metrics, shutdown, .. } = &*shared;
-        producer::produce(inbox, metrics, interval, shutdown, &|blocks| Ok(inbox.adopt(blocks)?))
+        producer::produce(&shared, interval, &shared.shutdown, &|blocks| Ok(shared.inbox.adopt(blocks)?))
     });
     let become_ready = async {
         node.chain.when(|view| view.progress().written > restart_height).await;

@@ -1,5 +1,5 @@
 //! A small, durable EVM node. It stands in for the chain that an application's users already have, so it
-//! has finality at a fixed depth and no state trie. It runs alone, or as one of three replicas.
+//! has finality at a fixed depth and no state trie. It runs alone, as one of three replicas, or as a mirror.
 //!
 //! ```text
 //! rpc -> pool -> producer -> (replica) -> view -> store: log, then index
@@ -12,6 +12,7 @@
 mod account_history;
 mod args;
 mod block;
+mod block_reader;
 mod chain;
 mod evm;
 mod finality;
@@ -21,14 +22,17 @@ mod lanes;
 mod launch;
 mod limits;
 mod metrics;
+mod mirror;
 mod node;
 mod nonce_floor;
 mod pool;
 mod producer;
+mod record;
 mod replica;
 mod rpc;
 mod state;
 mod store;
+mod thread_pool;
 mod transaction;
 mod view;
 

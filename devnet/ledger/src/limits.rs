@@ -3,9 +3,14 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-pub const BLOCK_GAS: u64 = 2_000_000_000;
+pub const BLOCK_GAS: u64 = 8_000_000_000;
+/// It is hashed into block 0, so a folder with another would be another chain's.
+pub const GENESIS_GAS: u64 = 2_000_000_000;
 /// Gas alone would allow blocks of hundreds of megabytes. The last transaction may overshoot this.
-pub const BLOCK_BYTES: usize = 32 << 20;
+pub const BLOCK_BYTES: usize = 96 << 20;
+/// About what one thread makes of each in a second.
+const THREAD_GAS: u64 = 2_000_000_000;
+const THREAD_BYTES: usize = 32 << 20;
 
 pub const MAX_TRANSACTION_GAS: u64 = 1_000_000_000;
 pub const MAX_LOG_BYTES: usize = 8 << 20;
@@ -33,9 +38,18 @@ pub struct Cost {
 }
 
 impl Cost {
-    /// The largest of the three, counting a whole block's gas or bytes as one second.
+    /// The largest of the three, in one thread's time.
     pub fn dominant(self) -> Duration {
-        let share = (self.gas as f64 / BLOCK_GAS as f64).max(self.bytes as f64 / BLOCK_BYTES as f64);
+        self.largest(THREAD_GAS, THREAD_BYTES)
+    }
+
+    /// The largest of the three, counting a whole block's gas or bytes as one second.
+    pub fn share_of_block(self) -> Duration {
+        self.largest(BLOCK_GAS, BLOCK_BYTES)
+    }
+
+    fn largest(self, gas_per_s: u64, bytes_per_s: usize) -> Duration {
+        let share = (self.gas as f64 / gas_per_s as f64).max(self.bytes as f64 / bytes_per_s as f64);
         self.time.max(Duration::from_secs_f64(share))
     }
 }

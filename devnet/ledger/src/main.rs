@@ -6,6 +6,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use veilpay_node::{Alarm, BadConfig};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> anyhow::Result<ExitCode> {
     veilpay_node::init_logs("warn,veilpay_ledger=info,openraft=off");
     veilpay_node::process::raise_open_file_limit();

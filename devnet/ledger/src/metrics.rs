@@ -13,6 +13,7 @@ pub struct Metrics {
     transactions: AtomicU64,
     gas: AtomicU64,
     overruns: AtomicU64,
+    conflicts: AtomicU64,
     reorgs: AtomicU64,
     execution_us: AtomicU64,
     seal_delay_us: AtomicU64,
@@ -21,8 +22,15 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn executed(&self, took: Duration, overran: bool) {
-        self.overruns.fetch_add(overran.into(), Relaxed);
+    pub fn overran(&self) {
+        self.overruns.fetch_add(1, Relaxed);
+    }
+
+    pub fn conflicted(&self) {
+        self.conflicts.fetch_add(1, Relaxed);
+    }
+
+    pub fn executed(&self, took: Duration) {
         self.execution_us.fetch_add(took.as_micros() as u64, Relaxed);
     }
 
@@ -83,6 +91,7 @@ impl Metrics {
             ("seal_delay_seconds_total", "Time from tick to announcement", count(&self.seal_delay_us) / 1e6),
             ("execution_seconds_total", "Time spent running transactions", count(&self.execution_us) / 1e6),
             ("overruns_total", "Runs of a transaction that were stopped for time", count(&self.overruns)),
+            ("conflicts_total", "Transactions that ran again, after one beside them", count(&self.conflicts)),
             ("reorgs_total", "Reorganizations made on request", count(&self.reorgs)),
             ("rpc_calls_total", "JSON-RPC calls", count(&self.calls)),
             ("rpc_sent_bytes_total", "Bytes of HTTP replies, after compression", count(&self.sent_bytes)),

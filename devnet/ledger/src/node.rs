@@ -9,14 +9,18 @@ use tokio_util::sync::CancellationToken;
 use crate::chain::Chain;
 use crate::lanes::Lanes;
 use crate::metrics::Metrics;
+use crate::mirror::Mirror;
 use crate::producer::Inbox;
 use crate::replica::Replica;
+use crate::thread_pool::ThreadPool;
 
 pub struct Node {
     pub chain: Chain,
     pub inbox: Arc<Inbox>,
-    /// `None` on a lone node.
+    /// A lone node is neither of these.
     pub replica: Option<Arc<Replica>>,
+    pub mirror: Option<Arc<Mirror>>,
+    pub execution_threads: Arc<ThreadPool>,
     /// Until this is set the node answers no client: it might show them less than it once did.
     pub ready: watch::Sender<bool>,
     pub metrics: Metrics,
@@ -25,11 +29,13 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(chain: Chain) -> Self {
+    pub fn new(chain: Chain, execution_threads: usize) -> Self {
         Self {
             inbox: Arc::new(Inbox::new(chain.clone())),
             chain,
             replica: None,
+            mirror: None,
+            execution_threads: Arc::new(ThreadPool::new("execution", execution_threads)),
             ready: watch::Sender::new(false),
             metrics: Metrics::default(),
             lanes: Arc::new(Lanes::new()),
@@ -48,6 +54,7 @@ impl Node {
     }
 
     pub fn out_of_touch_for(&self) -> Duration {
-        self.replica.as_deref().map_or(Duration::ZERO, Replica::out_of_touch_for)
+        let of_mirror = self.mirror.as_deref().map(Mirror::out_of_touch_for);
+        self.replica.as_deref().map(Replica::out_of_touch_for).or(of_mirror).unwrap_or_default()
     }
 }

@@ -2,10 +2,14 @@
 //!
 //! Nothing is changed in place, so undoing a block is forgetting its layer, and a reader needs no lock.
 
+use std::num::NonZeroUsize;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::map::HashMap;
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
+use lru::LruCache;
+use parking_lot::Mutex;
 use revm::DatabaseRef;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 use serde::{Deserialize, Serialize};
@@ -13,6 +17,10 @@ use serde::{Deserialize, Serialize};
 use crate::nonce_floor;
 use crate::store::StoreError;
 use crate::view::View;
+
+/// Reading a contract and finding its jump targets takes longer than a short call of it.
+static ANALYZED_CODE: LazyLock<Mutex<LruCache<B256, Bytecode>>> =
+    LazyLock::new(|| Mutex::new(LruCache::new(NonZeroUsize::new(256).expect("it is not zero"))));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -161,7 +169,12 @@ impl DatabaseRef for State<'_> {
     }
 
     fn code_by_hash_ref(&self, hash: B256) -> Result<Bytecode, StoreError> {
-        self.code(hash).map(Bytecode::new_legacy)
+        if let Some(code) = ANALYZED_CODE.lock().get(&hash) {
+            return Ok(code.clone());
+        }
+        let code = Bytecode::new_legacy(self.code(hash)?);
+        ANALYZED_CODE.lock().put(hash, code.clone());
+        Ok(code)
     }
 
     fn storage_ref(&self, address: Address, slot: U256) -> Result<U256, StoreError> {

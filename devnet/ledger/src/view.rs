@@ -7,19 +7,24 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bloom};
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::account_history::{AccountHistory, Overwritten};
 use crate::block::Block;
+use crate::block_reader::BlockReader;
 use crate::finality::{Progress, Rules};
+use crate::record;
 use crate::state::Account;
 use crate::store::{IndexSnapshot, LogReader, StoreError};
+use crate::thread_pool::SERVING;
 
 /// Final blocks that stay in memory, for followers that are a little late and for calls at their state.
 const FINAL_BLOCKS_IN_MEMORY: u64 = 8;
 /// How many blocks the index may fall behind before new ones have to wait.
 const MAX_INDEX_LAG: u64 = 32;
 const CACHED_OLD_BLOCKS: usize = 16;
+const CACHED_OLD_BYTES: usize = 512 << 20;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExtendError {
@@ -118,10 +123,13 @@ impl View {
             return Ok(Some(cached.clone()));
         }
         let Some(record) = self.record(number)? else { return Ok(None) };
-        let block = Arc::new(Block::decode(&record)?);
+        let block = Arc::new(record::decode(&record, &SERVING)?);
         let mut cache = self.old_blocks.lock();
         cache.push_front(block.clone());
         cache.truncate(CACHED_OLD_BLOCKS);
+        while cache.iter().map(|block| block.size_bytes()).sum::<usize>() > CACHED_OLD_BYTES {
+            cache.pop_back();
+        }
         Ok(Some(block))
     }
 
@@ -132,13 +140,29 @@ impl View {
         Ok(Some(account.map_or_else(|| self.index.account(address), Ok)?.raised_to(floor)))
     }
 
-    /// The block as the log holds it, if it has been written.
-    pub fn record(&self, number: u64) -> Result<Option<Vec<u8>>, StoreError> {
-        let location = match self.recent_block(number) {
-            Some(block) => block.location.get().copied(),
-            None => self.index.header(number)?.map(|(_, location)| location),
-        };
-        location.map(|location| self.log.read(location)).transpose()
+    /// For those who need only a part of the block.
+    pub fn reader(&self, number: u64) -> Result<Option<BlockReader>, StoreError> {
+        if number < self.indexed()
+            && let Some((header, location)) = self.index.header(number)?
+            && let Some(reader) = BlockReader::open(&self.log, location, header)?
+        {
+            return Ok(Some(reader));
+        }
+        Ok(self.block(number)?.map(BlockReader::Loaded))
+    }
+
+    /// The block as the log holds it.
+    pub fn record(&self, number: u64) -> Result<Option<Bytes>, StoreError> {
+        match self.recent_block(number) {
+            Some(block) => block.encode().map(Some),
+            None => self.index.header(number)?.map(|(_, at)| self.log.read(at).map(Bytes::from)).transpose(),
+        }
+    }
+
+    /// The blocks from the head down to the finalized one, by which another node tells what this one lacks.
+    pub fn locator(&self) -> Vec<(u64, B256)> {
+        let unsettled = self.recent().rev().take_while(|block| block.number() >= self.finalized());
+        unsettled.map(|block| (block.number(), block.hash)).collect()
     }
 
     pub fn hash_of(&self, number: u64) -> Result<Option<B256>, StoreError> {

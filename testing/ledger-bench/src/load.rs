@@ -60,9 +60,13 @@ pub async fn pay(
     for &(height, due, count, _) in &landed {
         waits_s.extend(std::iter::repeat_n((followers.seen_at(height).await? - due).as_secs_f64(), count));
     }
-    // The first and the last block had only a part of their interval.
-    let (first, last) =
-        landed.first().zip(landed.last()).map(|(one, other)| (one.0, other.0)).context("no load")?;
+    // The first and the last block had only a part of their interval. Flat out, the last tenth has too few senders left.
+    let (counted, mut so_far) = (if rate.is_some() { payments } else { payments / 10 * 9 }, 0);
+    let last = landed.iter().find(|it| {
+        so_far += it.2;
+        so_far >= counted
+    });
+    let (last, first) = (last.context("no load")?.0, landed[0].0);
     ensure!(last > first + 1, "the run is too short to have a rate");
     let whole: usize = landed.iter().filter(|it| first < it.0 && it.0 < last).map(|it| it.2).sum();
     let took = followers.seen_at(last - 1).await? - followers.seen_at(first).await?;

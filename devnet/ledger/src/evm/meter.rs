@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use revm::context::result::{EVMError, HaltReason};
 use revm::database_interface::WrapDatabaseRef;
-use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult, MainnetContext, MainnetEvm};
+use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult, MainnetContext, MainnetEvm, post_execution};
 use revm::interpreter::interpreter_action::FrameInit;
 use revm::interpreter::interpreter_types::LoopControl;
 use revm::interpreter::{FrameInput, InstructionResult, InterpreterAction};
@@ -145,6 +145,15 @@ impl<'a> Handler for Meter<'a> {
     type Evm = Evm<'a>;
     type Error = Error;
     type HaltReason = HaltReason;
+
+    /// If every tip wrote the beneficiary, no two transactions could run at once. So unless this one has looked at
+    /// that account, the block adds the tip.
+    fn reward_beneficiary(&self, evm: &mut Evm<'a>, result: &mut FrameResult) -> Result<(), Error> {
+        if evm.ctx.journaled_state.state.contains_key(&evm.ctx.block.beneficiary) {
+            post_execution::reward_beneficiary(&mut evm.ctx, result.gas())?;
+        }
+        Ok(())
+    }
 
     fn run_exec_loop(&mut self, evm: &mut Evm<'a>, mut first: FrameInit) -> Result<FrameResult, Error> {
         match &mut first.frame_input {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use alloy_consensus::Header;
 use alloy_primitives::{Log, U256};
-use revm::context::result::{EVMError, InvalidTransaction, ResultAndState};
+use revm::context::result::{EVMError, ExecutionResult, InvalidTransaction};
 use revm::context::{BlockEnv, CfgEnv, TxEnv};
 use revm::database_interface::WrapDatabaseRef;
 use revm::handler::Handler;
 use revm::primitives::hardfork::SpecId;
+use revm::state::EvmState;
 use revm::{Context, ExecuteEvm, MainBuilder, MainContext};
 
 pub use meter::{MAX_PRECOMPILE_GAS, Stopwatch};
@@ -46,13 +47,14 @@ pub enum Failure {
     TooManyLogs,
 }
 
+/// Also gives every account and slot that it read, even if it failed, with what it made of them.
 pub fn execute(
     state: State<'_>,
     header: &Header,
     tx: TxEnv,
     mode: Mode,
     time_limit: Duration,
-) -> Result<Result<ResultAndState, Failure>, StoreError> {
+) -> Result<(Result<ExecutionResult, Failure>, EvmState), StoreError> {
     let state = state.for_sender(tx.caller);
     let simulated = mode == Mode::Simulation;
     let mut cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(state.chain_id());
@@ -72,16 +74,17 @@ pub fn execute(
     };
     let context = Context::mainnet().with_db(WrapDatabaseRef(state)).with_cfg(cfg).with_block(block);
     let (mut evm, mut meter) = (context.with_tx(tx).build_mainnet(), Meter::new(time_limit, mode));
-    Ok(match meter.run(&mut evm) {
+    let result = match meter.run(&mut evm) {
         Ok(result) if result.is_success() && size_bytes(result.logs()) > MAX_LOG_BYTES => {
             Err(Failure::TooManyLogs)
         }
-        Ok(result) => Ok(ResultAndState::new(result, evm.finalize())),
+        Ok(result) => Ok(result),
         Err(_) if meter.overran() => Err(Failure::OutOfTime),
         Err(EVMError::Transaction(invalid)) => Err(Failure::Invalid(invalid)),
         Err(EVMError::Database(error)) => return Err(error),
         Err(other) => Err(Failure::Invalid(InvalidTransaction::Str(other.to_string().into()))),
-    })
+    };
+    Ok((result, evm.finalize()))
 }
 
 fn size_bytes(logs: &[Log]) -> usize {

@@ -7,8 +7,7 @@
 //! the block even if it has to be stopped.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +17,7 @@ use alloy_primitives::map::B256Set;
 use super::weight;
 use crate::transaction::Transaction;
 
-/// As in `turns`, a whole block is a second.
+/// A whole block's gas or bytes count as a second.
 const SHARE: Duration = Duration::from_millis(250);
 /// A stranger can move the suggestion, so it must never be more than a sender can afford.
 const MAX_SUGGESTED_TIP_WEI: u128 = 1_000_000_000;
@@ -34,8 +33,9 @@ fn bid_of(tx: &Transaction) -> Bid {
 #[derive(Default)]
 pub struct Bids {
     waiting: BTreeMap<Bid, Arc<Transaction>>,
-    /// The last that was offered the open block.
-    offered: Option<Bid>,
+    /// Those that have not been offered the open block.
+    unoffered: BTreeSet<Bid>,
+    last_winning_tip_wei: u128,
     /// A winner may run for as long as any transaction, so bidding is only at the start of a block.
     is_closed: bool,
     used: Duration,
@@ -45,29 +45,41 @@ impl Bids {
     pub fn add(&mut self, tx: &Arc<Transaction>) {
         if tx.tip_wei() > 0 {
             self.waiting.insert(bid_of(tx), tx.clone());
+            self.unoffered.insert(bid_of(tx));
         }
     }
 
     pub fn remove(&mut self, tx: &Transaction) {
         self.waiting.remove(&bid_of(tx));
+        self.unoffered.remove(&bid_of(tx));
     }
 
     /// The highest that has not been offered the open block, while that has any of their share left.
     pub fn next(&mut self) -> Option<Arc<Transaction>> {
-        let after = self.offered.map_or(Bound::Unbounded, Bound::Excluded);
-        let highest = self.waiting.range((after, Bound::Unbounded)).next();
-        self.is_closed |= highest.is_none() || self.used >= SHARE;
-        let (bid, tx) = highest.filter(|_| !self.is_closed)?;
-        self.offered = Some(*bid);
-        Some(tx.clone())
+        if self.is_closed || self.used >= SHARE {
+            return None;
+        }
+        self.waiting.get(&self.unoffered.pop_first()?).cloned()
     }
 
-    pub fn charge(&mut self, cost: Duration) {
+    /// Whether a bid that was offered the block together with higher ones is still the next, now that those are in.
+    pub fn still_wins(&self, tx: &Transaction) -> bool {
+        self.used < SHARE
+            && self.unoffered.first().is_none_or(|(Reverse(tip_wei), ..)| *tip_wei <= tx.tip_wei())
+    }
+
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    pub fn charge(&mut self, winner: &Transaction, cost: Duration) {
         self.used += cost;
+        self.last_winning_tip_wei = winner.tip_wei();
     }
 
     pub fn next_block(&mut self) {
-        (self.offered, self.is_closed, self.used) = Default::default();
+        (self.is_closed, self.used) = Default::default();
+        self.unoffered = self.waiting.keys().copied().collect();
     }
 
     /// The highest that fit into `bytes`, which nothing evicts. A `newcomer` goes after those that tip as much.
@@ -86,10 +98,10 @@ impl Bids {
     /// outbid each answer by a wei. So while bids are left waiting it also doubles what was suggested `before`.
     pub fn suggested_tip_wei(&self, before: u128) -> u128 {
         let highest_waiting = self.waiting.values().next().map(|tx| tx.tip_wei());
-        let to_beat = match self.offered.filter(|_| self.used >= SHARE) {
-            Some((Reverse(lowest_winner), ..)) if highest_waiting.is_some() => lowest_winner.max(before),
-            Some((Reverse(lowest_winner), ..)) => lowest_winner,
-            None => highest_waiting.unwrap_or(0),
+        let to_beat = match self.used >= SHARE {
+            true if highest_waiting.is_some() => self.last_winning_tip_wei.max(before),
+            true => self.last_winning_tip_wei,
+            false => highest_waiting.unwrap_or(0),
         };
         (2 * to_beat.min(MAX_SUGGESTED_TIP_WEI) + 1).min(MAX_SUGGESTED_TIP_WEI)
     }

@@ -38,8 +38,14 @@ const REMEMBERED_REFUSALS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
 struct Entry {
     tx: Arc<Transaction>,
     arrived_at_block: u64,
-    /// Executed in the open block, so too late to replace.
-    taken: bool,
+    /// The [`Pool::open_block`] in which it runs. It is then too late to replace.
+    taken_for: Option<u64>,
+}
+
+impl Entry {
+    fn is_taken(&self) -> bool {
+        self.taken_for.is_some()
+    }
 }
 
 #[derive(Default)]
@@ -55,7 +61,7 @@ struct Rank {
     bytes: usize,
 }
 
-/// A transaction to run, which must be followed by [`Pool::settle`].
+/// A transaction to run, which must be followed by [`Pool::settle`] or [`Pool::put_back`].
 pub struct Attempt {
     pub tx: Arc<Transaction>,
     pub time_limit: Duration,
@@ -74,6 +80,10 @@ pub struct Pool {
     capacity_bytes: usize,
     bytes: usize,
     head: u64,
+    /// Counts the blocks that were opened.
+    open_block: u64,
+    /// The open block's parent is not on the chain yet.
+    is_ahead: bool,
     queues: AddressMap<Queue>,
     ranking: BTreeSet<(Rank, Address)>,
     by_hash: B256Map<Arc<Transaction>>,
@@ -91,7 +101,19 @@ impl Pool {
     pub fn new(capacity_bytes: usize, head: u64) -> Self {
         let (queues, ranking, by_hash, turns, bids) = Default::default();
         let refused = LruCache::new(REMEMBERED_REFUSALS);
-        Self { capacity_bytes, bytes: 0, head, queues, ranking, by_hash, turns, bids, refused }
+        Self {
+            capacity_bytes,
+            bytes: 0,
+            head,
+            open_block: 0,
+            is_ahead: false,
+            queues,
+            ranking,
+            by_hash,
+            turns,
+            bids,
+            refused,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -117,10 +139,12 @@ impl Pool {
             .take_while(move |tx| max_bytes.checked_sub(weight(tx)).map(|left| max_bytes = left).is_some())
     }
 
-    /// At most `limit` of those that are not in the open block. Senders with the least go first.
+    /// At most `limit` of those that are not in the block which is being sealed. Senders with the least go first.
     pub fn waiting(&self, limit: usize) -> Vec<B256> {
         let queues = self.ranking.iter().filter_map(|(_, sender)| self.queues.get(sender));
-        let entries = queues.flat_map(|queue| queue.by_nonce.values()).filter(|entry| !entry.taken);
+        let entries = queues
+            .flat_map(|queue| queue.by_nonce.values())
+            .filter(|entry| entry.taken_for.is_none_or(|block| block == self.open_block));
         entries.map(|entry| entry.tx.hash).take(limit).collect()
     }
 
@@ -155,7 +179,7 @@ impl Pool {
             // A bid that could be lowered would hold its place for free.
             let is_dearer = tx.envelope.max_fee_per_gas() >= old_fee.saturating_add(old_fee / 10)
                 && tx.tip_wei() >= old.tx.tip_wei();
-            if old.taken || !is_dearer {
+            if old.is_taken() || !is_dearer {
                 return Err(Rejection::Underpriced);
             }
         }
@@ -186,7 +210,7 @@ impl Pool {
         if is_next {
             self.bids.add(&tx);
         }
-        let entry = Entry { tx, arrived_at_block: self.head, taken: false };
+        let entry = Entry { tx, arrived_at_block: self.head, taken_for: None };
         self.change_queue(sender, |queue| {
             queue.rank.bytes += bytes;
             queue.by_nonce.insert(nonce, entry);
@@ -199,7 +223,7 @@ impl Pool {
         let above = self.ranking.iter().rev().take_while(|(rank, _)| *rank > newcomer);
         let mut lasts =
             above.filter_map(|(_, sender)| self.queues.get(sender)?.by_nonce.values().next_back());
-        let victim = lasts.find(|entry| !entry.taken && !held.contains(&entry.tx.hash))?.tx.clone();
+        let victim = lasts.find(|entry| !entry.is_taken() && !held.contains(&entry.tx.hash))?.tx.clone();
         self.remove(victim.sender, victim.nonce());
         Some(())
     }
@@ -226,16 +250,66 @@ impl Pool {
         fits: impl Fn(&Transaction) -> bool,
         nonce_of: impl Fn(Address) -> Result<u64, E>,
     ) -> Result<Option<Attempt>, E> {
+        if let Some(bid) = self.take_bid(&fits, &nonce_of)? {
+            return Ok(Some(bid));
+        }
+        self.bids.close();
+        self.take_turn(slow_may_run, fits, nonce_of)
+    }
+
+    /// Like [`Self::take`], for one that is to run beside `first`, and so has another sender.
+    pub fn take_beside<E>(
+        &mut self,
+        first: &Attempt,
+        fits: impl Fn(&Transaction) -> bool,
+        nonce_of: impl Fn(Address) -> Result<u64, E>,
+    ) -> Result<Option<Attempt>, E> {
+        // A bidder may have a turn as well, so the two kinds never mix.
+        if first.is_for_its_tip {
+            self.take_bid(fits, nonce_of)
+        } else {
+            self.take_turn(false, fits, nonce_of)
+        }
+    }
+
+    /// Whether `attempt` may still have the place for which it was taken, now that those before it are settled.
+    pub fn is_still_next(&self, attempt: &Attempt) -> bool {
+        !attempt.is_for_its_tip || self.bids.still_wins(&attempt.tx)
+    }
+
+    /// As if it had not been taken. Its sender is charged nothing.
+    pub fn put_back(&mut self, Attempt { tx, .. }: &Attempt) {
+        self.change_queue(tx.sender, |queue| {
+            queue.by_nonce.entry(tx.nonce()).and_modify(|entry| entry.taken_for = None);
+        });
+        self.let_bid(tx.sender, tx.nonce());
+        self.turns.rejoin(tx.sender);
+    }
+
+    fn take_bid<E>(
+        &mut self,
+        fits: impl Fn(&Transaction) -> bool,
+        nonce_of: impl Fn(Address) -> Result<u64, E>,
+    ) -> Result<Option<Attempt>, E> {
         while let Some(tx) = self.bids.next() {
             let entry = self.queues.get_mut(&tx.sender).and_then(|queue| queue.by_nonce.get_mut(&tx.nonce()));
             if nonce_of(tx.sender)? != tx.nonce() {
                 // After a reorganization. It bids again when the one before it has run.
                 self.bids.remove(&tx);
             } else if let Some(entry) = entry.filter(|_| fits(&tx)) {
-                entry.taken = true;
+                entry.taken_for = Some(self.open_block);
                 return Ok(Some(Attempt { tx, time_limit: MAX_RUN_TIME, is_for_its_tip: true }));
             }
         }
+        Ok(None)
+    }
+
+    fn take_turn<E>(
+        &mut self,
+        slow_may_run: bool,
+        fits: impl Fn(&Transaction) -> bool,
+        nonce_of: impl Fn(Address) -> Result<u64, E>,
+    ) -> Result<Option<Attempt>, E> {
         while let Some(turn) = self.turns.next(slow_may_run) {
             let (sender, nonce) = (turn.sender, nonce_of(turn.sender)?);
             let Some(entry) = self.queues.get_mut(&sender).and_then(|queue| queue.by_nonce.get_mut(&nonce))
@@ -248,7 +322,7 @@ impl Pool {
             if !fits(tx) {
                 self.turns.postpone(turn);
             } else if self.turns.claim(turn, expected.dominant()) {
-                entry.taken = true;
+                entry.taken_for = Some(self.open_block);
                 let is_slow = self.turns.is_slow(sender);
                 let time_limit = if is_slow { MAX_RUN_TIME } else { first_try_time(tx.gas_limit()) };
                 return Ok(Some(Attempt { tx: tx.clone(), time_limit, is_for_its_tip: false }));
@@ -266,7 +340,7 @@ impl Pool {
             self.bids.remove(tx);
             self.let_bid(sender, nonce.wrapping_add(1));
             if *is_for_its_tip {
-                self.bids.charge(cost.dominant());
+                self.bids.charge(tx, cost.share_of_block());
             }
         }
         self.turns.set_slow(
@@ -283,7 +357,7 @@ impl Pool {
             Outcome::Invalid => self.discard(tx),
             Outcome::OutOfTime if was_last_try => self.refuse(tx, Rejection::TooSlow),
             Outcome::OutOfTime => self.change_queue(sender, |queue| {
-                queue.by_nonce.entry(nonce).and_modify(|entry| entry.taken = false);
+                queue.by_nonce.entry(nonce).and_modify(|entry| entry.taken_for = None);
             }),
             Outcome::TooManyLogs => self.refuse(tx, Rejection::TooManyLogs),
         }
@@ -292,7 +366,9 @@ impl Pool {
 
     /// `nonce` has become the sender's next.
     fn let_bid(&mut self, sender: Address, nonce: u64) {
-        if let Some(next) = self.queues.get(&sender).and_then(|queue| queue.by_nonce.get(&nonce)) {
+        if let Some(next) = self.queues.get(&sender).and_then(|queue| queue.by_nonce.get(&nonce))
+            && !next.is_taken()
+        {
             self.bids.add(&next.tx);
         }
     }
@@ -301,7 +377,7 @@ impl Pool {
     pub fn has_line(&self) -> bool {
         let mut lasts =
             self.turns.in_line().filter_map(|it| self.queues.get(it)?.by_nonce.values().next_back());
-        lasts.any(|entry| !entry.taken)
+        lasts.any(|entry| !entry.is_taken())
     }
 
     pub fn suggested_tip_wei(&self, before: u128) -> u128 {
@@ -358,6 +434,15 @@ impl Pool {
             let expired = entries.filter(|entry| entry.arrived_at_block + LIFETIME_BLOCKS < number);
             self.remove_all(expired.map(|entry| entry.tx.clone()).collect());
         }
+        if !self.is_ahead {
+            self.open_next_block();
+        }
+        self.is_ahead = false;
+    }
+
+    /// Nothing more is taken for the open block. The next may be filled before that one is [`Self::sealed`].
+    pub fn open_next_block(&mut self) {
+        (self.open_block, self.is_ahead) = (self.open_block + 1, true);
         self.turns.next_block();
         self.bids.next_block();
     }
@@ -374,9 +459,9 @@ impl Pool {
     /// The open block was thrown away, and account nonces may have changed: everyone gets another turn.
     pub fn reopen(&mut self) {
         self.turns.next_block();
-        self.bids = Bids::default();
+        (self.bids, self.is_ahead) = Default::default();
         for (sender, queue) in &mut self.queues {
-            queue.by_nonce.values_mut().for_each(|entry| entry.taken = false);
+            queue.by_nonce.values_mut().for_each(|entry| entry.taken_for = None);
             queue.by_nonce.values().take(1).for_each(|first| self.bids.add(&first.tx));
             self.turns.join(*sender);
         }

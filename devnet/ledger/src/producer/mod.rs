@@ -1,16 +1,18 @@
-//! The one thread that executes transactions and seals blocks. It never writes to the disk.
+//! The thread that orders transactions and seals blocks. A pool of others helps it to run them. It never writes to the disk.
 
+mod budget;
 mod builder;
 mod clock;
 mod inbox;
 mod reorg;
-mod room;
 mod ticks;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
 use std::time::{Duration, Instant};
 
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -18,16 +20,19 @@ pub use inbox::Inbox;
 pub use reorg::{Fate, Reorg};
 
 use crate::block::{Block, Stamp};
-use crate::evm::{Failure, Mode, Stopwatch};
+use crate::evm::{Failure, Mode};
 use crate::limits::Cost;
 use crate::metrics::Metrics;
-use crate::pool::{Attempt, Outcome};
+use crate::node::Node;
+use crate::pool::{Attempt, Outcome, Pool};
 use crate::state::State;
+use crate::thread_pool::ThreadPool;
 use crate::transaction::Transaction;
-use builder::OpenBlock;
+use crate::view::View;
+use budget::BlockBudget;
+use builder::{OpenBlock, Run, WAVE_PER_THREAD};
 use inbox::ReorgOrder;
 use reorg::PendingFork;
-use room::Room;
 use ticks::Ticks;
 
 /// How often a producer that waits for the disks looks again.
@@ -35,15 +40,20 @@ const STALL_POLL: Duration = Duration::from_millis(2);
 /// How soon an idle producer notices that it should stop.
 const STOP_POLL: Duration = Duration::from_millis(20);
 
+/// No transaction of a wave begins after this, nor after as long again for those that conflicted. Newcomers wait for that.
+const WAVE_TIME: Duration = Duration::from_millis(50);
+/// A block whose parent took this much longer to publish than its timestamp allows for is filled anew.
+const MAX_TIMESTAMP_LAG: Duration = Duration::from_secs(5);
+
 /// Returns once the blocks are on the chain, which with replicas takes a majority's disks.
-pub type Publish<'a> = &'a dyn Fn(Vec<Arc<Block>>) -> anyhow::Result<()>;
+pub type Publish<'a> = &'a (dyn Fn(Vec<Arc<Block>>) -> anyhow::Result<()> + Sync);
 
 #[derive(Debug, thiserror::Error)]
 #[error("this node is not producing blocks")]
 pub struct Deposed;
 
 enum Work {
-    Execute(Attempt),
+    Execute(Vec<Attempt>),
     Seal,
     Reorg(ReorgOrder),
     Stop,
@@ -56,14 +66,14 @@ struct Producer<'a> {
     publish: Publish<'a>,
     ticks: Ticks,
     open: OpenBlock,
-    room: Room,
+    budget: BlockBudget,
+    threads: &'a Arc<ThreadPool>,
     fork: Option<(PendingFork, Fate, oneshot::Sender<anyhow::Result<Reorg>>)>,
 }
 
 /// Seals a block at once, and then one each `interval`, until it is stopped or `publish` says [`Deposed`].
 pub fn produce(
-    inbox: &Inbox,
-    metrics: &Metrics,
+    Node { inbox, metrics, execution_threads: threads, .. }: &Node,
     interval: Duration,
     stop: &CancellationToken,
     publish: Publish<'_>,
@@ -74,9 +84,19 @@ pub fn produce(
         mail.pool.reopen();
     }
     let ticks = Ticks::new(interval, Instant::now());
-    let open = open_block(inbox, &ticks);
-    let ended =
-        Producer { inbox, metrics, stop, publish, ticks, open, room: Room::default(), fork: None }.run();
+    let open = open_block(inbox, &inbox.chain.view(), &ticks);
+    let ended = Producer {
+        inbox,
+        metrics,
+        stop,
+        publish,
+        ticks,
+        open,
+        budget: BlockBudget::default(),
+        threads,
+        fork: None,
+    }
+    .run();
     let mut mail = inbox.mail.lock();
     inbox.is_producing.store(false, Relaxed);
     mail.reorg = None;
@@ -84,8 +104,7 @@ pub fn produce(
 }
 
 /// Contracts see the timestamp before the block is sealed, so it is the time at which it is due.
-fn open_block(inbox: &Inbox, ticks: &Ticks) -> OpenBlock {
-    let view = inbox.chain.view();
+fn open_block(inbox: &Inbox, view: &View, ticks: &Ticks) -> OpenBlock {
     let due = inbox.now() + ticks.due().saturating_duration_since(Instant::now());
     open_child(view.head(), view.rules().depth, due.as_secs())
 }
@@ -103,10 +122,16 @@ impl Producer<'_> {
     fn run(mut self) -> anyhow::Result<()> {
         loop {
             match self.wait_for_work()? {
-                Work::Execute(attempt) => self.execute(&attempt)?,
+                Work::Execute(wave) => self.execute(&self.inbox.chain.view(), &wave)?,
                 Work::Seal => self = self.seal()?,
                 Work::Reorg(ReorgOrder { depth, fate, seed, reply }) => {
-                    match PendingFork::start(&self.inbox.chain.view(), depth, fate, seed) {
+                    match PendingFork::start(
+                        &self.inbox.chain.view(),
+                        depth,
+                        fate,
+                        seed,
+                        self.threads.clone(),
+                    ) {
                         Ok(fork) => self.fork = Some((fork, fate, reply)),
                         Err(error) => _ = reply.send(Err(error)),
                     }
@@ -136,15 +161,10 @@ impl Producer<'_> {
             if can_seal && now >= self.ticks.grace_ends() {
                 return Ok(Work::Seal);
             }
-            let fits =
-                |tx: &Transaction| self.room.admits(tx, self.ticks.due().saturating_duration_since(now));
-            match mail
-                .pool
-                .take(self.ticks.is_early(now), fits, |sender| self.open.nonce_of(&view, sender))?
-            {
-                Some(attempt) => return Ok(Work::Execute(attempt)),
-                None if can_seal => return Ok(Work::Seal),
-                None => {
+            match self.take_wave(&mut mail.pool, &view)? {
+                wave if !wave.is_empty() => return Ok(Work::Execute(wave)),
+                _ if can_seal => return Ok(Work::Seal),
+                _ => {
                     drop(view);
                     self.inbox.bell.wait_until(
                         &mut mail,
@@ -155,15 +175,70 @@ impl Producer<'_> {
         }
     }
 
-    fn execute(&mut self, attempt: &Attempt) -> anyhow::Result<()> {
-        let (tx, started, stopwatch) = (&attempt.tx, Instant::now(), Stopwatch::start());
-        let view = self.inbox.chain.view();
-        let mut ran = self.open.push(&view, tx, Mode::Transaction, attempt.time_limit)?;
-        let overran = matches!(ran, Err(Failure::OutOfTime));
-        if attempt.is_for_its_tip && matches!(ran, Err(Failure::OutOfTime | Failure::TooManyLogs)) {
-            ran = self.open.push(&view, tx, Mode::Forfeit, Duration::MAX)?;
+    fn fits(&self, tx: &Transaction, now: Instant) -> bool {
+        self.budget.admits(tx, self.ticks.due().saturating_duration_since(now))
+    }
+
+    /// At most one transaction of each sender, in the order in which they are to be included.
+    fn take_wave(&self, pool: &mut Pool, view: &View) -> anyhow::Result<Vec<Attempt>> {
+        let (now, width) = (Instant::now(), self.threads.width());
+        let (fits, nonce_of) =
+            (|tx: &Transaction| self.fits(tx, now), |sender| self.open.nonce_of(view, sender));
+        let mut wave = Vec::from_iter(pool.take(self.ticks.is_early(now), fits, nonce_of)?);
+        // A bid may be outbid by the next transaction of the sender before it, so none waits for a thread.
+        while let Some(first) = wave.first()
+            && wave.len() < if first.is_for_its_tip || width == 1 { width } else { WAVE_PER_THREAD * width }
+            && let Some(next) = pool.take_beside(first, fits, nonce_of)?
+        {
+            wave.push(next);
         }
-        let (outcome, gas, bytes) = match ran {
+        Ok(wave)
+    }
+
+    /// The first of the wave is always settled. Others go back to the pool if time or room has run out.
+    fn execute(&mut self, view: &View, wave: &[Attempt]) -> anyhow::Result<()> {
+        let run = |open: &OpenBlock, it: &Attempt| open.run(view, &it.tx, Mode::Transaction, it.time_limit);
+        let (started, deadline) = (Instant::now(), self.wave_deadline());
+        self.open.begin_wave();
+        let open = &self.open;
+        let runs = self
+            .threads
+            .map(wave.len(), |at| (at == 0 || Instant::now() < deadline).then(|| run(open, &wave[at])));
+
+        let deadline = self.wave_deadline();
+        for (at, (attempt, first_run)) in wave.iter().zip(runs).enumerate() {
+            let has_place = at == 0
+                || (self.fits(&attempt.tx, started) && self.inbox.mail.lock().pool.is_still_next(attempt));
+            match first_run.transpose()?.filter(|_| has_place) {
+                Some(first_run) if self.open.is_current(&first_run) => {
+                    self.settle(view, attempt, first_run)?
+                }
+                Some(_) if Instant::now() < deadline => {
+                    self.metrics.conflicted();
+                    self.settle(view, attempt, run(&self.open, attempt)?)?;
+                }
+                _ => self.inbox.mail.lock().pool.put_back(attempt),
+            }
+        }
+        self.metrics.executed(started.elapsed());
+        Ok(())
+    }
+
+    fn wave_deadline(&self) -> Instant {
+        let now = Instant::now();
+        self.ticks.grace_ends().clamp(now + STALL_POLL, now + WAVE_TIME)
+    }
+
+    fn settle(&mut self, view: &View, attempt: &Attempt, mut run: Run) -> anyhow::Result<()> {
+        let (tx, time) = (&attempt.tx, run.time);
+        if matches!(run.failure(), Some(Failure::OutOfTime)) {
+            self.metrics.overran();
+        }
+        if attempt.is_for_its_tip && matches!(run.failure(), Some(Failure::OutOfTime | Failure::TooManyLogs))
+        {
+            run = self.open.run(view, tx, Mode::Forfeit, Duration::MAX)?;
+        }
+        let (outcome, gas, bytes) = match self.open.include(view, tx, run)? {
             Ok(executed) => (Outcome::Included, executed.gas_used, executed.size_bytes()),
             Err(Failure::OutOfTime) => (Outcome::OutOfTime, 0, 0),
             Err(Failure::TooManyLogs) => (Outcome::TooManyLogs, 0, 0),
@@ -172,9 +247,8 @@ impl Producer<'_> {
                 (Outcome::Invalid, 0, 0)
             }
         };
-        let cost = Cost { gas, bytes, time: stopwatch.elapsed() };
-        self.metrics.executed(started.elapsed(), overran);
-        self.room.charge(tx.sender, cost);
+        let cost = Cost { gas, bytes, time };
+        self.budget.charge(tx.sender, cost);
         self.inbox.mail.lock().pool.settle(attempt, outcome, cost);
         if attempt.is_for_its_tip {
             self.ticks.bid_ended(Instant::now());
@@ -183,21 +257,68 @@ impl Producer<'_> {
     }
 
     fn seal(mut self) -> anyhow::Result<Self> {
+        let (mut ahead, due) = (View::clone(&self.inbox.chain.view()), self.ticks.due());
         {
-            let pool = &self.inbox.mail.lock().pool;
-            if self.room.is_crowded(pool.has_line()) {
-                let before = self.inbox.chain.view().head().suggested_tip_wei();
-                self.open.suggest_tip(pool.suggested_tip_wei(before));
+            let pool = &mut self.inbox.mail.lock().pool;
+            if self.budget.is_crowded(pool.has_line()) {
+                self.open.suggest_tip(pool.suggested_tip_wei(ahead.head().suggested_tip_wei()));
             }
+            pool.open_next_block();
         }
         let block = Arc::new(self.open.seal());
-        (self.publish)(vec![block.clone()])?;
-        self.metrics.sealed(&block, self.ticks.due().elapsed());
-        self.fork.iter().for_each(|(fork, ..)| fork.sealed(block.clone()));
-
+        // It does not follow the head only if another leader has moved that.
+        ahead.extend(vec![block.clone()]).map_err(|_| Deposed)?;
         self.ticks.advance(Instant::now());
-        let open = open_block(self.inbox, &self.ticks);
-        Ok(Self { open, room: Room::default(), ..self })
+        let open = open_block(self.inbox, &ahead, &self.ticks);
+        let mut next = Self { open, budget: BlockBudget::default(), ..self };
+        next.publish_while_filling_the_next(&ahead, due)?;
+        next.fork.iter().for_each(|(fork, ..)| fork.sealed(block.clone()));
+        next.skip_missed_ticks();
+        Ok(next)
+    }
+
+    /// The head of `ahead` is the sealed block, which takes a while to compress and replicate.
+    fn publish_while_filling_the_next(&mut self, ahead: &View, due: Instant) -> anyhow::Result<()> {
+        let (block, publish, metrics, runtime) =
+            (ahead.head(), self.publish, self.metrics, Handle::current());
+        let publish = || {
+            let _context = runtime.enter();
+            publish(vec![block.clone()]).map(|()| metrics.sealed(block, due.elapsed()))
+        };
+        if block.body.is_empty() {
+            return publish();
+        }
+        thread::scope(|scope| {
+            let publisher = thread::Builder::new().name("publisher".into()).spawn_scoped(scope, publish)?;
+            while !publisher.is_finished() {
+                let mut mail = self.inbox.mail.lock();
+                let wave = self.take_wave(&mut mail.pool, ahead)?;
+                if wave.is_empty() {
+                    self.inbox.bell.wait_for(&mut mail, STALL_POLL);
+                } else {
+                    drop(mail);
+                    self.execute(ahead, &wave)?;
+                }
+            }
+            publisher.join().map_err(|_| anyhow::anyhow!("publishing a block panicked"))?
+        })
+    }
+
+    /// For when publishing a block has outlasted the next one's tick.
+    fn skip_missed_ticks(&mut self) {
+        let (now, due) = (Instant::now(), self.ticks.due());
+        if now >= if self.open.is_empty() { due } else { self.ticks.grace_ends() } {
+            self.ticks.advance(now);
+            if self.open.is_empty() || now > due + MAX_TIMESTAMP_LAG {
+                self.reopen(&mut self.inbox.mail.lock().pool, &self.inbox.chain.view());
+            }
+        }
+    }
+
+    /// Throws the open block away.
+    fn reopen(&mut self, pool: &mut Pool, view: &View) {
+        (self.open, self.budget) = (open_block(self.inbox, view, &self.ticks), BlockBudget::default());
+        pool.reopen();
     }
 
     fn switch_to(&mut self, fork: PendingFork, fate: Fate) -> anyhow::Result<Reorg> {
@@ -212,8 +333,7 @@ impl Producer<'_> {
         (self.publish)(fork.blocks)?;
         let pool = &mut self.inbox.mail.lock().pool;
         let view = self.inbox.chain.view();
-        (self.open, self.room) = (open_block(self.inbox, &self.ticks), Room::default());
-        pool.reopen();
+        self.reopen(pool, &view);
         for tx in fork.left_out {
             let (hash, sender) = (tx.hash, tx.sender);
             let nonce = State::latest(&view).sender(sender)?.nonce;

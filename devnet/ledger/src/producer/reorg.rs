@@ -17,10 +17,12 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::builder::OpenBlock;
+use super::builder::{OpenBlock, WAVE_PER_THREAD};
 use crate::block::{Block, Stamp};
 use crate::evm::Mode;
 use crate::limits::MAX_RUN_TIME;
+use crate::store::StoreError;
+use crate::thread_pool::ThreadPool;
 use crate::transaction::Transaction;
 use crate::view::View;
 
@@ -68,7 +70,13 @@ pub struct PendingFork {
 }
 
 impl PendingFork {
-    pub fn start(view: &View, depth: u64, fate: Fate, seed: u64) -> anyhow::Result<Self> {
+    pub fn start(
+        view: &View,
+        depth: u64,
+        fate: Fate,
+        seed: u64,
+        threads: Arc<ThreadPool>,
+    ) -> anyhow::Result<Self> {
         let (head, Stamp { sequence, floor }) = (view.head().number(), view.head().stamp);
         let replaceable = head - floor;
         anyhow::ensure!(
@@ -85,8 +93,14 @@ impl PendingFork {
 
         let stamp =
             Stamp { sequence: sequence + notice, floor: floor.max(last.saturating_sub(view.rules().depth)) };
-        let mut builder =
-            ForkBuilder { view: view.rewound_to(last - depth), stamp, fate, seed, fork: Fork::default() };
+        let mut builder = ForkBuilder {
+            view: view.rewound_to(last - depth),
+            stamp,
+            fate,
+            seed,
+            threads,
+            fork: Fork::default(),
+        };
         let (to_replace, batches) = mpsc::channel();
         to_replace.send(after(last - depth).cloned().collect())?;
         let build =
@@ -110,6 +124,7 @@ struct ForkBuilder {
     stamp: Stamp,
     fate: Fate,
     seed: u64,
+    threads: Arc<ThreadPool>,
     fork: Fork,
 }
 
@@ -144,13 +159,33 @@ impl ForkBuilder {
 
     fn run(&mut self, transactions: Vec<Transaction>, timestamp_s: u64) -> anyhow::Result<Block> {
         let mut open = OpenBlock::new(self.view.head(), self.stamp, timestamp_s);
-        for tx in transactions {
-            if open.push(&self.view, &tx, Mode::Transaction, MAX_RUN_TIME)?.is_err() {
-                self.fork.left_out.push(tx);
-            }
-        }
+        self.fork.left_out.extend(run_in_waves(&mut open, &self.view, &self.threads, transactions)?);
         Ok(open.seal())
     }
+}
+
+/// Includes them in this very order. Returns those that cannot be in the block there.
+pub(super) fn run_in_waves(
+    open: &mut OpenBlock,
+    view: &View,
+    threads: &ThreadPool,
+    transactions: Vec<Transaction>,
+) -> Result<Vec<Transaction>, StoreError> {
+    let run = |open: &OpenBlock, tx: &Transaction| open.run(view, tx, Mode::Transaction, MAX_RUN_TIME);
+    let (mut waiting, mut left_out) = (transactions.into_iter(), Vec::new());
+    while waiting.len() > 0 {
+        let wave: Vec<_> = waiting.by_ref().take(WAVE_PER_THREAD * threads.width()).collect();
+        open.begin_wave();
+        let runs = threads.map(wave.len(), |at| run(open, &wave[at]));
+        for (tx, first_run) in wave.into_iter().zip(runs) {
+            let current =
+                Some(first_run?).filter(|it| open.is_current(it)).map_or_else(|| run(open, &tx), Ok)?;
+            if open.include(view, &tx, current)?.is_err() {
+                left_out.push(tx);
+            }
+        }
+    }
+    Ok(left_out)
 }
 
 /// Shuffles whose turn each position is, then lets each sender fill its positions in order.

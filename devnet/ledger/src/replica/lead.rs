@@ -51,8 +51,7 @@ impl Replica {
         let (this, node, over) = (self.clone(), node.clone(), term_over.clone());
         let publish = move |blocks| this.commit(blocks, &over);
         let over = term_over.clone();
-        let mut producer =
-            spawn_blocking(move || producer::produce(&node.inbox, &node.metrics, interval, &over, &publish));
+        let mut producer = spawn_blocking(move || producer::produce(&node, interval, &over, &publish));
         let mut metrics = self.engine()?.metrics();
         let deposed = metrics.wait_until(|now| {
             now.vote != vote || now.last_quorum_acked.is_some_and(|at| at.elapsed() > CUT_OFF_AFTER)

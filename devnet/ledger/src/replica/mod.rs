@@ -35,6 +35,7 @@ use veilpay_node::BadConfig;
 
 pub use log_store::LogWriter;
 pub use serve::routes;
+pub use transfer::{common_ancestor, records};
 
 use crate::Args;
 use crate::lanes::Lanes;

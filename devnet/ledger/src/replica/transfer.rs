@@ -1,5 +1,6 @@
 //! Copies blocks to a replica that is further behind than the engine's log reaches, or has lost some.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,8 +60,7 @@ impl Replica {
         let (chain, mut sources) = (self.inbox.chain(), self.peers.0.clone());
         while chain.view().head().stamp.sequence < sequence {
             let view = chain.when(View::has_room).await;
-            let unsettled = view.recent().rev().take_while(|block| block.number() >= view.finalized());
-            let request = Request::Blocks(unsettled.map(|block| (block.number(), block.hash)).collect());
+            let request = Request::Blocks(view.locator());
             let head_sequence = view.head().stamp.sequence;
             drop(view);
             let (source, blocks) = first_newer_blocks(&sources, &request, head_sequence).await?;
@@ -98,18 +98,27 @@ async fn first_newer_blocks(
     }
 }
 
-/// Blocks that are not final go in one piece, so that the asker sees a reorganization all at once.
-pub fn records_after(view: &View, have: &[(u64, B256)]) -> anyhow::Result<Vec<Bytes>> {
-    let mut ancestor = None;
-    for &(number, hash) in have {
-        if ancestor.is_none() && view.hash_of(number)? == Some(hash) {
-            ancestor = Some(number);
+/// The height of the first of these blocks that is on the chain.
+pub fn common_ancestor(view: &View, locator: &[(u64, B256)]) -> Result<Option<u64>, StoreError> {
+    for &(number, hash) in locator {
+        if view.hash_of(number)? == Some(hash) {
+            return Ok(Some(number));
         }
     }
+    Ok(None)
+}
+
+pub fn records_after(view: &View, locator: &[(u64, B256)]) -> anyhow::Result<Vec<Bytes>> {
+    let ancestor =
+        common_ancestor(view, locator)?.context("the asker's finalized block is not on this chain")?;
+    Ok(records(view, ancestor + 1..=view.progress().written)?)
+}
+
+/// Enough of these for one reply. Blocks that are not final go in one piece, so that the asker sees a reorganization
+/// all at once.
+pub fn records(view: &View, heights: RangeInclusive<u64>) -> Result<Vec<Bytes>, StoreError> {
     let (mut records, mut bytes) = (Vec::new(), 0);
-    for number in
-        ancestor.context("the asker's finalized block is not on this chain")? + 1..=view.progress().written
-    {
+    for number in heights {
         if number <= view.finalized() && (bytes >= FULL_REPLY_BYTES || records.len() >= FULL_REPLY_BLOCKS) {
             break;
         }
@@ -119,7 +128,7 @@ pub fn records_after(view: &View, have: &[(u64, B256)]) -> anyhow::Result<Vec<By
             read => read?.ok_or_else(|| StoreError::corrupt("a written block is missing"))?,
         };
         bytes += record.len();
-        records.push(record.into());
+        records.push(record);
     }
     Ok(records)
 }

@@ -47,7 +47,7 @@ impl Proposal {
             after_sequence: after.stamp.sequence,
             height: blocks.last().map_or(0, |block| block.number()),
             hashes: blocks.iter().map(|block| block.hash).collect(),
-            records: blocks.iter().map(|block| block.encode().map(Bytes::from)).collect::<Result<_, _>>()?,
+            records: blocks.iter().map(|block| block.encode()).collect::<Result<_, _>>()?,
             waiting,
         })
     }

@@ -42,14 +42,14 @@ impl Text {
     }
 }
 
-impl From<Arc<Json>> for Text {
-    fn from(json: Arc<Json>) -> Self {
-        Self { pieces: vec![json], long_result: None }
+impl From<Vec<Arc<Json>>> for Text {
+    fn from(pieces: Vec<Arc<Json>>) -> Self {
+        Self { pieces, long_result: None }
     }
 }
 
 pub fn answer(value: impl Serialize) -> Answer {
-    Json::of(&value).map(|json| Arc::new(json).into()).map_err(RpcError::internal)
+    Json::of(&value).map(|json| vec![Arc::new(json)].into()).map_err(RpcError::internal)
 }
 
 /// The call may have been carried out, so this must not read like a refusal.
@@ -129,6 +129,12 @@ impl Call {
     /// The size of the parameters' text.
     pub fn size_bytes(&self) -> usize {
         self.params.iter().flatten().map(|raw| raw.get().len()).sum()
+    }
+
+    /// The same call, for another node.
+    pub fn to_request(&self) -> serde_json::Result<String> {
+        let (method, params) = (serde_json::to_string(&self.method)?, serde_json::to_string(&self.params)?);
+        Ok(format!(r#"{{"jsonrpc":"2.0","id":0,"method":{method},"params":{params}}}"#))
     }
 
     /// A missing parameter reads as `null`, so optional ones are `Option`s.

@@ -1,12 +1,13 @@
-//! `eth_getLogs`. There is no log index: blooms say which blocks and receipts to read. A search that
+//! `eth_getLogs`. There is no log index: blooms and fingerprints say what to read. A search that
 //! would pass a limit fails, so a partial answer is never mistaken for a whole one.
 
 use alloy_rpc_types_eth::{Filter, FilterBlockOption, Log};
 
 use super::error::RpcError;
-use super::{render, tags};
-use crate::block::Block;
+use super::render::{self, Included, for_each_transaction};
+use super::tags;
 use crate::chain::Chain;
+use crate::record::{Chunk, fingerprint};
 use crate::store::StoreError;
 
 const MAX_BLOCKS: u64 = 1_000_000;
@@ -39,6 +40,7 @@ pub fn search(
     }
 
     let (mut count, mut scanned_bytes, mut data_bytes) = (0, 0, 0);
+    let may_match = chunk_filter(filter);
     for number in first..=last {
         // An old view keeps blocks in memory at no charge. Final blocks are the same in every later one.
         if number <= view.finalized() {
@@ -48,10 +50,9 @@ pub fn search(
         if bloom.is_zero() || !filter.matches_bloom(bloom) {
             continue;
         }
-        let block = view.block(number)?.ok_or_else(RpcError::unknown_block)?;
-        scanned_bytes += block.size_bytes();
-        for logs in in_block(&block, filter) {
-            let logs = logs?;
+        let block = view.reader(number)?.ok_or_else(RpcError::unknown_block)?;
+        let mut take = |read_bytes: usize, logs: Vec<Log>| {
+            scanned_bytes += read_bytes;
             count += logs.len();
             data_bytes += logs.iter().map(|log| log.data().data.len()).sum::<usize>();
             // These limits spare the first block: the caller could not ask for less.
@@ -60,20 +61,27 @@ pub fn search(
             if too_much && number > first {
                 return Err(RpcError::limit(format!("too many logs: try blocks {first} to {}", number - 1)));
             }
-            logs.into_iter().try_for_each(&mut found)?;
-        }
+            logs.into_iter().try_for_each(&mut found)
+        };
+        take(block.directory_bytes(), Vec::new())?;
+        for_each_transaction(&block, &may_match, |tx| take(tx.executed.size_bytes(), matching(tx, filter)?))?;
     }
     Ok(())
 }
 
-/// The matching logs of each transaction. Only one receipt is decoded at a time.
-pub fn in_block(block: &Block, filter: &Filter) -> impl Iterator<Item = Result<Vec<Log>, StoreError>> {
-    block.body.iter().enumerate().map(move |(position, executed)| {
-        if !filter.matches_bloom(executed.bloom) {
-            return Ok(Vec::new());
-        }
-        let receipt = executed.receipt()?;
-        let matching = receipt.logs().iter().zip(0..).filter(|(log, _)| filter.matches(log));
-        Ok(matching.map(|(log, offset)| render::log(block, position, offset, log.clone())).collect())
-    })
+/// Whether a chunk has one of the filter's addresses, and one of each of its sets of topics.
+fn chunk_filter(filter: &Filter) -> impl Fn(&Chunk) -> bool + use<> {
+    let addresses = filter.address.iter().map(|address| fingerprint(&address[..])).collect();
+    let topics = filter.topics.iter().map(|set| set.iter().map(|topic| fingerprint(&topic[..])).collect());
+    let sets: Vec<Vec<_>> = topics.chain([addresses]).collect();
+    move |chunk| sets.iter().all(|set| set.is_empty() || set.iter().any(|it| chunk.may_log(it)))
+}
+
+pub fn matching(tx: Included<'_>, filter: &Filter) -> Result<Vec<Log>, StoreError> {
+    if !filter.matches_bloom(tx.executed.bloom) {
+        return Ok(Vec::new());
+    }
+    let receipt = tx.executed.receipt()?;
+    let matching = receipt.logs().iter().zip(0..).filter(|(log, _)| filter.matches(log));
+    Ok(matching.map(|(log, offset)| render::log(tx, offset, log.clone())).collect())
 }

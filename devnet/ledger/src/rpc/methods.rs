@@ -7,19 +7,24 @@ use std::sync::Arc;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use alloy_rpc_types_eth::FeeHistory;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use veilpay_node::Hold;
 
 use super::envelope::{Answer, Call, List, answer};
 use super::error::RpcError;
+use super::render::Included;
 use super::simulate::simulate;
 use super::{logs, render, tags};
-use crate::block::Block;
+use crate::block_reader::BlockReader;
 use crate::evm::BASE_FEE_WEI;
 use crate::limits::BLOCK_GAS;
+use crate::mirror::Mirror;
 use crate::node::Node;
 use crate::producer::Inbox;
 use crate::replica::Replica;
 use crate::state::State;
+use crate::store::StoreError;
 use crate::view::View;
 
 const MAX_FEE_HISTORY_BLOCKS: u64 = 1_024;
@@ -28,6 +33,11 @@ const MAX_FEE_PERCENTILES: usize = 100;
 pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> Answer {
     node.metrics.called();
     let lanes = &node.lanes;
+    if let Some(mirror) = &node.mirror
+        && (needs_pool(&call) || ["eth_getTransactionByHash", "txpool_contentFrom"].contains(&&*call.method))
+    {
+        return use_sources_pool(&node, mirror, caller, &call).await;
+    }
     let outcome = match (&node.replica, needs_pool(&call)) {
         (Some(replica), true) => return use_leaders_pool(replica, &call).await,
         (None, true) => {
@@ -76,6 +86,31 @@ async fn use_leaders_pool(replica: &Replica, call: &Call) -> Answer {
     }
 }
 
+async fn use_sources_pool(node: &Node, mirror: &Mirror, caller: IpAddr, call: &Call) -> Answer {
+    #[derive(Deserialize)]
+    struct Verdict {
+        result: Option<Box<RawValue>>,
+        error: Option<RpcError>,
+    }
+    if call.method == "eth_getTransactionByHash" {
+        let (chain, hash) = (node.chain.clone(), call.param(0)?);
+        let look_here = move || {
+            let place = locate(&chain.view(), hash)?;
+            place.map(|place| answer_about(Some(place), render::included_transaction)).transpose()
+        };
+        if let Some(found) =
+            node.lanes.reads.run_for(caller, look_here).await.map_err(RpcError::internal)??
+        {
+            return Ok(found);
+        }
+    }
+    let ask = async { anyhow::Ok(serde_json::from_slice(&mirror.forward(call.to_request()?).await?)?) };
+    let Verdict { result, error } = ask
+        .await
+        .map_err(|_| RpcError::internal("the mirror's source did not answer; the outcome is unknown"))?;
+    error.map_or_else(|| answer(result), Err)
+}
+
 fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
     // It can take long, so it does not keep one view.
     if call.method == "eth_getLogs" {
@@ -85,7 +120,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
     }
     let view = &*node.chain.view();
     let account = || tags::sender(view, call.param(0)?, call.param(1)?);
-    let named_block = || tags::block(view, call.param(0)?);
+    let named_block = || tags::reader(view, call.param(0)?);
     match call.method.as_str() {
         "web3_clientVersion" => answer(concat!(env!("CARGO_PKG_NAME"), "/", env!("CARGO_PKG_VERSION"))),
         "net_version" => answer(view.rules().chain_id.to_string()),
@@ -111,7 +146,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
             answer(named_block()?.map(|block| render::block(&block, full)).transpose()?)
         }
         "eth_getHeaderByNumber" | "eth_getHeaderByHash" => {
-            answer(named_block()?.as_deref().map(render::header))
+            answer(named_block()?.as_ref().map(render::header))
         }
         // Finality and the hash come from one view, which two standard calls cannot promise behind a load balancer.
         "ledger_getFinalizedHash" => {
@@ -125,16 +160,16 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
             answer([view.finalized(), ceiling].map(U64::from))
         }
         "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
-            answer(named_block()?.map(|block| U64::from(block.body.len())))
+            answer(named_block()?.map(|block| U64::from(block.transaction_hashes().len())))
         }
         "eth_getBlockReceipts" => {
             let Some(block) = named_block()? else { return answer(()) };
             let mut receipts = List::new(hold);
-            (0..block.body.len()).try_for_each(|at| receipts.push(render::receipt(&block, at)?))?;
+            render::for_each_transaction(&block, |_| true, |tx| receipts.push(render::receipt(tx)?))?;
             receipts.finish()
         }
         "debug_getRawReceipts" => {
-            Ok(named_block()?.ok_or_else(RpcError::unknown_block)?.raw_receipts().into())
+            Ok(tags::block(view, call.param(0)?)?.ok_or_else(RpcError::unknown_block)?.raw_receipts().into())
         }
 
         "txpool_contentFrom" => {
@@ -147,19 +182,18 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
         "eth_getTransactionByHash" => transaction(node, call.param(0)?),
         "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => {
             let position: usize = call.param::<U64>(1)?.saturating_to();
-            let block = named_block()?.filter(|block| position < block.body.len());
-            answer(block.map(|block| render::included_transaction(&block, position)).transpose()?)
+            answer_about(named_block()?.map(|block| (block, position)), render::included_transaction)
         }
-        "eth_getTransactionReceipt" => {
-            answer(locate(view, call.param(0)?)?.map(|(block, at)| render::receipt(&block, at)).transpose()?)
-        }
+        "eth_getTransactionReceipt" => answer_about(locate(view, call.param(0)?)?, render::receipt),
         other => Err(RpcError::unknown_method(other)),
     }
 }
 
-fn locate(view: &View, transaction: B256) -> Result<Option<(Arc<Block>, usize)>, RpcError> {
+fn locate(view: &View, transaction: B256) -> Result<Option<(BlockReader, usize)>, RpcError> {
     let Some(number) = view.block_with_transaction(transaction)? else { return Ok(None) };
-    Ok(view.block(number)?.and_then(|block| block.position_of(transaction).map(|position| (block, position))))
+    Ok(view
+        .reader(number)?
+        .and_then(|block| block.position_of(transaction).map(|position| (block, position))))
 }
 
 /// Looks in the pool first and takes its view after: that is the way in which transactions move.
@@ -167,8 +201,17 @@ fn transaction(node: &Node, hash: B256) -> Answer {
     if let Some(pending) = node.inbox.pending(hash) {
         return answer(render::pending_transaction(&pending));
     }
-    let found = locate(&node.chain.view(), hash)?;
-    answer(found.map(|(block, position)| render::included_transaction(&block, position)).transpose()?)
+    answer_about(locate(&node.chain.view(), hash)?, render::included_transaction)
+}
+
+/// The transaction at this position as `show` has it, or `null` if there is none.
+fn answer_about<T: Serialize>(
+    place: Option<(BlockReader, usize)>,
+    show: fn(Included<'_>) -> Result<T, StoreError>,
+) -> Answer {
+    let Some((block, position)) = place else { return answer(()) };
+    let found = block.transaction(position)?;
+    answer(found.as_ref().map(|executed| show(Included { block: &block, position, executed })).transpose()?)
 }
 
 /// Tips buy nothing here, so every reward percentile is reported as zero.

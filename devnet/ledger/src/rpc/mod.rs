@@ -2,6 +2,7 @@
 
 mod envelope;
 mod error;
+mod feed;
 pub mod logs;
 mod methods;
 mod render;
@@ -18,6 +19,7 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::{ConnectInfo, Extension, Request, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::response::Builder;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::map_request;
 use axum::response::Response;
@@ -46,6 +48,7 @@ const LEADS_FOR: Duration = Duration::from_millis(1_200);
 pub fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/", post(call).get(socket::upgrade))
+        .route(crate::mirror::FEED_PATH, post(feed::serve))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readiness))
         .route("/leader", get(leader))
@@ -113,6 +116,11 @@ async fn send(node: &Node, meter: &Meter, reply: Reply, zstd: bool) -> Result<Re
     } else {
         reply.into_chunks(&hold, false)
     };
+    send_chunks(node, response, chunks)
+}
+
+/// There are no `chunks` if there was no room for them.
+fn send_chunks(node: &Node, response: Builder, chunks: Option<Vec<Bytes>>) -> Result<Response, StatusCode> {
     let chunks = chunks.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let size = chunks.iter().map(Bytes::len).sum();
     node.metrics.sent(size);
@@ -130,6 +138,8 @@ async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, &'static str) 
         "the block log is damaged\n"
     } else if !view.may_seal() && node.replica.is_none() {
         "waiting for the disk\n"
+    } else if node.out_of_touch_for() > UNREADY_AFTER && node.mirror.is_some() {
+        "out of touch with its source\n"
     } else if node.out_of_touch_for() > UNREADY_AFTER {
         "out of touch with the leader\n"
     } else {

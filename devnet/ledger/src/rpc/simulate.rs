@@ -185,8 +185,8 @@ impl<'a> Simulation<'a> {
     fn run(&self, gas_limit: u64) -> Result<ExecutionResult, RpcError> {
         let tx = TxEnv { gas_limit, ..self.tx.clone() };
         let time_limit = self.allowance.saturating_sub(self.stopwatch.elapsed()).min(MAX_RUN_TIME);
-        let outcome = evm::execute(self.state, &self.header, tx, Mode::Simulation, time_limit)?;
-        Ok(outcome.map_err(RpcError::refused)?.result)
+        let (outcome, _) = evm::execute(self.state, &self.header, tx, Mode::Simulation, time_limit)?;
+        outcome.map_err(RpcError::refused)
     }
 }
 

@@ -35,6 +35,7 @@ use super::envelope::{Answer, Call, answer, respond};
 use super::error::RpcError;
 use super::{logs, methods, render, require_ready};
 use crate::block::Block;
+use crate::block_reader::BlockReader;
 use crate::node::Node;
 use crate::view::View;
 
@@ -222,7 +223,7 @@ impl Connection {
         for (id, (topic, _)) in topics {
             match topic {
                 Topic::Heads if removed => {}
-                Topic::Heads => self.notify(id, render::header(&block)).await?,
+                Topic::Heads => self.notify(id, render::header(&BlockReader::Loaded(block.clone()))).await?,
                 Topic::Logs(filter) => self.notify_logs(id, block.clone(), filter, removed).await?,
             }
         }
@@ -239,13 +240,18 @@ impl Connection {
         let mut hold = self.meter.hold();
         let search = move || {
             let mut found = Vec::new();
-            for logs in logs::in_block(&block, &filter) {
-                let logs = logs?;
-                let size_bytes = logs.iter().map(|log| LOG_BYTES + log.data().data.len()).sum();
-                ensure!(hold.take(size_bytes), "no room for a block's logs");
-                found.push(logs);
-            }
-            Ok((found, hold))
+            render::for_each_transaction(
+                &BlockReader::Loaded(block),
+                |_| true,
+                |tx| {
+                    let logs = logs::matching(tx, &filter)?;
+                    let size_bytes = logs.iter().map(|log| LOG_BYTES + log.data().data.len()).sum();
+                    ensure!(hold.take(size_bytes), "no room for a block's logs");
+                    found.push(logs);
+                    Ok(())
+                },
+            )?;
+            anyhow::Ok((found, hold))
         };
         let (found, _paid) = self.node.lanes.searches.run_for(self.caller, search).await??;
         for mut log in found.into_iter().flatten() {

@@ -7,6 +7,7 @@ use alloy_primitives::Address;
 
 use super::error::RpcError;
 use crate::block::Block;
+use crate::block_reader::BlockReader;
 use crate::state::{Account, State};
 use crate::view::View;
 
@@ -26,6 +27,11 @@ pub fn block(view: &View, id: BlockId) -> Result<Option<Arc<Block>>, RpcError> {
         Some(number) => Ok(view.block(number)?),
         None => Ok(None),
     }
+}
+
+/// The same, for those who need only a part of it.
+pub fn reader(view: &View, id: BlockId) -> Result<Option<BlockReader>, RpcError> {
+    Ok(number(view, id)?.map(|number| view.reader(number)).transpose()?.flatten())
 }
 
 /// A recent block and the state after it. No id means the latest.

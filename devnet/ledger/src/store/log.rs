@@ -8,6 +8,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -58,6 +59,20 @@ impl LogReader {
     pub fn read(&self, location: Location) -> Result<Vec<u8>, StoreError> {
         let payload = self.read_if_intact(location).and_then(|it| it.ok_or_else(|| damaged(location.offset)));
         payload.inspect_err(|_| _ = self.damaged_at.set(location.offset))
+    }
+
+    /// Reads some of a record. The record's own checksum cannot vouch for that, so `check` must.
+    pub fn read_part<T>(
+        &self,
+        location: Location,
+        part: Range<usize>,
+        check: impl FnOnce(&[u8]) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut bytes = vec![0; part.end.min(location.payload_bytes as usize).saturating_sub(part.start)];
+        let read = self.file.read_exact_at(&mut bytes, location.offset + HEADER_BYTES + part.start as u64);
+        let checked =
+            read.map_err(StoreError::from).and_then(|()| check(&bytes).map_err(|_| damaged(location.offset)));
+        checked.inspect_err(|_| _ = self.damaged_at.set(location.offset))
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 pub use index::{Index, IndexSnapshot};
 pub use keeper::{MustReopen, keep_indexed, keep_written, report_damage, wait_for_room};
 pub use log::{Location, LogReader};
+pub use log_end::LogEndFile;
 pub use recovery::{LOG_FILE, recover};
 
 #[derive(Debug, thiserror::Error)]

@@ -28,6 +28,7 @@ use crate::finality::Rules;
 use crate::nonce_floor;
 use crate::producer::empty_child;
 use crate::state::State;
+use crate::thread_pool::NEW_BLOCKS;
 use crate::view::View;
 
 pub const LOG_FILE: &str = "blocks.log";
@@ -43,7 +44,7 @@ const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files
 
 /// Opens the node's folder, and replays the blocks that the log has and the index lacks.
 pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
-    let (folder, is_alone) = (&args.data, args.replicas.is_empty());
+    let (folder, is_alone) = (&args.data, args.is_alone());
     let lock = lock(folder)?;
     let mut end_file = is_alone.then(|| LogEndFile::in_folder(folder));
     let log = match &mut end_file {
@@ -271,7 +272,7 @@ fn check_chain(stored: Option<B256>, genesis: B256) -> anyhow::Result<()> {
 }
 
 fn located(location: Location, record: &[u8]) -> Result<Arc<Block>, StoreError> {
-    let block = Block::decode(record)?;
+    let block = crate::record::decode(record, &NEW_BLOCKS)?;
     block.location.get_or_init(|| location);
     Ok(Arc::new(block))
 }

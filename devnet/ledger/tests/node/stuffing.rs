@@ -84,12 +84,12 @@ async fn assert_a_crowd_cannot_hold_up_a_pay_run(
     their_tip: u128,
     bid: impl AsyncFn(&Client) -> (u128, u128),
 ) {
-    /// What `payroll pay` declares for a full batch.
-    const PAY_RUN_GAS: u64 = 120_700_000;
+    /// So much that a round of the crowd's turns takes 14 blocks or more.
+    const PAY_RUN_GAS: u64 = 120_700_000 * (veilpay_ledger::BLOCK_GAS / 2_000_000_000);
     const BURNS_EACH: u64 = 3;
     let site = Site::new();
     let (_ledger, client) = site.start(300).await;
-    // All of them together get under a five-thousandth of an ether.
+    // All of them together get under a thousandth of an ether.
     let (accounts, burn_gas) = ((10..250).map(Wallet), PAY_RUN_GAS - 1_000_000);
     let (value, mut last) = (U256::from(BURNS_EACH * burn_gas * 2_000), None);
     for (nonce, account) in (0..).zip(accounts.clone()) {

@@ -9,24 +9,27 @@ use alloy_primitives::map::AddressMap;
 use crate::limits::{BLOCK_BYTES, BLOCK_GAS, Cost, first_try_time};
 use crate::transaction::Transaction;
 
-/// Large transactions and busy senders must leave this much. It holds two pay runs of the largest size.
+/// Large transactions and busy senders must leave this much. It holds eight pay runs of the largest size.
 const RESERVED_GAS: u64 = BLOCK_GAS / 4;
+/// A sender's transactions run one after another, so it could hardly use more.
+const SENDER_GAS: u64 = 1_500_000_000;
 /// A sender stops once it has used this fraction of the bytes that are left. Every follower downloads them.
-const BYTES_SHARE: usize = 4;
+const BYTES_SHARE: usize = 14;
 /// A sender that has had this much time in a block may not keep that block waiting.
 const AMPLE_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Room {
+pub struct BlockBudget {
     total: Cost,
     by_sender: AddressMap<Cost>,
 }
 
-impl Room {
+impl BlockBudget {
     pub fn admits(&self, tx: &Transaction, until_tick: Duration) -> bool {
         let used = self.by_sender.get(&tx.sender).copied().unwrap_or_default();
         let gas_to_leave = (used.gas + tx.gas_limit()).min(RESERVED_GAS);
         self.total.gas + tx.gas_limit() + gas_to_leave <= BLOCK_GAS
+            && used.gas + tx.gas_limit() <= SENDER_GAS
             && self.total.bytes + used.bytes * BYTES_SHARE < BLOCK_BYTES
             && (used.time < AMPLE_TIME || first_try_time(tx.gas_limit()) <= until_tick)
     }
@@ -54,41 +57,41 @@ mod tests {
     const LARGEST_PAY_RUN_GAS: u64 = 231_000_000;
 
     /// Lets `senders` accounts, from 1 up, run transactions of this cost for as long as there is room.
-    fn stuffed(senders: u8, cost: Cost) -> Room {
-        let mut room = Room::default();
+    fn stuffed(senders: u8, cost: Cost) -> BlockBudget {
+        let mut budget = BlockBudget::default();
         for sender in 1..=senders {
             let tx = unsigned(sender, 0, cost.gas, 1);
-            while room.admits(&tx, SECOND) {
-                room.charge(tx.sender, cost);
+            while budget.admits(&tx, SECOND) {
+                budget.charge(tx.sender, cost);
             }
         }
-        room
+        budget
     }
 
     #[test]
     fn the_largest_pay_run_fits_after_one_sender_has_taken_all_that_it_may() {
-        for gas in [21_000, 10_000_000, BLOCK_GAS / 4, MAX_TRANSACTION_GAS] {
+        for gas in [21_000, 10_000_000, 500_000_000, MAX_TRANSACTION_GAS] {
             for bytes in [0, 1 << 10, 8 << 20] {
-                let room = stuffed(1, Cost { gas, bytes, ..Cost::default() });
-                assert!(room.total.gas > 0 && room.total.bytes <= 8 << 20);
-                assert!(room.admits(&unsigned(0, 0, LARGEST_PAY_RUN_GAS, 1), SECOND), "{gas}, {bytes}");
+                let budget = stuffed(1, Cost { gas, bytes, ..Cost::default() });
+                assert!(budget.total.gas > 0 && budget.total.bytes <= 8 << 20);
+                assert!(budget.admits(&unsigned(0, 0, LARGEST_PAY_RUN_GAS, 1), SECOND), "{gas}, {bytes}");
             }
         }
     }
 
     #[test]
     fn the_largest_pay_run_fits_after_any_number_of_senders_with_much_larger_transactions() {
-        for gas in [BLOCK_GAS / 4, BLOCK_GAS / 3, MAX_TRANSACTION_GAS] {
-            let room = stuffed(200, Cost { gas, ..Cost::default() });
-            assert!(room.admits(&unsigned(0, 0, LARGEST_PAY_RUN_GAS, 1), SECOND), "{gas}");
+        for gas in [500_000_000, 666_666_666, MAX_TRANSACTION_GAS] {
+            let budget = stuffed(200, Cost { gas, ..Cost::default() });
+            assert!(budget.admits(&unsigned(0, 0, LARGEST_PAY_RUN_GAS, 1), SECOND), "{gas}");
         }
     }
 
     #[test]
     fn only_a_sender_that_has_had_little_time_may_run_into_the_tick() {
-        let (mut room, busy) = (Room::default(), unsigned(1, 0, 30_000_000, 1));
-        room.charge(busy.sender, Cost { time: AMPLE_TIME, ..Cost::default() });
-        assert!(room.admits(&busy, SECOND) && !room.admits(&busy, SECOND / 10));
-        assert!(room.admits(&unsigned(2, 0, 30_000_000, 1), Duration::ZERO));
+        let (mut budget, busy) = (BlockBudget::default(), unsigned(1, 0, 30_000_000, 1));
+        budget.charge(busy.sender, Cost { time: AMPLE_TIME, ..Cost::default() });
+        assert!(budget.admits(&busy, SECOND) && !budget.admits(&busy, SECOND / 10));
+        assert!(budget.admits(&unsigned(2, 0, 30_000_000, 1), Duration::ZERO));
     }
 }
