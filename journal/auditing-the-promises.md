@@ -92,7 +92,7 @@ These were **not attacked here**, and rest on the project's own tests:
 |---|---|
 | Nobody is paid twice; credit limits hold; an advance reveals only a zero | `Payroll.t.sol`, `Advances.t.sol`, `e2e/employer.rs`, [the storms](../docs/faults.md), [the security review](first-review-of-security.md) |
 | No process holds the whole key; a cheating dealer only delays; no signature can be replayed | [The security review](first-review-of-security.md) |
-| Payday's rate; 2,000 decryptions a second; deep chains starve nobody; the pad is paid in full | [`results/`](../results) |
+| Payday's rate; 2,000 decryptions a second; deep chains starve nobody; the pad is paid in full | [`results/`](early-figures/first-design.md) |
 | A full disk loses nothing; a rewritten final block halts every node | `adversary/tests/faults/disks.rs`, `e2e/alarm.rs`. A planted bug below also set off the alarm. |
 | Any EVM ledger will do; TLS; bounds on what a caller can make a node hold | `e2e/anvil.rs`, `e2e/parties.rs`, `node/tests/crowding.rs` |
 | No amount or key leaves the browser | `apps/web/test/story/leaks.ts` |
@@ -170,7 +170,7 @@ Of [catching up](../docs/catching-up.md), the record holds this much:
 | At a gateway's gate, replies go first, payslips need no turn, and a refusal says when to come back. Spare copies wait longest. The audit's load is far too small to fill a gateway. | The gateway's tests, the simulator's crowd, the benchmark |
 | A full key node spares a flow's older requests, and two cannot evict each other for ever. | The key node's `memory.rs`, the simulator |
 | Workers have enough to do while a block is taken in, and no more than seven further jobs for each slot. | `e2e/workers.rs`, for workers on threads |
-| The README's figures, and its commands for payroll. | [`results/`](../results), `e2e/employer.rs` |
+| The README's figures, and its commands for payroll. | [`results/`](early-figures/first-design.md), `e2e/employer.rs` |
 
 ## The defects
 

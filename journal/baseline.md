@@ -54,7 +54,7 @@ put totals back too far when they were requested early in a block ([scheduling.m
 ## The seeds of the final runs
 
 Chosen before any run or simulation used them: each scenario's own seed, **1104** and **2027** for
-[`results/one-machine.md`](../results/one-machine.md), and **3101**, **3102** and **3103** for the comparison with the baseline.
+[`results/one-machine.md`](early-figures/one-machine.md), and **3101**, **3102** and **3103** for the comparison with the baseline.
 
 ## The second round's baseline
 

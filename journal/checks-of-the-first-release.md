@@ -253,8 +253,8 @@ An independent tester played these on `6c8b07e`, with a load and a checker of it
 
 | Commit | Scenario | Seed | Load | Plaintexts | Result |
 |---|---|---|---|---|---|
-| `5a3201a` | `storm` | 60206 | 40 to 154, on 26 cores | 35,624 | Passed. Payslips took 21.6 s at p99, and recovery 32.0 s. Advances took 21.8 s at the median and at most 38.1 s, against [84 s at the median in the next row](../results/cost-of-fixes.md#single-runs-of-0ab710a). The benchmark named no bottleneck. It no longer counts a proof of cover as the ledger's delay ([`proof-timed-as-inclusion`](bugs/proof-timed-as-inclusion.md)). |
-| `0ab710a` | `storm` | 2743 | Over 100, on 18 cores | | No violation, but **exit 3**: the timing of 12 requests could not be checked. An author of the fixes played it, and [four other scenarios](../results/cost-of-fixes.md#single-runs-of-0ab710a), which had no violation either. |
+| `5a3201a` | `storm` | 60206 | 40 to 154, on 26 cores | 35,624 | Passed. Payslips took 21.6 s at p99, and recovery 32.0 s. Advances took 21.8 s at the median and at most 38.1 s, against [84 s at the median in the next row](early-figures/cost-of-fixes.md#single-runs-of-0ab710a). The benchmark named no bottleneck. It no longer counts a proof of cover as the ledger's delay ([`proof-timed-as-inclusion`](bugs/proof-timed-as-inclusion.md)). |
+| `0ab710a` | `storm` | 2743 | Over 100, on 18 cores | | No violation, but **exit 3**: the timing of 12 requests could not be checked. An author of the fixes played it, and [four other scenarios](early-figures/cost-of-fixes.md#single-runs-of-0ab710a), which had no violation either. |
 | `9cc0b87` | `stampede` | 55004 | Beside payroll under faults | | No violation, and within its limits: the slowest payslip took 82.08 s, and recovery 32.96 s. But **exit 3**: the timing of 11 requests could not be checked. An author of the fixes played it. |
 | `997433c` | `stampede` | 51105 | 14 to 146 | 183,517 | Passed. The slowest payslip took 82.8 s of the 95 allowed, recovery 33.8 s of 60, and a request 36.4 asks of 42. The benchmark named its own load as a bottleneck. |
 | `997433c` | `storm` | 51104 | 5 to 37 | 35,571 | Passed. |

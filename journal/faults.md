@@ -65,7 +65,7 @@ before it had any share to tamper with. A planted bug showed that, by being miss
 
 The seeds were chosen before the storm had ever been run: **1** (its own), and **2, 37, 1009, 65537, 20270104**.
 
-Each ran on an 8-core machine of its own, **emulated** (the pad waits). The reports in [results/](../results) are those of `853db28`.
+Each ran on an 8-core machine of its own, **emulated** (the pad waits). The reports in [results/](early-figures/first-design.md) are those of `853db28`.
 
 | Scenario | Seed | Violations, both times | Payslip p99 at `1087b6a`, s | At `853db28` |
 |---|---|---|---|---|

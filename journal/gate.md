@@ -2,7 +2,7 @@
 
 2027-01-05
 
-This continues [reads-that-cannot-collapse.md](reads-that-cannot-collapse.md). [The docs](../docs/reads.md#when-there-is-too-much) have the rules, and [the results](../results/round-3.md) every figure.
+This continues [reads-that-cannot-collapse.md](reads-that-cannot-collapse.md). [The docs](../docs/reads.md#when-there-is-too-much) have the rules, and [the results](early-figures/round-3.md) every figure.
 
 ## The problem
 

@@ -46,7 +46,7 @@ gateways together used 1.2 cores; none grew past 365 MB with 36,000 requests wai
 It did show a feedback loop. Calls that were merely late timed out, so their requests moved to another gateway, to be verified, screened and
 fetched again. Worse, twenty cancelled streams look like a rapid-reset attack to the HTTP/2 library, which closed connections that held thousands of
 other long polls. Now the server allows 1,024, and a client gives an overdue call up to 8 s more while that gateway is answering others. On a quiet
-machine the flood has since held over 2,070 a second ([results](../results/one-machine.md)); it was not repeated on a starved one.
+machine the flood has since held over 2,070 a second ([results](early-figures/one-machine.md)); it was not repeated on a starved one.
 
 ## Asking for unfinished handles
 

@@ -90,7 +90,7 @@ firms: the whole two hours, [simulated](scheduling.md), give a p99 of 9.7 s.
 
 ## 5. History
 
-Forty million operations ran at 93% of their first speed at the end ([figures](../results/README.md#forty-million-operations)).
+Forty million operations ran at 93% of their first speed at the end ([figures](early-figures/first-design.md#forty-million-operations)).
 One commit earlier they would not have: beyond 800,000 handles, each look-up in the operator's store read a whole filter again
 ([overhead.md](overhead.md)). The runs before `bd507c3` had that flaw, and did not show it.
 

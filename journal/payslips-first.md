@@ -11,7 +11,7 @@ statements of everyone before it. Simulated over the whole payday at `4127358`, 
 And [reads that skip the ledger](key-nodes.md) leave no `Requested` event, which was the operator's only sign of demand.
 
 All figures here are **simulated**: the real scheduler on a virtual clock, one operator, no overhead and no faults
-(`cargo run --release -p veilpay-scheduler --example payday -- FILE --seed N`). The floor is 7 s. Real runs are in [results](../results).
+(`cargo run --release -p veilpay-scheduler --example payday -- FILE --seed N`). The floor is 7 s. Real runs are in [results](early-figures/first-design.md).
 
 ## The order
 

@@ -3,7 +3,7 @@
 2027-01-05
 
 This replaces most of [hedged-reads.md](hedged-reads.md) and [direct-reads.md](direct-reads.md). [docs/reads.md](../docs/reads.md) describes the result, and
-[results/round-3.md](../results/round-3.md) has every figure.
+[results/round-3.md](early-figures/round-3.md) has every figure.
 
 This design alone still collapsed. [The gate](gate.md) and [a quarter of payday](a-quarter-of-payday.md) tell what else it took, and supersede what is said here of those runs.
 

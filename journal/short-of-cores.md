@@ -4,7 +4,7 @@
 
 **The problem.** Direct reads took a block off every payslip's wait, and yet on one 32-core machine the payslip p99 of `flood` rose from 8.6 to 9.4 s, and that of
 `outage` from 50 to 102 s. In `rush`, slots were held 15% longer than was owed. The machine was saturated: it runs every node, and also plays every reader,
-who must verify nine shares for each of 2,000 answers a second. [The figures](../results/round-2.md) are single runs.
+who must verify nine shares for each of 2,000 answers a second. [The figures](early-figures/round-2.md) are single runs.
 
 **What we changed.** Queues put payslips first, but the kernel knew nothing of that.
 

@@ -36,7 +36,7 @@ pub enum PadMode {
     #[default]
     Cpu,
     // Off by default. Gain: a small machine can play large operators. `payday-slice` ran on 184 cores this
-    // way, and on 1,528 with the real pad (results/README.md). Why off: the pad's work is not done, so the
+    // way, and on 1,528 with the real pad (journal/many-machines.md). Why off: the pad's work is not done, so the
     // figures are only emulated. Turn on: for a benchmark on too few cores. See journal/many-machines.md.
     /// Holds the slot without burning, to emulate a large operator on a small machine.
     Wait,

@@ -1,11 +1,11 @@
 # What the fixes cost
 
-[The fixes](../journal/README.md#bugs) that followed b897c52 were kept whatever they cost. Each entry gives its own cost, and this page measures them together.
+[The fixes](../README.md#bugs) that followed b897c52 were kept whatever they cost. Each entry gives its own cost, and this page measures them together.
 
 ## `b897c52` against `df7f49e`
 
 The two were played alternately on one 32-core machine that did nothing else, three times each, from the same scenario files. Every run is here. All are emulated, and none had a violation.
-Waits are p99, in seconds, one for each seed. Figures in bold miss [their limits](../scenarios/LIMITS.md). The seeds were fixed beforehand, but are not taken from the commit's hash, as that page asks.
+Waits are p99, in seconds, one for each seed. Figures in bold miss [their limits](../../scenarios/LIMITS.md). The seeds were fixed beforehand, but are not taken from the commit's hash, as that page asks.
 
 **A payment takes 6.5% more gas:** 423,375 in `rush`, where it took 397,585, and 430,263 in `flood`, where it took 403,940. Each is a worker's first payment. That is above the 420,000 that the limits allow `payday-wide`, which should be expected to miss it.
 
@@ -74,10 +74,10 @@ Waits are p99, in seconds, one for each seed. Some repairs are later than `0f254
 | `hostile-peers`: gas for a payment | | 398,893 | 422,378 |
 
 Figures in bold miss their limits. Payslips lost next to nothing. The flood's own reads wait longer: both versions missed that limit on this machine, and the new one by more.
-The likely cause is [the cure for a leak by timing](../journal/bugs/gateway-times-the-pay.md), which gives a payslip 58 limbs where it had 42. That was not measured apart.
+The likely cause is [the cure for a leak by timing](../bugs/gateway-times-the-pay.md), which gives a payslip 58 limbs where it had 42. That was not measured apart.
 The machine's host was busy during the first run of `b897c52`, which may explain its misses there.
 
-**A payment now takes more gas than the 420,000 that [the limits](../scenarios/LIMITS.md) allow `payday-wide`:** 422,378 and 427,841 in the two scenarios above, where `b897c52` stayed below it.
+**A payment now takes more gas than the 420,000 that [the limits](../../scenarios/LIMITS.md) allow `payday-wide`:** 422,378 and 427,841 in the two scenarios above, where `b897c52` stayed below it.
 `payday-wide` itself was not played, and should be expected to miss that limit. The limit is unchanged.
 
 ## Single runs on a shared machine
@@ -89,7 +89,7 @@ These had 22 of 32 cores, while builds and tests used the rest. So they show tha
 | `stampede` 40128 | `b897c52` | None | 82.2 | 45.4 | 35.7 asks for each request. |
 | `stampede` 40128 | `9cc0b87` | None | 82.6 | 58.2 | 35.6 asks. A build took cores from its recovery. For 46 requests the checker could not tell whether a share was early. |
 | `failures-at-peak` 40128 | `9cc0b87` | None | 10.3 | 7.1 | 297,000 operations. No replica passed 510 MB under the load. One reached 725 MB while the checker fetched the whole ledger. |
-| `outage` 43741 | `9cc0b87` | None | **58.9** | **49.9** | It showed [a bug](../journal/bugs/too-few-want-a-payslip.md). 113 requests could not be checked in that way. |
+| `outage` 43741 | `9cc0b87` | None | **58.9** | **49.9** | It showed [a bug](../bugs/too-few-want-a-payslip.md). 113 requests could not be checked in that way. |
 | `outage` 43741 | `520079c` | None | **42.6** | **54.7** | With that fix. 191 could not be checked. |
 
 The benchmark named itself a bottleneck in all but `failures-at-peak`. The limits of `outage` are 35 and 20. It [missed the second](round-3.md) before any of the fixes too.
@@ -110,7 +110,7 @@ None had a violation. The seed is 2743, but 43741 for `outage`. "Unchecked" coun
 
 The benchmark named itself a bottleneck in all but the first. In `storm`, advances took 84 s at the median, where older runs on quiet machines had about 10.
 A worker's first advance now waits for a proof that its pay covers its limit, which was our guess at the cause.
-[A later run](../journal/checks-of-the-first-release.md#scenarios), of `5a3201a` with seed 60206 on 26 cores, had 21.8 s at the median and at most 38.1 s, and the benchmark named no bottleneck.
+[A later run](../checks-of-the-first-release.md#scenarios), of `5a3201a` with seed 60206 on 26 cores, had 21.8 s at the median and at most 38.1 s, and the benchmark named no bottleneck.
 So most of the 84 s was probably the crowded machine. The proof may explain the rest, since 21.8 s is about three waits for finality, but it was not measured apart.
 
 To repeat a run, at either commit:

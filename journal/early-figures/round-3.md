@@ -1,6 +1,6 @@
 # The third round
 
-Reads now [subscribe once and are pushed](../journal/reads-that-cannot-collapse.md). Waits are in seconds, and a figure that misses its limit is in bold. **All runs but `payday-small` are emulated: the pad waits.**
+Reads now [subscribe once and are pushed](../reads-that-cannot-collapse.md). Waits are in seconds, and a figure that misses its limit is in bold. **All runs but `payday-small` are emulated: the pad waits.**
 No run that was checked has a violation. On many machines, votes and shares were not recorded. The newest figures come first.
 
 ## Old against new
@@ -46,7 +46,7 @@ Wherever the new code misses in `flood` and `flood-ledger`, the benchmark names 
 
 ## The last code, on a quiet machine
 
-Single runs of `594281d`. The reports are in [round-3](round-3).
+Single runs of `594281d`. The reports are in [round-3](../../results/round-3).
 
 | Scenario | Seed | Payslip | Others |
 |---|---|---|---|
@@ -60,26 +60,26 @@ Why the slowest totals of `payday-small` took so long is not known. The schedule
 
 ## On many machines
 
-**`ramp`** offers ever more old values beside payslips, to 13 four-core key nodes. [The journal](../journal/gate.md#what-it-came-to) has the figures. The peak was 10,019 answers a second on one set of machines, and 6,690 to 6,980 on a slower one.
+**`ramp`** offers ever more old values beside payslips, to 13 four-core key nodes. [The journal](../gate.md#what-it-came-to) has the figures. The peak was 10,019 answers a second on one set of machines, and 6,690 to 6,980 on a slower one.
 Up to three times that load the rate held within a tenth, and the payslip p99 was 7.07 to 7.14. With gateways on two cores it was 7.31, but the other answers fell to a fifth. `ramp.py` draws the plot.
 
-![Answers against offered load](round-3/ramp.svg)
+![Answers against offered load](../../results/round-3/ramp.svg)
 
-**[`payday-quarter`](payday-quarter.json)**, of `6af079a`, ran on 39 machines and 170 cores, with two-core gateways and four-core key nodes. The report counts only the machine that led the load.
+**[`payday-quarter`](../../results/payday-quarter.json)**, of `6af079a`, ran on 39 machines and 170 cores, with two-core gateways and four-core key nodes. The report counts only the machine that led the load.
 Two key nodes were killed from outside the benchmark, as the scenario says. Late in the run, four bad operators were also restarted, and a fifth was wiped.
 
 | Payslip | Small firms | Statement | Totals | Old value | Drain | Operator's memory |
 |---|---|---|---|---|---|---|
 | **17.6** (limit 9) | 11.1 | **239** (82) | 211 | 59.7 | 15.2 (30) | 1.3 GB |
 
-It no longer collapses. It misses because [the operators' slots stood idle](../journal/a-quarter-of-payday.md#the-second-run-no-collapse-and-slots-that-stand-idle) for up to 15% of the rush. That is partly mended since, and was not run again.
+It no longer collapses. It misses because [the operators' slots stood idle](../a-quarter-of-payday.md#the-second-run-no-collapse-and-slots-that-stand-idle) for up to 15% of the rush. That is partly mended since, and was not run again.
 
-![Waits and backlog over a quarter of payday](payday-quarter.svg)
+![Waits and backlog over a quarter of payday](../../results/payday-quarter.svg)
 
 ## An operator's return
 
 On a committee of four and a very busy machine, a wiped operator voted on new work after 5.2, 6.8 and 6.3 s with a history of one million operations, and after 9.9 and 6.2 s with ten million. It took at most 1.4 GB.
-[The journal](../journal/catching-up.md) has more. In a long rush, a restart takes over a minute.
+[The journal](../catching-up.md) has more. In a long rush, a restart takes over a minute.
 
 ## Earlier: before the gate
 
@@ -107,7 +107,7 @@ Operators also used 4 to 9% more processor time in `rush`, and 14 to 20% more in
 
 ### On one machine
 
-These are of `6d2d662`, on fresh seeds and 32 cores that had other work too, at load averages from 20 to 120. **All but `stampede` are single runs.** The reports are in [round-3](round-3).
+These are of `6d2d662`, on fresh seeds and 32 cores that had other work too, at load averages from 20 to 120. **All but `stampede` are single runs.** The reports are in [round-3](../../results/round-3).
 
 | Scenario | Seeds | Figure | Result | Limit | Before |
 |---|---|---|---|---|---|
@@ -129,7 +129,7 @@ A third seed, 27951, was interrupted to free the machine, and has no result.
 
 `failures-at-peak` was run once on `0316bbf`, with seed 27949 on a quiet machine. The payslip p99 was 9.23 and the longest wait 11.5, where the limits are 11 and 15. The second round had 8.62 and 10.8, on another seed.
 
-![Waits and backlog while the key nodes have no quorum](round-3/stampede-27949.svg)
+![Waits and backlog while the key nodes have no quorum](../../results/round-3/stampede-27949.svg)
 
 ### On many machines: the gateway collapsed
 
@@ -157,4 +157,4 @@ Single runs. The figures were read from the benchmark's progress and the nodes' 
 | Calls to the ledger by `veilpay payslip` | 36 | 7 |
 | The worker's page, with 104 payslips and 50 ms round trips | 347 calls, 12.8 s | 10 calls, 0.4 s |
 
-[One proof](../journal/one-proof.md) and [cheap payslips](../journal/cheap-payslips.md) say how these were measured.
+[One proof](../one-proof.md) and [cheap payslips](../cheap-payslips.md) say how these were measured.
