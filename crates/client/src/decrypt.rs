@@ -126,7 +126,7 @@ impl Decrypt {
 
     // Off by default. Gain: the ledger keeps a record of the read. Not measured. Why off: it costs gas and
     // waits for finality. In single runs of different commits, a flood's p99 was 7.32 s this way, and an old
-    // value's 0.15 s directly (results/round-3.md). Turn on: when a read has to be on record. See
+    // value's 0.15 s directly (journal/early-figures/round-3.md). Turn on: when a read has to be on record. See
     // journal/direct-reads.md.
     /// Has the request put on the ledger, which keeps a record of it, even if it could be answered directly.
     pub fn via_ledger(mut self) -> Self {

@@ -65,7 +65,7 @@ pub struct Args {
     pub control: Option<SocketAddr>,
 
     // Off by default. Gain: the ledger survives the loss of a node. With three replicas, `failures-at-peak`
-    // had a payslip p99 of 8.62 s (results/round-2.md), where it had been 30 s before the ledger had them
+    // had a payslip p99 of 8.62 s (journal/early-figures/round-2.md), where it had been 30 s before the ledger had them
     // (single runs, of different code). Why off: it takes three nodes and a shared secret, and a block is
     // shown only once it is committed. Turn on: from the first block of any ledger that payday depends on,
     // since a lone node's chain cannot be given replicas later. See journal/replicating-the-ledger.md.

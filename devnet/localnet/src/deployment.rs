@@ -24,7 +24,7 @@ pub struct CommitteeFile {
     pub change_delay_s: u32,
     // Off by default. Gain: with quotas, a stranger's work is best effort and waits behind payslips. In
     // `hostile-tenants` the payslip p99 fell from 321 to 7.09 s with quotas and direct reads together
-    // (results/round-2.md, single runs); quotas were not measured alone. Why off: somebody has to say who is
+    // (journal/early-figures/round-2.md, single runs); quotas were not measured alone. Why off: somebody has to say who is
     // an employer. Turn on: at the deployment of any network that strangers can reach, since it cannot be
     // added later. See journal/best-effort.md and journal/bugs/free-sponsors.md.
     /// The account that gives out quotas, if there are to be any.

@@ -147,7 +147,7 @@ pub struct Flood {
     /// Share of the requests that come from strangers.
     pub forbidden_share: f64,
     // Off by default. Gain: loads the way by the ledger. In one run of `flood-ledger`, 2,084 decryptions a
-    // second had a p99 of 7.32 s for the flood (results/round-3.md). Why off: clients read directly where
+    // second had a p99 of 7.32 s for the flood (journal/early-figures/round-3.md). Why off: clients read directly where
     // they can. Turn on: to test the way that revocable grants take. No journal entry covers the key;
     // journal/direct-reads.md explains the two ways.
     /// The way that every allowed request must take. Without it, the client chooses.
