@@ -3,7 +3,9 @@
 mod committee;
 mod demo;
 mod exit;
+mod failure;
 mod local;
+mod network_arg;
 mod nodes;
 mod output;
 mod pages;
@@ -132,7 +134,7 @@ fn main() -> ExitCode {
     };
     let ended = run();
     veilpay_node::flush_logs();
-    ended.map_or_else(|error| exit::report(&error, output), |()| ExitCode::SUCCESS)
+    ended.map_or_else(|error| failure::report(&error, output), |()| ExitCode::SUCCESS)
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use tower_http::services::ServeDir;
 use veilpay_node::{CancellationToken, Server, TlsFiles, process::cancel_on_signal};
 use veilpay_protocol::Network;
 
-use crate::{exit::Exit, local::NetworkArg, output::Output, sample::Accounts};
+use crate::{exit::Exit, network_arg::NetworkArg, output::Output, sample::Accounts};
 
 const NOT_BUILT: &str = "This program was built without the pages. Run `make`, and start it again.\n";
 

@@ -126,7 +126,7 @@ pub struct FundArgs {
     #[arg(long, default_value = ".veilpay/funder.key", value_name = "FILE")]
     key: PathBuf,
     #[command(flatten)]
-    network: crate::local::NetworkArg,
+    network: crate::network_arg::NetworkArg,
     /// How long to wait for the transfers to be final
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u64,

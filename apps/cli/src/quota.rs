@@ -11,7 +11,7 @@ use veilpay_node::identity_file;
 use veilpay_payroll::Error;
 use veilpay_protocol::{Address, Network};
 
-use crate::{exit::Exit, local::NetworkArg, output::Output, parties};
+use crate::{exit::Exit, network_arg::NetworkArg, output::Output, parties};
 
 const FINALITY_POLL: Duration = Duration::from_millis(250);
 

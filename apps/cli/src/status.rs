@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use veilpay_chain::{Rpc, Tag, without_logins};
 use veilpay_node::{Peer, PeerError, READY_FOR};
 
-use crate::{exit::Exit, local::NetworkArg, output::Output};
+use crate::{exit::Exit, network_arg::NetworkArg, output::Output};
 use ledger::{Heights, heights, highest, verify};
 
 const PATIENCE: Duration = Duration::from_secs(5);

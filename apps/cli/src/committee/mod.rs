@@ -16,7 +16,7 @@ use veilpay_protocol::{Address, Network, abi::Committees::withdrawCall};
 pub use self::report::{Underway, sitting};
 use crate::{
     exit::Exit,
-    local::NetworkArg,
+    network_arg::NetworkArg,
     output::Output,
     parties::{connect, send_within},
 };

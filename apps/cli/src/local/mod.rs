@@ -21,34 +21,13 @@ use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::time::sleep;
-use veilpay_node::{CancellationToken, network_file, process::cancel_on_signal};
-use veilpay_protocol::Network;
+use veilpay_node::{CancellationToken, process::cancel_on_signal};
 
 use self::folder::Folder;
 pub use self::shape::Shape;
-use crate::{exit::Exit, output::Output};
+use crate::output::Output;
 
 const POLL: Duration = Duration::from_millis(50);
-
-/// Which network a command talks to.
-#[derive(Args)]
-pub struct NetworkArg {
-    /// The network file
-    #[arg(long, env = "VEILPAY_NETWORK", default_value = ".veilpay/network.toml", value_name = "FILE")]
-    network: PathBuf,
-}
-
-impl NetworkArg {
-    pub fn read(&self) -> Result<Network> {
-        if !self.network.exists() {
-            let name = self.network.display();
-            return Err(
-                Exit::Down.because(format!("there is no {name}; run `veilpay up`, or give --network"))
-            );
-        }
-        network_file::read(&self.network).map_err(|error| Exit::BadInput.because(error))
-    }
-}
 
 #[derive(Args)]
 pub struct UpArgs {

@@ -17,7 +17,7 @@ use veilpay_node::identity_file;
 use veilpay_payroll::{Error, Firm};
 use veilpay_protocol::{Address, Identity};
 
-use crate::{exit::Exit, local::NetworkArg};
+use crate::{exit::Exit, network_arg::NetworkArg};
 
 /// Who acts, and on which network.
 #[derive(Args)]

@@ -9,9 +9,8 @@ use tracing::debug;
 use veilpay_protocol::Identity;
 
 use super::fees::{Fees, Market};
-use super::repair::Repair;
+use super::shared::Shared;
 use super::tx::SignedTx;
-use super::watcher::Shared;
 use super::{SendError, Status, Tx};
 use crate::{Rpc, RpcError, Tag};
 
@@ -23,7 +22,6 @@ pub(super) struct Account {
     chain_id: u64,
     /// Held during a first broadcast, so that transactions reach the ledger in order.
     next: Mutex<Next>,
-    pub repair: Mutex<Repair>,
 }
 
 #[derive(Default)]
@@ -43,7 +41,7 @@ pub(super) enum Reply {
 
 impl Account {
     pub fn new(identity: Arc<Identity>, chain_id: u64) -> Self {
-        Self { identity, salt: rand::random(), chain_id, next: Mutex::default(), repair: Mutex::default() }
+        Self { identity, salt: rand::random(), chain_id, next: Mutex::default() }
     }
 
     pub fn address(&self) -> Address {

@@ -9,6 +9,7 @@ mod fees;
 mod outbox;
 mod pending;
 mod repair;
+mod shared;
 mod stall;
 mod tx;
 mod watcher;
@@ -43,11 +44,7 @@ pub struct Sender {
 impl Sender {
     /// Senders of one account on one watcher share their nonces.
     pub fn new(watcher: &Watcher, identity: Arc<Identity>) -> Self {
-        let mut accounts = watcher.0.accounts.lock();
-        let account = accounts
-            .entry(identity.address())
-            .or_insert_with(|| Arc::new(Account::new(identity, watcher.0.chain_id)));
-        Self { watcher: watcher.clone(), account: account.clone() }
+        Self { watcher: watcher.clone(), account: watcher.account(identity) }
     }
 
     pub fn address(&self) -> Address {
@@ -80,7 +77,7 @@ impl Sender {
             tx.gas = Some(estimate.saturating_add(estimate / 4 + tx.spare_gas).min(most));
         }
         let (sender, status) = watch::channel(Status::Waiting);
-        self.account.submit(&self.watcher.0, &tx, &sender).await?;
+        self.account.submit(&self.watcher.shared, &tx, &sender).await?;
         Ok(Pending { status, from: self.address(), tx, watcher: self.watcher.clone() })
     }
 
@@ -112,7 +109,7 @@ impl Sender {
     pub async fn wait_for_earlier(&self) -> Result<u64, SendError> {
         let nonce = |tag| self.rpc().nonce(self.address(), tag);
         // The ledger cannot say that ours are gone, since they are sent again whatever it forgets.
-        let mut ours = self.watcher.0.outbox.lock().statuses(self.address());
+        let mut ours = self.watcher.shared.outbox.lock().statuses(self.address());
         let (mut at_first, mut stall) = (None, Stall::default());
         loop {
             ours.retain(|status| status.has_changed().is_ok());
@@ -124,7 +121,7 @@ impl Sender {
             if finalized >= sent && ours.is_empty() {
                 return Ok(finalized);
             }
-            let head = self.watcher.0.outbox.lock().head();
+            let head = self.watcher.shared.outbox.lock().head();
             if stall.observe(in_blocks, head) && in_blocks < sent {
                 // Nobody may be left to see them through. Whatever holds up a transaction of ours gets repaired.
                 self.send(Tx::filler(self.address())).await?.finalized().await?;

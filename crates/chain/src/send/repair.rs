@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
+use tokio::sync::Mutex;
 use tracing::{debug, error, info};
 
 use super::account::{Account, Reply, broadcast};
 use super::fees::Fees;
+use super::shared::Shared;
 use super::stall::Stall;
-use super::watcher::Shared;
 use super::{SendError, Status, Tx};
 use crate::{RpcError, Tag};
 
@@ -21,9 +22,15 @@ const REJECTIONS_BEFORE_CANCELLING: u32 = 3;
 /// The same, where the endpoint is at fault, or blames itself. Some clients give that code for every error.
 const FAILURES_BEFORE_CANCELLING: u32 = 120;
 
+/// Repairs one account, once at a time.
+pub(super) struct Repairer {
+    pub account: Arc<Account>,
+    state: Mutex<Repair>,
+}
+
 /// What one repair leaves for the next.
 #[derive(Default)]
-pub(super) struct Repair {
+struct Repair {
     stall: Stall,
     spent: Spent,
 }
@@ -35,17 +42,23 @@ struct Spent {
     height: u64,
 }
 
-impl Account {
-    pub async fn repair(self: Arc<Self>, shared: Arc<Shared>) {
-        let Ok(mut repair) = self.repair.try_lock() else { return };
-        let _turn = shared.repairs.acquire().await;
-        let resent = self.resend(&shared, &mut repair.stall).await;
-        let renumbered = self.renumber_displaced(&shared, &mut repair.spent).await;
-        if let Err(error) = resent.and(renumbered) {
-            debug!(account = %self.address(), %error, "repair failed; trying again with the next block");
-        }
+impl Repairer {
+    pub fn new(account: Account) -> Self {
+        Self { account: Arc::new(account), state: Mutex::default() }
     }
 
+    pub async fn repair(self: Arc<Self>, shared: Arc<Shared>) {
+        let Ok(mut repair) = self.state.try_lock() else { return };
+        let _turn = shared.repairs.acquire().await;
+        let resent = self.account.resend(&shared, &mut repair.stall).await;
+        let renumbered = self.account.renumber_displaced(&shared, &mut repair.spent).await;
+        if let Err(error) = resent.and(renumbered) {
+            debug!(account = %self.account.address(), %error, "repair failed; trying again with the next block");
+        }
+    }
+}
+
+impl Account {
     /// Sends what the ledger lacks. The `pending` nonce says where that begins, but some clients count past a gap.
     /// So while the account stands still, everything is sent from time to time.
     async fn resend(&self, shared: &Shared, stall: &mut Stall) -> Result<(), RpcError> {

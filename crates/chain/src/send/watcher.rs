@@ -2,40 +2,29 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SetOnce};
-use veilpay_protocol::{BlockId, ChainUpdate};
+use veilpay_protocol::{BlockId, ChainUpdate, Identity};
 
 use super::Receipt;
 use super::account::Account;
 use super::fees::{Market, max_fee_gwei};
-use super::outbox::Outbox;
+use super::repair::Repairer;
+use super::shared::Shared;
 use crate::follow::follow_with;
 use crate::{FollowError, Header, Linked, Rpc, RpcError, Start, Updates};
 
 const PRIORITY_FEE_REFRESH_BLOCKS: u64 = 64;
-const CONCURRENT_REPAIRS: usize = 16;
-const BLINDED_AFTER: Duration = Duration::from_secs(15);
 
 /// One view of the chain that any number of [`Sender`](super::Sender)s share. It stops with its last user.
 #[derive(Clone)]
-pub struct Watcher(pub(super) Arc<Shared>);
-
-pub(super) struct Shared {
-    pub rpc: Rpc,
-    pub outbox: Mutex<Outbox>,
-    pub accounts: Mutex<HashMap<Address, Arc<Account>>>,
-    pub repairs: Semaphore,
-    pub chain_id: u64,
-    market: Mutex<Market>,
-    halted: SetOnce<FollowError>,
-    /// Since when the receipts of each block have been refused. Any that arrive clear it.
-    refused_since: Mutex<HashMap<B256, Instant>>,
-    blinded: SetOnce<RpcError>,
+pub struct Watcher {
+    pub(super) shared: Arc<Shared>,
+    accounts: Accounts,
 }
+
+type Accounts = Arc<Mutex<HashMap<Address, Arc<Repairer>>>>;
 
 /// A block with the receipts of our own transactions.
 struct OurBlock {
@@ -63,68 +52,39 @@ impl Watcher {
     pub async fn start_with_cap(rpc: Rpc, max_fee_gwei: u64) -> Result<Self, RpcError> {
         let (chain_id, priority_fee_wei, [finalized, head]) =
             tokio::try_join!(rpc.chain_id(), rpc.priority_fee_wei(), rpc.tips())?;
-        let shared = Arc::new(Shared {
-            rpc: rpc.clone(),
-            outbox: Mutex::new(Outbox::at(head.number)),
-            accounts: Mutex::default(),
-            repairs: Semaphore::new(CONCURRENT_REPAIRS),
-            chain_id,
-            halted: SetOnce::new(),
-            refused_since: Mutex::default(),
-            blinded: SetOnce::new(),
-            market: Mutex::new(Market {
-                base_fee_wei: head.base_fee_per_gas.into(),
-                priority_fee_wei,
-                max_fee_gwei,
-                tip_doublings: 0,
-            }),
-        });
+        let base_fee_wei = head.base_fee_per_gas.into();
+        let market = Market { base_fee_wei, priority_fee_wei, max_fee_gwei, tip_doublings: 0 };
+        let shared = Arc::new(Shared::new(rpc.clone(), chain_id, head.number, market));
         let weak = Arc::downgrade(&shared);
         let updates = follow_with(rpc, Start::After(finalized.id()), move |rpc, header| {
             load(weak.clone(), rpc, header)
         });
-        tokio::spawn(watch(Arc::downgrade(&shared), updates));
-        Ok(Self(shared))
+        let accounts = Accounts::default();
+        tokio::spawn(watch(Arc::downgrade(&shared), accounts.clone(), updates));
+        Ok(Self { shared, accounts })
+    }
+
+    pub(super) fn account(&self, identity: Arc<Identity>) -> Arc<Account> {
+        let mut accounts = self.accounts.lock();
+        let repairer = accounts
+            .entry(identity.address())
+            .or_insert_with(|| Arc::new(Repairer::new(Account::new(identity, self.shared.chain_id))));
+        repairer.account.clone()
     }
 
     pub fn rpc(&self) -> &Rpc {
-        &self.0.rpc
+        &self.shared.rpc
     }
 
     /// Returns the error with which the ledger has long refused a block's receipts. The watcher goes on asking, but
     /// until it has them it learns the outcome of no transaction.
     pub async fn blinded(&self) -> RpcError {
-        self.0.blinded.wait().await.clone()
+        self.shared.blinded.wait().await.clone()
     }
 
     /// Returns if the ledger breaks finality, after which nothing is sent any more.
     pub async fn halted(&self) -> FollowError {
-        self.0.halted.wait().await.clone()
-    }
-}
-
-impl Shared {
-    pub fn market(&self) -> Market {
-        *self.market.lock()
-    }
-
-    fn note_receipts(&self, header: &Header, failure: Option<&RpcError>) {
-        let mut refused_since = self.refused_since.lock();
-        let Some(error) = failure.filter(|it| !matches!(it, RpcError::Unreachable(_) | RpcError::TimedOut))
-        else {
-            return refused_since.clear();
-        };
-        let since = refused_since.entry(header.hash).or_insert_with(Instant::now);
-        if since.elapsed() >= BLINDED_AFTER && self.blinded.set(error.clone()).is_ok() {
-            tracing::error!(block = header.number, %error, "the ledger keeps refusing a block's receipts");
-        }
-    }
-
-    /// If the ledger does not answer, the last value has to do.
-    pub async fn refresh_priority_fee(&self) {
-        if let Ok(wei) = self.rpc.priority_fee_wei().await {
-            self.market.lock().priority_fee_wei = wei;
-        }
+        self.shared.halted.wait().await.clone()
     }
 }
 
@@ -152,7 +112,7 @@ async fn load(shared: Weak<Shared>, rpc: Rpc, header: Header) -> Result<OurBlock
     Ok(OurBlock { header, receipts })
 }
 
-async fn watch(shared: Weak<Shared>, mut updates: Updates<OurBlock>) {
+async fn watch(shared: Weak<Shared>, accounts: Accounts, mut updates: Updates<OurBlock>) {
     let mut not_final = VecDeque::new();
     while let Some(update) = updates.recv().await {
         let Some(shared) = shared.upgrade() else { return };
@@ -187,9 +147,9 @@ async fn watch(shared: Weak<Shared>, mut updates: Updates<OurBlock>) {
         if updates.is_settled() || not_final.is_empty() {
             let stalled = outbox.stalled_accounts();
             drop(outbox);
-            let accounts = shared.accounts.lock();
-            for account in stalled.iter().filter_map(|address| accounts.get(address)) {
-                tokio::spawn(account.clone().repair(shared.clone()));
+            let accounts = accounts.lock();
+            for repairer in stalled.iter().filter_map(|address| accounts.get(address)) {
+                tokio::spawn(repairer.clone().repair(shared.clone()));
             }
         }
     }
