@@ -112,6 +112,7 @@ pub struct WantResults {
 /// From an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Results {
+    /// Votes that were wanted. A key node also gets, unasked, a list of all new results that its class may read.
     Votes(SignedVotes),
     /// Those of the fetched handles that it has.
     Ciphertexts(#[serde(deserialize_with = "at_most::<MAX_FETCH, _, _>")] Vec<(Handle, Bytes)>),

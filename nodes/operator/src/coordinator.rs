@@ -164,10 +164,11 @@ impl Coordinator {
         self.operator.recording.lock().apply(update);
         if let ChainUpdate::Commit(block) = update {
             let handles = || block.batch(Tier::Covered).map(|computation| computation.result);
-            self.operator
-                .subscriptions
-                .iter()
-                .for_each(|subscriptions| subscriptions.lock().on_block(handles()));
+            for subscriptions in self.operator.subscriptions.iter() {
+                let mut subscriptions = subscriptions.lock();
+                subscriptions.expect(block);
+                subscriptions.on_block(handles());
+            }
         }
         let mut status = self.operator.status.lock();
         match update {

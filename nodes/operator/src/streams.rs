@@ -4,6 +4,7 @@ use std::{io, sync::Arc, time::Duration, time::Instant};
 
 use axum::Router;
 use bytes::Bytes;
+use tokio::sync::broadcast;
 use tokio::time::{MissedTickBehavior, interval};
 use veilpay_node::{Account, Refusal, Subscriber, Subscribers, TimeShare};
 use veilpay_protocol::{
@@ -16,8 +17,13 @@ use crate::Operator;
 
 /// Each batch costs a signature here and a check of it there, so new results are sent no more often than this.
 const BATCH_EVERY: Duration = Duration::from_millis(100);
+/// A stream that falls this many rounds behind is closed. Its key node then asks anew for what it lacks.
+const MAX_ROUNDS_BEHIND: usize = 256;
 const THREADS: usize = 2;
 const STREAMS_OF_STRANGERS: usize = 16;
+
+/// The lists that were signed at one tick. With none, it only says that some subscribers have votes of their own.
+type Round = Arc<[SignedVotes]>;
 
 /// Each class has its own threads and accounts, so a key node that has overdrawn one is still served the others.
 pub fn router(operator: Arc<Operator>) -> Router {
@@ -28,17 +34,47 @@ pub fn router(operator: Arc<Operator>) -> Router {
             _ => 1,
         })
     });
+    let rounds = PerClass::new(|class| {
+        let rounds = broadcast::Sender::new(MAX_ROUNDS_BEHIND);
+        tokio::spawn(publish(operator.clone(), class, rounds.downgrade()));
+        rounds
+    });
     // An operator that is catching up takes streams too, so that it knows what to start on. It sends nothing.
     Subscribers::router(
         |seat| if seat.is_some() { 1 } else { STREAMS_OF_STRANGERS },
         move || Ok(operator.clone()),
         move |operator, subscriber: Subscriber<_>| {
-            serve(operator, shares[subscriber.class].account(subscriber.caller), subscriber)
+            let account = shares[subscriber.class].account(subscriber.caller);
+            serve(operator, account, rounds[subscriber.class].subscribe(), subscriber)
         },
     )
 }
 
-async fn serve(operator: Arc<Operator>, account: Account, subscriber: Subscriber<WantResults>) {
+/// Signs one class's lists, for as long as its streams are served.
+async fn publish(operator: Arc<Operator>, class: Class, rounds: broadcast::WeakSender<Round>) {
+    let (Operator { ctx, subscriptions, .. }, mut ticks) = (&*operator, interval(BATCH_EVERY));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        let Some(rounds) = rounds.upgrade() else { return };
+        let next_list = || ctx.is_serving().then(|| subscriptions[class].lock().next_list())?;
+        let sign = |votes| SignedVotes::sign(&ctx.network, &ctx.identity, votes);
+        let round: Round = std::iter::from_fn(next_list).map(sign).collect();
+        if !round.is_empty() {
+            operator.status.lock().note_push();
+        } else if !subscriptions[class].lock().has_votes() {
+            continue;
+        }
+        _ = rounds.send(round);
+    }
+}
+
+async fn serve(
+    operator: Arc<Operator>,
+    account: Account,
+    mut rounds: broadcast::Receiver<Round>,
+    subscriber: Subscriber<WantResults>,
+) {
     let Subscriber { caller, class, outbox, mut inbox, replaced } = subscriber;
     let key_node = if let Some(Seat::KeyNode(index)) = caller.seat() { Some(index) } else { None };
     let opening = operator.clone();
@@ -69,16 +105,16 @@ async fn serve(operator: Arc<Operator>, account: Account, subscriber: Subscriber
         }
     };
     let push = async {
-        let mut batches = interval(BATCH_EVERY);
-        batches.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            batches.tick().await;
+            for list in rounds.recv().await.ok()?.iter().filter(|_| key_node.is_some()) {
+                outbox.send(Results::Votes(list.clone())).await.then_some(())?;
+            }
             outbox.fill(|| stream.next_votes());
         }
     };
     let _: Option<()> = tokio::select! {
         ended = answer => ended,
-        never = push => never,
+        ended = push => ended,
         () = replaced.cancelled() => None,
     };
     drop((outbox, inbox));

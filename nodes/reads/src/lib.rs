@@ -3,11 +3,13 @@
 //! Both keep a [`LedgerIndex`] of the blocks that they follow, and ask it the same questions. Nothing here does IO.
 
 mod flow;
+mod generations;
 mod grants;
 mod index;
 mod node_set;
 
 pub use flow::Flow;
+pub use generations::Generations;
 pub use grants::GrantKeys;
 pub use index::{Allowed, LedgerIndex, Marks};
 pub use node_set::NodeSet;

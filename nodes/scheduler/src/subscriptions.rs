@@ -1,17 +1,24 @@
-//! The handles on which subscribers of one class wait for this operator's vote.
+//! The handles on which subscribers of one class wait for this operator's vote, and the list that they get unasked.
 //!
-//! They are also its demand, since a direct read leaves nothing on the ledger. Some key nodes may lie, and could have
+//! A result that somebody may read goes into one list for all key nodes, so it takes one signature, and usually comes
+//! before anyone has asked. Only the other results get a vote for each subscriber that wants them.
+//!
+//! Wants are also its demand, since a direct read leaves nothing on the ledger. Some key nodes may lie, and could have
 //! any work put first. So a handle counts as demanded once more of them want it than may be bad.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::map::HashMap;
+use alloy_primitives::map::{HashMap, HashSet};
 use veilpay_protocol::stream::MAX_WANTED_HANDLES;
 use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{Class, Digest, Handle, Network, Vote};
+use veilpay_protocol::{Block, Class, Digest, Handle, Network, Tier, Vote};
+use veilpay_reads::Generations;
 
 /// A key node's slot is its index. Strangers have those from here on.
 const FIRST_STRANGER: u32 = 64;
+/// Beyond these bounds, a result is not listed, and key nodes ask for it. The first covers minutes of a rush's backlog.
+const MAX_EXPECTED: usize = 7 << 18;
+const MAX_UNLISTED: usize = 16 * MAX_ASK;
 
 /// Names one stream. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +45,9 @@ pub struct Subscriptions {
     subscribers: BTreeMap<u32, Subscriber>,
     last_serial: u64,
     new_demand: BTreeSet<Handle>,
+    /// The results that will be listed once they are computed, and those that wait for the next list.
+    expected: Generations<Handle, ()>,
+    unlisted: Vec<Vote>,
 }
 
 impl Subscriptions {
@@ -49,6 +59,8 @@ impl Subscriptions {
             subscribers: BTreeMap::new(),
             last_serial: 0,
             new_demand: BTreeSet::new(),
+            expected: Generations::new(MAX_EXPECTED),
+            unlisted: Vec::new(),
         }
     }
 
@@ -109,14 +121,48 @@ impl Subscriptions {
         Ok(unknown)
     }
 
+    /// Notes which of a new block's covered results belong in this class's lists: the marked ones, or the granted ones.
+    pub fn expect(&mut self, block: &Block) {
+        let readable: HashSet<Handle> = match self.class {
+            Class::Awaited => block.programs().flat_map(|program| &program.awaited).copied().collect(),
+            Class::Covered => block.permanent_grants().flat_map(|grant| &grant.handles).copied().collect(),
+            Class::BestEffort => return,
+        };
+        let results = block.batch(Tier::Covered).map(|computation| computation.result);
+        results
+            .filter(|result| readable.contains(result))
+            .for_each(|result| _ = self.expected.insert(result, ()));
+    }
+
+    /// The next list to sign. Every open stream of a key node must get it, or else be closed.
+    pub fn next_list(&mut self) -> Option<Vec<Vote>> {
+        let count = self.unlisted.len().min(MAX_ASK);
+        (count > 0).then(|| self.unlisted.drain(..count).collect())
+    }
+
+    /// How many handles are waited for.
+    pub fn wanted(&self) -> usize {
+        self.wanted.len()
+    }
+
+    /// Whether [`Self::next_votes`] has something for any stream.
+    pub fn has_votes(&self) -> bool {
+        self.subscribers.values().any(|subscriber| !subscriber.unsent.is_empty())
+    }
+
     /// Each subscriber that waits for one of these gets its vote, once.
     pub fn on_computed(&mut self, votes: &[Vote]) {
         for &Vote { handle, digest } in votes {
+            let is_listed = self.expected.remove(&handle).is_some() && self.unlisted.len() < MAX_UNLISTED;
+            self.unlisted.extend(is_listed.then_some(Vote { handle, digest }));
             let Some(slots) = self.wanted.remove(&handle) else { continue };
             self.new_demand.remove(&handle);
-            for (_, subscriber) in self.subscribers.iter_mut().filter(|&(slot, _)| slots >> slot & 1 == 1) {
+            for (&slot, subscriber) in self.subscribers.iter_mut().filter(|&(slot, _)| slots >> slot & 1 == 1)
+            {
                 subscriber.waiting -= 1;
-                subscriber.unsent.insert(handle, digest);
+                if !is_listed || slot >= FIRST_STRANGER {
+                    subscriber.unsent.insert(handle, digest);
+                }
             }
         }
     }

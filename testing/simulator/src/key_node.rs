@@ -60,6 +60,7 @@ impl SimKeyNode {
             waiting_handles: 24,
             answered_handles: 24,
             ciphertexts: 8,
+            digests: 8,
             grants: 8,
             ..Bounds::default()
         };

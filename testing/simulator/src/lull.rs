@@ -2,7 +2,7 @@
 
 use veilpay_protocol::gateway::Stage;
 use veilpay_protocol::{
-    Address, B256, Computation, Digest, Event, Grantor, Operation, PermanentGrant, Program, Request, Vote,
+    Address, B256, Computation, Event, Grantor, Operation, PermanentGrant, Program, Request,
 };
 use veilpay_scheduler::plain;
 
@@ -110,20 +110,20 @@ impl World {
         streams.map(|stream| stream.window.map_or(1, |window| window - stream.credit)).sum()
     }
 
-    /// If every handle of every fork were computed now, no operator would have a vote to send.
     fn check_nothing_is_wanted(&mut self) {
-        let vote = |&handle| Vote { handle, digest: Digest(B256::ZERO) };
-        let votes: Vec<_> = self.ledger.truth.keys().map(vote).collect();
         for (index, operator) in self.operators.iter_mut().enumerate() {
             assert_eq!(
                 operator.streams.len(),
                 3 * self.key_nodes.len(),
                 "operator {index} keeps a dead stream"
             );
-            operator.subscriptions.iter_mut().for_each(|subscriptions| subscriptions.on_computed(&votes));
+            assert!(
+                operator.subscriptions.iter().all(|it| it.wanted() == 0),
+                "operator {index} holds a want"
+            );
             for stream in &operator.streams {
                 let wanted = operator.subscriptions[stream.class].next_votes(stream.id);
-                assert_eq!(wanted, None, "operator {index} holds a want");
+                assert_eq!(wanted, None, "operator {index} owes a vote");
             }
         }
     }

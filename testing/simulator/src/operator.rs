@@ -148,6 +148,7 @@ impl World {
         self.operators[index].recording.apply(update);
         if let ChainUpdate::Commit(block) = update {
             for subscriptions in self.operators[index].subscriptions.iter_mut() {
+                subscriptions.expect(block);
                 subscriptions.on_block(block.batch(Tier::Covered).map(|computation| computation.result));
             }
         }

@@ -9,7 +9,7 @@ use veilpay_scheduler::SubscriptionId;
 use crate::{
     operator::FORGERY,
     stream::End,
-    world::{Node, World},
+    world::{Counted, Node, World},
 };
 
 /// An operator's end of a key node's stream.
@@ -58,6 +58,7 @@ impl World {
 
     /// An operator's turn on all its streams.
     pub fn serve_key_nodes(&mut self, index: usize) {
+        Class::ALL.into_iter().for_each(|class| self.publish_lists(index, class));
         for mut stream in std::mem::take(&mut self.operators[index].streams) {
             if self.take_wants(index, &mut stream).is_none() || stream.end.has_ended(&mut self.wire) {
                 self.operators[index].subscriptions[stream.class].close(stream.id);
@@ -72,6 +73,21 @@ impl World {
                 }
             }
             self.operators[index].streams.push(stream);
+        }
+    }
+
+    /// Now and then, a liar sends a list as often as a quorum has members.
+    fn publish_lists(&mut self, index: usize, class: Class) {
+        while self.operators[index].process.is_ready()
+            && let Some(truth) = self.operators[index].subscriptions[class].next_list()
+        {
+            let Some(list) = self.signed_votes(index, truth.clone()) else { continue };
+            self.counts.add(Counted::Lists, 1);
+            let copies =
+                if list.votes != truth && self.strikes(0.05) { self.network.operators.threshold } else { 1 };
+            for stream in self.operators[index].streams.iter().filter(|stream| stream.class == class) {
+                (0..copies).for_each(|_| stream.end.send(&mut self.wire, Results::Votes(list.clone())));
+            }
         }
     }
 

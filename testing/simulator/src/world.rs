@@ -53,6 +53,7 @@ pub enum Counted {
     BestEffortAdopted,
     Promoted,
     Answers,
+    Lists,
     LiesCaught,
     StaleCalls,
     Freezes,

@@ -25,6 +25,7 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::ExtraAdds,
         Counted::BestEffortAdopted,
         Counted::Promoted,
+        Counted::Lists,
         Counted::LiesCaught,
         Counted::StaleCalls,
         Counted::Freezes,

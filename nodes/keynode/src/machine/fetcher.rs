@@ -1,7 +1,7 @@
 //! Gets the accepted ciphertext of every handle that a request waits on: first its digest, then its bytes.
 //!
-//! Every operator is told once of each handle, and pushes its vote when it has one. Where votes fall short of a
-//! quorum, a checkpoint proof takes their place.
+//! Operators' lists have usually settled the digest already. If not, every operator is told once of the handle, and
+//! pushes its vote when it has one. Where votes fall short of a quorum, a checkpoint proof takes their place.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroUsize;
@@ -15,6 +15,7 @@ use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, MAX_REQUEST_HANDLES, Network, Vote};
 use veilpay_reads::{Flow, NodeSet};
 
+use super::digests::{Accepted, DigestTable};
 use super::prover::Prover;
 use super::sources::Sources;
 use super::tally::{Backing, Ballot, CheckedVotes, VoteRecords};
@@ -25,6 +26,8 @@ const PACE_MS: u64 = 50;
 /// Proofs are asked for on whole multiples of this, so that they share calls. The wait doubles with each round.
 const PROOF_ROUND_MS: u64 = 1_000;
 const MAX_DOUBLINGS: usize = 4;
+/// With more handles than this overdue, operators are behind, and must hear at once what to compute first.
+const MAX_OVERDUE: usize = 4 * MAX_REQUEST_HANDLES;
 const MAX_PROOF_DEPTH: usize = 32;
 
 struct Wanted {
@@ -57,6 +60,8 @@ struct Standing {
 /// What an open stream to one operator has yet to be told.
 #[derive(Default)]
 struct Link {
+    /// Its place among all streams that have opened.
+    number: u64,
     /// For each flow of which it has not been told everything, the serial number from which to go on.
     untold: HashMap<Flow, u64>,
     /// The same flows, in the order of their turns. A turn is as many handles as one request may have.
@@ -74,6 +79,11 @@ impl Link {
             self.turns.push_back(flow);
             serial
         });
+    }
+
+    /// Whether its operator is sure to have the result. It voted on this stream, and so has not restarted since.
+    fn has_voted(&self, operator: usize, accepted: Option<&Accepted>) -> bool {
+        accepted.is_some_and(|it| it.backing.voters.contains(operator) && self.number <= it.since)
     }
 
     fn was_told<'a>(&self, places: impl IntoIterator<Item = &'a Place>) -> bool {
@@ -98,11 +108,12 @@ pub struct CiphertextFetcher {
     provers: Vec<Prover>,
     sources: Sources,
     ciphertexts: LruCache<Handle, (Digest, Bytes)>,
+    pub digests: DigestTable,
     pub records: VoteRecords,
 }
 
 impl CiphertextFetcher {
-    pub fn new(network: &Network, key_node: usize, ciphertexts: usize) -> Self {
+    pub fn new(network: &Network, key_node: usize, ciphertexts: usize, digests: usize) -> Self {
         let operators = network.operators.len();
         Self {
             quorum: network.operators.threshold,
@@ -118,6 +129,7 @@ impl CiphertextFetcher {
             provers: vec![Prover::default(); operators],
             sources: Sources::new(operators, key_node),
             ciphertexts: LruCache::new(NonZeroUsize::new(ciphertexts).unwrap_or(NonZeroUsize::MIN)),
+            digests: DigestTable::new(operators, network.operators.threshold, digests),
             records: VoteRecords::new(operators),
         }
     }
@@ -130,8 +142,13 @@ impl CiphertextFetcher {
         self.last_serial += 1;
         let serial = self.last_serial;
         let wanted = self.wanted.entry(handle).or_insert_with(|| {
+            if let Some(known) = self.digests.accepted.get(&handle) {
+                self.fetches_due.insert((0, handle));
+                let stage = Stage::Bytes { accepted: known.backing, tried: NodeSet::default() };
+                return Wanted { stage, due_ms: Some(0) };
+            }
             self.undecided.insert(serial, handle);
-            let (places, ballot) = (Vec::with_capacity(1), Ballot::default());
+            let (places, ballot) = (Vec::with_capacity(1), self.digests.take_ballot(handle));
             Wanted { stage: Stage::Digest { serial, places, ballot, proof_rounds: 0 }, due_ms: None }
         });
         let Stage::Digest { places, .. } = &mut wanted.stage else { return None };
@@ -168,7 +185,10 @@ impl CiphertextFetcher {
     /// Keeps the handle wanted at every operator that has not voted, until as many calls of [`Self::stand_down`].
     pub fn stand_by(&mut self, handle: Handle) {
         if !self.standing.contains_key(&handle) && !is_undecided(&self.wanted, handle) {
-            self.links.iter_mut().flatten().for_each(|link| _ = link.decided.insert(handle));
+            let accepted = self.digests.accepted.get(&handle);
+            for (operator, link) in open(&mut self.links) {
+                link.decided.extend((!link.has_voted(operator, accepted)).then_some(handle));
+            }
         }
         self.standing.entry(handle).or_default().reasons += 1;
     }
@@ -183,9 +203,14 @@ impl CiphertextFetcher {
         self.wanted.len()
     }
 
+    pub fn are_operators_behind(&self) -> bool {
+        self.undecided.len() > MAX_OVERDUE
+    }
+
     /// A new stream is told of all that is undecided or stands, so an operator that has been repaired votes again.
     pub fn on_stream(&mut self, operator: usize, is_open: bool, now_ms: u64) {
-        self.links[operator] = is_open.then(Link::default);
+        self.links[operator] =
+            is_open.then(|| Link { number: self.digests.count_stream(), ..Link::default() });
         if let Some(link) = &mut self.links[operator] {
             let after = |(key, _): &(&(Flow, u64), _)| self.by_flow.range((key.0, u64::MAX)..).next();
             let firsts = std::iter::successors(self.by_flow.first_key_value(), after);
@@ -238,20 +263,22 @@ impl CiphertextFetcher {
         let may_be_bad = self.links.len() - self.quorum;
         for signed in votes.votes() {
             let Vote { handle, digest } = signed.vote;
-            let accepted = match self.wanted.get_mut(&handle) {
-                Some(Wanted { stage: Stage::Digest { ballot, .. }, due_ms }) => {
-                    if ballot.cast(signed, may_be_bad, self.records.room_of(operator)).len() >= self.quorum {
-                        self.accept(handle, digest, NodeSet::default(), now_ms);
-                    } else if due_ms.is_none() {
-                        self.proofs_due.insert((*due_ms.insert(proof_due_ms(0, now_ms)), handle));
-                    }
-                    continue;
+            if let Some(Wanted { stage: Stage::Digest { ballot, .. }, due_ms }) = self.wanted.get_mut(&handle)
+            {
+                if ballot.cast(signed, may_be_bad, self.records.room_of(operator)).len() >= self.quorum {
+                    self.accept(handle, digest, NodeSet::default(), now_ms);
+                } else if due_ms.is_none() {
+                    self.proofs_due.insert((*due_ms.insert(proof_due_ms(0, now_ms)), handle));
                 }
-                Some(Wanted { stage: Stage::Bytes { accepted, .. }, .. }) => Some(accepted.digest),
-                None => self.ciphertexts.peek(&handle).map(|&(accepted, _)| accepted),
-            };
-            if let Some(accepted) = accepted.filter(|&accepted| accepted != digest) {
-                self.records.blame(operator, handle, accepted, Some(&signed));
+            } else if let Some(Accepted { backing, .. }) = self.digests.accepted.get_mut(&handle) {
+                if backing.digest == digest {
+                    backing.voters = backing.voters.with(operator);
+                } else {
+                    self.records.blame(operator, handle, backing.digest, Some(&signed));
+                }
+            } else if self.digests.cast(signed) >= self.quorum {
+                let ballot = self.digests.take_ballot(handle);
+                self.digests.accepted.insert(handle, self.records.close(handle, &ballot, digest));
             }
         }
     }
@@ -296,6 +323,7 @@ impl CiphertextFetcher {
 
     /// Hands out the fetches that are due, and returns the proofs to ask of each operator.
     pub fn poll(&mut self, now_ms: u64) -> Vec<(usize, Vec<Handle>)> {
+        self.digests.poll(now_ms);
         self.cancel_lapsed();
         self.assign_fetches(now_ms);
         while let Some(handle) = pop_due(&mut self.proofs_due, now_ms) {
@@ -367,10 +395,8 @@ impl CiphertextFetcher {
         let Some(Wanted { stage: Stage::Digest { ballot, .. }, .. }) = self.wanted.get(&handle) else {
             return;
         };
-        let voters = ballot.voters_of(digest);
-        for (operator, signed) in ballot.dissent(digest) {
-            self.records.blame(operator, handle, digest, signed);
-        }
+        let voters =
+            self.digests.accepted.insert(handle, self.records.close(handle, ballot, digest)).backing.voters;
         self.take(handle);
         let accepted = Backing { digest, voters: voters.union(provers) };
         let stage = Stage::Bytes { accepted, tried: NodeSet::default() };
@@ -391,9 +417,10 @@ impl CiphertextFetcher {
         self.undecided.remove(&serial);
         places.iter().for_each(|place| _ = self.by_flow.remove(&(place.flow, place.serial)));
         ballot.voters().iter().for_each(|operator| self.provers[operator].remove(serial));
-        let standing = self.standing.get(&handle);
+        let (standing, accepted) = (self.standing.get(&handle), self.digests.accepted.get(&handle));
         for (operator, link) in open(&mut self.links) {
             match standing {
+                Some(_) if link.has_voted(operator, accepted) => {}
                 Some(it) => link.decided.extend((!it.told.contains(operator)).then_some(handle)),
                 None => link.cancel.extend(link.was_told(&places).then_some(handle)),
             }

@@ -248,7 +248,7 @@ impl KeyNode {
     fn admit(&mut self, id: SubscriberId, want: &CheckedWant, allowed: Allowed, class: Class) {
         self.charge(id, want, Some((class, &allowed.request)));
         self.subscriber(id).place(want.id, Place::Pool(class, want.key().1));
-        self.pools[class].admit(want.key(), allowed, want.expiry(), id);
+        self.pools[class].admit(want.key(), allowed, want.expiry(), id, self.head);
         self.deliver(class);
     }
 

@@ -24,6 +24,8 @@ pub struct Bounds {
     pub answered_handles: u64,
     /// Accepted ciphertexts, and the work done on each, kept for further requests.
     pub ciphertexts: usize,
+    /// Accepted digests, kept until their checkpoints can be expected. Each takes about 90 bytes.
+    pub digests: u64,
     /// Permanent grants and marks, kept to save asking the ledger.
     pub grants: u64,
     /// What each gateway may bring of best-effort reads, and what all other callers together may bring of each class.
@@ -36,6 +38,7 @@ impl Default for Bounds {
             waiting_handles: MAX_WANTED_HANDLES,
             answered_handles: 1 << 16,
             ciphertexts: 1 << 16,
+            digests: 7 << 18,
             grants: 1 << 18,
             best_effort_limbs_per_s: 1_500,
         }
@@ -137,6 +140,8 @@ pub struct Stats {
     pub held_answers: usize,
     pub held_votes: usize,
     pub doubtful_votes: usize,
+    /// Doubtful votes on handles that nobody wanted when they came.
+    pub unasked_votes: usize,
     /// The rest count from the start. This is every request that anyone has sent, repeats included.
     pub asked: u64,
     pub sealed: u64,

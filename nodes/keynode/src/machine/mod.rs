@@ -9,6 +9,7 @@
 //!
 //! Each class has its own pool and fetcher. The classes share only what is known of the ledger.
 
+mod digests;
 mod fetcher;
 mod intake;
 mod interface;
@@ -233,6 +234,7 @@ impl KeyNode {
             held_answers: sum(&RequestPool::kept_answers),
             held_votes: sum(&|pool| pool.fetcher.records.held_votes()),
             doubtful_votes: sum(&|pool| pool.fetcher.records.doubtful_votes()),
+            unasked_votes: sum(&|pool| pool.fetcher.digests.doubtful_votes()),
             asked: self.asked,
             sealed: self.sealed,
             released: self.released,

@@ -27,6 +27,8 @@ const HANDLES_PER_REQUEST: u64 = 2;
 const GRACE_S: u64 = 3;
 /// Of a flow's parked requests, only the newer half can be shed, and no more than this many.
 const MAX_EXPOSED: usize = 512;
+/// With no more new requests than this in two blocks, asking for each at once costs next to nothing.
+const FEW_REQUESTS: usize = 8;
 
 pub type Key = (RequestId, ReadPath);
 
@@ -67,6 +69,10 @@ pub struct RequestPool {
     held: FairQueue<Flow, (bool, u64)>,
     max_held: u64,
     parked: BTreeSet<(Handle, u64)>,
+    /// The entries of which the fetcher is told only with the next block.
+    deferred: BTreeSet<u64>,
+    /// The requests that have rested on the newest block, and on the one before it while that was the newest.
+    new_requests: [usize; 2],
     to_seal: FairQueue<Flow, u64>,
     sealing_limbs: u64,
     /// The entries that rest on each block that is not final.
@@ -83,7 +89,12 @@ impl RequestPool {
         let part = |whole: u64| class.part_of(whole).max(whole.min(MAX_REQUEST_HANDLES as u64));
         Self {
             class,
-            fetcher: CiphertextFetcher::new(network, key_node, part(bounds.ciphertexts as u64) as usize),
+            fetcher: CiphertextFetcher::new(
+                network,
+                key_node,
+                part(bounds.ciphertexts as u64) as usize,
+                part(bounds.digests) as usize,
+            ),
             finalized,
             timestamp: 0,
             entries: HashMap::default(),
@@ -92,6 +103,8 @@ impl RequestPool {
             held: FairQueue::default(),
             max_held: part(bounds.waiting_handles.min(MAX_WANTED_HANDLES)),
             parked: BTreeSet::new(),
+            deferred: BTreeSet::new(),
+            new_requests: [0; 2],
             to_seal: FairQueue::default(),
             sealing_limbs: 0,
             unsettled: BTreeSet::new(),
@@ -114,7 +127,10 @@ impl RequestPool {
     }
 
     /// However many want a request, it is sealed once. It must not have expired.
-    pub fn admit(&mut self, key: Key, allowed: Allowed, expiry: u64, subscriber: SubscriberId) {
+    ///
+    /// If it rests on a grant in the newest block, `head`, operators are about to list its digests, and its answer could
+    /// not leave anyway. So on a busy day they are given until the next block, unless they are behind.
+    pub fn admit(&mut self, key: Key, allowed: Allowed, expiry: u64, subscriber: SubscriberId, head: u64) {
         if let Some(released) = self.released.get(&key) {
             return self.outcomes.push((allowed.request, vec![subscriber], Ok(released.answer.clone())));
         }
@@ -122,12 +138,14 @@ impl RequestPool {
             return entry.subscribers.push(subscriber);
         }
         self.last_serial += 1;
-        let (serial, flow, handles) =
-            (self.last_serial, Flow::of(&allowed.request), &allowed.request.handles);
-        let ciphertexts = handles.iter().map(|&handle| self.fetcher.want(handle, flow)).collect();
-        if self.class == Class::Awaited {
-            handles.iter().for_each(|&handle| self.fetcher.stand_by(handle));
-        }
+        let (serial, flow) = (self.last_serial, Flow::of(&allowed.request));
+        let ciphertexts = vec![None; allowed.request.handles.len()];
+        let is_new = key.1 != ReadPath::Ledger
+            && self.class != Class::BestEffort
+            && allowed.block == head
+            && head > self.finalized;
+        self.new_requests[0] += usize::from(is_new);
+        let is_busy = self.new_requests.iter().sum::<usize>() > FEW_REQUESTS;
         if allowed.block > self.finalized {
             self.unsettled.insert((allowed.block, serial));
         }
@@ -142,10 +160,12 @@ impl RequestPool {
             answer: None,
         };
         self.held.push(flow, (false, serial), entry.size());
-        self.parked.extend(entry.missing().map(|handle| (handle, serial)));
         self.serials.insert(key, serial);
         self.entries.insert(serial, entry);
-        self.queue_if_complete(serial);
+        self.deferred.insert(serial);
+        if !is_new || !is_busy || self.fetcher.are_operators_behind() {
+            self.fetch(serial);
+        }
 
         // Key nodes need not agree on what goes: a gateway keeps the answers that it has, and asks the others again.
         while self.held.total() > self.max_held
@@ -167,7 +187,8 @@ impl RequestPool {
     }
 
     pub fn on_commit(&mut self, timestamp: u64) {
-        self.timestamp = timestamp;
+        (self.timestamp, self.new_requests) = (timestamp, [0, self.new_requests[0]]);
+        self.deferred.clone().into_iter().for_each(|serial| self.fetch(serial));
     }
 
     /// Drops every request that rests on this block, which was the newest, with its answer.
@@ -180,9 +201,10 @@ impl RequestPool {
     pub fn on_finalize(&mut self, block: u64) {
         self.finalized = block;
         let later = self.unsettled.split_off(&(block + 1, 0));
-        std::mem::replace(&mut self.unsettled, later)
-            .into_iter()
-            .for_each(|(_, serial)| self.release(serial));
+        for (_, serial) in std::mem::replace(&mut self.unsettled, later) {
+            self.fetch(serial);
+            self.release(serial);
+        }
     }
 
     pub fn on_ciphertext(&mut self, handle: Handle, ciphertext: &Bytes) {
@@ -273,6 +295,21 @@ impl RequestPool {
         newest_first().find(|&serial| !spares_newcomer || serial != newcomer)
     }
 
+    fn fetch(&mut self, serial: u64) {
+        if !self.deferred.remove(&serial) {
+            return;
+        }
+        let entry = self.entries.get_mut(&serial).expect("deferred requests are held");
+        for (&handle, slot) in entry.allowed.request.handles.iter().zip(&mut entry.ciphertexts) {
+            *slot = self.fetcher.want(handle, entry.flow);
+            if self.class == Class::Awaited {
+                self.fetcher.stand_by(handle);
+            }
+        }
+        self.parked.extend(entry.missing().map(|handle| (handle, serial)));
+        self.queue_if_complete(serial);
+    }
+
     fn queue_if_complete(&mut self, serial: u64) {
         let entry = &self.entries[&serial];
         if entry.missing().next().is_none() {
@@ -293,6 +330,9 @@ impl RequestPool {
         self.held.remove(entry.flow, (entry.missing().next().is_none(), serial));
         self.to_seal.remove(entry.flow, serial);
         self.unsettled.remove(&(entry.allowed.block, serial));
+        if self.deferred.remove(&serial) {
+            return entry;
+        }
         for handle in entry.missing() {
             self.parked.remove(&(handle, serial));
             if self.parked.range((handle, 0)..=(handle, u64::MAX)).next().is_none() {

@@ -9,6 +9,8 @@ use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{B256, Digest, Handle, Network, Signature, SignedVotes, Vote};
 use veilpay_reads::NodeSet;
 
+use super::digests::Accepted;
+
 /// Each operator's newest votes are kept with their signatures, in case one turns out wrong. A [`Ballot`] keeps those
 /// that are in doubt for longer, but this also catches liars who are too many for that.
 const KEPT_VOTES: usize = MAX_ASK;
@@ -89,8 +91,9 @@ pub struct Backing {
 }
 
 /// Each operator's latest vote on one handle.
-#[derive(Default)]
 pub struct Ballot {
+    /// How many streams had opened when it began. An operator on a later one may have lost what it voted on.
+    pub since: u64,
     backings: Vec<Backing>,
     /// The votes that may be wrong, even if they have been replaced. Two of one operator are enough: one of them is.
     doubtful: Vec<(SignedVote, Room)>,
@@ -101,12 +104,16 @@ pub struct Ballot {
 pub struct Room(Arc<()>);
 
 impl Room {
-    fn taken(&self) -> usize {
+    pub fn taken(&self) -> usize {
         Arc::strong_count(&self.0) - 1
     }
 }
 
 impl Ballot {
+    pub fn since(since: u64) -> Self {
+        Self { since, backings: Vec::new(), doubtful: Vec::new() }
+    }
+
     pub fn voters(&self) -> NodeSet {
         self.backings.iter().fold(NodeSet::default(), |all, backing| all.union(backing.voters))
     }
@@ -200,6 +207,12 @@ impl VoteRecords {
         if !batch.votes.is_empty() {
             record.batches.push_front(batch.clone());
         }
+    }
+
+    /// Ends a ballot in favour of `digest`, and blames those who voted otherwise.
+    pub fn close(&mut self, handle: Handle, ballot: &Ballot, digest: Digest) -> Accepted {
+        ballot.dissent(digest).for_each(|(operator, signed)| self.blame(operator, handle, digest, signed));
+        Accepted { backing: Backing { digest, voters: ballot.voters_of(digest) }, since: ballot.since }
     }
 
     /// Without `signed`, the vote is looked for among the operator's newest.

@@ -6,6 +6,7 @@ mod credit;
 mod direct;
 mod fairness;
 mod gateways;
+mod lists;
 mod memory;
 mod nuisances;
 mod operators;

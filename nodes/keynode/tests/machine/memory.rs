@@ -12,6 +12,7 @@ const SMALL: Bounds = Bounds {
     waiting_handles: 60,
     answered_handles: 10,
     ciphertexts: 5,
+    digests: 5,
     grants: 1_000,
     best_effort_limbs_per_s: 1_000,
 };
