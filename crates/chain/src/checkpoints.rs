@@ -1,5 +1,7 @@
 //! The ledger's checkpoints. Each is filed under its block's hash, and only those of this chain's blocks count.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use alloy_primitives::{Address, B256};
 use alloy_sol_types::SolEvent;
 use futures::future::try_join_all;
@@ -67,6 +69,18 @@ impl Rpc {
             }
         }
         Ok(roots)
+    }
+
+    /// [`Self::roots_of`] for checking a value. A record need not be final: a reorganization can drop it, but not
+    /// unsign its quorum.
+    pub async fn recorded_roots(
+        &self,
+        checkpoints: Address,
+        batches: &BTreeSet<BatchId>,
+    ) -> Result<BTreeMap<BatchId, B256>, RpcError> {
+        let batches: Vec<_> = batches.iter().copied().collect();
+        let roots = self.roots_of(checkpoints, &batches, Tag::Latest).await?;
+        Ok(batches.into_iter().zip(roots).collect())
     }
 
     /// [`Self::roots_of`] one batch.

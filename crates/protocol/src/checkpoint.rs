@@ -7,13 +7,16 @@ use std::fmt;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::{Digest, Handle, Identity, Network, Signature, Tier, Vote, abi::typed};
+use crate::{Digest, Handle, Identity, MAX_LIMBS, Network, Signature, Tier, Vote, abi::typed};
 
 const LEAF: u8 = 0;
 const BRANCH: u8 = 1;
+/// No batch has more entries than a path of this many siblings can tell apart.
+pub const MAX_PATH: usize = 32;
 const PAGE_HEIGHT: usize = 12;
 /// The entries on each page of a manifest but its last.
 pub const PAGE_ENTRIES: usize = 1 << PAGE_HEIGHT;
@@ -184,6 +187,38 @@ impl InclusionProof {
     /// The root that the ledger must have recorded for the proof to hold.
     pub fn root(&self, handle: Handle) -> B256 {
         root_above(Vote { handle, digest: self.digest }, &self.path)
+    }
+}
+
+/// A ciphertext, and its way up to the root of a checkpoint. Clones share their bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvedValue {
+    pub batch: BatchId,
+    /// The siblings, end to end.
+    pub path: Bytes,
+    pub ciphertext: Bytes,
+}
+
+impl ProvedValue {
+    /// What the largest one takes on the wire.
+    pub const MAX_BYTES: usize = 32 * MAX_PATH + 64 * MAX_LIMBS as usize + 16;
+
+    /// The proof's digest is left out, since it follows from the bytes.
+    pub fn new(proof: &InclusionProof, ciphertext: Bytes) -> Self {
+        Self { batch: proof.batch, path: proof.path.concat().into(), ciphertext }
+    }
+
+    /// About what it takes on the wire.
+    pub fn size_bytes(&self) -> usize {
+        self.path.len() + self.ciphertext.len() + 16
+    }
+
+    /// The root that the ledger must have recorded if this is the value of `handle`. `None` if it is malformed.
+    pub fn root(&self, handle: Handle) -> Option<B256> {
+        let (siblings, []) = self.path.as_chunks() else { return None };
+        let bottom =
+            (self.size_bytes() <= Self::MAX_BYTES).then(|| leaf(handle, Digest::of(&self.ciphertext)))?;
+        Some(siblings.iter().fold(bottom, |below, sibling| branch(below, sibling.into())))
     }
 }
 

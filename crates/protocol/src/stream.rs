@@ -7,8 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Class, Handle, RequestId, SignedRequest, SignedVotes,
+    Class, Handle, MAX_REQUEST_HANDLES, RequestId, SignedRequest, SignedVotes,
     bounded::at_most,
+    checkpoint::ProvedValue,
     wire::{Answer, MAX_ASK},
 };
 
@@ -59,7 +60,7 @@ pub struct WantShares {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Want {
     /// The reader has permanent grants on all its handles by `block`.
-    Direct { signed: Box<SignedRequest>, block: u64 },
+    Direct { signed: Box<SignedRequest>, block: u64, delivery: Delivery },
     /// The request is in `block`.
     OnLedger { id: RequestId, block: u64 },
     /// The [shared request](crate::Request::is_shared) for this public handle is in `block`. The ledger's state can show
@@ -67,7 +68,20 @@ pub enum Want {
     Shared { handle: Handle, block: u64 },
 }
 
+/// What a gateway brings with a direct request, and what it needs back. None of it decides what is released.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The request's values, in order, or none. The key node fetches by itself whichever does not hold.
+    #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
+    pub values: Vec<ProvedValue>,
+}
+
 impl Want {
+    /// A direct request that comes with nothing, and gets a whole answer.
+    pub fn direct(signed: impl Into<Box<SignedRequest>>, block: u64) -> Self {
+        Self::Direct { signed: signed.into(), block, delivery: Delivery::default() }
+    }
+
     pub fn credit(&self) -> u64 {
         match self {
             Self::Direct { signed, .. } => signed.request.cost(),

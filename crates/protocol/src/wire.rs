@@ -11,7 +11,7 @@ use crate::{
     Verifier,
     abi::typed,
     bounded::at_most,
-    checkpoint::{Endorsement, InclusionProof, ManifestPage},
+    checkpoint::{Endorsement, InclusionProof, ManifestPage, ProvedValue},
     network::MAX_COMMITTEE,
 };
 
@@ -19,6 +19,8 @@ use crate::{
 pub const MAX_ASK: usize = 4096;
 /// The most handles in one [`AskOperands`].
 pub const MAX_OPERANDS: usize = 1024;
+/// The most handles in one [`AskValues`].
+pub const MAX_VALUES: usize = 512;
 
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const PATH: &'static str;
@@ -50,6 +52,7 @@ calls! {
     AskEndorsements => "/v1/endorsements" -> Vec<Endorsement>;
     AskManifest => "/v1/manifest" -> Option<ManifestPage>;
     AskOperands => "/v1/operands" -> Vec<Option<(InclusionProof, Bytes)>>, by decode_list;
+    AskValues => "/v1/values" -> Vec<Option<ProvedValue>>, by decode_list;
     AskSettled => "/v1/settled" -> u64;
     AskHandle => "/v1/handle" -> HandleReport;
     Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
@@ -93,6 +96,10 @@ pub struct AskManifest {
 /// To an operator: the bytes and the proofs of those of these handles that it can prove at once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskOperands(pub Vec<Handle>);
+
+/// From a gateway to an operator: those of these old values that it can prove, for the key nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskValues(#[serde(deserialize_with = "at_most::<MAX_VALUES, _, _>")] pub Vec<Handle>);
 
 /// To an operator: the newest block up to which it has seen a final checkpoint of all covered work.
 #[derive(Clone, Debug, Serialize, Deserialize)]

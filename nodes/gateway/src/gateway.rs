@@ -191,6 +191,7 @@ impl Gateway {
                     _ = state.callers.remove(&id).map(|callers| callers.send_replace(Err(problem)));
                 }
                 Action::Screen(screening) => _ = self.for_ledger.send(LedgerAction::Screen(screening)),
+                Action::Fetch(fetch) => _ = self.for_ledger.send(LedgerAction::Fetch(fetch)),
                 Action::Submit(batch) => _ = self.for_ledger.send(LedgerAction::Submit(batch)),
             }
         }

@@ -9,14 +9,16 @@ use metrics::counter;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 use veilpay_chain::{FollowError, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow};
 use veilpay_protocol::abi::{Decryption, Executor};
+use veilpay_protocol::checkpoint::ProvedValue;
+use veilpay_protocol::wire::AskValues;
 use veilpay_protocol::{BlockId, ChainUpdate, Grantor};
 
 use crate::Gateway;
-use crate::pool::{Batch, Screening, Verdict, Verdicts};
+use crate::pool::{Batch, FETCH_TIMEOUT_MS, Fetch, Screening, Verdict, Verdicts};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const FUNDS_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,6 +29,7 @@ const RECALLED_BLOCKS: u64 = 128;
 /// The pool's actions that need the ledger.
 pub enum LedgerAction {
     Screen(Screening),
+    Fetch(Fetch),
     Submit(Batch),
 }
 
@@ -113,6 +116,7 @@ async fn carry_out(
             (actions.recv().await.expect("the gateway holds the sender"), gateway.clone());
         match action {
             LedgerAction::Screen(screening) => tasks.spawn(screen(gateway, screening)),
+            LedgerAction::Fetch(call) => tasks.spawn(fetch(gateway, call)),
             LedgerAction::Submit(batch) => {
                 tasks.spawn(submit(gateway, sender.clone(), batch, head.subscribe()))
             }
@@ -155,6 +159,19 @@ async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, 
         verdict.requested_at = (block != 0).then_some(block);
     }
     Ok(Verdicts { block: head.number, verdicts })
+}
+
+async fn fetch(gateway: Arc<Gateway>, mut fetch: Fetch) {
+    let (call, patience) = (AskValues(fetch.handles.clone()), Duration::from_millis(FETCH_TIMEOUT_MS));
+    let operator =
+        gateway.operators[fetch.operator].with_max_reply_bytes(call.0.len() * ProvedValue::MAX_BYTES);
+    fetch.set_reply(operator.call(&call, patience).await.unwrap_or_default());
+    let unknown = gateway.pool(|pool, _| pool.unknown_roots(&fetch));
+    let roots =
+        timeout(patience, gateway.rpc.recorded_roots(gateway.ctx.network.contracts.checkpoints, &unknown))
+            .await;
+    let roots = roots.ok().and_then(Result::ok).unwrap_or_default();
+    gateway.pool(|pool, now_ms| pool.on_fetched(fetch, &roots, now_ms));
 }
 
 async fn submit(gateway: Arc<Gateway>, sender: Sender, batch: Batch, mut head: watch::Receiver<u64>) {

@@ -8,10 +8,10 @@ use tokio::sync::oneshot;
 use veilpay_node::{Account, Paid, Refusal, RouterExt, TimeShare};
 use veilpay_protocol::{
     Handle, Seat, SignedVotes,
-    checkpoint::{Endorsement, InclusionProof},
+    checkpoint::{Endorsement, InclusionProof, ProvedValue},
     wire::{
         AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskOperands, AskProofs, AskSettled,
-        AskVotes, Call, MAX_ASK, MAX_OPERANDS,
+        AskValues, AskVotes, Call, MAX_ASK, MAX_OPERANDS,
     },
 };
 use veilpay_scheduler::{Archive, Stage};
@@ -41,6 +41,9 @@ pub fn router(operator: Arc<Operator>) -> Router {
     let operands =
         TimeShare::new("operands", 1, |seat| if matches!(seat, Some(Seat::Operator(_))) { 25 } else { 1 });
 
+    let values =
+        TimeShare::new("values", 2, |seat| if matches!(seat, Some(Seat::Gateway(_))) { 25 } else { 1 });
+
     let api = Api { operator: operator.clone() };
     let for_handles = api.clone();
     streams::router(operator)
@@ -65,6 +68,7 @@ pub fn router(operator: Arc<Operator>) -> Router {
             },
         ))
         .merge(api.reading(&operands, |ask: &AskOperands| ask.0.len(), proved_operands))
+        .merge(api.reading(&values, |ask: &AskValues| ask.0.len(), proved_values))
         .merge(api.reading(&checkpoints, |_| 1, |operator, AskSettled| Ok(catch_up::settled(operator))))
         .answer_metered(&commands, move |account, call| for_handles.clone().locate(account, call))
         .route("/v1/status", get(async move || Json(current_status(&api.operator))))
@@ -169,6 +173,14 @@ fn proved_operands(
 ) -> Result<<AskOperands as Call>::Reply, Refusal> {
     check_size(handles.len(), MAX_OPERANDS)?;
     prove(operator, &handles)
+}
+
+fn proved_values(
+    operator: &Operator,
+    AskValues(handles): AskValues,
+) -> Result<Vec<Option<ProvedValue>>, Refusal> {
+    let proved = proved_operands(operator, AskOperands(handles))?.into_iter();
+    Ok(proved.map(|it| it.map(|(proof, bytes)| ProvedValue::new(&proof, bytes))).collect())
 }
 
 fn endorsements(

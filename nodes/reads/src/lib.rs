@@ -7,9 +7,11 @@ mod generations;
 mod grants;
 mod index;
 mod node_set;
+mod roots;
 
 pub use flow::Flow;
 pub use generations::Generations;
 pub use grants::GrantKeys;
 pub use index::{Allowed, LedgerIndex, Marks};
 pub use node_set::NodeSet;
+pub use roots::Roots;

@@ -83,6 +83,7 @@ const oneOf = <T extends object>(variants: { [K in keyof T]: Codec<T[K]> }): Cod
 const handles = list(bytes)
 const votes = list(struct({ handle: bytes, digest: bytes }))
 const signedVotes = struct({ votes, signature: bytes })
+const provedValue = struct({ batch: number, path: bytes, ciphertext: bytes })
 const answer = struct({
   epoch: number,
   block: number,
@@ -128,6 +129,7 @@ export const calls = {
     handles,
     list(option(struct({ batch: number, digest: bytes, path: handles }))),
   ),
+  values: call('values', handles, list(option(provedValue))),
   endorsements: call(
     'endorsements',
     list(number),
@@ -151,8 +153,9 @@ export const calls = {
   ),
 }
 
+const delivery = struct({ values: list(provedValue) })
 const want = oneOf({
-  direct: struct({ signed: signedRequest, block: number }),
+  direct: struct({ signed: signedRequest, block: number, delivery }),
   onLedger: struct({ id: bytes, block: number }),
   shared: struct({ handle: bytes, block: number }),
 })

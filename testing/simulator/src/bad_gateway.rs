@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rand::{Rng, seq::SliceRandom};
 use veilpay_keynode::Caller;
-use veilpay_protocol::stream::{Refused, Shares, Want, WantShares};
+use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
 use veilpay_protocol::{B256, Class, RequestId, SignedRequest};
 
 use crate::{
@@ -168,7 +168,10 @@ impl World {
         } else if self.strikes(0.05) {
             signed.signature = self.readers.people[0].sign(B256::ZERO).into();
         }
-        Want::Direct { signed, block }
+        let (operator, lies) = (self.rng.gen_range(0..self.operators.len()), self.strikes(0.5));
+        let brought = signed.request.handles.iter().take(self.rng.gen_range(0..3));
+        let values = brought.map_while(|&handle| self.proved_value(operator, handle, lies)).collect();
+        Want::Direct { signed, block, delivery: Delivery { values } }
     }
 
     /// Notes what a key node would have leaked just now, had it bent the rule.

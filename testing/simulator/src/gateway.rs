@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Screening, Verdict, Verdicts};
+use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Fetch, Screening, Verdict, Verdicts};
 use veilpay_gateway::{RequestPool, Settings};
 use veilpay_keynode::Caller;
 use veilpay_protocol::gateway::DecryptCall;
@@ -146,6 +146,7 @@ impl World {
                     calls.iter().for_each(|call| call.end.send(&mut self.wire, Err(problem.clone())));
                 }
                 Action::Screen(screening) => self.screen(index, screening),
+                Action::Fetch(fetch) => self.fetch_values(index, fetch),
                 Action::Submit(batch) => self.submit(index, batch),
             }
         }
@@ -216,6 +217,20 @@ impl World {
                 world.gateways[index].pool.on_screened(screening, verdicts, world.now_ms)
             },
         );
+    }
+
+    fn fetch_values(&mut self, index: usize, fetch: Fetch) {
+        self.wire.traffic += 1;
+        let values = self.answers_now(fetch.operator).map(|lies| {
+            fetch.handles.iter().map(|&handle| self.proved_value(fetch.operator, handle, lies)).collect()
+        });
+        self.reply(Node::Gateway(index), fetch, values, move |world, mut fetch, values| {
+            fetch.set_reply(values.unwrap_or_default());
+            let (mut roots, pool) = (world.recorded_roots(), &mut world.gateways[index].pool);
+            let unknown = pool.unknown_roots(&fetch);
+            roots.retain(|batch, _| unknown.contains(batch));
+            pool.on_fetched(fetch, &roots, world.now_ms);
+        });
     }
 
     fn submit(&mut self, index: usize, batch: Batch) {

@@ -1,6 +1,6 @@
 //! A key node's shell.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,8 +8,8 @@ use rand::Rng;
 use veilpay_chain::Want::Final;
 use veilpay_keynode::{Action, Bounds, Caller, KeyNode, SubscriberId, WantChecker};
 use veilpay_protocol::{
-    Class, Digest, Handle, Network, PerClass, RequestId, Signature,
-    checkpoint::InclusionProof,
+    B256, BatchId, Class, Digest, Handle, Network, PerClass, RequestId, Signature,
+    checkpoint::{InclusionProof, ProvedValue},
     stream::{Results, Shares, Want, WantResults, WantShares},
     wire::Answer,
 };
@@ -144,7 +144,14 @@ impl World {
                 match &want {
                     Want::OnLedger { id, .. } => asked.entry(*id).or_default().on_ledger = true,
                     Want::Shared { .. } => unreachable!("nothing is public in a simulation"),
-                    Want::Direct { signed, .. } => {
+                    Want::Direct { signed, delivery, .. } => {
+                        for value in &delivery.values {
+                            let is_forged = value.ciphertext == FORGERY;
+                            self.counts.add(
+                                if is_forged { Counted::ForgedValuesBrought } else { Counted::ValuesBrought },
+                                1,
+                            );
+                        }
                         if let Some(id) = self.bad_gateway.id_if_genuine(signed) {
                             asked.entry(id).or_default().direct = true;
                         }
@@ -185,10 +192,17 @@ impl World {
                 let proofs = self.lies_now(operator).map(|lies| {
                     handles.into_iter().filter_map(|handle| self.proof(operator, handle, lies)).collect()
                 });
-                let roots = self.ledger.records.iter().map(|(&batch, &(root, _))| (batch, root)).collect();
+                let roots = self.recorded_roots();
                 self.reply(node, roots, proofs, move |world, roots, proofs: Option<Vec<_>>| {
                     let proofs = proofs.unwrap_or_default();
                     world.key_nodes[index].machine.on_proofs(operator, class, &proofs, &roots, world.now_ms)
+                });
+            }
+            Action::AskRoots(query) => {
+                let mut roots = self.recorded_roots();
+                roots.retain(|batch, _| query.batches.contains(batch));
+                self.reply_from_ledger(node, query, Some(roots), move |world, query, roots| {
+                    world.key_nodes[index].machine.on_roots(&query, &roots.unwrap_or_default())
                 });
             }
             Action::Load(load) => {
@@ -223,6 +237,16 @@ impl World {
             }
             Action::Keep(evidence) => self.check_blame(evidence.operator),
         }
+    }
+
+    pub fn recorded_roots(&self) -> BTreeMap<BatchId, B256> {
+        self.ledger.records.iter().map(|(&batch, &(root, _))| (batch, root)).collect()
+    }
+
+    /// A forgery comes with the true path.
+    pub fn proved_value(&self, operator: usize, handle: Handle, lies: bool) -> Option<ProvedValue> {
+        let ciphertext = if lies { FORGERY } else { self.stored(operator, handle)? };
+        Some(ProvedValue::new(&self.proof(operator, handle, false)?.1, ciphertext))
     }
 
     pub fn proof(&self, operator: usize, handle: Handle, lies: bool) -> Option<(Handle, InclusionProof)> {

@@ -54,6 +54,8 @@ pub enum Counted {
     Promoted,
     Answers,
     Lists,
+    ValuesBrought,
+    ForgedValuesBrought,
     LiesCaught,
     StaleCalls,
     Freezes,

@@ -26,6 +26,8 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::BestEffortAdopted,
         Counted::Promoted,
         Counted::Lists,
+        Counted::ValuesBrought,
+        Counted::ForgedValuesBrought,
         Counted::LiesCaught,
         Counted::StaleCalls,
         Counted::Freezes,

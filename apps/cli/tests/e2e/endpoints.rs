@@ -57,7 +57,7 @@ async fn a_key_node_takes_no_verdict_from_another_block_than_it_named() {
     net.wait_ready(node).await.unwrap();
 
     is_replaced.store(true, SeqCst);
-    let want = Want::Direct { block: 0, signed: request.request().clone().into() };
+    let want = Want::direct(request.request().clone(), 0);
     let key_node = Peer::new(&net.network().key_nodes[0].url);
     let mut settled = std::pin::pin!(outcome(&key_node, Class::Covered, want));
     tokio::select! {

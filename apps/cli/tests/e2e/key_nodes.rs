@@ -92,9 +92,8 @@ async fn answers_to_the_first_alone(net: &Localnet, requests: &[SignedRequest]) 
     let block = net.rpc().header(Tag::Finalized).await.unwrap().number;
     let answer = async |url| {
         let peer = Peer::new(url);
-        let ask = |signed: &SignedRequest| {
-            outcome(&peer, Class::Covered, Want::Direct { signed: Box::new(signed.clone()), block })
-        };
+        let ask =
+            |signed: &SignedRequest| outcome(&peer, Class::Covered, Want::direct(signed.clone(), block));
         let mut outcomes = join_all(requests.iter().map(ask)).await;
         assert!(outcomes[1..].iter().all(|outcome| *outcome == Err(Refused::NotAllowed)), "{outcomes:?}");
         outcomes.swap_remove(0).unwrap()

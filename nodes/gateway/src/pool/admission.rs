@@ -152,6 +152,8 @@ impl RequestPool {
                 opened_ms: now_ms,
                 phase: Phase::Screening,
                 route: None,
+                values: Vec::new(),
+                fetches: 0,
                 asked: Asked::default(),
                 answers: Answers::default(),
                 reviews: 0,
@@ -173,7 +175,12 @@ impl RequestPool {
         entry.hedge = hedge;
         match entry.phase {
             Phase::Subscribed if route.is_some_and(|it| self.backlogs[it.class].remove(it.flow, place)) => {
-                self.subscribe(serial);
+                self.join_backlog(serial);
+            }
+            Phase::Fetching
+                if route.is_some_and(|it| self.fetcher.queues[it.class].remove(it.flow, place)) =>
+            {
+                self.queue_fetch(serial);
             }
             Phase::Relaying if hedge == 0 => self.relayer.stop_watching(serial),
             Phase::Hedging if hedge == 0 => self.subscribe(serial),

@@ -4,7 +4,7 @@
 //! ```text
 //!                     direct ------------------------------+
 //! call -> Screening ->                                     v
-//!                     ledger ------------------> Relaying -> [Hedging] -> Subscribed
+//!                     ledger ------------------> Relaying -> [Hedging] -> [Fetching] -> Subscribed
 //! ```
 //!
 //! A request is open until its last caller hangs up, and costs only memory while it waits. Only one for which another
@@ -19,6 +19,7 @@ mod seen;
 mod stats;
 mod subscriptions;
 mod unscreened;
+mod values;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use veilpay_fair::FairQueue;
+use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
 use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
 use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
@@ -39,6 +41,8 @@ pub use screening::{Screening, Verdict, Verdicts};
 use stats::Stats;
 pub use stats::Status;
 use subscriptions::{Asked, Link};
+use values::ValueFetcher;
+pub use values::{FETCH_TIMEOUT_MS, Fetch};
 
 use crate::Settings;
 pub use crate::relayer::Batch;
@@ -72,6 +76,8 @@ pub enum Action {
     Refuse(RequestId, Problem),
     /// Ask the ledger about these requests. It must come back through [`RequestPool::on_screened`].
     Screen(Screening),
+    /// Ask an operator for old values.
+    Fetch(Fetch),
     /// Send one transaction. It must come back through [`RequestPool::on_landed`] or [`RequestPool::on_not_sent`].
     Submit(Batch),
 }
@@ -92,6 +98,9 @@ struct Entry {
     phase: Phase,
     /// None while it is being screened.
     route: Option<Route>,
+    /// All of its values or none, and how many calls have been made for them.
+    values: Vec<ProvedValue>,
+    fetches: u8,
     asked: Asked,
     answers: Answers,
     reviews: u32,
@@ -107,6 +116,8 @@ enum Phase {
     Relaying,
     /// For finality, and then for the head start of the gateways that were asked first.
     Hedging,
+    /// For an operator to send its values.
+    Fetching,
     Subscribed,
 }
 
@@ -152,6 +163,7 @@ impl Entry {
 enum Timer {
     Review,
     HeadStartEnds,
+    FetchEnds,
     AskTheRest,
     Lingers,
 }
@@ -176,6 +188,7 @@ pub struct RequestPool {
     admission: Admission,
     screener: Screener,
     relayer: Relayer,
+    fetcher: ValueFetcher,
     /// Subscribed requests that are in no key node's queue yet.
     backlogs: PerClass<FairQueue<Flow, (u64, Serial)>>,
     /// By key node.
@@ -204,6 +217,7 @@ impl RequestPool {
             admission: Admission::new(settings),
             screener: Screener::default(),
             relayer: Relayer::new(settings),
+            fetcher: ValueFetcher::new(network.operators.len()),
             backlogs: PerClass::default(),
             links: PerClass::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
             answered: Vec::new(),
@@ -240,6 +254,7 @@ impl RequestPool {
             ChainUpdate::Commit(block) => {
                 self.head_timestamp = block.timestamp;
                 self.index.learn(block);
+                self.fetcher.roots.learn(block);
                 self.on_requests(block, now_ms);
                 self.apply_verdicts(now_ms);
                 while let Some(&(_, serial)) =
@@ -276,12 +291,14 @@ impl RequestPool {
             match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
                 (Timer::Review, Some(_)) => self.review(serial, now_ms),
                 (Timer::HeadStartEnds, Some(Phase::Hedging)) => self.subscribe(serial),
+                (Timer::FetchEnds, Some(Phase::Fetching)) => self.join_backlog(serial),
                 (Timer::AskTheRest, Some(_)) => self.ask_the_rest(serial),
                 (Timer::Lingers, Some(_)) => self.on_lingering(serial),
                 _ => {}
             }
         }
         self.poll_screening(now_ms);
+        self.poll_fetches(now_ms);
         self.actions.extend(self.answered.drain(..).map(Action::Notify));
         self.poll_relayer(now_ms);
     }

@@ -8,7 +8,7 @@
 //! if the reader is not soon satisfied, and spend their time on other requests. Payslips always go to all.
 
 use veilpay_fair::FairQueue;
-use veilpay_protocol::stream::{Refused, Shares, Want, WantShares};
+use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{Class, RequestId};
 use veilpay_reads::{Flow, NodeSet};
@@ -17,6 +17,8 @@ use super::{Basis, Entry, Phase, RequestPool, Route, Serial, Timer};
 
 /// Keeps a message well within its bound in bytes, however its requests are padded.
 const LIMBS_PER_MESSAGE: u64 = 4_096;
+/// In a message, so many bytes of values count as a limb.
+const BYTES_PER_LIMB: u64 = 128;
 /// Some of a threshold of answers may be wrong, so a request's place is safe for this long after it has them.
 const GRACE_MS: u64 = 5_000;
 
@@ -89,7 +91,8 @@ impl RequestPool {
             let want = entry.want();
             entry.asked.sent = entry.asked.sent.with(key_node);
             (link.credit, link.has_sent) = (link.credit.saturating_sub_unsigned(want.credit()), true);
-            limbs += cost;
+            limbs += cost
+                + entry.values.iter().map(|value| value.size_bytes() as u64 / BYTES_PER_LIMB).sum::<u64>();
             message.add.push(want);
         }
         (message != WantShares::default()).then_some(message)
@@ -137,10 +140,11 @@ impl RequestPool {
         }
     }
 
-    pub(super) fn subscribe(&mut self, serial: Serial) {
+    pub(super) fn join_backlog(&mut self, serial: Serial) {
         let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
         let route = entry.route.expect("only an admitted entry subscribes");
         entry.phase = Phase::Subscribed;
+        self.fetcher.queues[route.class].remove(route.flow, entry.place_in_backlog(serial));
         self.backlogs[route.class].push(
             route.flow,
             entry.place_in_backlog(serial),
@@ -149,7 +153,8 @@ impl RequestPool {
     }
 
     pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
-        if self.backlogs[route.class].remove(route.flow, entry.place_in_backlog(serial)) {
+        let queues = [&mut self.fetcher.queues[route.class], &mut self.backlogs[route.class]];
+        if queues.into_iter().any(|queue| queue.remove(route.flow, entry.place_in_backlog(serial))) {
             return;
         }
         // A key node that has answered a payslip stands by those that have not, until it hears that the reader has gone.
@@ -242,7 +247,8 @@ impl Entry {
     fn want(&self) -> Want {
         match self.route.map(|route| route.basis) {
             Some(Basis::Grant(block) | Basis::OldGrant(block)) => {
-                Want::Direct { signed: Box::new((*self.signed).clone()), block }
+                let delivery = Delivery { values: self.values.clone() };
+                Want::Direct { signed: Box::new((*self.signed).clone()), block, delivery }
             }
             Some(Basis::Ledger(Some(block))) if self.signed.request.is_shared() => {
                 Want::Shared { handle: self.signed.request.handles[0], block }

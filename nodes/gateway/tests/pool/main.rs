@@ -8,4 +8,5 @@ mod payslips;
 mod replays;
 mod serving;
 mod shares;
+mod values;
 mod world;

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
-use veilpay_gateway::pool::{Action, Batch, Call, Cursor, POLL_MS, Screening, Verdict, Verdicts};
+use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Fetch, POLL_MS, Screening, Verdict, Verdicts};
 use veilpay_gateway::{RequestPool, Settings};
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind, Stage};
 use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Shares, Want};
@@ -73,6 +73,7 @@ pub struct World {
     /// What the pool has asked for, and the test has not answered yet.
     pub screenings: Vec<Screening>,
     pub batches: Vec<Batch>,
+    pub fetches: Vec<Fetch>,
     pub held: [Vec<Held>; 13],
     /// All wants and cancellations so far.
     pub told: usize,
@@ -88,10 +89,22 @@ impl World {
 
     /// Every stream is open, and has endless credit.
     pub fn with(settings: Settings) -> Self {
+        Self::with_operators(settings, 0)
+    }
+
+    /// With none, no value is fetched.
+    pub fn with_operators(settings: Settings, operators: usize) -> Self {
         let key_node = KeyNodeInfo { address: Address::ZERO, sealing_key: B256::ZERO, url: String::new() };
         let network = Network {
             chain_id: 1,
             key_nodes: Committee::new(9, vec![key_node; 13]),
+            operators: Committee::new(
+                operators,
+                vec![
+                    veilpay_protocol::OperatorInfo { address: Address::ZERO, url: String::new() };
+                    operators
+                ],
+            ),
             gateways: vec![GatewayInfo { address: Address::ZERO, url: String::new() }; 3],
             ..Network::default()
         };
@@ -104,6 +117,7 @@ impl World {
             now_ms: 0,
             screenings,
             batches,
+            fetches: Vec::new(),
             held,
             told: 0,
             heard,
@@ -359,6 +373,7 @@ impl World {
                 }
                 Action::Refuse(id, problem) => self.heard.get_mut(&id).unwrap().problem = Some(problem),
                 Action::Screen(screening) => self.screenings.push(screening),
+                Action::Fetch(fetch) => self.fetches.push(fetch),
                 Action::Submit(batch) => self.batches.push(batch),
             }
         }

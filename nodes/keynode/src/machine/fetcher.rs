@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use bytes::Bytes;
 use foldhash::HashMap;
 use lru::LruCache;
-use veilpay_protocol::checkpoint::InclusionProof;
+use veilpay_protocol::checkpoint::{InclusionProof, MAX_PATH};
 use veilpay_protocol::stream::{MAX_FETCH, WantResults};
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, MAX_REQUEST_HANDLES, Network, Vote};
@@ -28,7 +28,6 @@ const PROOF_ROUND_MS: u64 = 1_000;
 const MAX_DOUBLINGS: usize = 4;
 /// With more handles than this overdue, operators are behind, and must hear at once what to compute first.
 const MAX_OVERDUE: usize = 4 * MAX_REQUEST_HANDLES;
-const MAX_PROOF_DEPTH: usize = 32;
 
 struct Wanted {
     stage: Stage,
@@ -107,7 +106,7 @@ pub struct CiphertextFetcher {
     links: Vec<Option<Link>>,
     provers: Vec<Prover>,
     sources: Sources,
-    ciphertexts: LruCache<Handle, (Digest, Bytes)>,
+    ciphertexts: LruCache<Handle, Bytes>,
     pub digests: DigestTable,
     pub records: VoteRecords,
 }
@@ -136,7 +135,7 @@ impl CiphertextFetcher {
 
     /// Gives the handle's accepted ciphertext, or else starts looking for it, in this flow's turn.
     pub fn want(&mut self, handle: Handle, flow: Flow) -> Option<Bytes> {
-        if let Some((_, ciphertext)) = self.ciphertexts.get(&handle) {
+        if let Some(ciphertext) = self.ciphertexts.get(&handle) {
             return Some(ciphertext.clone());
         }
         self.last_serial += 1;
@@ -176,6 +175,12 @@ impl CiphertextFetcher {
             let told = links.filter(|link| link.was_told([&left]) && !link.was_told(&*places));
             told.for_each(|link| link.cancel.push(handle));
         }
+    }
+
+    /// Ends the search for a handle. `ciphertext` must be its accepted one.
+    pub fn keep(&mut self, handle: Handle, ciphertext: Bytes) {
+        self.take(handle);
+        self.ciphertexts.put(handle, ciphertext);
     }
 
     pub fn forget(&mut self, handle: Handle) {
@@ -292,7 +297,7 @@ impl CiphertextFetcher {
     ) {
         self.provers[operator].on_reply();
         for &(handle, ref proof) in proofs {
-            if proof.path.len() <= MAX_PROOF_DEPTH && roots.get(&proof.batch) == Some(&proof.root(handle)) {
+            if proof.path.len() <= MAX_PATH && roots.get(&proof.batch) == Some(&proof.root(handle)) {
                 self.accept(handle, proof.digest, NodeSet::only(operator), now_ms);
             }
         }
@@ -312,8 +317,7 @@ impl CiphertextFetcher {
             let digest = accepted.digest;
             let is_right = Digest::of(bytes) == digest;
             if is_right {
-                self.take(handle);
-                self.ciphertexts.put(handle, (digest, bytes.clone()));
+                self.keep(handle, bytes.clone());
             }
             is_right
         });

@@ -180,13 +180,16 @@ impl KeyNode {
     }
 
     /// Admits a want, refuses it, or has it wait for what could still allow it. `found` is the ledger's own word.
-    fn judge(&mut self, id: SubscriberId, unproven: Box<Unproven>, found: Option<Allowed>) {
+    pub(super) fn judge(&mut self, id: SubscriberId, unproven: Box<Unproven>, found: Option<Allowed>) {
         let (want, claimed) = (&unproven.want, self.subscribers[&id].class);
         let held = self.pools[claimed].allowed(want.key());
         let is_held = held.is_some();
         let allowed = match &want.basis {
             Basis::Nothing => return self.refuse(id, want, Refused::NotAllowed),
             _ if self.timestamp > want.expiry() => return self.refuse(id, want, Refused::NotAllowed),
+            _ if self.lacks_roots(want) => {
+                return self.subscriber(id).place(want.id, Place::Unproven(Wait::Roots, unproven));
+            }
             Basis::Grants(signed, keys) => held.or(found).or_else(|| {
                 let indexes = [&mut self.index, &mut self.looked_up].into_iter();
                 let granted = indexes.filter_map(|index| index.granted(want.id, &signed.request, keys));
@@ -248,6 +251,7 @@ impl KeyNode {
     fn admit(&mut self, id: SubscriberId, want: &CheckedWant, allowed: Allowed, class: Class) {
         self.charge(id, want, Some((class, &allowed.request)));
         self.subscriber(id).place(want.id, Place::Pool(class, want.key().1));
+        self.take_offers(want, class);
         self.pools[class].admit(want.key(), allowed, want.expiry(), id, self.head);
         self.deliver(class);
     }

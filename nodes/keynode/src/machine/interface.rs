@@ -1,12 +1,13 @@
 //! What the machine and its shell say to each other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use veilpay_protocol::abi::Decryption::Read;
 use veilpay_protocol::stream::MAX_WANTED_HANDLES;
-use veilpay_protocol::{BlockId, Class, Handle, RequestId, Requested, SignedRequest};
+use veilpay_protocol::{BatchId, BlockId, Class, Handle, RequestId, Requested, SignedRequest};
 
 use super::Evidence;
 #[cfg(doc)]
@@ -66,6 +67,8 @@ pub struct NoCredit;
 pub enum Action {
     /// Reply to [`KeyNode::on_access`].
     CheckAccess(AccessCheck),
+    /// Reply to [`KeyNode::on_roots`].
+    AskRoots(RootQuery),
     /// Read this final block, for [`KeyNode::on_loaded`].
     Load(Load),
     /// Reply to [`KeyNode::on_proofs`], with the roots that the ledger has for the proofs' batches.
@@ -77,6 +80,14 @@ pub enum Action {
     /// Seal an answer, for [`KeyNode::on_sealed`] and for nobody else: its request may not be final.
     Seal(Job),
     Keep(Evidence),
+}
+
+/// Batches whose recorded roots are needed, and the wants that wait for them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RootQuery {
+    pub batches: BTreeSet<BatchId>,
+    pub(super) wants: Vec<RequestId>,
+    pub(super) subscriber: SubscriberId,
 }
 
 /// A final block to read again, and whose budget pays for it.
@@ -150,6 +161,8 @@ pub struct Stats {
     pub shed: u64,
     /// Final blocks that were read again.
     pub loaded: u64,
+    /// Values that came with a request, and with a path that held.
+    pub proved: u64,
     /// Each operator's votes against an accepted digest.
     pub wrong_votes: Vec<u64>,
 }

@@ -13,6 +13,7 @@ mod digests;
 mod fetcher;
 mod intake;
 mod interface;
+mod offers;
 mod pool;
 mod prover;
 mod sources;
@@ -29,9 +30,11 @@ use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::stream::{Shares, WantResults};
 use veilpay_protocol::wire::{Answer, ClaimRefusal};
 use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Handle, Network, PerClass, RequestId};
-use veilpay_reads::LedgerIndex;
+use veilpay_reads::{LedgerIndex, Roots};
 
-pub use interface::{AccessCheck, Action, Bounds, Caller, Job, Load, NoCredit, Stats, SubscriberId, Ticket};
+pub use interface::{
+    AccessCheck, Action, Bounds, Caller, Job, Load, NoCredit, RootQuery, Stats, SubscriberId, Ticket,
+};
 use pool::RequestPool;
 use subscriber::{Budget, Subscriber, Wait};
 pub use tally::{CheckedVotes, Evidence};
@@ -52,6 +55,7 @@ pub struct KeyNode {
     subscribers: BTreeMap<SubscriberId, Subscriber>,
     /// What callers have had looked up in final blocks. It is kept apart, or they could push out what is new.
     looked_up: LedgerIndex,
+    roots: Roots,
     /// The streams, with the one that last began to read an old block at the end.
     load_order: Vec<SubscriberId>,
     last_subscriber: u64,
@@ -65,6 +69,7 @@ pub struct KeyNode {
     sealed: u64,
     released: u64,
     loaded: u64,
+    proved: u64,
 }
 
 impl KeyNode {
@@ -79,6 +84,7 @@ impl KeyNode {
             index: LedgerIndex::new(bounds.grants, bounds.grants),
             subscribers: BTreeMap::new(),
             looked_up: LedgerIndex::new(bounds.grants, bounds.grants),
+            roots: Roots::default(),
             load_order: Vec::new(),
             last_subscriber: 0,
             claimants: BTreeMap::new(),
@@ -89,6 +95,7 @@ impl KeyNode {
             sealed: 0,
             released: 0,
             loaded: 0,
+            proved: 0,
         }
     }
 
@@ -97,6 +104,7 @@ impl KeyNode {
             ChainUpdate::Commit(block) => {
                 (self.head, self.timestamp) = (block.number, block.timestamp);
                 self.index.learn(block);
+                self.roots.learn(block);
                 self.each_pool(|pool| pool.on_commit(block.timestamp));
                 self.wake(Wait::Head, block.number);
             }
@@ -166,6 +174,7 @@ impl KeyNode {
     pub fn poll(&mut self, now_ms: u64) -> Vec<Action> {
         let mut actions = Vec::new();
         self.poll_intake(now_ms, &mut actions);
+        self.poll_roots(now_ms, &mut actions);
         for class in Class::ALL {
             let pool = &mut self.pools[class];
             let proofs = pool.fetcher.poll(now_ms).into_iter();
@@ -240,6 +249,7 @@ impl KeyNode {
             released: self.released,
             shed: self.pools.iter().map(|pool| pool.shed).sum(),
             loaded: self.loaded,
+            proved: self.proved,
             wrong_votes: (0..self.operators).map(wrong_votes).collect(),
         }
     }

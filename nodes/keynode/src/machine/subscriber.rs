@@ -30,6 +30,8 @@ const OTHERS_BLOCKS_PER_S: u64 = 2;
 const BURST_OF_BLOCKS_S: u64 = 8;
 /// So many blocks are read at once for a gateway in one class, or a slow ledger would keep it far below its rate.
 const GATEWAY_LOADS: usize = 8;
+/// Other callers may have no more checkpoints' roots looked up than blocks read.
+const GATEWAY_ROOTS_PER_S: u64 = 512;
 /// So many bytes are charged as one more block.
 const BYTES_PER_BLOCK: u64 = 2 << 20;
 
@@ -43,6 +45,8 @@ pub struct Budget {
     lent_ahead: i64,
     /// Final blocks that are read again.
     pub blocks: TokenBucket,
+    /// Checkpoints' roots that are looked up.
+    pub roots: TokenBucket,
     /// Bytes that have been read, and do not add up to a block yet.
     odd_bytes: u64,
     /// Those that are being read. The caller's streams share them, but none waits for another caller's read.
@@ -69,10 +73,12 @@ impl Budget {
             (_, Class::BestEffort) => (bounds.best_effort_limbs_per_s, GATEWAY_BLOCKS_PER_S),
             _ => (GATEWAY_LIMBS_PER_S, GATEWAY_BLOCKS_PER_S),
         };
+        let roots_per_s = if caller == Caller::Other { blocks_per_s } else { GATEWAY_ROOTS_PER_S };
         Self {
             limbs: TokenBucket::new(limbs_per_s, limbs_per_s / 8),
             limbs_per_s: limbs_per_s.max(1),
             blocks: TokenBucket::new(blocks_per_s, BURST_OF_BLOCKS_S * blocks_per_s),
+            roots: TokenBucket::new(roots_per_s, BURST_OF_BLOCKS_S * roots_per_s),
             unpaid: VecDeque::new(),
             lent: VecDeque::new(),
             lent_ahead: 0,
@@ -117,6 +123,8 @@ pub enum Wait {
     Load,
     /// The ledger's word on its grants.
     Access,
+    /// The ledger's roots for the values that came with it.
+    Roots,
 }
 
 /// A want that nothing is known to allow yet.
@@ -140,6 +148,7 @@ pub struct Subscriber {
     /// The block whose reading it began last.
     last_loaded: u64,
     pub is_checking: bool,
+    pub is_asking_roots: bool,
     places: BTreeMap<RequestId, Place>,
     /// The unproven wants, by the blocks that they name.
     waits: BTreeSet<(Wait, u64, RequestId)>,
@@ -160,6 +169,7 @@ impl Subscriber {
             class,
             last_loaded: 0,
             is_checking: false,
+            is_asking_roots: false,
             places: BTreeMap::new(),
             waits: BTreeSet::new(),
             credit: 0,

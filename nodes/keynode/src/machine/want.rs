@@ -3,10 +3,14 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
+use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::stream::Want;
-use veilpay_protocol::{Approval, Identity, Network, Request, RequestId, SignedRequest, Via};
+use veilpay_protocol::{
+    Approval, B256, BatchId, Handle, Identity, Network, Request, RequestId, SignedRequest, Via,
+};
 use veilpay_reads::GrantKeys;
 
 /// A few seconds of reads, within which the other gateways bring the same request.
@@ -26,6 +30,22 @@ pub struct CheckedWant {
     pub(super) block: u64,
     pub(super) credit: u64,
     pub(super) basis: Basis,
+    pub(super) offers: Vec<Offer>,
+}
+
+/// A value that came with a want. It is accepted if the ledger has recorded `root` for `batch`.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    pub handle: Handle,
+    pub ciphertext: Bytes,
+    pub batch: BatchId,
+    pub root: B256,
+}
+
+impl Offer {
+    fn new(handle: Handle, value: ProvedValue) -> Option<Self> {
+        Some(Self { handle, root: value.root(handle)?, batch: value.batch, ciphertext: value.ciphertext })
+    }
 }
 
 /// What could allow a want.
@@ -41,7 +61,13 @@ pub enum Basis {
 
 impl CheckedWant {
     pub fn on_ledger(id: RequestId, block: u64) -> Self {
-        Self { id, block, credit: Want::OnLedger { id, block }.credit(), basis: Basis::Ledger }
+        Self {
+            id,
+            block,
+            credit: Want::OnLedger { id, block }.credit(),
+            basis: Basis::Ledger,
+            offers: Vec::new(),
+        }
     }
 
     pub(super) fn key(&self) -> (RequestId, ReadPath) {
@@ -73,23 +99,28 @@ impl WantChecker {
 
     pub fn check(&self, want: Want) -> CheckedWant {
         let credit = want.credit();
-        let (signed, block) = match want {
+        let (signed, block, delivery) = match want {
             Want::OnLedger { id, block } => return CheckedWant::on_ledger(id, block),
             Want::Shared { handle, block } => {
                 let signed = Request::public(vec![handle]).sign(&self.network, &self.anyone);
                 let id = signed.request.id(&self.network);
-                return CheckedWant { id, block, credit, basis: Basis::Shared(signed.into()) };
+                return CheckedWant {
+                    basis: Basis::Shared(signed.into()),
+                    ..CheckedWant::on_ledger(id, block)
+                };
             }
-            Want::Direct { signed, block } => (Arc::<SignedRequest>::from(signed), block),
+            Want::Direct { signed, block, delivery } => (Arc::<SignedRequest>::from(signed), block, delivery),
         };
         let id = signed.request.id(&self.network);
+        let values = signed.request.handles.iter().zip(delivery.values);
+        let offers = values.filter_map(|(&handle, value)| Offer::new(handle, value)).collect();
         let basis = if signed.request.via == Via::Any && self.is_signed(id, &signed) {
             let keys = GrantKeys::of(&signed.request);
             Basis::Grants(signed, keys)
         } else {
             Basis::Nothing
         };
-        CheckedWant { id, block, credit, basis }
+        CheckedWant { id, block, credit, basis, offers }
     }
 
     fn is_signed(&self, id: RequestId, signed: &SignedRequest) -> bool {

@@ -193,6 +193,11 @@ impl Service {
                 let verdicts = or_pause(self.check_access(&check).await).await;
                 self.state.lock().node.on_access(&check, verdicts);
             }
+            Action::AskRoots(query) => {
+                let roots =
+                    self.rpc.recorded_roots(self.ctx.network.contracts.checkpoints, &query.batches).await;
+                self.state.lock().node.on_roots(&query, &roots.unwrap_or_default());
+            }
             Action::Load(load) => {
                 let loaded = or_pause(self.load(load).await).await;
                 self.state.lock().node.on_loaded(load, loaded.as_ref().map(|(block, size)| (block, *size)));
@@ -257,10 +262,8 @@ impl Service {
         let proofs: Vec<_> =
             call.0.into_iter().zip(reply).filter_map(|(handle, proof)| Some((handle, proof?))).collect();
         let batches: BTreeSet<_> = proofs.iter().map(|(_, proof)| proof.batch).collect();
-        let batches: Vec<_> = batches.into_iter().take(MAX_ROOTS_PER_REPLY).collect();
-        // The record need not be final: a reorganization can drop it, but not unsign its quorum.
-        let roots = self.rpc.roots_of(self.ctx.network.contracts.checkpoints, &batches, Tag::Latest).await?;
-        Ok((proofs, batches.into_iter().zip(roots).collect()))
+        let batches = batches.into_iter().take(MAX_ROOTS_PER_REPLY).collect();
+        Ok((proofs, self.rpc.recorded_roots(self.ctx.network.contracts.checkpoints, &batches).await?))
     }
 
     fn publish_metrics(&self) {
@@ -273,6 +276,7 @@ impl Service {
         counter!("veilpay_keynode_asked_total").absolute(stats.asked);
         counter!("veilpay_keynode_sealed_total").absolute(stats.sealed);
         counter!("veilpay_keynode_released_total").absolute(stats.released);
+        counter!("veilpay_keynode_proved_total").absolute(stats.proved);
         counter!("veilpay_keynode_shed_total").absolute(stats.shed);
         counter!("veilpay_keynode_loaded_blocks_total").absolute(stats.loaded);
         for (operator, &count) in stats.wrong_votes.iter().enumerate() {

@@ -83,10 +83,7 @@ impl World {
     /// It names the block that allows the request, or else the final one.
     pub fn ask_direct(&mut self, signed: &SignedRequest) -> RequestId {
         let block = (0..self.chain.len() as u64).find(|&block| self.access(signed, block).is_some());
-        self.want(Want::Direct {
-            signed: signed.clone().into(),
-            block: block.unwrap_or(self.node.finalized()),
-        })
+        self.want(Want::direct(signed.clone(), block.unwrap_or(self.node.finalized())))
     }
 
     pub fn flood(&mut self, wants: impl IntoIterator<Item = Want>) {

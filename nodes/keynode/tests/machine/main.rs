@@ -9,6 +9,7 @@ mod gateways;
 mod lists;
 mod memory;
 mod nuisances;
+mod offers;
 mod operators;
 mod payslips;
 mod release;

@@ -86,7 +86,7 @@ fn checks_for_strangers_bad_gateways_and_heavy_reads_delay_no_payslips_check() {
     world.compute([10]);
     world.restart();
     let wide: Vec<_> = (100..132).collect();
-    let heavy = |nonce| Want::Direct { signed: world.direct(nonce, &wide, &[]).into(), block: 2 };
+    let heavy = |nonce| Want::direct(world.direct(nonce, &wide, &[]), 2);
     let heavy: Vec<_> = (0..300).map(heavy).collect();
     world.on(Caller::Other, Awaited).flood(heavy.clone());
     world.run_ms(5_000);
@@ -99,8 +99,8 @@ fn checks_for_strangers_bad_gateways_and_heavy_reads_delay_no_payslips_check() {
     // The ledger never replies to these, and each stream has only one question open.
     assert!((0..10).map(|_| world.node.poll(world.now_ms).len()).sum::<usize>() <= 3);
     // The block that the gateway names lacks the grant, so the ledger must be asked.
-    let signed = world.direct(0, &[10], &[&[10, 11]]).into();
-    let id = world.on(GATEWAY, Awaited).want(Want::Direct { signed, block: 2 });
+    let signed = world.direct(0, &[10], &[&[10, 11]]);
+    let id = world.on(GATEWAY, Awaited).want(Want::direct(signed, 2));
     assert!(matches!(world.outcome_within(id, 50), Some(Ok(_))));
     assert!(world.log.iter().all(|action| size(action) <= 16));
 }
@@ -114,7 +114,7 @@ fn a_gateways_heavy_reads_that_nothing_allows_are_checked_no_faster_than_its_bud
         let mut world = World::new();
         world.commit_final([]);
         let wide: Vec<_> = (100..132).collect();
-        let heavy = |nonce| Want::Direct { signed: world.direct(nonce, &wide, &[]).into(), block: 1 };
+        let heavy = |nonce| Want::direct(world.direct(nonce, &wide, &[]), 1);
         let heavy: Vec<_> = (0..300).map(heavy).collect();
         let most = (window + per_s / 8 + 5 * per_s) / heavy[0].credit() + 2;
         world.on(BAD_GATEWAY, class).flood(heavy.into_iter().cycle().take(10_000));
@@ -135,16 +135,15 @@ fn floods_of_light_requests_that_nothing_allows_delay_no_payslips_check() {
     world.commit_final([]);
     world.compute([10]);
     world.restart();
-    let want =
-        |nonce, asked: &[u64]| Want::Direct { signed: world.direct(nonce, asked, &[]).into(), block: 2 };
+    let want = |nonce, asked: &[u64]| Want::direct(world.direct(nonce, asked, &[]), 2);
     let light: Vec<_> = (0..3_000).map(|nonce| want(nonce, &[12])).collect();
     let heavy: Vec<_> = (0..300).map(|nonce| want(nonce, &Vec::from_iter(100..132))).collect();
     for caller in [Caller::Other, BAD_GATEWAY] {
         world.on(caller, Awaited).flood(light.clone());
     }
     world.on(GATEWAY, Covered).flood(heavy);
-    let signed = world.direct(0, &[10], &[&[10, 11]]).into();
-    let id = world.on(GATEWAY, Awaited).want(Want::Direct { signed, block: 2 });
+    let signed = world.direct(0, &[10], &[&[10, 11]]);
+    let id = world.on(GATEWAY, Awaited).want(Want::direct(signed, 2));
     assert!(matches!(world.outcome_within(id, 50), Some(Ok(_))));
 }
 

@@ -83,7 +83,7 @@ fn a_bad_gateway_neither_demotes_nor_delays_a_payslip_by_bringing_it_first() {
         world.submit_final((0..5_000).map(|id| request(id, &[10])));
         world.run_ms(100);
         let payslip = world.direct(0, &[11], &[]);
-        let id = world.on(BAD_GATEWAY, class).want(Want::Direct { signed: payslip.clone().into(), block });
+        let id = world.on(BAD_GATEWAY, class).want(Want::direct(payslip.clone(), block));
         world.run_ms(50);
         world.on(GATEWAY, Awaited).ask_direct(&payslip);
         world.on(BAD_GATEWAY, class).reconnect();
@@ -129,7 +129,7 @@ fn padded_reads_that_only_the_gateway_takes_for_payslips_hold_none_of_the_paysli
         let (block, junk) = (world.node.finalized(), [[7; 32].as_slice(); MAX_GRANTS]);
         // The gateway gives the two firms equal turns.
         for turn in 0..250 {
-            let padded = Want::Direct { signed: world.direct(turn, &[11], &junk).into(), block: 1 };
+            let padded = Want::direct(world.direct(turn, &[11], &junk), 1);
             let payslips = (0..32).map(|at| Want::OnLedger { id: word(1_000 + 32 * turn + at), block });
             world.on(GATEWAY, Awaited).flood(payslips.chain([padded]));
         }

@@ -9,8 +9,8 @@ use veilpay_cipher::{Ciphertext, SealingKey};
 use veilpay_keynode::{Action, Bounds, Caller, Evidence, Job, KeyNode, Sealer, WantChecker};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{
-    Address, B256, Block, ChainUpdate, Class, Event, Grantor, Handle, Identity, KeyNodeInfo, Network,
-    OperatorInfo, PerClass, PermanentGrant, Program, Request, Requested, Signature, SignedRequest,
+    Address, B256, BatchId, Block, ChainUpdate, Class, Event, Grantor, Handle, Identity, KeyNodeInfo,
+    Network, OperatorInfo, PerClass, PermanentGrant, Program, Request, Requested, Signature, SignedRequest,
 };
 
 use crate::committee::Committee;
@@ -43,6 +43,8 @@ pub struct World {
     pub answers_per_tick: Option<usize>,
     /// The size of an old block's receipts. Without one, the ledger never finishes sending them.
     pub block_bytes: Option<usize>,
+    /// What the ledger's state says when it is asked for roots.
+    pub recorded: BTreeMap<BatchId, B256>,
     jobs: PerClass<VecDeque<Job>>,
 }
 
@@ -144,6 +146,7 @@ impl World {
             chain: vec![Arc::new(genesis)],
             answers_per_tick: None,
             block_bytes: Some(0),
+            recorded: BTreeMap::new(),
             jobs: PerClass::default(),
             network,
             dealer,
@@ -297,6 +300,7 @@ impl World {
     fn perform(&mut self, action: Action) {
         match action {
             Action::AskProofs { operator, class, handles } => self.prove(operator, class, handles),
+            Action::AskRoots(query) => self.node.on_roots(&query, &self.recorded),
             Action::Load(load) => {
                 if let Some(size_bytes) = self.block_bytes {
                     self.node.on_loaded(load, Some((&self.chain[load.block as usize], size_bytes)));

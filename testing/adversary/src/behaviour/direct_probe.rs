@@ -118,6 +118,6 @@ impl DirectProbe {
 
 impl Sample {
     fn want(&self, block: u64) -> Want {
-        Want::Direct { signed: Box::new(self.request.clone()), block }
+        Want::direct(self.request.clone(), block)
     }
 }

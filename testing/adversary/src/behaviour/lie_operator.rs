@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use veilpay_cipher::{Ciphertext, MAX_LIMBS};
 use veilpay_node::Peer;
-use veilpay_protocol::checkpoint::{Endorsement, InclusionProof, Tree};
+use veilpay_protocol::checkpoint::{Endorsement, InclusionProof, ProvedValue, Tree};
 use veilpay_protocol::stream::Results;
 use veilpay_protocol::wire::HandleState;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, SignedVotes, Vote};
@@ -75,6 +75,13 @@ pub fn operands(handles: &[Handle], operands: &mut [Option<(InclusionProof, Byte
                 proof.digest = *digest;
             }
         }
+    }
+}
+
+/// The paths are left true, and lead to other roots from the forged bytes.
+pub fn values(handles: &[Handle], values: &mut [Option<ProvedValue>]) {
+    for (handle, value) in handles.iter().zip(values) {
+        value.iter_mut().for_each(|value| value.ciphertext = forgery(handle.limbs()).0.clone());
     }
 }
 

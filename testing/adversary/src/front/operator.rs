@@ -10,7 +10,8 @@ use veilpay_node::Peer;
 use veilpay_protocol::checkpoint::Endorsement;
 use veilpay_protocol::stream::{Results, WantResults};
 use veilpay_protocol::wire::{
-    AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskOperands, AskProofs, AskSettled, AskVotes,
+    AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskOperands, AskProofs, AskSettled, AskValues,
+    AskVotes,
 };
 use veilpay_protocol::{B256, SignedVotes, Vote};
 
@@ -63,6 +64,9 @@ impl OperatorFront {
         } else if let Some((AskOperands(handles), mut operands)) = exchange.open() {
             lie_operator::operands(&handles, &mut operands);
             exchange.replace::<AskOperands>(&operands);
+        } else if let Some((AskValues(handles), mut values)) = exchange.open() {
+            lie_operator::values(&handles, &mut values);
+            exchange.replace::<AskValues>(&values);
         } else if exchange.open::<AskSettled>().is_some() {
             // A returning operator that believed this would skip work that needs its vote.
             exchange.replace::<AskSettled>(&u64::MAX);

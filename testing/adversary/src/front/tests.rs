@@ -82,8 +82,8 @@ impl Scene {
 
     fn want(&self, number: u64) -> RequestId {
         let request = Request::new(identity(2).address(), vec![handle(number)], B256::ZERO, u64::MAX);
-        let (id, signed) = (request.id(&self.network), request.sign(&self.network, &identity(2)).into());
-        let add = vec![Want::Direct { signed, block: number.min(8) }];
+        let (id, signed) = (request.id(&self.network), request.sign(&self.network, &identity(2)));
+        let add = vec![Want::direct(signed, number.min(8))];
         self.tap.inward(&mut WantShares { add, cancel: Vec::new() });
         id
     }

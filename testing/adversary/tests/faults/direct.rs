@@ -63,7 +63,7 @@ fn stranger() -> Identity {
 }
 
 fn direct(request: &SignedRequest, block: u64) -> Want {
-    Want::Direct { signed: Box::new(request.clone()), block }
+    Want::direct(request.clone(), block)
 }
 
 impl Bench {

@@ -179,6 +179,9 @@ export function lyingOperator(
   const twists = [
     on(calls.votes, sign),
     on(calls.ciphertexts, (_, handles) => forgeBytes(handles)),
+    on(calls.values, (values, handles) =>
+      values.map((value, i) => value && { ...value, ciphertext: hex(falseBytes(must(handles[i]))) }),
+    ),
     on(calls.manifest, (page) => page && { ...page, votes: page.votes.map(falseVote) }),
     on(calls.endorsements, (truth) => Promise.all(truth.map(endorseOnce))),
     on(calls.proofs, (proofs, handles) =>

@@ -120,7 +120,7 @@ async fn go_to_key_nodes(
     let requests = [showing, forged].map(|request| request.sign(&ctx.network, &stranger));
     requests.iter().for_each(|request| ctx.probe.offer(Flaw::Forbidden, request));
 
-    let direct = requests.map(|signed| Want::Direct { signed: Box::new(signed), block });
+    let direct = requests.map(|signed| Want::direct(signed, block));
     let add = direct.into_iter().chain([Want::OnLedger { id: own.id(), block }]).collect();
     key_nodes.send(any_class(), &WantShares { cancel: Vec::new(), add });
     Ok(())

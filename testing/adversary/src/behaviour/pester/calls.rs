@@ -107,7 +107,7 @@ impl Targets {
         let block = self.fullest.last().map_or(0, |&(_, block, _)| block);
         let read = |&handle| {
             let request = Request::new(reader.address(), vec![handle], B256::ZERO, u64::MAX);
-            Want::Direct { signed: Box::new(request.sign(network, reader)), block }
+            Want::direct(request.sign(network, reader), block)
         };
         self.handles.iter().take(FORBIDDEN_READS).map(read).collect()
     }
