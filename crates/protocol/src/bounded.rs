@@ -57,7 +57,14 @@ mod tests {
     fn an_answer_with_more_ciphertexts_than_a_request_has_handles_is_refused() {
         let decodes = |count| {
             let (ciphertexts, signature) = (vec![Bytes::new(); count], Signature([0; 65].into()));
-            let answer = Answer { epoch: 0, block: 0, ciphertexts, sealed: Bytes::new(), signature };
+            let answer = Answer {
+                omitted: Vec::new(),
+                epoch: 0,
+                block: 0,
+                ciphertexts,
+                sealed: Bytes::new(),
+                signature,
+            };
             wire::decode::<Answer>(&wire::encode(&answer)).is_ok()
         };
         assert!(decodes(MAX_REQUEST_HANDLES) && !decodes(MAX_REQUEST_HANDLES + 1));

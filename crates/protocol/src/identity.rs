@@ -109,7 +109,7 @@ impl Drop for Identity {
 }
 
 /// `r | s | v`, as `ecrecover` takes them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature(pub FixedBytes<65>);
 
 impl Signature {

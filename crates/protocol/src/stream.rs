@@ -74,6 +74,8 @@ pub struct Delivery {
     /// The request's values, in order, or none. The key node fetches by itself whichever does not hold.
     #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub values: Vec<ProvedValue>,
+    /// The answer should [leave out](Answer::omit_ciphertexts) the ciphertexts, which the gateway gets elsewhere.
+    pub omits_ciphertexts: bool,
 }
 
 impl Want {

@@ -141,7 +141,7 @@ pub enum HandleState {
 }
 
 /// One key node's part of a decryption.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     /// The key nodes' epoch. Shares of different epochs do not combine.
     pub epoch: u32,
@@ -151,6 +151,9 @@ pub struct Answer {
     /// The accepted ciphertext of each handle, in the request's order.
     #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub ciphertexts: Vec<Bytes>,
+    /// Their digests, if they are left out.
+    #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
+    pub omitted: Vec<Digest>,
     /// One share of them all, with its proof, sealed to the requester.
     pub sealed: Bytes,
     /// Lets the requester name a key node whose share is wrong, and keeps a gateway from framing one.
@@ -166,33 +169,42 @@ impl Answer {
         ciphertexts: Vec<Bytes>,
         sealed: Bytes,
     ) -> Self {
-        let epoch = network.key_nodes.epoch;
-        let signature = key_node.sign(Self::signing_hash(network, id, epoch, block, &ciphertexts, &sealed));
-        Self { epoch, block, ciphertexts, sealed, signature }
+        Self { epoch: network.key_nodes.epoch, block, ciphertexts, sealed, ..Self::default() }
+            .signed(network, key_node, id)
+    }
+
+    /// The same answer, as this key node's to request `id`.
+    pub fn signed(self, network: &Network, key_node: &Identity, id: RequestId) -> Self {
+        Self { signature: key_node.sign(self.signing_hash(network, id)), ..self }
+    }
+
+    /// Puts the ciphertexts' digests in their place. The signature holds as before.
+    pub fn omit_ciphertexts(&mut self) {
+        (self.omitted, self.ciphertexts) = (self.digests(), Vec::new());
+    }
+
+    /// Of the ciphertexts that it is about.
+    pub fn digests(&self) -> Vec<Digest> {
+        self.omitted.iter().copied().chain(self.ciphertexts.iter().map(|bytes| Digest::of(bytes))).collect()
     }
 
     /// About what it takes on the wire.
     pub fn size_bytes(&self) -> usize {
-        size_of::<Self>() + self.ciphertexts.iter().chain([&self.sealed]).map(Bytes::len).sum::<usize>()
+        let parts = self.ciphertexts.iter().chain([&self.sealed]).map(Bytes::len);
+        size_of::<Self>() + size_of_val(&self.omitted[..]) + parts.sum::<usize>()
     }
 
     /// The index of the key node that gave this answer to request `id`, if one did so in the epoch of `network`.
     pub fn signer(&self, network: &Network, id: RequestId) -> Option<usize> {
-        let hash = Self::signing_hash(network, id, self.epoch, self.block, &self.ciphertexts, &self.sealed);
-        network.key_node_index(self.signature.signer(hash)?).filter(|_| self.epoch == network.key_nodes.epoch)
+        let signer = self.signature.signer(self.signing_hash(network, id))?;
+        network.key_node_index(signer).filter(|_| self.epoch == network.key_nodes.epoch)
     }
 
-    fn signing_hash(
-        network: &Network,
-        id: RequestId,
-        epoch: u32,
-        block: u64,
-        ciphertexts: &[Bytes],
-        sealed: &Bytes,
-    ) -> B256 {
-        let digests: Vec<u8> =
-            ciphertexts.iter().chain([sealed]).flat_map(|part| Digest::of(part).0.0).collect();
-        let message = typed::Answer { request: id, epoch, block, contents: Digest::of(&digests).0 };
+    fn signing_hash(&self, network: &Network, id: RequestId) -> B256 {
+        let digests = self.digests().into_iter().chain([Digest::of(&self.sealed)]);
+        let digests: Vec<_> = digests.map(|digest| digest.0.0).collect();
+        let contents = Digest::of(digests.as_flattened()).0;
+        let message = typed::Answer { request: id, epoch: self.epoch, block: self.block, contents };
         network.signing_hash(network.contracts.decryption, &message)
     }
 }

@@ -88,6 +88,7 @@ const answer = struct({
   epoch: number,
   block: number,
   ciphertexts: list(bytes),
+  omitted: handles,
   sealed: bytes,
   signature: bytes,
 })
@@ -153,7 +154,7 @@ export const calls = {
   ),
 }
 
-const delivery = struct({ values: list(provedValue) })
+const delivery = struct({ values: list(provedValue), omitsCiphertexts: flag })
 const want = oneOf({
   direct: struct({ signed: signedRequest, block: number, delivery }),
   onLedger: struct({ id: bytes, block: number }),

@@ -171,7 +171,7 @@ impl World {
         let (operator, lies) = (self.rng.gen_range(0..self.operators.len()), self.strikes(0.5));
         let brought = signed.request.handles.iter().take(self.rng.gen_range(0..3));
         let values = brought.map_while(|&handle| self.proved_value(operator, handle, lies)).collect();
-        Want::Direct { signed, block, delivery: Delivery { values } }
+        Want::Direct { signed, block, delivery: Delivery { values, omits_ciphertexts: false } }
     }
 
     /// Notes what a key node would have leaked just now, had it bent the rule.

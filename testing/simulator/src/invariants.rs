@@ -104,8 +104,9 @@ impl World {
     }
 
     fn check_ciphertexts(&self, handles: &[Handle], answer: &Answer) {
-        let right: Vec<_> = handles.iter().map(|&handle| self.ledger.ciphertext(handle)).collect();
-        assert_eq!(answer.ciphertexts, right, "a wrong ciphertext was accepted");
+        let right: Vec<_> =
+            handles.iter().map(|&handle| Digest::of(&self.ledger.ciphertext(handle))).collect();
+        assert_eq!(answer.digests(), right, "a wrong ciphertext was accepted");
     }
 
     pub fn check_blame(&mut self, operator: usize) {

@@ -214,6 +214,7 @@ impl World {
             Action::Seal(job) => {
                 self.counts.add(Counted::PayslipsSealed, u64::from(job.ticket.class == Class::Awaited));
                 let answer = Answer {
+                    omitted: Vec::new(),
                     epoch: 0,
                     block: job.block,
                     ciphertexts: job.ciphertexts,

@@ -1,9 +1,13 @@
 //! What the key nodes have said about one request, and what each of its callers has yet to hear.
 
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{AnswerGroup, DecryptUpdate, SealedShares, Stage};
 use veilpay_protocol::stream::Refused;
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Request, RequestId, cost_of_reading};
+use veilpay_protocol::{Digest, Request, RequestId, cost_of_reading};
 use veilpay_reads::NodeSet;
 
 use super::{Entry, Phase, RequestPool};
@@ -14,9 +18,38 @@ pub const MAX_BYTES_PER_LIMB: u64 = 192;
 /// Answers are sealed, so a gateway cannot tell right from wrong. It keeps each key node's latest, and the reader judges.
 #[derive(Debug, Default)]
 pub struct Answers {
-    /// Each with its key node, and its place among all that have come.
-    latest: Vec<(usize, u64, Answer)>,
+    latest: Vec<Held>,
+    /// How many have had their ciphertexts so far.
     count: u64,
+    /// The ciphertexts that the gateway has fetched itself.
+    fetched: Option<Arc<Ciphertexts>>,
+}
+
+#[derive(Debug)]
+struct Held {
+    shares: SealedShares,
+    subject: Subject,
+}
+
+#[derive(Debug)]
+enum Subject {
+    /// Ciphertexts that the gateway has yet to get. Until then the answer is of no use, and does not count.
+    Omitted(Vec<Digest>),
+    /// With the answer's place among all that count.
+    Known(Arc<Ciphertexts>, u64),
+}
+
+/// Honest answers are about the same ciphertexts, so these are held once.
+#[derive(Debug)]
+struct Ciphertexts {
+    bytes: Vec<Bytes>,
+    digests: Vec<Digest>,
+}
+
+impl Ciphertexts {
+    fn new(bytes: Vec<Bytes>) -> Arc<Self> {
+        Arc::new(Self { digests: bytes.iter().map(|bytes| Digest::of(bytes)).collect(), bytes })
+    }
 }
 
 /// What one caller has been told.
@@ -36,42 +69,66 @@ impl Cursor {
 
 impl Answers {
     pub fn len(&self) -> usize {
-        self.latest.len()
+        self.known().count()
     }
 
-    /// An answer whose very size is wrong counts as none.
-    pub fn insert(&mut self, key_node: usize, mut answer: Answer, request: &Request) -> Result<(), Refused> {
-        if answer.ciphertexts.len() != request.handles.len()
+    /// An answer whose very size is wrong counts as none, and so does one without the ciphertexts that it `must_carry`.
+    pub fn insert(
+        &mut self,
+        key_node: usize,
+        answer: Answer,
+        request: &Request,
+        must_carry: bool,
+    ) -> Result<(), Refused> {
+        let (handles, shape) = (request.handles.len(), (answer.ciphertexts.len(), answer.omitted.len()));
+        if (shape != (handles, 0) && (must_carry || shape != (0, handles)))
             || answer.size_bytes() as u64 > MAX_BYTES_PER_LIMB * cost_of_reading(&request.handles)
         {
             return Err(Refused::Shed);
         }
-        // Honest answers are about the same ciphertexts, so these are held once.
-        if let Some((.., same)) =
-            self.latest.iter().find(|(.., other)| other.ciphertexts == answer.ciphertexts)
-        {
-            answer.ciphertexts.clone_from(&same.ciphertexts);
+        let Answer { epoch, block, ciphertexts, omitted, sealed, signature } = answer;
+        let shares =
+            SealedShares { key_node: key_node as u8, epoch, block, sealed: sealed.into(), signature };
+        let same = (self.fetched.iter().chain(self.known().map(|(_, known, _)| known)))
+            .find(|known| known.digests == omitted || known.bytes == ciphertexts);
+        let known = same.cloned().or_else(|| omitted.is_empty().then(|| Ciphertexts::new(ciphertexts)));
+        self.latest.retain(|held| held.shares.key_node != shares.key_node);
+        self.latest.push(Held { shares, subject: Subject::Omitted(omitted) });
+        let Some(known) = known else { return Ok(()) };
+        for Held { subject, .. } in &mut self.latest {
+            if matches!(subject, Subject::Omitted(digests) if digests.is_empty() || *digests == known.digests)
+            {
+                self.count += 1;
+                *subject = Subject::Known(known.clone(), self.count);
+            }
         }
-        self.count += 1;
-        self.latest.retain(|&(other, ..)| other != key_node);
-        self.latest.push((key_node, self.count, answer));
         Ok(())
     }
 
+    pub fn on_fetched(&mut self, values: &[ProvedValue]) {
+        self.fetched = Some(Ciphertexts::new(values.iter().map(|value| value.ciphertext.clone()).collect()));
+    }
+
+    fn known(&self) -> impl Iterator<Item = (&SealedShares, &Arc<Ciphertexts>, u64)> {
+        self.latest.iter().filter_map(|held| match &held.subject {
+            Subject::Known(ciphertexts, place) => Some((&held.shares, ciphertexts, *place)),
+            Subject::Omitted(_) => None,
+        })
+    }
+
     fn key_nodes(&self) -> NodeSet {
-        self.latest.iter().map(|&(key_node, ..)| key_node).fold(NodeSet::default(), NodeSet::with)
+        self.known().map(|(shares, ..)| shares.key_node.into()).fold(NodeSet::default(), NodeSet::with)
     }
 
     fn after(&self, seen: u64) -> Vec<AnswerGroup> {
         let mut groups: Vec<AnswerGroup> = Vec::new();
-        for (key_node, _, answer) in self.latest.iter().filter(|&&(_, place, _)| place > seen) {
-            let Answer { epoch, block, ciphertexts, sealed, signature } = answer.clone();
-            let shares =
-                SealedShares { key_node: *key_node as u8, epoch, block, sealed: sealed.into(), signature };
-            let ciphertexts = ciphertexts.into_iter().map(Into::into).collect();
-            match groups.iter_mut().find(|group| group.ciphertexts == ciphertexts) {
-                Some(group) => group.shares.push(shares),
-                None => groups.push(AnswerGroup { ciphertexts, shares: vec![shares] }),
+        for (shares, known, _) in self.known().filter(|&(.., place)| place > seen) {
+            match groups.iter_mut().find(|group| group.ciphertexts.iter().map(|it| &it.0).eq(&known.bytes)) {
+                Some(group) => group.shares.push(shares.clone()),
+                None => {
+                    let ciphertexts = known.bytes.iter().cloned().map(Into::into).collect();
+                    groups.push(AnswerGroup { ciphertexts, shares: vec![shares.clone()] });
+                }
             }
         }
         groups

@@ -45,6 +45,9 @@ pub struct Asked {
     refused: NodeSet,
     /// Those of `refused` that say that the request is not allowed.
     doubting: NodeSet,
+    /// Those that are to send the ciphertexts, on any stream. They are more than may be bad, so any threshold of right
+    /// answers has one of theirs.
+    carriers: NodeSet,
 }
 
 impl Asked {
@@ -82,13 +85,17 @@ impl RequestPool {
     pub fn next_message(&mut self, key_node: usize, class: Class) -> Option<WantShares> {
         let link = &mut self.links[class][key_node];
         let cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
+        let tolerated = self.tolerated();
         let (mut message, mut limbs) = (WantShares { cancel, add: Vec::new() }, 0);
         while limbs < LIMBS_PER_MESSAGE
             && let Some((serial, cost)) = self.next_for(key_node, class)
         {
             let link = &mut self.links[class][key_node];
             let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
-            let want = entry.want();
+            if entry.values.is_empty() && entry.asked.carriers.len() <= tolerated {
+                entry.asked.carriers = entry.asked.carriers.with(key_node);
+            }
+            let want = entry.want(key_node);
             entry.asked.sent = entry.asked.sent.with(key_node);
             (link.credit, link.has_sent) = (link.credit.saturating_sub_unsigned(want.credit()), true);
             limbs += cost
@@ -113,7 +120,8 @@ impl RequestPool {
             // Readers look up any epoch that is new to them, so no key node may make them wait for a false one.
             let outcome =
                 outcome.and_then(|it| if it.epoch == self.epoch { Ok(it) } else { Err(Refused::Shed) });
-            match outcome.and_then(|answer| entry.answers.insert(key_node, answer, &entry.signed.request)) {
+            let (request, must_carry) = (&entry.signed.request, asked.carriers.contains(key_node));
+            match outcome.and_then(|answer| entry.answers.insert(key_node, answer, request, must_carry)) {
                 Ok(()) => {
                     asked.answered = asked.answered.with(key_node);
                     (asked.refused, asked.doubting) =
@@ -133,7 +141,7 @@ impl RequestPool {
             if answers_before < self.threshold {
                 self.stats.served(now_ms - entry.opened_ms, now_ms);
             }
-            if asked.answered.len() == self.threshold {
+            if answers_before < self.threshold || asked.answered.len() == self.threshold {
                 self.timers.insert((now_ms + GRACE_MS, serial, Timer::Lingers));
             }
             self.answered.push(id);
@@ -244,10 +252,11 @@ impl RequestPool {
 }
 
 impl Entry {
-    fn want(&self) -> Want {
+    fn want(&self, key_node: usize) -> Want {
         match self.route.map(|route| route.basis) {
             Some(Basis::Grant(block) | Basis::OldGrant(block)) => {
-                let delivery = Delivery { values: self.values.clone() };
+                let omits_ciphertexts = !self.asked.carriers.contains(key_node);
+                let delivery = Delivery { values: self.values.clone(), omits_ciphertexts };
                 Want::Direct { signed: Box::new((*self.signed).clone()), block, delivery }
             }
             Some(Basis::Ledger(Some(block))) if self.signed.request.is_shared() => {

@@ -104,6 +104,7 @@ impl RequestPool {
             };
             entry.fetches += 1;
             if values.len() == count {
+                entry.answers.on_fetched(&values);
                 entry.values = values;
             } else if entry.fetches < TRIES {
                 self.queue_fetch(serial);

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use veilpay_gateway::Settings;
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::stream::Want;
+use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{BatchId, Event, Handle, Identity, PermanentGrant, RequestId, Tier};
 
-use crate::world::{FIRM, World, handle, reader};
+use crate::world::{FIRM, World, answer_of, handle, reader};
 
 const BATCH: BatchId = BatchId::new(1, Tier::Covered);
 
@@ -97,4 +98,44 @@ fn a_burst_of_the_largest_requests_fits_its_messages() {
     let ids: Vec<_> = (0..100).map(|_| ask(&mut world, &reader, &[handle(1); 32])).collect();
     serve(&mut world, |_| Some(value(0)));
     assert!(ids.iter().all(|&id| brought(&world, id)[0].len() == 32));
+}
+
+fn carriers(world: &World) -> Vec<usize> {
+    let carries = |want: &Want| matches!(want, Want::Direct { delivery, .. } if !delivery.omits_ciphertexts);
+    (0..13).filter(|&key_node| carries(&world.held[key_node][0].want)).collect()
+}
+
+fn bare_answer() -> Answer {
+    let mut answer = answer_of(1, 100);
+    answer.omit_ciphertexts();
+    answer
+}
+
+#[test]
+fn no_key_node_sends_back_a_value_that_the_gateway_brought() {
+    let (mut world, reader) = world();
+    let id = ask(&mut world, &reader, &[handle(1)]);
+    serve(&mut world, |_| Some(value(0)));
+    assert_eq!(carriers(&world), [0; 0]);
+    world.conclude(0..9, &Ok(bare_answer()));
+    let groups = world.pool.next_update(id, &mut Default::default()).unwrap().answers;
+    assert_eq!((&groups[0].ciphertexts[0].0, groups[0].shares.len()), (&value(0).ciphertext, 9));
+}
+
+#[test]
+fn five_key_nodes_send_a_new_value_and_one_honest_one_among_them_is_enough() {
+    let (mut world, _) = world();
+    let (_, payslip) = world.pay(handle(2));
+    let id = world.call(&payslip);
+    world.pass(10);
+    world.connect(4, u64::MAX);
+    world.pass(10);
+    assert_eq!(carriers(&world), [0, 1, 2, 3, 4]);
+    world.conclude((0..3).chain(5..13), &Ok(bare_answer()));
+    world.conclude([3], &Ok(Answer { ciphertexts: vec![value(1).ciphertext], ..answer_of(1, 100) }));
+    assert!(!world.is_served(id));
+    world.answer([4]);
+    let groups = world.pool.next_update(id, &mut Default::default()).unwrap().answers;
+    assert!(world.is_served(id));
+    assert_eq!((&groups[0].ciphertexts[0].0, groups[0].shares.len()), (&value(0).ciphertext, 9));
 }

@@ -41,7 +41,14 @@ pub fn handle(byte: u8) -> Handle {
 
 pub fn answer_of(handles: usize, sealed_bytes: usize) -> Answer {
     let (ciphertexts, sealed) = (vec![vec![0; 64].into(); handles], vec![0; sealed_bytes].into());
-    Answer { epoch: 0, block: 0, ciphertexts, sealed, signature: Signature(Default::default()) }
+    Answer {
+        omitted: Vec::new(),
+        epoch: 0,
+        block: 0,
+        ciphertexts,
+        sealed,
+        signature: Signature(Default::default()),
+    }
 }
 
 pub fn reader() -> Identity {

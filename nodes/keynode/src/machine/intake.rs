@@ -63,7 +63,7 @@ impl KeyNode {
         let Some(subscriber) = self.subscribers.get_mut(&id) else { return };
         match subscriber.take(request) {
             Some(Place::Unproven(_, unproven)) => self.charge(id, &unproven.want, None),
-            Some(Place::Pool(class, path)) => self.pools[class].leave((request, path), id),
+            Some(Place::Pool { class, path, .. }) => self.pools[class].leave((request, path), id),
             None => {
                 let open = self.open_payslips.get_mut(&subscriber.caller);
                 if let Some(handle) = open.and_then(|open| open.pop(&(id, request))) {
@@ -250,7 +250,8 @@ impl KeyNode {
 
     fn admit(&mut self, id: SubscriberId, want: &CheckedWant, allowed: Allowed, class: Class) {
         self.charge(id, want, Some((class, &allowed.request)));
-        self.subscriber(id).place(want.id, Place::Pool(class, want.key().1));
+        let place = Place::Pool { class, path: want.key().1, omits_ciphertexts: want.omits_ciphertexts };
+        self.subscriber(id).place(want.id, place);
         self.take_offers(want, class);
         self.pools[class].admit(want.key(), allowed, want.expiry(), id, self.head);
         self.deliver(class);

@@ -138,7 +138,7 @@ pub struct Unproven {
 /// Where a want is.
 pub enum Place {
     Unproven(Wait, Box<Unproven>),
-    Pool(Class, ReadPath),
+    Pool { class: Class, path: ReadPath, omits_ciphertexts: bool },
 }
 
 pub struct Subscriber {
@@ -267,7 +267,7 @@ impl Subscriber {
         let waits = self.waits.range((wait, from, B256::ZERO)..).take_while(move |(its, ..)| *its == wait);
         waits.filter_map(|(.., id)| match &self.places[id] {
             Place::Unproven(_, unproven) => Some(&unproven.want),
-            Place::Pool(..) => None,
+            Place::Pool { .. } => None,
         })
     }
 
@@ -285,8 +285,10 @@ impl Subscriber {
         Some(block)
     }
 
-    pub fn conclude(&mut self, id: RequestId, outcome: Result<Answer, Refused>) {
-        self.places.remove(&id);
+    pub fn conclude(&mut self, id: RequestId, mut outcome: Result<Answer, Refused>) {
+        if let Some(Place::Pool { omits_ciphertexts: true, .. }) = self.places.remove(&id) {
+            outcome.iter_mut().for_each(Answer::omit_ciphertexts);
+        }
         self.outcomes.push_back((id, outcome));
     }
 

@@ -31,6 +31,7 @@ pub struct CheckedWant {
     pub(super) credit: u64,
     pub(super) basis: Basis,
     pub(super) offers: Vec<Offer>,
+    pub(super) omits_ciphertexts: bool,
 }
 
 /// A value that came with a want. It is accepted if the ledger has recorded `root` for `batch`.
@@ -67,6 +68,7 @@ impl CheckedWant {
             credit: Want::OnLedger { id, block }.credit(),
             basis: Basis::Ledger,
             offers: Vec::new(),
+            omits_ciphertexts: false,
         }
     }
 
@@ -120,7 +122,7 @@ impl WantChecker {
         } else {
             Basis::Nothing
         };
-        CheckedWant { id, block, credit, basis, offers }
+        CheckedWant { id, block, credit, basis, offers, omits_ciphertexts: delivery.omits_ciphertexts }
     }
 
     fn is_signed(&self, id: RequestId, signed: &SignedRequest) -> bool {

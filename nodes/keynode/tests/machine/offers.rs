@@ -31,7 +31,7 @@ fn world() -> World {
 }
 
 fn want(world: &World, nonce: u64, n: u64, value: &ProvedValue) -> Want {
-    let delivery = Delivery { values: vec![value.clone()] };
+    let delivery = Delivery { values: vec![value.clone()], omits_ciphertexts: false };
     Want::Direct { signed: world.direct(nonce, &[n], &[]).into(), block: 1, delivery }
 }
 

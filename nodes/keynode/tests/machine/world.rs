@@ -229,7 +229,14 @@ impl World {
             None => self.sealer.answer(job, &mut rand::thread_rng()),
             Some(_) => {
                 let (sealed, signature) = (Bytes::new(), Signature(Default::default()));
-                Answer { epoch: 0, block: job.block, ciphertexts: job.ciphertexts, sealed, signature }
+                Answer {
+                    omitted: Vec::new(),
+                    epoch: 0,
+                    block: job.block,
+                    ciphertexts: job.ciphertexts,
+                    sealed,
+                    signature,
+                }
             }
         };
         self.node.on_sealed(ticket, answer);

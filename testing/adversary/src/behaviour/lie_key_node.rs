@@ -37,15 +37,16 @@ pub fn answer(
     truth: &Answer,
 ) -> Result<Answer, Refused> {
     let denial = if id[1].is_multiple_of(2) { Refused::NotAllowed } else { Refused::Shed };
-    let forged = |true_bytes: &Bytes| lie_operator::forgery((true_bytes.len() / LIMB_BYTES) as u8).0.clone();
-    let ciphertexts: Vec<Bytes> = match id[0] % 8 {
+    let forged: Vec<_> = asked.handles.iter().map(|it| lie_operator::forgery(it.limbs()).0.clone()).collect();
+    let lie = match id[0] % 8 {
         0 => return Err(denial),
-        1 => truth.ciphertexts.iter().map(forged).collect(),
-        _ => truth.ciphertexts.clone(),
+        1 => Answer { ciphertexts: forged.clone(), omitted: Vec::new(), ..truth.clone() },
+        _ => truth.clone(),
     };
-    let share = wrong_share(key_node, &asked, &ciphertexts);
+    let share =
+        wrong_share(key_node, &asked, if lie.omitted.is_empty() { &lie.ciphertexts } else { &forged });
     let sealed = seal_answer(&id.0, &share, &asked.public_key.0, &mut rand::thread_rng()).or(Err(denial))?;
-    Ok(Answer::sign(&signer.network, &signer.identity, id, truth.block, ciphertexts, sealed.into()))
+    Ok(Answer { sealed: sealed.into(), ..lie }.signed(&signer.network, &signer.identity, id))
 }
 
 /// A point for each limb that is left after folding, two commitments and a response. Borrowing the ciphertexts' own points makes every

@@ -84,7 +84,7 @@ impl KeyNodeFront {
         direct.inspect(|signed| self.record_request(id, signed));
         let way = if direct.is_some() { Way::Direct } else { Way::Ledger };
         self.seen.lock().is_new((answer.signature, way, tampered)).then_some(())?;
-        let digests = answer.ciphertexts.iter().map(|bytes| Digest::of(bytes).0).collect();
+        let digests = answer.digests().into_iter().map(|Digest(digest)| digest).collect();
         Some(Released { request: id, way, block: answer.block, digests })
     }
 

@@ -158,9 +158,13 @@ export class Intruder {
           const streamsFor = must(turn % 3 === 0 ? asStranger : asGateway)
           const stream = must(streamsFor(Number(id.slice(0, 6)))[0])
           if (answeredBy.has(keyNode) || stream.wants(id)) continue
-          stream.want(id, { direct: { signed, block, delivery: { values: [] } } }).then((outcome) => {
-            if (typeof outcome !== 'string') answeredBy.add(keyNode)
-          })
+          stream
+            .want(id, {
+              direct: { signed, block, delivery: { values: [], omitsCiphertexts: false } },
+            })
+            .then((outcome) => {
+              if (typeof outcome !== 'string') answeredBy.add(keyNode)
+            })
         }
     }
   }

@@ -180,7 +180,9 @@ export function lyingOperator(
     on(calls.votes, sign),
     on(calls.ciphertexts, (_, handles) => forgeBytes(handles)),
     on(calls.values, (values, handles) =>
-      values.map((value, i) => value && { ...value, ciphertext: hex(falseBytes(must(handles[i]))) }),
+      values.map(
+        (value, i) => value && { ...value, ciphertext: hex(falseBytes(must(handles[i]))) },
+      ),
     ),
     on(calls.manifest, (page) => page && { ...page, votes: page.votes.map(falseVote) }),
     on(calls.endorsements, (truth) => Promise.all(truth.map(endorseOnce))),
@@ -211,17 +213,19 @@ export function lyingKeyNode(
   const forge = async (
     request: Hex,
     { handles, publicKey, isFolded }: Asked,
-    { epoch, block, ciphertexts }: Answer,
+    { epoch, block, ciphertexts, omitted }: Answer,
   ) => {
     const left = (handle: Hex) => limbsOf(handle) + 1 - (isFolded ? foldedLimbsOf(handle) : 1)
     const points = handles.reduce((count, handle) => count + left(handle), 2)
     const share = [...range(points).map(() => POINT), randomBytes(31), Buffer.of(0)]
     const sealed = seal(publicKey, request, seat.index, Buffer.concat(share))
-    const contents = hex(sha256(...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))))
+    const contents = hex(
+      sha256(...omitted.map(unhex), ...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))),
+    )
     const signature = await account.signTypedData(
       typed(network, 'Answer', { request, epoch, block: BigInt(block), contents }),
     )
-    return { epoch, block, ciphertexts, sealed, signature }
+    return { epoch, block, ciphertexts, omitted, sealed, signature }
   }
   return impersonate(seat, source, [], (socket, count) => {
     const stream = accept(streams.shares, socket)
