@@ -70,12 +70,16 @@ impl Payslips {
 
     /// The payment of a run, by default the latest, which takes three calls. Each names the block of the one before.
     pub async fn find(&self, run: Option<u32>) -> Result<Payroll::Paid, Error> {
+        Ok(self.find_with_block(run).await?.0)
+    }
+
+    async fn find_with_block(&self, run: Option<u32>) -> Result<(Payroll::Paid, u64), Error> {
         let (payroll, account) = (self.app.address(), self.identity.address());
         let is_wanted = |paid: &Payroll::Paid| run.is_none_or(|run| run == paid.run);
         let head = self.rpc.header(Tag::Latest).await?;
         let record = self.rpc.call(payroll, &Payroll::workerOfCall { account }, head.tag()).await?;
         if let Some(latest) = self.latest(&record).await.filter(is_wanted) {
-            return Ok(latest);
+            return Ok((latest, record.paidAt));
         }
 
         let mut block = record.paidAt;
@@ -85,7 +89,7 @@ impl Payslips {
             let payments: Vec<Payroll::Paid> = contract::events(payroll, &logs).collect();
             let earlier = payments.first().map(|paid| paid.previousPaidAt).filter(|&earlier| earlier < block);
             if let Some(paid) = payments.into_iter().rfind(is_wanted) {
-                return Ok(paid);
+                return Ok((paid, block));
             }
             block = earlier.unwrap_or(0);
         }
@@ -110,11 +114,11 @@ impl Payslips {
     }
 
     async fn open_once(&self, run: Option<u32>, on_net: impl Fn(u32, Micros)) -> Result<Payslip, Error> {
-        let paid = self.find(run).await?;
-        let granted = paid.payslip.handles();
+        let (paid, block) = self.find_with_block(run).await?;
+        let (granted, finality) = (paid.payslip.handles(), self.client.until_final(block));
         let open = async |handles: &[Handle]| {
             let request = self.client.decrypt(&self.identity, handles).grants([granted.to_vec()]);
-            let opened = request.timeout(self.timeout).await?.values;
+            let opened = request.final_after(finality.clone()).timeout(self.timeout).await?.values;
             Ok::<Vec<_>, Error>(opened.into_iter().map(|opened| opened.value).collect())
         };
         let net = async {

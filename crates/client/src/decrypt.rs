@@ -3,17 +3,17 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::Tag;
 use veilpay_cipher::{MAX_BOUND, SealingKey};
 use veilpay_protocol::{
     Digest, Fold, Handle, Identity, Request, RequestId, SignedRequest, Via, needed_grants,
 };
 
-use crate::session::{DecryptSession, Progress, Query};
+use crate::session::{DecryptSession, Finality, Progress, Query};
 use crate::{Client, Error, Waiting};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,6 +21,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 const VALIDITY: Duration = Duration::from_secs(3600);
 /// Before a denied request is sent again as it was, because the search for its lists failed or found nothing new.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// For each block that has yet to become final.
+const FINALITY_POLL: Duration = Duration::from_millis(250);
 
 /// Verified plaintext.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +61,8 @@ pub struct Decrypt {
     expected: u64,
     key: SealingKey,
     on_progress: Option<Progress>,
+    /// The lock is only there so that threads may share the request.
+    finality: Mutex<Option<Finality>>,
 }
 
 impl Client {
@@ -79,7 +83,21 @@ impl Client {
             expected: MAX_BOUND,
             key,
             on_progress: None,
+            finality: Mutex::default(),
         }
+    }
+
+    /// Ends when `block` is final, or the ledger fails to say. It makes no call if that is known already.
+    pub fn until_final(&self, block: u64) -> impl Future<Output = ()> + Clone + Send + use<> {
+        let rpc = self.rpc().clone();
+        let wait = async move {
+            while rpc.known_finalized() < block
+                && let Ok(Ok(finalized)) = timeout(4 * FINALITY_POLL, rpc.header(Tag::Finalized)).await
+            {
+                sleep(FINALITY_POLL * block.saturating_sub(finalized.number).min(4) as u32).await;
+            }
+        };
+        wait.boxed().shared()
     }
 
     /// The [request that everyone makes](Request::public) for these public handles.
@@ -155,6 +173,15 @@ impl Decrypt {
         Self { expected: magnitude, ..self }
     }
 
+    // Off by default. Gain: a new payslip is asked of one gateway, and not of all three. Why off: only the
+    // application knows the block. Turn on: whenever a value may be asked for before its grant is final. See
+    // journal/cheap-reads.md.
+    /// `finality` ends when the grant is final, as [`Client::until_final`] does. No answer can exist before that, so
+    /// only one gateway is troubled until then.
+    pub fn final_after(self, finality: impl Future<Output = ()> + Send + 'static) -> Self {
+        Self { finality: Mutex::new(Some(Box::pin(finality))), ..self }
+    }
+
     /// How long to keep trying; two minutes unless set. The error then says what was still awaited.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -188,7 +215,8 @@ impl Decrypt {
             let report =
                 on_progress.clone().map(|report| Box::new(move |waiting| report.lock()(waiting)) as Progress);
             let on_denial = Notify::new();
-            let session = DecryptSession::new(&self.client, query, report, &on_denial, deadline);
+            let session = DecryptSession::new(&self.client, query, report, &on_denial, deadline)
+                .awaiting(self.finality.get_mut().take());
             let outcome = tokio::select! {
                 biased;
                 outcome = session.run(self.key.clone(), self.expected) => outcome,

@@ -3,7 +3,8 @@
 //!
 //! A gateway's "still computing" cannot be checked, so nothing that a gateway says earns it time. The next one is
 //! called after a fixed head start, and the earlier calls stay open. A call has no time-out of its own, so a long wait
-//! ends with every gateway asked once.
+//! ends with every gateway asked once. The head start counts from the moment at which an answer could exist, if the
+//! reader knows that from the ledger.
 
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub struct Hedge {
     gateways: Vec<Gateway>,
     /// How many have been called.
     started: usize,
+    is_held: bool,
 }
 
 #[derive(Debug)]
@@ -45,16 +47,32 @@ impl Hedge {
             pause: FIRST_PAUSE,
             waiting: None,
         };
-        Self { gateways: (0..gateways as u32).map(gateway).collect(), started: 0 }
+        Self { gateways: (0..gateways as u32).map(gateway).collect(), started: 0, is_held: false }
+    }
+
+    /// No answer can exist yet, so a further gateway is called only when no call is open.
+    pub fn hold(&mut self) {
+        self.is_held = true;
+    }
+
+    /// An answer can exist from now on.
+    pub fn release(&mut self, now: Duration) {
+        self.is_held = false;
+        self.schedule_rest(now + HEAD_START);
     }
 
     pub fn next_due(&self) -> Option<Duration> {
-        self.gateways.iter().filter_map(|gateway| gateway.due).min()
+        self.callable().iter().filter_map(|gateway| gateway.due).min()
+    }
+
+    fn callable(&self) -> &[Gateway] {
+        let is_waiting = self.is_held && self.gateways.iter().any(|gateway| gateway.due.is_none());
+        if is_waiting { &self.gateways[..self.started] } else { &self.gateways }
     }
 
     /// A gateway to call now, and how many other calls are open.
     pub fn next_call(&mut self, now: Duration) -> Option<(usize, u8)> {
-        let rank = self.gateways.iter().position(|gateway| gateway.due.is_some_and(|due| due <= now))?;
+        let rank = self.callable().iter().position(|gateway| gateway.due.is_some_and(|due| due <= now))?;
         let open = self.gateways.iter().filter(|gateway| gateway.due.is_none()).count();
         (self.gateways[rank].due, self.gateways[rank].called) = (None, now);
         if rank == self.started {
@@ -134,6 +152,17 @@ mod tests {
         hedge.on_end(0, None, MS, 0.0);
         assert_eq!([hedge.next_call(MS), hedge.next_call(MS)], [Some((1, 0)), None]);
         assert_eq!(hedge.next_call(MS + FIRST_PAUSE), Some((0, 1)));
+    }
+
+    #[test]
+    fn until_an_answer_can_exist_only_a_failure_brings_in_the_next_gateway() {
+        let mut hedge = Hedge::new(3);
+        hedge.hold();
+        assert_eq!((hedge.next_call(MS), hedge.next_due()), (Some((0, 0)), None));
+        hedge.on_end(0, Some(&limited(30_000)), MS, 0.0);
+        assert_eq!([hedge.next_call(MS), hedge.next_call(6_000 * MS)], [Some((1, 0)), None]);
+        hedge.release(6_000 * MS);
+        assert_eq!([hedge.next_call(6_299 * MS), hedge.next_call(6_300 * MS)], [None, Some((2, 1))]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, SelectAll, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -18,7 +19,11 @@ use crate::hedge::Hedge;
 use crate::{Client, Error, Opened, Waiting};
 
 const HEAD_POLL: Duration = Duration::from_millis(200);
+/// A reader's endpoint may lag or be stale, so no wait for finality keeps it from the other gateways for longer.
+const MAX_HOLD: Duration = Duration::from_secs(8);
 
+/// Ends when the block that allows a request is final.
+pub(crate) type Finality = BoxFuture<'static, ()>;
 pub(crate) type Progress = Box<dyn FnMut(Waiting) + Send + Sync>;
 
 /// A signed request with its id.
@@ -33,6 +38,7 @@ pub(crate) struct DecryptSession<'a> {
     query: Query,
     deadline: Instant,
     hedge: Hedge,
+    finality: Option<Finality>,
     /// By rank.
     gateways: Vec<usize>,
     on_progress: Option<Progress>,
@@ -64,11 +70,20 @@ impl<'a> DecryptSession<'a> {
             query,
             deadline,
             hedge: Hedge::new(gateways.len()),
+            finality: None,
             gateways,
             on_progress,
             reported: None,
             on_denial,
         }
+    }
+
+    pub fn awaiting(mut self, finality: Option<Finality>) -> Self {
+        if let Some(finality) = finality {
+            self.hedge.hold();
+            self.finality = Some(Box::pin(async { _ = tokio::time::timeout(MAX_HOLD, finality).await }));
+        }
+        self
     }
 
     pub async fn run(mut self, key: SealingKey, expected: u64) -> Result<Vec<Opened>, Error> {
@@ -95,6 +110,11 @@ impl<'a> DecryptSession<'a> {
                 biased;
                 Some(event) = calls.next() => event,
                 () = sleep_until(started + due.unwrap_or(Duration::ZERO)), if due.is_some() => continue,
+                Some(()) = OptionFuture::from(self.finality.as_mut()) => {
+                    self.finality = None;
+                    self.hedge.release(started.elapsed());
+                    continue;
+                }
                 else => return Err(Error::NoGateway),
             };
             match event {

@@ -106,6 +106,11 @@ impl Rpc {
         }
     }
 
+    /// The height of the newest finalized block that this `Rpc` or a clone of it has seen. It makes no call.
+    pub fn known_finalized(&self) -> u64 {
+        self.endpoint.furthest.lock().finalized.as_ref().map_or(0, |header| header.number)
+    }
+
     /// The final block at this height. Fails with [`RpcError::Missing`] if there is none yet.
     pub async fn final_header(&self, number: u64) -> Result<Header, RpcError> {
         let hash = self.endpoint.final_hashes.get(&Calls(self), number).await?;

@@ -109,17 +109,22 @@ impl Watch {
     }
 
     /// Waits until the block that shows the subject is final, and says when it became so.
-    pub async fn final_at(&self) -> Instant {
-        self.until(|seen| seen.final_at).await
+    pub fn final_at(&self) -> impl Future<Output = Instant> + use<> {
+        self.until(|seen| seen.final_at)
     }
 
-    async fn until<T>(&self, test: impl Fn(&Sighting) -> Option<T>) -> T {
+    fn until<T, F: Fn(&Sighting) -> Option<T>>(&self, test: F) -> impl Future<Output = T> + use<T, F> {
         let mut receiver = self.receiver.clone();
-        loop {
-            if let Some(found) = receiver.borrow_and_update().as_ref().and_then(&test) {
-                return found;
+        async move {
+            loop {
+                if let Some(found) = receiver.borrow_and_update().as_ref().and_then(&test) {
+                    return found;
+                }
+                receiver
+                    .changed()
+                    .await
+                    .expect("a subject stays in the map for as long as its one watch lives");
             }
-            receiver.changed().await.expect("a subject stays in the map for as long as its one watch lives");
         }
     }
 }

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, Bytes};
 use anyhow::Result;
+use futures::FutureExt;
 use tokio::time::sleep;
 use veilpay_adversary::Flaw;
 use veilpay_chain::{Pending, Tx};
@@ -122,6 +123,7 @@ impl LoadContext {
                 false,
                 true,
             );
+            let request = request.final_after(subject.final_at().map(drop));
             let flaw = if subject.grant().is_some() { Flaw::Early } else { Flaw::Revocable };
             self.probe.offer(flaw, request.request());
             let id = request.id();
