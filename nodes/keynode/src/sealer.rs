@@ -1,24 +1,19 @@
 //! The only code that uses the key share. It decides nothing, and any number of threads may share it.
 
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lru::LruCache;
-use parking_lot::Mutex;
-use veilpay_cipher::{Combiner, CryptoRngCore, Error, KeyShare, Partial, PublicKeys, Share, Subject};
+use veilpay_cipher::{AnswerJob, Combiner, CryptoRngCore, Error, KeyShare, PublicKeys, Share, Subject};
 use veilpay_protocol::wire::{Answer, Claim, ClaimRefusal};
 use veilpay_protocol::{Fold, Handle, Identity, Network, Signature, plaintext_hash};
 
-use crate::{Bounds, Job};
+use crate::Job;
 
 pub struct Sealer {
     network: Arc<Network>,
     identity: Arc<Identity>,
     share: Arc<KeyShare>,
     combiner: Combiner,
-    /// A handle has one accepted ciphertext for ever, so these never go stale.
-    partials: Mutex<LruCache<(Handle, Fold), Arc<Partial>>>,
 }
 
 impl Sealer {
@@ -27,28 +22,25 @@ impl Sealer {
         identity: Arc<Identity>,
         keys: &PublicKeys,
         share: impl Into<Arc<KeyShare>>,
-        bounds: Bounds,
     ) -> Result<Self, Error> {
         let combiner = Combiner::new(keys, network.key_nodes.threshold)?;
-        let capacity = NonZeroUsize::new(bounds.ciphertexts).unwrap_or(NonZeroUsize::MIN);
-        Ok(Self {
-            network,
-            identity,
-            share: share.into(),
-            combiner,
-            partials: Mutex::new(LruCache::new(capacity)),
-        })
+        Ok(Self { network, identity, share: share.into(), combiner })
     }
 
-    /// Makes the signed, sealed answer to a request.
+    /// Makes the signed, sealed answer to each request. Several at once are much cheaper than one by one.
     ///
     /// A requester who gave a key that nothing can be sealed to gets an answer with no shares in it.
-    pub fn answer(&self, job: Job, rng: &mut impl CryptoRngCore) -> Answer {
-        let sealed = self.seal(&job, rng).unwrap_or_else(|error| {
-            tracing::debug!(request = %job.request.id, %error, "answering without shares");
-            Vec::new()
-        });
-        Answer::sign(&self.network, &self.identity, job.request.id, job.block, job.ciphertexts, sealed.into())
+    pub fn answer_all(&self, jobs: Vec<Job>, rng: &mut impl CryptoRngCore) -> Vec<Answer> {
+        let sealed = self.share.answer_all(&jobs.iter().map(for_the_cipher).collect::<Vec<_>>(), rng);
+        let answer = |(Job { request, block, ciphertexts, .. }, sealed): (Job, Result<Vec<u8>, Error>)| {
+            let sealed = sealed.inspect_err(
+                |error| tracing::debug!(request = %request.id, %error, "answering without shares"),
+            );
+            let (epoch, sealed) = (self.network.key_nodes.epoch, sealed.unwrap_or_default().into());
+            (request.id, Answer { epoch, block, ciphertexts, sealed, ..Answer::default() })
+        };
+        let answers = jobs.into_iter().zip(sealed).map(answer);
+        answers.map(|(id, answer)| answer.signed(&self.network, &self.identity, id)).collect()
     }
 
     /// Signs the claimed values if the claim's shares show them. It never searches for a value.
@@ -65,29 +57,6 @@ impl Sealer {
         Ok(handles.iter().zip(&claim.values).map(sign).collect())
     }
 
-    fn seal(
-        &self,
-        Job { request, ciphertexts, .. }: &Job,
-        rng: &mut impl CryptoRngCore,
-    ) -> Result<Vec<u8>, Error> {
-        let partials = request
-            .handles
-            .iter()
-            .zip(ciphertexts)
-            .map(|(&handle, bytes)| self.partial(handle, request.fold, bytes));
-        let partials = partials.collect::<Result<Vec<_>, _>>()?;
-        self.share.answer(&request.id.0, partials.iter().map(Arc::as_ref), &request.public_key.0, rng)
-    }
-
-    fn partial(&self, handle: Handle, fold: Fold, ciphertext: &Bytes) -> Result<Arc<Partial>, Error> {
-        if let Some(partial) = self.partials.lock().get(&(handle, fold)) {
-            return Ok(partial.clone());
-        }
-        let partial = Arc::new(self.share.partial(&subject(handle, fold, ciphertext)?));
-        self.partials.lock().put((handle, fold), partial.clone());
-        Ok(partial)
-    }
-
     fn shows(&self, Job { request, ciphertexts, .. }: &Job, claim: &Claim) -> Result<bool, Error> {
         let subjects = request
             .handles
@@ -100,6 +69,17 @@ impl Sealer {
         let plaintexts = self.combiner.combine(&request.id.0, &subjects, &shares)?;
         Ok(plaintexts.len() == claim.values.len()
             && plaintexts.iter().zip(&claim.values).all(|(plaintext, &value)| plaintext.is(value)))
+    }
+}
+
+fn for_the_cipher(Job { request, ciphertexts, .. }: &Job) -> AnswerJob<'_> {
+    let values = request.handles.iter().zip(ciphertexts);
+    AnswerJob {
+        request_id: &request.id.0,
+        reader_key: &request.public_key.0,
+        values: values
+            .map(|(&handle, bytes)| (handle.0.0, &bytes[..], request.fold.limbs_of(handle)))
+            .collect(),
     }
 }
 

@@ -23,7 +23,7 @@ pub struct Bounds {
     pub waiting_handles: u64,
     /// Handles named by the answers that are kept for other gateways, and for readers who come back.
     pub answered_handles: u64,
-    /// Accepted ciphertexts, and the work done on each, kept for further requests.
+    /// Accepted ciphertexts, kept for further requests.
     pub ciphertexts: usize,
     /// Accepted digests, kept until their checkpoints can be expected. Each takes about 90 bytes.
     pub digests: u64,

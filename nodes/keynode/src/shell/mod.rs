@@ -4,6 +4,7 @@ mod disk;
 mod routes;
 mod service;
 mod streams;
+mod workers;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -60,7 +61,7 @@ pub async fn run(ctx: Context) -> Result<()> {
 
     let work = async {
         let (keys, share) = key.await?;
-        let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share, bounds)?;
+        let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share)?;
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
         let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), index, bounds, sealer, disk, &start));
         service.get_or_init(|| started).clone().run(start.id()).await

@@ -7,22 +7,22 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context as _, Result};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::{debug, warn};
 use veilpay_chain::{GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
-use veilpay_node::process::give_way;
 use veilpay_node::{Context, Outbox, Peer, READY_FOR};
 use veilpay_protocol::abi::Executor::Access;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::stream::{Shares, WantResults};
-use veilpay_protocol::wire::{Answer, AskProofs};
+use veilpay_protocol::wire::AskProofs;
 use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
 
 use super::disk::{Disk, save_newest};
+use super::workers::Workers;
 use super::{CALL_TIMEOUT, LEDGER_RETRY, streams};
-use crate::{AccessCheck, Action, Bounds, Job, KeyNode, Load, Sealer, SubscriberId, Ticket, WantChecker};
+use crate::{AccessCheck, Action, Bounds, KeyNode, Load, Sealer, SubscriberId, WantChecker};
 
 /// What comes in between two polls goes out in one message.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -35,14 +35,11 @@ const MAX_ROOTS_PER_REPLY: usize = 64;
 const LOADING_MGAS: u32 = 300;
 /// A path of 32 hashes, a digest and a batch fit in this.
 const MAX_PROOF_BYTES: usize = 1_200;
-const MAX_SEALING_THREADS: usize = 4;
-/// The kernel then gives payslips three quarters of the cores when all are busy, and never all of them.
-const SEALING_NICENESS: i32 = 5;
 
 pub struct Service {
     pub ctx: Context,
     pub state: Mutex<State>,
-    pub sealer: Sealer,
+    pub sealer: Arc<Sealer>,
     pub checker: WantChecker,
     pub operators: Vec<Peer>,
     rpc: Rpc,
@@ -50,7 +47,6 @@ pub struct Service {
     checked_at: Mutex<Option<Arc<Header>>>,
     loads: PerClass<GasLimiter>,
     disk: Arc<Disk>,
-    workers: PerClass<rayon::ThreadPool>,
     started: Instant,
 }
 
@@ -74,10 +70,9 @@ impl Service {
         let node = KeyNode::new(&ctx.network, index, bounds, finalized.id(), finalized.timestamp);
         Self {
             state: Mutex::new(State { node, subscribers: BTreeMap::new(), operators: BTreeMap::new() }),
-            sealer,
+            sealer: sealer.into(),
             checker: WantChecker::new(ctx.network.clone()),
             operators: ctx.operators(),
-            workers: PerClass::new(workers),
             started: Instant::now(),
             ctx,
             rpc,
@@ -148,28 +143,27 @@ impl Service {
 
     async fn act(self: Arc<Self>) -> std::convert::Infallible {
         let mut calls = JoinSet::new();
-        // Workers never take the lock, since one that gave way while it held it would hold up payslips.
-        let (sealed, mut answers) = mpsc::unbounded_channel();
+        let workers = Workers::start(&self.sealer);
         let mut ticks = interval(POLL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            for action in self.turn(&mut answers) {
+            let mut jobs = PerClass::<Vec<_>>::default();
+            for action in self.turn(&workers) {
                 match action {
-                    Action::Seal(job) => self.seal(job, sealed.clone()),
+                    Action::Seal(job) => jobs[job.ticket.class].push(job),
                     call => drop(calls.spawn(self.clone().perform(call))),
                 }
             }
+            Class::ALL.into_iter().for_each(|class| workers.seal(class, std::mem::take(&mut jobs[class])));
             while calls.try_join_next().is_some() {}
         }
     }
 
-    fn turn(&self, answers: &mut mpsc::UnboundedReceiver<(Ticket, Answer)>) -> Vec<Action> {
+    fn turn(&self, workers: &Workers) -> Vec<Action> {
         let State { node, subscribers, operators } = &mut *self.state.lock();
         let now_ms = self.now_ms();
-        while let Ok((ticket, answer)) = answers.try_recv() {
-            node.on_sealed(ticket, answer);
-        }
+        workers.take_sealed().for_each(|(ticket, answer)| node.on_sealed(ticket, answer));
         let actions = node.poll(now_ms);
         if self.ctx.is_serving() {
             subscribers.iter().for_each(|(&id, outbox)| outbox.fill(|| node.next_push(id, now_ms)));
@@ -178,13 +172,6 @@ impl Service {
             outbox.fill(|| node.next_message(operator, class, now_ms));
         }
         actions
-    }
-
-    fn seal(self: &Arc<Self>, job: Job, sealed: mpsc::UnboundedSender<(Ticket, Answer)>) {
-        let (service, ticket) = (self.clone(), job.ticket);
-        self.workers[ticket.class].spawn_fifo(move || {
-            _ = sealed.send((ticket, service.sealer.answer(job, &mut rand::thread_rng())));
-        });
     }
 
     async fn perform(self: Arc<Self>, action: Action) {
@@ -283,17 +270,6 @@ impl Service {
             counter!("veilpay_keynode_wrong_votes_total", "operator" => operator.to_string()).absolute(count);
         }
     }
-}
-
-/// Each class has threads of its own, so that payslips pass all else even when the machine is short of cores.
-fn workers(class: Class) -> rayon::ThreadPool {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(if class == Class::BestEffort { 1 } else { cores.min(MAX_SEALING_THREADS) })
-        .thread_name(move |_| format!("seal-{}", class.name()))
-        .start_handler(move |_| give_way(if class == Class::Awaited { 0 } else { SEALING_NICENESS }))
-        .build()
-        .expect("a node that cannot start a thread cannot run")
 }
 
 /// The machine asks again as soon as it hears of a failure, so it hears a moment later.

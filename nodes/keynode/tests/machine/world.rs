@@ -124,13 +124,8 @@ impl World {
 
     pub fn bounded(bounds: Bounds) -> Self {
         let (network, dealer) = (Arc::new(network()), Dealer::new(9, 13, 1));
-        let sealer = Sealer::new(
-            network.clone(),
-            identity(20).into(),
-            dealer.public_keys(),
-            dealer.key_share(0),
-            bounds,
-        );
+        let sealer =
+            Sealer::new(network.clone(), identity(20).into(), dealer.public_keys(), dealer.key_share(0));
         let genesis =
             Block { number: 0, hash: B256::ZERO, parent: B256::ZERO, timestamp: 0, events: Vec::new() };
         let mut world = Self {
@@ -226,7 +221,7 @@ impl World {
     pub fn seal(&mut self, job: Job) {
         let ticket = job.ticket;
         let answer = match self.answers_per_tick {
-            None => self.sealer.answer(job, &mut rand::thread_rng()),
+            None => self.sealer.answer_all(vec![job], &mut rand::thread_rng()).remove(0),
             Some(_) => {
                 let (sealed, signature) = (Bytes::new(), Signature(Default::default()));
                 Answer {
