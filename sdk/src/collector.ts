@@ -1,6 +1,7 @@
 /** Gathers key nodes' answers to one request, from any gateways, until enough of them verify. */
 
 import { concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
+import { signedHash } from './answer-hash.ts'
 import { at, ELEMENT_BYTES } from './cipher/group.ts'
 import { type OpenJob, type Plaintext, shareLength } from './cipher/share.ts'
 import type { Context } from './context.ts'
@@ -183,7 +184,7 @@ export class Collector {
     const name = `${answer.key_node} ${hash}`
     if (this.#heard.has(name)) return 'heard'
     const job = {
-      hash: hexToBytes(hash),
+      hash: hexToBytes(signedHash(decryptionDomain(network), hash, answer.path)),
       signature: hexToBytes(answer.signature),
       keyNode: answer.key_node,
       address: hexToBytes(at(this.#epoch.keyNodes, answer.key_node)),

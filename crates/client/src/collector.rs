@@ -266,6 +266,7 @@ impl Judge<'_> {
     fn signed(&self, ciphertexts: &[Bytes], shares: &SealedShares) -> Option<Answer> {
         let answer = Answer {
             omitted: Vec::new(),
+            path: shares.path.0.clone(),
             epoch: shares.epoch,
             block: shares.block,
             ciphertexts: ciphertexts.iter().map(|bytes| bytes.0.clone()).collect(),

@@ -218,6 +218,10 @@ pub(crate) mod typed {
             bytes32 contents;
         }
 
+        struct Answers {
+            bytes32 root;
+        }
+
         struct Credential {
             address callee;
             uint64 expiry;

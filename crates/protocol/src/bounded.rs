@@ -59,6 +59,7 @@ mod tests {
             let (ciphertexts, signature) = (vec![Bytes::new(); count], Signature([0; 65].into()));
             let answer = Answer {
                 omitted: Vec::new(),
+                path: Default::default(),
                 epoch: 0,
                 block: 0,
                 ciphertexts,

@@ -215,11 +215,16 @@ impl ProvedValue {
 
     /// The root that the ledger must have recorded if this is the value of `handle`. `None` if it is malformed.
     pub fn root(&self, handle: Handle) -> Option<B256> {
-        let (siblings, []) = self.path.as_chunks() else { return None };
-        let bottom =
-            (self.size_bytes() <= Self::MAX_BYTES).then(|| leaf(handle, Digest::of(&self.ciphertext)))?;
-        Some(siblings.iter().fold(bottom, |below, sibling| branch(below, sibling.into())))
+        (self.size_bytes() <= Self::MAX_BYTES)
+            .then(|| climb(leaf(handle, Digest::of(&self.ciphertext)), &self.path))?
     }
+}
+
+/// The root above `bottom`, whose siblings lie end to end in `path`. `None` if that is no path.
+pub(crate) fn climb(bottom: B256, path: &[u8]) -> Option<B256> {
+    let (siblings, []) = path.as_chunks() else { return None };
+    (siblings.len() <= MAX_PATH)
+        .then(|| siblings.iter().fold(bottom, |below, sibling| branch(below, sibling.into())))
 }
 
 /// One operator's signature on a finalized batch's root.

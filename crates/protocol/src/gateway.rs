@@ -97,6 +97,8 @@ pub struct SealedShares {
     pub block: u64,
     pub sealed: Bytes,
     pub signature: Signature,
+    #[serde(default)]
+    pub path: Bytes,
 }
 
 /// Asks for the key nodes' signatures on the values of publicly decryptable handles.

@@ -11,7 +11,7 @@ use crate::{
     Verifier,
     abi::typed,
     bounded::at_most,
-    checkpoint::{Endorsement, InclusionProof, ManifestPage, ProvedValue},
+    checkpoint::{Endorsement, InclusionProof, ManifestPage, ProvedValue, Tree, climb},
     network::MAX_COMMITTEE,
 };
 
@@ -158,6 +158,8 @@ pub struct Answer {
     pub sealed: Bytes,
     /// Lets the requester name a key node whose share is wrong, and keeps a gateway from framing one.
     pub signature: Signature,
+    /// If it was signed with others: the siblings, end to end, from its own hash up to the root that was signed.
+    pub path: Bytes,
 }
 
 impl Answer {
@@ -175,7 +177,17 @@ impl Answer {
 
     /// The same answer, as this key node's to request `id`.
     pub fn signed(self, network: &Network, key_node: &Identity, id: RequestId) -> Self {
-        Self { signature: key_node.sign(self.signing_hash(network, id)), ..self }
+        Self { signature: key_node.sign(self.signing_hash(network, id)), path: Bytes::new(), ..self }
+    }
+
+    /// Signs answers to these requests with one signature. Each can still be shown without the others.
+    pub fn sign_all(network: &Network, key_node: &Identity, answers: Vec<(RequestId, Self)>) -> Vec<Self> {
+        let tree =
+            Tree::above(answers.iter().map(|(id, answer)| answer.signing_hash(network, *id)).collect());
+        let signature =
+            key_node.sign(if answers.len() == 1 { tree.root() } else { batch_hash(network, tree.root()) });
+        let signed = |(at, (_, answer))| Self { signature, path: tree.path(at).concat().into(), ..answer };
+        answers.into_iter().enumerate().map(signed).collect()
     }
 
     /// Puts the ciphertexts' digests in their place. The signature holds as before.
@@ -190,13 +202,15 @@ impl Answer {
 
     /// About what it takes on the wire.
     pub fn size_bytes(&self) -> usize {
-        let parts = self.ciphertexts.iter().chain([&self.sealed]).map(Bytes::len);
+        let parts = self.ciphertexts.iter().chain([&self.sealed, &self.path]).map(Bytes::len);
         size_of::<Self>() + size_of_val(&self.omitted[..]) + parts.sum::<usize>()
     }
 
     /// The index of the key node that gave this answer to request `id`, if one did so in the epoch of `network`.
     pub fn signer(&self, network: &Network, id: RequestId) -> Option<usize> {
-        let signer = self.signature.signer(self.signing_hash(network, id))?;
+        let root = climb(self.signing_hash(network, id), &self.path)?;
+        let signer =
+            self.signature.signer(if self.path.is_empty() { root } else { batch_hash(network, root) })?;
         network.key_node_index(signer).filter(|_| self.epoch == network.key_nodes.epoch)
     }
 
@@ -207,6 +221,10 @@ impl Answer {
         let message = typed::Answer { request: id, epoch: self.epoch, block: self.block, contents };
         network.signing_hash(network.contracts.decryption, &message)
     }
+}
+
+fn batch_hash(network: &Network, root: B256) -> B256 {
+    network.signing_hash(network.contracts.decryption, &typed::Answers { root })
 }
 
 /// To a key node: sign these values of a finalized public request's handles, which the opened shares show.

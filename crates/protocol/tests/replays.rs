@@ -133,3 +133,23 @@ fn an_answer_counts_only_in_the_epoch_that_it_was_signed_for() {
     assert_eq!([&first, &next].map(|network| answer.signer(network, WORD)), [None, Some(0)]);
     assert_eq!(Answer { epoch: 0, ..answer }.signer(&first, WORD), None);
 }
+
+#[test]
+fn an_answer_of_a_batch_is_signed_for_its_own_request_and_contents_only() {
+    let signer = Identity::generate(&mut rand::thread_rng());
+    let home = network(1, 1, signer.address());
+    for count in 1..=9 {
+        let answer = |n| (B256::repeat_byte(n), Answer { sealed: vec![n].into(), ..Answer::default() });
+        let answers = Answer::sign_all(&home, &signer, (0..count).map(answer).collect());
+        for (n, answer) in (0..).zip(answers) {
+            let (id, other) = (B256::repeat_byte(n), n ^ 1);
+            assert_eq!(answer.signer(&home, id), Some(0));
+            assert_eq!(answer.signer(&home, B256::repeat_byte(other)), None);
+            assert_eq!(Answer { sealed: vec![other].into(), ..answer.clone() }.signer(&home, id), None);
+            assert_eq!(
+                Answer { path: [&answer.path[..], &[0; 32]].concat().into(), ..answer }.signer(&home, id),
+                None
+            );
+        }
+    }
+}

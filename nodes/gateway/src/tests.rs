@@ -110,6 +110,7 @@ async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_a
     let (id, signature) = (call.request.id(&gateway.ctx.network), Signature(Default::default()));
     let answer = Answer {
         omitted: Vec::new(),
+        path: Default::default(),
         epoch: 0,
         block: 0,
         ciphertexts: vec![vec![0; 64].into()],

@@ -39,8 +39,7 @@ impl Sealer {
             let (epoch, sealed) = (self.network.key_nodes.epoch, sealed.unwrap_or_default().into());
             (request.id, Answer { epoch, block, ciphertexts, sealed, ..Answer::default() })
         };
-        let answers = jobs.into_iter().zip(sealed).map(answer);
-        answers.map(|(id, answer)| answer.signed(&self.network, &self.identity, id)).collect()
+        Answer::sign_all(&self.network, &self.identity, jobs.into_iter().zip(sealed).map(answer).collect())
     }
 
     /// Signs the claimed values if the claim's shares show them. It never searches for a value.

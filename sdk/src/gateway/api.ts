@@ -65,6 +65,7 @@ const decryptUpdate = object({
           block: orNull(number),
           sealed: hex,
           signature: hex,
+          path: orNull(hex),
         }),
       ),
     }),

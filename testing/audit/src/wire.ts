@@ -91,6 +91,7 @@ const answer = struct({
   omitted: handles,
   sealed: bytes,
   signature: bytes,
+  path: bytes,
 })
 
 const signedRequest = struct({

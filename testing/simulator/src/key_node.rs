@@ -215,6 +215,7 @@ impl World {
                 self.counts.add(Counted::PayslipsSealed, u64::from(job.ticket.class == Class::Awaited));
                 let answer = Answer {
                     omitted: Vec::new(),
+                    path: Default::default(),
                     epoch: 0,
                     block: job.block,
                     ciphertexts: job.ciphertexts,

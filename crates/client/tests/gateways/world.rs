@@ -136,7 +136,14 @@ impl World {
             Answer::sign(&self.network, signer, id, 1, vec![ciphertext.0.clone()], sealed.into());
         AnswerGroup {
             ciphertexts: vec![ciphertext.clone()],
-            shares: vec![SealedShares { key_node, epoch: 0, block, sealed: sealed.into(), signature }],
+            shares: vec![SealedShares {
+                key_node,
+                epoch: 0,
+                block,
+                sealed: sealed.into(),
+                signature,
+                path: Bytes::new(),
+            }],
         }
     }
 

@@ -86,9 +86,15 @@ impl Answers {
         {
             return Err(Refused::Shed);
         }
-        let Answer { epoch, block, ciphertexts, omitted, sealed, signature } = answer;
-        let shares =
-            SealedShares { key_node: key_node as u8, epoch, block, sealed: sealed.into(), signature };
+        let Answer { epoch, block, ciphertexts, omitted, sealed, signature, path } = answer;
+        let shares = SealedShares {
+            key_node: key_node as u8,
+            epoch,
+            block,
+            sealed: sealed.into(),
+            signature,
+            path: path.into(),
+        };
         let same = (self.fetched.iter().chain(self.known().map(|(_, known, _)| known)))
             .find(|known| known.digests == omitted || known.bytes == ciphertexts);
         let known = same.cloned().or_else(|| omitted.is_empty().then(|| Ciphertexts::new(ciphertexts)));

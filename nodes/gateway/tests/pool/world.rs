@@ -43,6 +43,7 @@ pub fn answer_of(handles: usize, sealed_bytes: usize) -> Answer {
     let (ciphertexts, sealed) = (vec![vec![0; 64].into(); handles], vec![0; sealed_bytes].into());
     Answer {
         omitted: Vec::new(),
+        path: Default::default(),
         epoch: 0,
         block: 0,
         ciphertexts,

@@ -226,6 +226,7 @@ impl World {
                 let (sealed, signature) = (Bytes::new(), Signature(Default::default()));
                 Answer {
                     omitted: Vec::new(),
+                    path: Default::default(),
                     epoch: 0,
                     block: job.block,
                     ciphertexts: job.ciphertexts,

@@ -22,8 +22,8 @@ pub struct KeyNodeFront {
     signer: Arc<OnceLock<Signer>>,
     notebook: Notebook,
     requests: Requests,
-    /// Answers, by their signatures, with their ways and whether they were replaced by lies.
-    seen: Mutex<Seen<(Signature, Way, bool)>>,
+    /// Answers, by their requests and signatures, with their ways and whether they were replaced by lies.
+    seen: Mutex<Seen<(RequestId, Signature, Way, bool)>>,
 }
 
 impl KeyNodeFront {
@@ -83,7 +83,7 @@ impl KeyNodeFront {
     ) -> Option<Released> {
         direct.inspect(|signed| self.record_request(id, signed));
         let way = if direct.is_some() { Way::Direct } else { Way::Ledger };
-        self.seen.lock().is_new((answer.signature, way, tampered)).then_some(())?;
+        self.seen.lock().is_new((id, answer.signature, way, tampered)).then_some(())?;
         let digests = answer.digests().into_iter().map(|Digest(digest)| digest).collect();
         Some(Released { request: id, way, block: answer.block, digests })
     }

@@ -225,7 +225,7 @@ export function lyingKeyNode(
     const signature = await account.signTypedData(
       typed(network, 'Answer', { request, epoch, block: BigInt(block), contents }),
     )
-    return { epoch, block, ciphertexts, omitted, sealed, signature }
+    return { epoch, block, ciphertexts, omitted, sealed, signature, path: '0x' as const }
   }
   return impersonate(seat, source, [], (socket, count) => {
     const stream = accept(streams.shares, socket)
