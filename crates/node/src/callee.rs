@@ -8,9 +8,10 @@ use axum::{
     middleware::map_response,
     response::Response,
 };
-use veilpay_protocol::{Address, Network};
+use veilpay_protocol::{Address, Network, wire};
 
 const HEADER: HeaderName = HeaderName::from_static("veilpay-node");
+const VERSION_HEADER: HeaderName = HeaderName::from_static("veilpay-messages");
 const MAX_NAME_CHARS: usize = 200;
 
 #[derive(Clone, Debug)]
@@ -24,8 +25,10 @@ impl NodeName {
     }
 
     pub fn put_on_replies(self, router: Router) -> Router {
+        let version = HeaderValue::from(wire::VERSION);
         router.layer(map_response(move |mut reply: Response| {
             reply.headers_mut().insert(HEADER, self.0.clone());
+            reply.headers_mut().insert(VERSION_HEADER, version.clone());
             async { reply }
         }))
     }
@@ -39,4 +42,9 @@ impl NodeName {
             name => Ok(name.is_some()),
         }
     }
+}
+
+/// The version of the messages that a reply's sender speaks, if it says so and that is not ours.
+pub fn other_version(reply: &HeaderMap) -> Option<u16> {
+    reply.get(VERSION_HEADER)?.to_str().ok()?.parse().ok().filter(|&version| version != wire::VERSION)
 }

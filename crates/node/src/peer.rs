@@ -12,7 +12,11 @@ use veilpay_protocol::{
     wire::{self, Call},
 };
 
-use crate::{callee::NodeName, caller::Introduction, cleartext, http};
+use crate::{
+    callee::{NodeName, other_version},
+    caller::Introduction,
+    cleartext, http,
+};
 
 /// The longest honest reply has a proof of up to 1,200 bytes for each handle that a call may name.
 const MAX_REPLY_BYTES: usize = wire::MAX_ASK * 1_280;
@@ -41,6 +45,8 @@ pub enum PeerError {
     Refused { status: u16, reason: String },
     #[error("it is another node: {0}")]
     WrongNode(String),
+    #[error("it speaks version {0} of the messages between nodes, and this release speaks {ours}", ours = wire::VERSION)]
+    OtherVersion(u16),
     #[error("it does not say which node it is")]
     Unnamed,
     #[error("the reply exceeds {limit_bytes} bytes")]
@@ -125,9 +131,10 @@ impl Peer {
         if is_named { Ok(body) } else { Err(PeerError::Unnamed) }
     }
 
-    /// Fails if a reply is another node's, and is `false` if it lacks the name. That alone stops no call and no stream,
+    /// Fails if a reply is another node's or in another version, and is `false` if it lacks the name. That alone stops no call and no stream,
     /// since a proxy may have dropped it.
     pub(crate) fn check_name(&self, reply: &HeaderMap) -> Result<bool, PeerError> {
+        other_version(reply).map_or(Ok(()), |version| Err(PeerError::OtherVersion(version)))?;
         self.name.as_ref().map_or(Ok(true), |name| name.is_on(reply).map_err(PeerError::WrongNode))
     }
 

@@ -156,7 +156,7 @@ impl Peer {
                     budget.charge(|| on_event(StreamEvent::Closed), |()| 0);
                     budget.wait().await;
                 }
-                Err(error @ PeerError::WrongNode(_)) if !has_warned => {
+                Err(error @ (PeerError::WrongNode(_) | PeerError::OtherVersion(_))) if !has_warned => {
                     has_warned = true;
                     tracing::warn!(peer = self.url(), class = class.name(), %error, "cannot subscribe");
                 }
