@@ -7,7 +7,6 @@
 
 use std::{
     future::poll_fn,
-    hash::{BuildHasher, RandomState},
     net::IpAddr,
     pin::pin,
     sync::{Arc, Weak},
@@ -22,18 +21,11 @@ use axum::{
 use futures::{FutureExt, StreamExt, stream};
 use hyper::rt::Executor;
 use parking_lot::Mutex;
-use tokio::sync::{MutexGuard, Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 
-use crate::caller_at;
+use crate::{KeyedSemaphore, caller_at};
 
-/// Addresses are hashed to these, so that nothing is kept for each.
-const QUEUES: usize = 1 << 14;
-const CALL_QUEUES: usize = 1 << 10;
-
-pub struct AddressTurns {
-    queues: Box<[Arc<Semaphore>]>,
-    hasher: RandomState,
-}
+pub struct AddressTurns(KeyedSemaphore<IpAddr>);
 
 /// Starts the tasks of one connection's calls, each with a part in the turn in which it was read.
 #[derive(Clone, Default)]
@@ -42,36 +34,14 @@ pub struct Spawner(Arc<Mutex<Weak<OwnedSemaphorePermit>>>);
 #[derive(Default)]
 struct Woken(Notify);
 
-/// Lets each address have one call at a time in some other queue, so that addresses take turns in it.
-pub struct OnePerAddress {
-    queues: Box<[tokio::sync::Mutex<()>]>,
-    hasher: RandomState,
-}
-
-impl Default for OnePerAddress {
-    fn default() -> Self {
-        Self { queues: (0..CALL_QUEUES).map(|_| Default::default()).collect(), hasher: RandomState::new() }
-    }
-}
-
-impl OnePerAddress {
-    /// The address's next call waits until the result is dropped.
-    pub async fn turn(&self, address: IpAddr) -> MutexGuard<'_, ()> {
-        self.queues[self.hasher.hash_one(caller_at(address)) as usize % CALL_QUEUES].lock().await
-    }
-}
-
 impl AddressTurns {
     pub fn new(turns: usize) -> Self {
-        Self {
-            queues: (0..QUEUES).map(|_| Semaphore::new(turns).into()).collect(),
-            hasher: RandomState::new(),
-        }
+        Self(KeyedSemaphore::new(turns))
     }
 
     /// Drives `connection`, whose calls are started by `spawner`.
     pub async fn run<F: Future>(&self, address: IpAddr, spawner: &Spawner, connection: F) -> F::Output {
-        let queue = &self.queues[self.hasher.hash_one(caller_at(address)) as usize % QUEUES];
+        let queue = self.0.of(caller_at(address));
         let (mut connection, woken) = (pin!(connection), Arc::new(Woken::default()));
         let waker = Waker::from(woken.clone());
         loop {

@@ -4,7 +4,7 @@
 //! and is then charged the CPU time that it took. An overdrawn account waits. So a caller waits for its own
 //! debts and for at most one piece of each other caller's work, however many calls those keep open.
 
-use std::{collections::HashMap, marker::PhantomData, sync::Arc, time::Duration};
+use std::{collections::HashMap, marker::PhantomData, net::IpAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -18,7 +18,7 @@ use veilpay_protocol::{
     wire::{self, Call},
 };
 
-use crate::{Caller, OnePerAddress, Refusal, Threads};
+use crate::{Caller, KeyedSemaphore, Refusal, Threads};
 
 /// An account saves up its allowance for this long, which lets an honest caller's bursts through.
 const SAVINGS_S: u64 = 20;
@@ -35,7 +35,7 @@ struct Shared {
     threads: Threads,
     budgets: Mutex<HashMap<Option<Seat>, Arc<Queue<CpuBudget>>>>,
     /// An address has one call in the strangers' queue at a time, so that strangers take turns too.
-    strangers: OnePerAddress,
+    strangers: KeyedSemaphore<IpAddr>,
 }
 
 /// One caller's way to a [`TimeShare`].
@@ -68,7 +68,7 @@ impl TimeShare {
             allowance: Box::new(allowance),
             threads: Threads::new(name, threads),
             budgets: Mutex::default(),
-            strangers: OnePerAddress::default(),
+            strangers: KeyedSemaphore::new(1),
         }))
     }
 
@@ -103,7 +103,7 @@ impl Account {
     ) -> Result<T, Refusal> {
         let (share, seat) = (&self.share, self.caller.seat());
         let _place = match self.caller {
-            Caller::Stranger(address) => Some(share.strangers.turn(address).await),
+            Caller::Stranger(address) => Some(share.strangers.acquire(address).await),
             Caller::Seat(_) => None,
         };
         let new_budget = || Queue::new(CpuBudget::new((share.allowance)(seat))).into();

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use veilpay_chain::Rpc;
-use veilpay_node::{Context, OnePerAddress, Outbox, Peer, StreamEvent};
+use veilpay_node::{Context, KeyedSemaphore, Outbox, Peer, StreamEvent};
 use veilpay_protocol::gateway::{DecryptCall, DecryptUpdate, Problem, ProblemKind};
 use veilpay_protocol::stream::WantShares;
 use veilpay_protocol::{Class, RequestId};
@@ -47,7 +47,7 @@ pub struct Gateway {
     state: Mutex<State>,
     pub gate: Gate,
     /// Copies of a call cost their caller next to nothing, and all wake at once. So an address has one at work at a time.
-    copies: OnePerAddress,
+    copies: KeyedSemaphore<IpAddr>,
     marks: Marks,
     /// Requests that have lost a caller since the last poll.
     hung_up: Mutex<Vec<RequestId>>,
@@ -85,7 +85,7 @@ impl Gateway {
         let gateway = Self {
             // With one caller for each request of a full pool, this leaves the server room for payslips.
             gate: Gate::new(turns, ctx.config().limits.requests / 4, started),
-            copies: OnePerAddress::default(),
+            copies: KeyedSemaphore::new(1),
             marks: pool.marks(),
             hung_up: Mutex::default(),
             operators: ctx.operators().iter().map(brief).collect(),
@@ -280,7 +280,7 @@ impl Subscription {
             news.changed().await.ok()?;
             let mut _only_copy = None;
             if let Some(address) = self.copied_by {
-                _only_copy = Some(self.gateway.copies.turn(address).await);
+                _only_copy = Some(self.gateway.copies.acquire(veilpay_node::caller_at(address)).await);
                 tokio::task::yield_now().await;
             }
             let is_payslip = *news.borrow() == Ok(Some(Class::Awaited));

@@ -4,19 +4,18 @@
 //! and key nodes hear only of claims that are true. Claims that come together share that work. So a false one costs
 //! only a comparison, and nobody needs an allowance that a stranger could use up.
 
-use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::IpAddr;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::{BoxFuture, FutureExt, WeakShared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OnceCell;
 use veilpay_chain::Tag;
 use veilpay_cipher::{Combiner, Error, Plaintext, PublicKeys, SealingKey, Share, Subject};
-use veilpay_node::Threads;
+use veilpay_node::{KeyedSemaphore, Threads};
 use veilpay_protocol::abi::Committees::ceremonyOfCall;
 use veilpay_protocol::gateway::{AnswerGroup, ClaimCall, ClaimReply, Problem, ProblemKind, Stage};
 use veilpay_protocol::wire::{Claim, ClaimRefusal};
@@ -37,8 +36,6 @@ const TURNS_PER_FLOW: usize = 8;
 /// Anyone can claim every value that was ever made public, in the flows of all their publishers. So only this many
 /// claims of one address are ahead of another's.
 const TURNS_PER_ADDRESS: usize = 64;
-/// Flows are hashed to these, so that nothing is kept for each.
-const QUEUES: usize = 1024;
 const SHARE_BYTES_PER_LIMB: usize = 32;
 
 pub struct Claims {
@@ -46,43 +43,12 @@ pub struct Claims {
     anyone: Identity,
     combiner: OnceCell<Combiner>,
     thread: Threads,
-    queues: Box<[Semaphore]>,
-    addresses: Turns<IpAddr>,
-    flows_at_addresses: Turns<(IpAddr, Option<Flow>)>,
-    hasher: RandomState,
+    flows: KeyedSemaphore<Option<Flow>>,
+    addresses: KeyedSemaphore<IpAddr>,
+    flows_at_addresses: KeyedSemaphore<(IpAddr, Option<Flow>)>,
     opening: UnderWay<Arc<Opened>>,
     /// For each `Verifier`.
     signing: [UnderWay<ClaimReply>; 2],
-}
-
-/// So many turns for each key. Keys share no queue, or a claim that holds one turn while it waits for its address's
-/// would hold up other addresses.
-struct Turns<K> {
-    each: usize,
-    queues: Mutex<HashMap<K, Weak<Semaphore>>>,
-}
-
-impl<K: Eq + Hash> Turns<K> {
-    fn new(each: usize) -> Self {
-        Self { each, queues: Mutex::default() }
-    }
-
-    async fn take(&self, key: K) -> OwnedSemaphorePermit {
-        self.queue(key).acquire_owned().await.expect("it is never closed")
-    }
-
-    fn queue(&self, key: K) -> Arc<Semaphore> {
-        let mut queues = self.queues.lock();
-        if queues.len() == queues.capacity() {
-            queues.retain(|_, queue| queue.strong_count() > 0);
-            let in_use = queues.len();
-            queues.reserve(in_use);
-        }
-        let known = queues.entry(key).or_default();
-        let queue = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(self.each)));
-        *known = Arc::downgrade(&queue);
-        queue
-    }
 }
 
 /// What a threshold of right answers to a public request came to.
@@ -101,10 +67,9 @@ impl Claims {
             anyone: Identity::anyone(),
             combiner: OnceCell::new(),
             thread: Threads::new("claims", 1),
-            queues: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_FLOW)).collect(),
-            addresses: Turns::new(TURNS_PER_ADDRESS),
-            flows_at_addresses: Turns::new(TURNS_PER_FLOW),
-            hasher: RandomState::new(),
+            flows: KeyedSemaphore::new(TURNS_PER_FLOW),
+            addresses: KeyedSemaphore::new(TURNS_PER_ADDRESS),
+            flows_at_addresses: KeyedSemaphore::new(TURNS_PER_FLOW),
             opening: UnderWay::default(),
             signing: Default::default(),
         }
@@ -126,8 +91,8 @@ impl Claims {
         // An address may be a proxy's, so flows take turns at its turns too.
         let (address, flow) =
             (veilpay_node::caller_at(caller), gateway.pool(|pool, _| pool.covered_flow(id)));
-        let _flows_turn = self.flows_at_addresses.take((address, flow)).await;
-        let _turn = self.addresses.take(address).await;
+        let _flows_turn = self.flows_at_addresses.acquire((address, flow)).await;
+        let _turn = self.addresses.acquire(address).await;
 
         let opened = self.opening.join(id, self.clone().open(request.clone(), subscription).boxed()).await?;
 
@@ -140,7 +105,7 @@ impl Claims {
         let (claims, claim) =
             (self.clone(), Claim { request: id, block: opened.block, values, shares, verifier });
         let sign = async move {
-            let _turn = claims.queue(opened.flow).acquire().await;
+            let _turn = claims.flows.acquire(opened.flow).await;
             claims.ask_key_nodes(&claim, &request.handles).await
         };
         self.signing[verifier as usize].join(id, sign.boxed()).await
@@ -195,16 +160,12 @@ impl Claims {
         self.combiner.get_or_try_init(fetch).await
     }
 
-    fn queue(&self, flow: Option<Flow>) -> &Semaphore {
-        &self.queues[flow.map_or(0, |flow| 1 + self.hasher.hash_one(flow) as usize % (QUEUES - 1))]
-    }
-
     async fn compute<T: Send + 'static>(
         &self,
         flow: Option<Flow>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let _turn = self.queue(flow).acquire().await;
+        let _turn = self.flows.acquire(flow).await;
         self.thread.reserve().await.run(work).await.map_err(unavailable)
     }
 
@@ -326,27 +287,5 @@ struct Listed<T>(UnderWay<T>, RequestId);
 impl<T> Drop for Listed<T> {
     fn drop(&mut self) {
         self.0.0.lock().remove(&self.1);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    #[test]
-    fn a_stranger_who_holds_the_turns_of_many_flows_holds_none_of_another_address() {
-        let turns = Turns::new(TURNS_PER_FLOW);
-        let take = |address: u8, flow: usize| turns.take((address, flow)).now_or_never();
-        let held: Vec<_> = (0..300 * TURNS_PER_FLOW).map(|at| take(0, at % 300)).collect();
-        let waiting = (1..=100).filter(|&address| take(address, 0).is_none()).count();
-        assert_eq!(waiting, 0, "so many of 100 other addresses wait");
-
-        (300..100_000).for_each(|flow| drop(take(0, flow)));
-        assert!(turns.queues.lock().len() < 2_000, "queues that nobody uses are kept");
-        assert!(take(0, 0).is_none());
-        drop(held);
-        assert!(take(0, 0).is_some());
     }
 }

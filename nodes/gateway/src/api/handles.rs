@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::Tag;
 use veilpay_fair::TokenBucket;
-use veilpay_node::{OnePerAddress, Peer};
+use veilpay_node::{KeyedSemaphore, Peer};
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::gateway::{HandleStage, HandleStatus, OperatorView, Problem};
 use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, HandleReport, HandleState};
@@ -31,7 +31,7 @@ const LINGER: Duration = Duration::from_millis(50);
 pub struct Handles {
     gateway: Arc<Gateway>,
     look_ups: Mutex<TokenBucket>,
-    addresses: OnePerAddress,
+    addresses: KeyedSemaphore<IpAddr>,
 }
 
 /// What one operator says that it computed.
@@ -44,13 +44,13 @@ struct Outcome {
 impl Handles {
     pub fn new(gateway: Arc<Gateway>) -> Self {
         let look_ups = Mutex::new(TokenBucket::new(LOOK_UPS_PER_S, 5 * LOOK_UPS_PER_S));
-        Self { gateway, look_ups, addresses: OnePerAddress::default() }
+        Self { gateway, look_ups, addresses: KeyedSemaphore::new(1) }
     }
 
     /// Addresses take turns at the rate of look-ups, and one that is alone may use all of it.
     pub async fn turn(&self, caller: IpAddr) -> Result<(), Problem> {
         let turn = async {
-            let _place = self.addresses.turn(caller).await;
+            let _place = self.addresses.acquire(veilpay_node::caller_at(caller)).await;
             let mut look_ups = self.look_ups.lock().await;
             while let Err(wait_ms) = look_ups.take(1, self.gateway.now_ms()) {
                 sleep(Duration::from_millis(wait_ms)).await;
