@@ -58,6 +58,7 @@ function reader() {
             block,
             sealed: '0x',
             signature: '0x',
+            path: null,
           })),
         },
       ])
