@@ -1,4 +1,5 @@
 // Writes src/artifacts.ts: the ABI and creation code of each of the network's own contracts, and the code that it leaves.
+// And src/cipher/embedded.ts: the WebAssembly module.
 
 import { existsSync, readdirSync, readFileSync, writeFileSync } from 'node:fs'
 import { keccak256 } from 'viem'
@@ -40,3 +41,9 @@ exports.push(`export const firstCode = ${JSON.stringify(Object.fromEntries(hashe
 
 const header = "// Written by scripts/embed-artifacts.mjs.\n\nimport type { Hex } from 'viem'\n\n"
 writeFileSync(path('../src/artifacts.ts'), header + exports.join(''))
+
+const base64 = readFileSync(path('../wasm/module_bg.wasm'), 'base64')
+writeFileSync(
+  path('../src/cipher/embedded.ts'),
+  `// Written by scripts/embed-artifacts.mjs.\n\nexport const base64: string = '${base64}'\n`,
+)

@@ -2,13 +2,14 @@
 
 import { concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
 import { signedHash } from './answer-hash.ts'
-import { at, ELEMENT_BYTES } from './cipher/group.ts'
 import { type OpenJob, type Plaintext, shareLength } from './cipher/share.ts'
+import { ELEMENT_BYTES } from './cipher/wasm.ts'
 import type { Context } from './context.ts'
 import type { Epoch } from './epochs.ts'
 import type { DecryptUpdate } from './gateway/api.ts'
 import { foldedLimbs, type Shape, shapeOf } from './handle.ts'
 import type { JobOptions } from './job-queue.ts'
+import { at } from './lists.ts'
 import { decryptionDomain } from './network.ts'
 import type { Request } from './request.ts'
 

@@ -5,6 +5,7 @@ import { decodeLimbs } from './cipher/decode.ts'
 import { encryptInput, verifyInput } from './cipher/input.ts'
 import { checkShares, openShares } from './cipher/share.ts'
 import { warmUp } from './cipher/warm-up.ts'
+import { loadCipher } from './cipher/wasm.ts'
 import { type JobOptions, JobQueue } from './job-queue.ts'
 
 /** Pure functions whose arguments and results can be copied between threads. */
@@ -20,7 +21,10 @@ export type Engine = <Name extends keyof Jobs>(
   options?: JobOptions,
 ) => Promise<ReturnType<Jobs[Name]>>
 
-const runJob: Engine = async (name, argument) => JOBS[name](argument as never) as never
+const runJob: Engine = async (name, argument) => {
+  await loadCipher()
+  return JOBS[name](argument as never) as never
+}
 
 export const inlineEngine: Engine = async (name, argument, options) => {
   options?.signal?.throwIfAborted()

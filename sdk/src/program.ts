@@ -12,7 +12,7 @@ import {
   slice,
 } from 'viem'
 import { executorAbi } from './abi.ts'
-import { at } from './cipher/group.ts'
+import { at } from './lists.ts'
 import type { Network } from './network.ts'
 
 const VERSION = 1

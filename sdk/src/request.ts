@@ -15,10 +15,10 @@ import {
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { signTypedData } from 'viem/actions'
-import { at } from './cipher/group.ts'
 import { generateSealingKey, type SealingKey, sealingKeyOf } from './cipher/seal.ts'
 import type { Context } from './context.ts'
 import type { SignedRequest } from './gateway/api.ts'
+import { at } from './lists.ts'
 import { decryptionDomain } from './network.ts'
 
 export const MAX_REQUEST_HANDLES = 32

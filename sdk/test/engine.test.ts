@@ -1,10 +1,10 @@
 /** The order in which threads take jobs, on a simulated clock. */
 
 import { afterEach, beforeEach, expect, test, vi } from 'vitest'
-import { times } from '../src/cipher/group.ts'
 import { type Engine, workerEngine } from '../src/engine.ts'
 import { Wait } from '../src/gateway/wait.ts'
 import type { JobOptions } from '../src/job-queue.ts'
+import { times } from '../src/lists.ts'
 
 const JOB_MS = 10
 

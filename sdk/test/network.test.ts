@@ -16,7 +16,7 @@ import {
 } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, describe, expect, onTestFinished, test, vi } from 'vitest'
-import { at } from '../src/cipher/group.ts'
+import type { HiddenLimb } from '../src/cipher/decode.ts'
 import { type Engine, inlineEngine } from '../src/engine.ts'
 import {
   AccessDeniedError,
@@ -41,6 +41,7 @@ import {
   WrongChainError,
 } from '../src/index.ts'
 import { LEFT_OVER } from '../src/job-queue.ts'
+import { at } from '../src/lists.ts'
 import { decryptionDomain } from '../src/network.ts'
 import {
   BAD_GATEWAYS,
@@ -226,12 +227,12 @@ describe('with honest gateways', () => {
     const steps: number[] = []
     const engine: Engine = (name, job, options) => {
       if (name !== 'decodeLimbs') return inlineEngine(name, job, options)
-      // Each point that is looked at is cut to a fingerprint. This engine has done the job when it returns.
-      const fingerprints = vi.spyOn(BigInt, 'asUintN')
-      const result = inlineEngine(name, job, options)
-      steps.push(fingerprints.mock.calls.length)
-      fingerprints.mockRestore()
-      return result
+      // The steps follow from how far is searched, as the tests of crates/cipher show.
+      const reaches = (job as HiddenLimb[][])
+        .flat()
+        .map(({ bound, expected = bound }) => Math.min(Number(bound), Number(expected)))
+      steps.push(reaches.reduce((sum, reach) => sum + reach))
+      return inlineEngine(name, job, options)
     }
     const reader = owner().extend(veilActions({ network: net.network, engine }))
     const inputs = await Promise.all(

@@ -2,11 +2,11 @@
 
 import { setImmediate } from 'node:timers/promises'
 import { afterEach, beforeEach, describe, expect, test, vi } from 'vitest'
-import { times } from '../src/cipher/group.ts'
 import { type DecryptCall, Gateway } from '../src/gateway/api.ts'
 import { raceGateways } from '../src/gateway/race.ts'
 import { GatewayRanking } from '../src/gateway/ranking.ts'
 import { ReadLimiter } from '../src/gateway/read-limiter.ts'
+import { times } from '../src/lists.ts'
 import { serve } from './support/fronts.ts'
 
 const CALL = {} as DecryptCall

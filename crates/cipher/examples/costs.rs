@@ -1,5 +1,6 @@
 //! Prints what each step of the cipher costs on one core: `cargo run --release -p veilpay-cipher --example costs`.
 //! With `VEILPAY_LANES=0` it shows a processor without AVX-512 IFMA.
+//! Given a folder, it writes its reads there for `sdk/scripts/costs.mjs`.
 
 use std::hint::black_box;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use rustix::time::{ClockId, clock_gettime};
+use serde_json::json;
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{
     AnswerJob, Ciphertext, Combiner, InputContext, InputKey, Plaintext, Result, SealingKey, Subject, Working,
@@ -14,6 +16,7 @@ use veilpay_cipher::{
 
 const CONTEXT: InputContext = InputContext { chain_id: 1, executor: [1; 20], app: [2; 20], sender: [3; 20] };
 const REQUEST: [u8; 32] = [4; 32];
+const READER: [u8; 32] = [6; 32];
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
@@ -59,7 +62,7 @@ fn statement(cents: &Ciphertext) -> Vec<Value> {
 fn measure_read(name: &str, dealer: &Dealer, values: &[Value], rng: &mut ChaCha20Rng) -> Result<()> {
     let encoded: Vec<_> = values.iter().map(|(value, _, folded)| (value.to_bytes(), *folded)).collect();
     let subjects: Vec<_> = encoded.iter().map(|(bytes, folded)| ([5; 32], &bytes[..], *folded)).collect();
-    let (node, reader) = (dealer.key_share(0), SealingKey::generate(rng));
+    let (node, reader) = (dealer.key_share(0), SealingKey::from_bytes(&READER));
     let reader_key = &reader.public_key();
     let jobs = [(); 8].map(|()| AnswerJob { request_id: &REQUEST, reader_key, values: subjects.clone() });
     for count in [1, 8] {
@@ -83,6 +86,20 @@ fn measure_read(name: &str, dealer: &Dealer, values: &[Value], rng: &mut ChaCha2
         )
     };
     read()?;
+    if let Some(folder) = std::env::args().nth(1) {
+        let subjects = subjects.iter().zip(values).map(|((handle, bytes, folded), value)| {
+            json!({ "handle": hex::encode(handle), "ciphertext": hex::encode(bytes), "foldedLimbs": folded, "bound": value.1 })
+        });
+        let job = json!({
+            "publicKeys": hex::encode(dealer.public_keys().to_bytes()),
+            "requestId": hex::encode(REQUEST),
+            "secretKey": hex::encode(READER),
+            "subjects": subjects.collect::<Vec<_>>(),
+            "answers": answers.iter().map(|(index, bytes)| (index, hex::encode(bytes))).collect::<Vec<_>>(),
+        });
+        std::fs::write(format!("{folder}/{name}.json"), job.to_string())
+            .expect("cannot write into that folder");
+    }
     measure(&format!("{name}: reader"), read);
     let ciphertexts: usize = encoded.iter().map(|(bytes, _)| bytes.len()).sum();
     println!("{name}: an answer has {ciphertexts} bytes of ciphertexts, and {} sealed", answers[0].1.len());

@@ -1,7 +1,6 @@
 import type { Account, Address } from 'viem'
 import { parseAccount } from 'viem/utils'
 import { valueOfLimbs } from '../cipher/carries.ts'
-import { at, times } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { MAX_DEFAULT_THREADS } from '../engine.ts'
 import { AccessDeniedError, AccountRequiredError, RequestExpiredError } from '../errors.ts'
@@ -9,6 +8,7 @@ import { sleep, type Wait, type WaitOptions } from '../gateway/wait.ts'
 import { findGrants, neededGrants } from '../grants.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import { LEFT_OVER } from '../job-queue.ts'
+import { at, times } from '../lists.ts'
 import type { Progress } from '../progress.ts'
 import {
   LIFETIME_S,

@@ -1,4 +1,4 @@
-import { type Address, bytesToHex, type Hex } from 'viem'
+import { type Address, bytesToHex, type Hex, hexToBytes } from 'viem'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, ValueOutOfRangeError, WrongChainError } from '../errors.ts'
 import { type Handle, inputHandle, MAX_LIMBS } from '../handle.ts'
@@ -11,6 +11,11 @@ export type EncryptInputParameters = {
   limbs: number
   /** Who will call that contract. The client's account by default. */
   sender?: Address
+  /**
+   * 32 secret bytes from which all the input's randomness follows, so that whoever has them can make it again, and can
+   * read it. Never use the same ones for two values: anyone could then read their difference.
+   */
+  seed?: Hex
 }
 
 export type EncryptedInput = {
@@ -23,7 +28,7 @@ export type EncryptedInput = {
 
 export async function encryptInput(
   { client, network, engine, publicKeys }: Context,
-  { app, value, limbs, sender = client.account?.address }: EncryptInputParameters,
+  { app, value, limbs, seed, sender = client.account?.address }: EncryptInputParameters,
 ): Promise<EncryptedInput> {
   if (!sender) throw new AccountRequiredError()
   if (client.chain && client.chain.id !== network.chainId)
@@ -33,7 +38,13 @@ export async function encryptInput(
     throw new ValueOutOfRangeError(limbs)
 
   const context = { chainId: network.chainId, executor: network.contracts.executor, app, sender }
-  const job = { publicKeys: await publicKeys(), context, value, limbs }
+  const job = {
+    publicKeys: await publicKeys(),
+    context,
+    value,
+    limbs,
+    randomness: seed && hexToBytes(seed),
+  }
   const input = bytesToHex(await engine('encryptInput', job))
   return { input, handle: inputHandle(context, input, limbs), limbs }
 }

@@ -2,8 +2,9 @@
 
 import { secp256k1 } from '@noble/curves/secp256k1.js'
 import { equalBytes } from '@noble/curves/utils.js'
-import { keccak_256 } from '@noble/hashes/sha3.js'
-import { type SealingKey, unsealAnswer } from './seal.ts'
+import { keccak256 } from 'viem'
+import type { SealingKey } from './seal.ts'
+import { wasm } from './wasm.ts'
 
 export type AnswerJob = {
   /** The answer's EIP-712 hash. */
@@ -19,11 +20,7 @@ export type AnswerJob = {
 /** Only `malformed` is surely the key node's fault. */
 export function openAnswer(job: AnswerJob): Uint8Array | 'unsigned' | 'malformed' {
   if (!isSigned(job)) return 'unsigned'
-  try {
-    return unsealAnswer(job.key, job.requestId, job.keyNode, job.sealed)
-  } catch {
-    return 'malformed'
-  }
+  return wasm.unseal(job.key.secretKey, job.requestId, job.keyNode, job.sealed) ?? 'malformed'
 }
 
 function isSigned({ hash, signature, address }: AnswerJob): boolean {
@@ -32,7 +29,7 @@ function isSigned({ hash, signature, address }: AnswerJob): boolean {
   try {
     const parsed = secp256k1.Signature.fromBytes(signature.subarray(0, 64), 'compact')
     const signer = parsed.addRecoveryBit(v - 27).recoverPublicKey(hash)
-    return equalBytes(keccak_256(signer.toBytes(false).subarray(1)).subarray(12), address)
+    return equalBytes(keccak256(signer.toBytes(false).subarray(1), 'bytes').subarray(12), address)
   } catch {
     return false
   }

@@ -7,7 +7,7 @@
  * of its own, so a long wait ends with every gateway asked once.
  */
 
-import { at, times } from '../cipher/group.ts'
+import { at, times } from '../lists.ts'
 import type { Stage } from '../progress.ts'
 import type { GatewayError } from './api.ts'
 

@@ -1,8 +1,8 @@
 /** Asks through gateways, any of which may die, stall or lie, at the times that a {@link Hedge} gives. */
 
-import { at } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { RequestRejectedError } from '../errors.ts'
+import { at } from '../lists.ts'
 import type { Stage } from '../progress.ts'
 import { Gateway, GatewayError } from './api.ts'
 import { Hedge } from './hedge.ts'

@@ -1,6 +1,6 @@
 /** The order in which one client calls the gateways. None is ever ruled out. */
 
-import { at } from '../cipher/group.ts'
+import { at } from '../lists.ts'
 
 export class GatewayRanking {
   #order: number[]

@@ -14,8 +14,10 @@ import { type KeyPair, unseal } from '../sealing.ts'
 import { CLASSES } from '../stream.ts'
 import { hex, must, range, sha256, sleep, unhex } from '../util.ts'
 import { type Answer, ask, calls, type SignedRequest, type Want } from '../wire.ts'
-import { engine } from './readers.ts'
+import { engineOf } from './readers.ts'
 import { ShareStream } from './share-stream.ts'
+
+const engine = engineOf('./own-cipher-thread.js')
 
 /** It is held back until the key node calls block `after` final. */
 type Question = { id: Hex; block: number; want: Want; after: number; isWanted?: boolean }

@@ -21,14 +21,17 @@ import type { Asked, SignedRequest } from '../wire.ts'
 /** Longer than any outage that the audit causes. A read that takes longer is a violation. */
 const PATIENCE_MS = 150_000
 
-export const engine = workerEngine(() => {
-  const { port1, port2: port } = new MessageChannel()
-  new Worker(new URL('./cipher-thread.js', import.meta.url), {
-    workerData: { port },
-    transferList: [port],
-  })
-  return port1 as never
-}, 4)
+export const engineOf = (script: string) =>
+  workerEngine(() => {
+    const { port1, port2: port } = new MessageChannel()
+    new Worker(new URL(script, import.meta.url), {
+      workerData: { port },
+      transferList: [port],
+    })
+    return port1 as never
+  }, 4)
+
+const engine = engineOf('./cipher-thread.js')
 
 function plusOne(ciphertext: Hex) {
   const { Point } = ristretto255
