@@ -6,6 +6,7 @@ import {
   defineChain,
   getAddress,
   type Hex,
+  hexToBytes,
   isAddress,
   isHash,
 } from 'viem'
@@ -153,3 +154,7 @@ export const decryptionDomain = (network: Network) => ({
   chainId: network.chainId,
   verifyingContract: network.contracts.decryption,
 })
+
+/** What the proofs of this network's inputs are bound to. It is zero unless the network was upgraded. */
+export const inputSeedOf = ({ founding }: Network): Uint8Array =>
+  founding ? hexToBytes(founding.seed) : new Uint8Array(32)

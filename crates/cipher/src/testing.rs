@@ -8,7 +8,7 @@ use rand_core::{CryptoRngCore, SeedableRng};
 
 use crate::decode::SCALE;
 use crate::encoding::signed_scalar;
-pub use crate::input::v2::tagged;
+use crate::input::v2::{TAG_BYTES, tagged};
 use crate::input::witness;
 use crate::polynomial::Polynomial;
 use crate::share::answer_info;
@@ -70,6 +70,11 @@ pub fn out_of_range_input(
     let mut witness = witness(0, limbs, rng)?;
     (witness.digits[0], witness.values[0]) = (256, 256u16.into());
     Ok(key.prove(&witness, context, rng))
+}
+
+/// An input of format 2 with its tag made anew, as any cheat would.
+pub fn retagged(input: &[u8], limbs: u8, context: &InputContext) -> Vec<u8> {
+    tagged(&input[..input.len().saturating_sub(TAG_BYTES)], limbs, context)
 }
 
 /// Seals any share as a key node's answer, which is how a test makes one lie.

@@ -2,7 +2,7 @@
 
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
-use veilpay_cipher::testing::{Dealer, out_of_range_input, tagged};
+use veilpay_cipher::testing::{Dealer, out_of_range_input, retagged};
 use veilpay_cipher::{Error, InputContext, InputKey, input_width};
 
 const CONTEXT: InputContext = InputContext { chain_id: 1, executor: [1; 20], app: [2; 20], sender: [3; 20] };
@@ -14,11 +14,6 @@ fn setup() -> (Dealer, InputKey, ChaCha20Rng) {
     let dealer = Dealer::new(2, 3, 1);
     let key = InputKey::new(dealer.public_keys()).with_seed(SEED);
     (dealer, key, ChaCha20Rng::seed_from_u64(2))
-}
-
-/// A cheat makes the tag anew, so only the proofs can refuse its input.
-fn retagged(input: &[u8], limbs: u8, context: &InputContext) -> Vec<u8> {
-    tagged(&input[..input.len() - 8], limbs, context)
 }
 
 #[test]

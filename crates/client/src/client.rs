@@ -65,7 +65,7 @@ impl Client {
             gateways: Gateways::new(&network.gateways),
             quotas: Quotas::new(rpc.clone(), &network),
             sitting: Arc::new(Sitting::new(first.clone())),
-            input_key: Arc::new(InputKey::new(&first.keys)),
+            input_key: Arc::new(InputKey::new(&first.keys).with_seed(network.contracts.input_seed().0)),
             liars: Mutex::default(),
             first,
             rpc,

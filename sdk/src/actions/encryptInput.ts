@@ -2,6 +2,7 @@ import { type Address, bytesToHex, type Hex, hexToBytes } from 'viem'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, ValueOutOfRangeError, WrongChainError } from '../errors.ts'
 import { type Handle, inputHandle, MAX_LIMBS } from '../handle.ts'
+import { inputSeedOf } from '../network.ts'
 
 export type EncryptInputParameters = {
   /** The contract that will call `Veil.fromExternal`. */
@@ -40,6 +41,7 @@ export async function encryptInput(
   const context = { chainId: network.chainId, executor: network.contracts.executor, app, sender }
   const job = {
     publicKeys: await publicKeys(),
+    inputSeed: inputSeedOf(network),
     context,
     value,
     limbs,

@@ -16,6 +16,7 @@ import {
   WrongChainError,
 } from '../errors.ts'
 import type { Handle } from '../handle.ts'
+import { inputSeedOf } from '../network.ts'
 import { inputsIn } from '../program.ts'
 
 export type CheckInputsParameters = {
@@ -77,7 +78,13 @@ async function areAccepted({ ledger, network, engine }: Context, uses: Use[]): P
   return Promise.all(
     uses.map(({ app, sender, limbs, input }) => {
       const context = { chainId: network.chainId, executor, app, sender }
-      return engine('verifyInput', { publicKeys, context, limbs, input: hexToBytes(input) })
+      return engine('verifyInput', {
+        publicKeys,
+        inputSeed: inputSeedOf(network),
+        context,
+        limbs,
+        input: hexToBytes(input),
+      })
     }),
   )
 }

@@ -61,7 +61,7 @@ pub struct Payroll {
 impl Payroll {
     pub fn new(network: &Network, keys: &[u8], blocks: usize, payments: usize, seed: u64) -> Result<Self> {
         let (rng, executor) = (&mut ChaCha8Rng::seed_from_u64(seed), network.contracts.executor);
-        let key = InputKey::new(&PublicKeys::from_bytes(keys)?);
+        let key = InputKey::new(&PublicKeys::from_bytes(keys)?).with_seed(network.contracts.input_seed().0);
         let context = InputContext {
             chain_id: network.chain_id,
             executor: executor.into(),

@@ -2,7 +2,7 @@
 
 use alloy_sol_types::sol;
 use veilpay_chain::{SendError, Tx};
-use veilpay_cipher::{InputContext, InputKey, testing::out_of_range_input};
+use veilpay_cipher::{InputKey, testing::out_of_range_input};
 use veilpay_localnet::Options;
 use veilpay_node::http;
 use veilpay_protocol::{
@@ -36,17 +36,13 @@ async fn an_input_with_a_bad_or_copied_proof_is_zero_and_shown_as_rejected() {
 
     let honest = thief.encrypt(777, 4).await;
     let mut damaged = bytes_of(&honest);
-    *damaged.last_mut().unwrap() ^= 1;
-    let context = InputContext {
-        chain_id: net.network().chain_id,
-        executor: net.network().contracts.executor.into(),
-        app: thief.address.into(),
-        sender: thief.owner.address().into(),
-    };
-    let key = InputKey::new(thief.client.public_keys());
+    // The last response, which comes before the tag.
+    *damaged.iter_mut().nth_back(8).unwrap() ^= 1;
+    let context = thief.context();
+    let key = InputKey::new(thief.client.public_keys()).with_seed(net.network().contracts.input_seed().0);
     let bad = [
-        thief.input(4, bytes_of(&secret)),
-        thief.input(4, damaged),
+        thief.retagged(4, &bytes_of(&secret)),
+        thief.retagged(4, &damaged),
         thief.input(3, bytes_of(&honest)),
         thief.input(4, out_of_range_input(&key, 4, &context, &mut rand::thread_rng()).unwrap()),
         thief.input(4, Vec::new()),

@@ -21,7 +21,7 @@ async fn committees_that_mix_both_kinds_of_arithmetic_agree_on_every_value() {
     let Input(input) = calculator.encrypt(70_000, 4).await else { panic!("not an input") };
     let mut damaged = input.bytes.to_vec();
     damaged[500] ^= 1;
-    let inputs = [Input(input), calculator.input(4, damaged), Constant(65_537)];
+    let inputs = [Input(input), calculator.retagged(4, &damaged), Constant(65_537)];
     let steps = [&inputs[..], &[Mul(0, 2_200), Sub(2, 3), Add(4, 1), Neg(5), Fold(0), Sub(0, 0)]].concat();
     let (_, handles) = calculator.run(&steps).await.unwrap();
 

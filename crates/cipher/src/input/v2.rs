@@ -14,7 +14,7 @@ use crate::encoding::{WORD, Word};
 use crate::keys::PublicKey;
 use crate::proved_limbs::{Opening, Statement, proved_len};
 
-const TAG_BYTES: usize = 8;
+pub const TAG_BYTES: usize = 8;
 
 static H: LazyLock<PublicKey> = LazyLock::new(|| {
     RistrettoPoint::from_uniform_bytes(&Sha512::digest(b"veilpay/input/v2/H").into()).into()

@@ -6,13 +6,17 @@ use anyhow::Result;
 use rand::{Rng, RngCore};
 use veilpay_chain::Tx;
 use veilpay_checker::Record;
-use veilpay_cipher::{InputContext, InputKey, input_len, testing::out_of_range_input};
+use veilpay_cipher::{
+    InputContext, InputKey,
+    testing::{out_of_range_input, retagged},
+};
 use veilpay_payroll::contract::AMOUNT_LIMBS;
 use veilpay_protocol::{Input, Network, Operation};
 use veilpay_scenario::Stream;
 
 use crate::{apps::Workbench, context::LoadContext, measure::Class, prover::Destination, setup::Fixtures};
 
+const TAG_BYTES: usize = 8;
 const GAS: u64 = 400_000;
 /// What a spoiled or copied input holds. Reading this instead of zero would be a wrong answer, or a leak.
 const SECRET_CENTS: u64 = 123_456;
@@ -57,7 +61,7 @@ fn spoiled(
         sender: made_for.sender.into(),
     };
     let mut bytes = key.encrypt(SECRET_CENTS, AMOUNT_LIMBS, &context, &mut rng)?;
-    let place = rng.gen_range(0..input_len(AMOUNT_LIMBS));
+    let place = rng.gen_range(0..bytes.len() - TAG_BYTES);
     match flaw {
         Flaw::RandomBytes => rng.fill_bytes(&mut bytes),
         Flaw::CutShort => bytes.truncate(place),
@@ -65,11 +69,17 @@ fn spoiled(
         Flaw::OutOfRange => bytes = out_of_range_input(key, AMOUNT_LIMBS, &context, &mut rng)?,
         Flaw::CopiedFromAnotherSender | Flaw::CopiedFromAnotherContract => {}
     }
-    Ok(bytes)
+    // Anyone can make a tag, so only the proofs stand in a cheat's way.
+    Ok(retagged(
+        &bytes,
+        AMOUNT_LIMBS,
+        &InputContext { app: to.app.into(), sender: to.sender.into(), ..context },
+    ))
 }
 
 pub async fn play(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, stream: Stream) -> Result<()> {
-    let key = Arc::new(InputKey::new(ctx.client.public_keys()));
+    let key =
+        Arc::new(InputKey::new(ctx.client.public_keys()).with_seed(ctx.network.contracts.input_seed().0));
     for (due_s, flaw) in stream.due_times_s().zip(FLAWS.into_iter().cycle()) {
         ctx.until(due_s).await;
         ctx.spawn(send_and_read(ctx.clone(), fixtures.clone(), key.clone(), flaw, due_s));

@@ -58,6 +58,22 @@ impl Calculator {
         Operation::Input(Box::new(veilpay_protocol::Input { app, sender, limbs, bytes }))
     }
 
+    /// What the owner's inputs are bound to.
+    pub fn context(&self) -> veilpay_cipher::InputContext {
+        let network = self.client.network();
+        veilpay_cipher::InputContext {
+            chain_id: network.chain_id,
+            executor: network.contracts.executor.into(),
+            app: self.address.into(),
+            sender: self.owner.address().into(),
+        }
+    }
+
+    /// Like [`Self::input`], with the tag that a cheat would give it. Only its proofs can then refuse it.
+    pub fn retagged(&self, limbs: u8, bytes: &[u8]) -> Operation<usize> {
+        self.input(limbs, veilpay_cipher::testing::retagged(bytes, limbs, &self.context()))
+    }
+
     pub async fn encrypt(&self, value: u64, limbs: u8) -> Operation<usize> {
         let input = self.client.encrypt(value, limbs, self.address, self.owner.address()).await;
         self.input(limbs, input.unwrap().bytes)
