@@ -4,6 +4,7 @@ mod committee;
 mod demo;
 mod exit;
 mod failure;
+mod ledger;
 mod local;
 mod network_arg;
 mod nodes;
@@ -54,6 +55,8 @@ enum Command {
     Task(Task),
     #[command(flatten)]
     Node(nodes::Command),
+    /// Run the bundled EVM ledger, a replica or a mirror of it, or back it up
+    Ledger(Box<ledger::LedgerCommand>),
 }
 
 /// Commands that do something for a person, as opposed to being a node.
@@ -126,6 +129,7 @@ fn main() -> ExitCode {
             .map_err(|error| exit::Exit::BadInput.because(error))?;
         match command {
             Command::Node(node) => node.run(),
+            Command::Ledger(command) => command.run(output),
             Command::Task(task) => {
                 veilpay_node::init_logs("error");
                 tokio::runtime::Runtime::new()?.block_on(task.run(output))

@@ -15,6 +15,7 @@ use crate::{exit::Exit, seat};
 
 /// Many nodes may share a machine, and each role has threads of its own for heavy work.
 const IO_THREADS: usize = 4;
+pub const LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn,openraft=off";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -28,8 +29,6 @@ pub enum Command {
     Gateway(RoleArgs),
     /// Run a registrar that gives a quota to whoever asks
     Registrar(RoleArgs),
-    /// Run the bundled EVM ledger, or one of its replicas
-    Ledger(Box<veilpay_ledger::Args>),
 }
 
 #[derive(Args)]
@@ -41,7 +40,7 @@ pub struct RoleArgs {
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn,openraft=off");
+        veilpay_node::init_logs(LOG_FILTER);
         let ended = match self {
             Self::Operator(args) => run_member(args, Role::Operator, "operator", veilpay_operator::run),
             Self::Keynode(args) => run_member(args, Role::Key, "keynode", veilpay_keynode::run),
@@ -52,10 +51,13 @@ impl Command {
                 let shutdown = CancellationToken::new();
                 run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))
             }
-            Self::Ledger(args) => veilpay_ledger::runtime()?.block_on(veilpay_ledger::run(*args)),
         };
-        ended.map_err(|error| if is_of_the_machine(&error) { Exit::Failed.because(error) } else { error })
+        ended.map_err(as_ending_of_a_node)
     }
+}
+
+pub fn as_ending_of_a_node(error: anyhow::Error) -> anyhow::Error {
+    if is_of_the_machine(&error) { Exit::Failed.because(error) } else { error }
 }
 
 /// A disk that fails or is full may recover, and so may a shortage. A service manager must try such a node again, even

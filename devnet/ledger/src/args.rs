@@ -1,7 +1,7 @@
 //! How a node is configured.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU32};
 use std::path::PathBuf;
 
 use alloy_primitives::Address;
@@ -93,6 +93,13 @@ pub struct Args {
     #[arg(long, value_name = "COUNT")]
     pub execution_threads: Option<NonZeroU8>,
 
+    // Off by default. Gain: old blocks can move to a cheaper disk. Why off: a script that backs up `blocks.log`
+    // alone, as the first release advised, would then miss the newer blocks in silence. Turn on: once backups are made
+    // with `veilpay ledger backup`. See journal/a-ledger-for-years.md.
+    /// Begin another file of the block log whenever the last has reached this size.
+    #[arg(long, value_name = "MIB")]
+    pub segment_mb: Option<NonZeroU32>,
+
     /// Write nothing while the disk has less room than this. A lone node pauses, and a replica exits.
     #[arg(long, default_value_t = DEFAULT_MIN_FREE_MB)]
     pub min_free_mb: u64,
@@ -135,6 +142,7 @@ impl Args {
             secret_file: None,
             mirror_of: Vec::new(),
             execution_threads: None,
+            segment_mb: None,
             min_free_mb: DEFAULT_MIN_FREE_MB,
             buffered_mb: DEFAULT_BUFFERED_MB,
         }

@@ -8,6 +8,7 @@ use alloy_eips::Decodable2718;
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
 use alloy_primitives::map::B256Map;
 use alloy_primitives::{Address, B256, Bloom, Bytes, keccak256};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::evm::BASE_FEE_WEI;
@@ -106,7 +107,7 @@ pub struct Block {
     /// Set once the block is in this node's log.
     pub location: OnceLock<Location>,
     positions: B256Map<usize>,
-    raw_receipts: OnceLock<Vec<Arc<Json>>>,
+    raw_receipts: Mutex<Option<Vec<Arc<Json>>>>,
     record: OnceLock<bytes::Bytes>,
 }
 
@@ -124,7 +125,7 @@ impl Block {
             is_portable: false,
             positions,
             location: OnceLock::new(),
-            raw_receipts: OnceLock::new(),
+            raw_receipts: Mutex::default(),
             record: OnceLock::new(),
         }
     }
@@ -168,7 +169,12 @@ impl Block {
                 Arc::new(json)
             })
         };
-        self.raw_receipts.get_or_init(encode).clone()
+        self.raw_receipts.lock().get_or_insert_with(encode).clone()
+    }
+
+    /// For when followers have had them. They are half of a block's memory.
+    pub fn forget_raw_receipts(&self) {
+        self.raw_receipts.try_lock().and_then(|mut receipts| receipts.take());
     }
 
     /// For a transaction that is sent while this block is the head. Only the producer knows what took its time,

@@ -38,7 +38,7 @@ impl Lanes {
             short_simulations: Lane::new("short-calls", cores),
             long_simulations: Lane::for_long_work("long-calls", cores / 2),
             searches: Lane::for_long_work("searches", cores / 2),
-            transfers: Lane::new("transfers", 2),
+            transfers: Lane::new("transfers", 2.max(cores / 2)),
         }
     }
 }

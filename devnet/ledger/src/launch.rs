@@ -49,7 +49,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     running.await
 }
 
-/// A lone node outlasts a full disk: it opens its folder again once there is room.
+/// It opens its folder again for a snapshot or a damaged index, and unless it is a replica, after a full disk.
 async fn run_until(mut args: Args, stop: &CancellationToken) -> anyhow::Result<()> {
     let mut is_first_start = true;
     while let Some(started) = stop.run_until_cancelled(start(args.clone())).await {
@@ -62,7 +62,7 @@ async fn run_until(mut args: Args, stop: &CancellationToken) -> anyhow::Result<(
             Err(error) => Err(error),
         };
         match ended {
-            Err(error) if error.is::<store::MustReopen>() => {}
+            Err(error) if error.is::<store::MustReopen>() || store::is_index_damaged(&error) => {}
             Err(error) if args.replicas.is_empty() && store::is_out_of_room(error.as_ref()) => {
                 tracing::error!("{error:#}");
                 stop.run_until_cancelled(store::wait_for_room(&args)).await.transpose()?;
@@ -124,6 +124,7 @@ pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
 
     tasks.spawn(store::keep_written(chain.clone(), disk, alone));
     tasks.spawn(store::keep_indexed(chain.clone(), index, args.clone()));
+    tasks.spawn(store::check_index(chain.clone(), node.shutdown.clone()));
     tasks.spawn(store::report_damage(chain.clone(), alone, node.shutdown.clone()));
     let replica_routes = node.replica.clone().map(replica::routes).unwrap_or_default();
     tasks.spawn(serve(server, rpc::routes().merge(replica_routes), node.clone()));
@@ -159,6 +160,10 @@ pub struct Ledger {
 impl Ledger {
     pub fn addr(&self) -> SocketAddr {
         self.addr
+    }
+
+    pub(crate) fn chain(&self) -> &Chain {
+        &self.node.chain
     }
 
     /// Assumes plain HTTP.
@@ -225,9 +230,10 @@ async fn supervise(node: Arc<Node>, mut tasks: JoinSet<anyhow::Result<()>>) -> a
     }
     timeout(STOP_TIMEOUT, node.chain.when(|view| view.unwritten().next().is_none())).await.ok();
     tasks.shutdown().await;
-    ended
-        .unwrap_or(Ok(Ok(())))?
-        .inspect_err(|error| tracing::error!(alarm = error.is::<Alarm>(), "the ledger halted: {error:#}"))
+    ended.unwrap_or(Ok(Ok(())))?.inspect_err(|error| match error.is::<store::MustReopen>() {
+        true => tracing::info!("{error:#}"),
+        false => tracing::error!(alarm = error.is::<Alarm>(), "the ledger halted: {error:#}"),
+    })
 }
 
 async fn serve(server: Server, routes: Router<Arc<Node>>, node: Arc<Node>) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@
 
 mod account_history;
 mod args;
+mod backup;
 mod block;
 mod block_reader;
 mod chain;
@@ -37,6 +38,7 @@ mod transaction;
 mod view;
 
 pub use args::Args;
+pub use backup::{BackupArgs, Copied, RestoreArgs, back_up, restore};
 pub use evm::BASE_FEE_WEI;
 pub use launch::{Ledger, run, runtime, start};
 pub use limits::{BLOCK_GAS, MAX_TRANSACTION_GAS};

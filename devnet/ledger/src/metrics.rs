@@ -68,6 +68,11 @@ impl Metrics {
                 "Whether a read has met damage in the block log",
                 u8::from(view.log().is_damaged()).into(),
             ),
+            (
+                "index_unchecked_ranges",
+                "Parts of the index that are not checked yet",
+                view.index().checker().unchecked() as f64,
+            ),
             ("pool_transactions", "Transactions in no sealed block", pooled as f64),
             ("leading", "Whether this node produces the blocks", u8::from(node.inbox.is_producing()).into()),
             (

@@ -103,7 +103,11 @@ impl View {
     }
 
     pub fn next_to_index(&self) -> Option<&Arc<Block>> {
-        self.recent.get(1).filter(|block| block.number() + FINAL_BLOCKS_IN_MEMORY <= self.finalized())
+        self.to_index().next()
+    }
+
+    pub fn to_index(&self) -> impl Iterator<Item = &Arc<Block>> {
+        self.recent.iter().skip(1).take_while(|it| it.number() + FINAL_BLOCKS_IN_MEMORY <= self.finalized())
     }
 
     pub fn has_room(&self) -> bool {
@@ -239,6 +243,12 @@ impl View {
         self.account_history.push(overwritten);
         self.recent.pop_front();
         self.index = index;
+    }
+
+    /// `index` must include all that [`Self::to_index`] named, and no later block.
+    pub fn mark_all_indexed(&mut self, index: IndexSnapshot) {
+        self.recent.drain(..self.to_index().count());
+        (self.index, self.account_history) = (index, AccountHistory::default());
     }
 
     pub fn is_recent(&self, number: u64, hash: B256) -> bool {

@@ -12,6 +12,7 @@ mod log_store;
 mod peer;
 mod reach;
 mod rejoin;
+mod seeding;
 mod serve;
 mod stall;
 mod state_machine;
@@ -19,7 +20,7 @@ mod transfer;
 mod types;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -83,6 +84,8 @@ pub struct Replica {
     level_at: Mutex<Instant>,
     /// Whether this replica's block was long overdue, when it last led.
     is_stalled: AtomicBool,
+    folder: PathBuf,
+    lender: seeding::Lender,
     fetching: tokio::sync::Mutex<()>,
     shutdown: CancellationToken,
 }
@@ -132,7 +135,7 @@ impl Replica {
         let others = (0..).zip(&args.replicas).filter(|(other, _)| *other != seat);
         let peers = others.map(|(seat, url)| Peer::new(seat, url, secret, reach.clone(), inbox.clone()));
         let peers = Peers(peers.collect::<Result<_, _>>()?);
-        let (proposed, engine, heard_of, is_stalled, fetching) = Default::default();
+        let (proposed, engine, heard_of, is_stalled, lender, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());
         let replica = Self {
             seat,
@@ -148,6 +151,8 @@ impl Replica {
             heard_of,
             level_at,
             is_stalled,
+            folder: args.data.clone(),
+            lender,
             fetching,
             shutdown,
         };
@@ -159,6 +164,9 @@ impl Replica {
         *self.heard_of.lock() = Some(logs);
         for peer in self.peers.0.clone() {
             tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(peer.try_a_large_call()));
+        }
+        if self.inbox.chain().view().head().number() == 0 && self.reach.known().sequence > 0 {
+            seeding::seed(self.inbox.chain(), &self.folder, &self.peers.0, &self.shutdown).await?;
         }
         // The engine takes it for granted that the block log has all that its snapshot covers.
         self.recover_through(self.store.state().snapshot.head_sequence).await;
@@ -188,6 +196,7 @@ impl Replica {
             ended = self.store.election_pause.watch(|| self.campaign_if_eligible(raft)) => ended,
             ended = self.keep_asking(raft) => ended,
             ended = self.fetch_forgotten_blocks() => ended,
+            ended = self.lender.drop_when_idle() => ended,
             ended = self.lead(&node, interval) => ended,
             ended = self.keep_level(&node) => ended,
         }

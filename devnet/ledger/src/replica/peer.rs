@@ -25,6 +25,7 @@ use super::copies::Serial;
 use super::reach::Reach;
 use super::types::{LogId, Mark, Snapshot, Types, Vote};
 use crate::producer::Inbox;
+use crate::store::snapshot::Piece;
 
 pub const PATH: &str = "/replica/v1";
 /// For a call that carries little and waits for no disk.
@@ -61,6 +62,9 @@ pub enum Request {
     Ping,
     /// Asks whether the caller, who is in this seat, answers a ping within this time.
     PingBack(u64, Duration),
+    Manifest,
+    /// Of the snapshot at this block.
+    Piece(u64, Piece),
 }
 
 /// The engine's own type has no wire format. It is sent with what [`Reach::known`] says, and the time.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use axum::Router;
 use axum::extract::{Extension, State};
 use axum::http::StatusCode;
@@ -87,8 +87,18 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
             encode(raft.install_full_snapshot(vote, snapshot.for_engine(replica.count())).await?)
         }
         Request::Status(finalized) => encode(replica.status(finalized)?),
+        Request::Blocks(_) | Request::Manifest if replica.heard_of.lock().is_none() => {
+            bail!("it has not compared its chain with the others' yet")
+        }
+        Request::Manifest => {
+            let lanes = replica.lanes.clone();
+            encode(lanes.transfers.run(move || replica.lender.manifest(replica.inbox.chain())).await??)
+        }
+        Request::Piece(block, piece) => {
+            let lanes = replica.lanes.clone();
+            lanes.transfers.run(move || encode(replica.lender.piece(block, piece)?)).await?
+        }
         Request::Blocks(have) => {
-            ensure!(replica.heard_of.lock().is_some(), "it has not compared its chain with the others' yet");
             let view = replica.inbox.chain().view();
             encode(replica.lanes.transfers.run(move || transfer::records_after(&view, &have)).await??)
         }

@@ -1,12 +1,14 @@
 //! The state after all old blocks, and where to find those blocks, in an LSM tree.
 //!
-//! Each block goes in as one atomic batch, and only once it is final and in the log. Whatever the index
+//! A block goes in whole or not at all, and only once it is final and in the log. Whatever the index
 //! lacks after a crash is applied again from the log.
 //!
 //! The tree does not notice every loss: a missing journal, or a wrong sequence number, makes rows vanish or go back
-//! to old values. So each batch also stores the sum of the hashes of all rows, and a start adds them up again.
+//! to old values. So each batch also stores the sum of the hashes of all rows, and of each [range](super::ranges) of them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::ops::Bound;
 use std::panic::catch_unwind;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,14 +18,16 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_rlp::Decodable;
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Slice, Snapshot};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 use veilpay_node::folder::create_whole;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::known_slots::KnownSlots;
 use super::log::Salt;
+use super::ranges::{Checker, Digest, RANGE_ROWS, Ranges};
 use super::{Location, StoreError};
 use crate::account_history::Overwritten;
 use crate::block::Block;
@@ -35,6 +39,10 @@ const CACHE_BYTES: u64 = 1 << 30;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 /// Bounds what a restart has to read back.
 const JOURNAL_BYTES: u64 = 256 << 20;
+/// An index of up to this many rows is checked before the node starts, in a fraction of a second.
+const SMALL_INDEX_ROWS: u64 = 250_000;
+/// Ranges of hashed keys all fill up at the same time.
+const MAX_SPLITS_PER_BLOCK: usize = 8;
 /// Only damage gets there, and the tree panics at twice as much.
 const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
 /// Some damage ends the process while the tree opens: it asks for more memory than there is, or panics in a build
@@ -52,8 +60,10 @@ enum Table {
     BlockNumber,
     TransactionBlock,
     LastBlock,
-    /// Of the log's salt and all other rows.
+    /// Of the log's salt and all rows of the tables above.
     Checksum,
+    /// The digests of which that is the sum.
+    Range,
 }
 
 impl Table {
@@ -69,11 +79,15 @@ impl Table {
     }
 }
 
+pub type Row = (Slice, Slice);
+
 #[derive(Clone)]
 pub struct Index {
     database: Database,
     keyspace: Keyspace,
     known_slots: Arc<KnownSlots>,
+    ranges: Arc<Mutex<Ranges>>,
+    checker: Arc<Checker>,
 }
 
 impl Index {
@@ -92,7 +106,8 @@ impl Index {
         Ok(index)
     }
 
-    /// Fails unless the index holds exactly the rows that it held after some block of the log with this salt.
+    /// The index must hold exactly the rows that it held after some block of the log with this salt. If it does not,
+    /// this fails, or for a large index any read that could be wrong.
     pub fn open(path: &Path, salt: Salt, stop: &CancellationToken) -> Result<Self, StoreError> {
         let opening = path.with_extension(OPENING);
         if fs::remove_file(&opening).is_ok() {
@@ -103,7 +118,26 @@ impl Index {
             .unwrap_or_else(|_| Err(StoreError::corrupt("the database panicked")));
         fs::remove_file(opening)?;
         File::open(path.with_file_name("."))?.sync_all()?;
-        index.and_then(|index| index.check(salt, stop).map(|()| index))
+        index?.begin_checks(path, salt, stop)
+    }
+
+    /// Makes an index for the log with this salt from another's rows, which come in order. If they are not those
+    /// of `ranges`, it fails its checks.
+    pub(super) fn ingest(
+        path: &Path,
+        salt: Salt,
+        ranges: &Ranges,
+        rows: impl Iterator<Item = Result<Row, StoreError>>,
+    ) -> Result<(), StoreError> {
+        let index = Self::open_in_place(path)?;
+        let mut tables = index.keyspace.start_ingestion()?;
+        let sum = row(Table::Checksum, &[], &xxh3_64(&salt).wrapping_add(Digest::of_all(ranges).sum));
+        let digests = [sum].into_iter().chain(ranges.iter().map(|(key, it)| row(Table::Range, &[key], it)));
+        for row in rows.chain(digests.map(|row| row.map(|(key, value)| (key.into(), value.into())))) {
+            let (key, value) = row?;
+            tables.write(key, value)?;
+        }
+        Ok(tables.finish()?)
     }
 
     fn open_in_place(path: &Path) -> Result<Self, StoreError> {
@@ -118,28 +152,53 @@ impl Index {
                 .index_block_pinning_policy(PinningPolicy::all(true))
         };
         let keyspace = database.keyspace("chain", options)?;
-        Ok(Self { database, keyspace, known_slots: Arc::new(KnownSlots::new()) })
+        let ranges = Arc::new(Mutex::new(Ranges::from([Default::default()])));
+        Ok(Self {
+            database,
+            keyspace,
+            known_slots: Arc::new(KnownSlots::new()),
+            ranges,
+            checker: Arc::default(),
+        })
     }
 
-    /// Also fills the filter of slots.
-    fn check(&self, salt: Salt, stop: &CancellationToken) -> Result<(), StoreError> {
-        let (stored, mut sum) = (self.snapshot(), xxh3_64(&salt));
-        for row in stored.snapshot.iter(&self.keyspace) {
-            if stop.is_cancelled() {
-                return Err(StoreError::Stopped);
-            }
-            let (key, value) = row.into_inner()?;
-            if Table::Slot.holds(&key) {
-                self.known_slots.insert(&key);
-            }
-            if *key != [Table::Checksum as u8] {
-                sum = sum.wrapping_add(hash_of_row(&key, &value));
-            }
+    fn begin_checks(self, path: &Path, salt: Salt, stop: &CancellationToken) -> Result<Self, StoreError> {
+        let stored = self.snapshot();
+        let mut ranges = stored.ranges()?;
+        // The first release stored only the whole sum.
+        let is_unranged = ranges.is_empty();
+        if is_unranged {
+            ranges = stored.scan(&[], None)?;
         }
-        if stored.get(Table::Checksum, &[])? != Some(sum) || self.database.seqno() > MAX_SEQUENCE_NUMBER {
-            return Err(StoreError::corrupt("the rows of the index are not those that were written"));
+        let all = Digest::of_all(&ranges);
+        if stored.get(Table::Checksum, &[])? != Some(xxh3_64(&salt).wrapping_add(all.sum))
+            || !ranges.contains_key(&Vec::new())
+            || self.database.seqno() > MAX_SEQUENCE_NUMBER
+        {
+            return Err(StoreError::IndexDamaged);
         }
-        Ok(())
+        self.ranges.lock().clone_from(&ranges);
+        if is_unranged {
+            self.write(
+                ranges
+                    .iter()
+                    .map(|(key, digest)| row(Table::Range, &[key], digest))
+                    .collect::<Result<_, _>>()?,
+            )?;
+            return Ok(self);
+        }
+        let scan = move |first: &[u8], end: Option<&[u8]>| Ok(Digest::of_all(&stored.scan(first, end)?));
+        let checker = Checker::new(&ranges, Arc::new(scan), path.with_extension(OPENING));
+        if all.rows <= SMALL_INDEX_ROWS {
+            checker.check_every(0, 1, stop)?;
+        }
+        Ok(Self { checker: checker.into(), ..self })
+    }
+
+    fn write(&self, rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<(), StoreError> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        rows.into_iter().for_each(|(key, value)| batch.insert(&self.keyspace, key, value));
+        Ok(batch.commit()?)
     }
 
     pub fn snapshot(&self) -> IndexSnapshot {
@@ -147,62 +206,105 @@ impl Index {
             snapshot: self.database.snapshot(),
             keyspace: self.keyspace.clone(),
             known_slots: self.known_slots.clone(),
+            checker: self.checker.clone(),
         }
     }
 
-    pub fn apply(&self, block: &Block) -> Result<Overwritten, StoreError> {
-        let location = block.location.get().ok_or_else(|| StoreError::corrupt("block is not in the log"))?;
-        let number = block.number();
-        let mut rows = vec![
-            row(Table::Header, &[&number.to_be_bytes()], &(location, alloy_rlp::encode(&block.header)))?,
-            row(Table::BlockNumber, &[&block.hash[..]], &number)?,
-            row(Table::LastBlock, &[], &number)?,
-        ];
-        for executed in &block.body {
-            rows.push(row(Table::TransactionBlock, &[&executed.hash[..]], &number)?);
-        }
-        for (address, account) in &block.state.accounts {
-            rows.push(row(Table::Account, &[&address[..]], account)?);
-        }
-        for (hash, code) in &block.state.code {
-            rows.push(row(Table::Code, &[&hash[..]], code)?);
-        }
-        for ((address, slot), value) in &block.state.storage {
-            rows.push((slot_key(*address, *slot), value.to_be_bytes_trimmed_vec()));
-        }
-
+    pub fn apply(&self, block: &Arc<Block>) -> Result<Overwritten, StoreError> {
         let before = self.snapshot();
         let accounts = block.state.accounts.keys().map(|&address| Ok((address, before.account(address)?)));
         let overwritten = Overwritten {
             accounts: accounts.collect::<Result<_, StoreError>>()?,
             nonce_floor: before.slot(nonce_floor::SLOT.0, nonce_floor::SLOT.1)?.saturating_to(),
         };
+        self.apply_all(std::slice::from_ref(block)).map(|()| overwritten)
+    }
+
+    /// Writes consecutive blocks in one batch, with one sync.
+    pub fn apply_all(&self, blocks: &[Arc<Block>]) -> Result<(), StoreError> {
+        let mut rows = Vec::new();
+        blocks.iter().rev().try_for_each(|block| push_rows_of(block, &mut rows))?;
+        // The sort is stable, so the newest block's row is the one that stays.
+        rows.sort_by(|one, other| one.0.cmp(&other.0));
+        rows.dedup_by(|one, other| one.0 == other.0);
+
+        let before = self.snapshot();
         let mut sum: u64 = before
             .get(Table::Checksum, &[])?
             .ok_or_else(|| StoreError::corrupt("the index has no checksum"))?;
-        for (key, value) in &rows {
-            let old_hash = before.value_of(key)?.map_or(0, |old| hash_of_row(key, &old));
-            sum = sum.wrapping_sub(old_hash).wrapping_add(hash_of_row(key, value));
-            if Table::Slot.holds(key) {
-                self.known_slots.insert(key);
-            }
+        let mut ranges = self.ranges.lock();
+        sum = sum.wrapping_sub(Digest::of_all(&ranges).sum);
+        for first_key in self.update_digests(&before, &mut ranges, &rows)? {
+            rows.push(row(Table::Range, &[&first_key], &ranges[&first_key])?);
         }
-        rows.push(row(Table::Checksum, &[], &sum)?);
-        rows.sort_unstable();
-
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        rows.into_iter().for_each(|(key, value)| batch.insert(&self.keyspace, key, value));
-        batch.commit()?;
-        Ok(overwritten)
+        rows.push(row(Table::Checksum, &[], &sum.wrapping_add(Digest::of_all(&ranges).sum))?);
+        self.write(rows)
     }
+
+    /// For sorted `rows` that are about to be written. Returns the first keys of the ranges that have changed.
+    fn update_digests(
+        &self,
+        before: &IndexSnapshot,
+        ranges: &mut Ranges,
+        mut rows: &[(Vec<u8>, Vec<u8>)],
+    ) -> Result<BTreeSet<Vec<u8>>, StoreError> {
+        let (mut changed, mut splits) = (BTreeSet::new(), 0);
+        while let Some((key, _)) = rows.first() {
+            let end = ranges
+                .range::<Vec<u8>, _>((Bound::Excluded(key), Bound::Unbounded))
+                .next()
+                .map(|(end, _)| end.clone());
+            let (first, digest) =
+                ranges.range_mut::<Vec<u8>, _>(..=key).next_back().ok_or(StoreError::IndexDamaged)?;
+            changed.insert(first.clone());
+            if digest.rows >= 2 * RANGE_ROWS && splits < MAX_SPLITS_PER_BLOCK {
+                self.checker.check_range_of(key)?;
+                let parts = before.scan(first, end.as_deref())?;
+                if Digest::of_all(&parts) != *digest {
+                    return Err(StoreError::IndexDamaged);
+                }
+                changed.extend(parts.keys().cloned());
+                ranges.extend(parts);
+                splits += 1;
+                continue;
+            }
+            let (inside, rest) =
+                rows.split_at(rows.partition_point(|(key, _)| end.as_ref().is_none_or(|end| key < end)));
+            for (key, value) in inside {
+                digest.put(key, before.value_of(key)?.as_deref(), value);
+                if Table::Slot.holds(key) {
+                    self.known_slots.insert(key);
+                }
+            }
+            rows = rest;
+        }
+        Ok(changed)
+    }
+}
+
+fn push_rows_of(block: &Block, rows: &mut Vec<(Vec<u8>, Vec<u8>)>) -> Result<(), StoreError> {
+    let location = block.location.get().ok_or_else(|| StoreError::corrupt("block is not in the log"))?;
+    let number = block.number();
+    rows.push(row(Table::Header, &[&number.to_be_bytes()], &(location, alloy_rlp::encode(&block.header)))?);
+    rows.push(row(Table::BlockNumber, &[&block.hash[..]], &number)?);
+    rows.push(row(Table::LastBlock, &[], &number)?);
+    for executed in &block.body {
+        rows.push(row(Table::TransactionBlock, &[&executed.hash[..]], &number)?);
+    }
+    for (address, account) in &block.state.accounts {
+        rows.push(row(Table::Account, &[&address[..]], account)?);
+    }
+    for (hash, code) in &block.state.code {
+        rows.push(row(Table::Code, &[&hash[..]], code)?);
+    }
+    for ((address, slot), value) in &block.state.storage {
+        rows.push((slot_key(*address, *slot), value.to_be_bytes_trimmed_vec()));
+    }
+    Ok(())
 }
 
 fn row(table: Table, key: &[&[u8]], value: &impl Serialize) -> Result<(Vec<u8>, Vec<u8>), StoreError> {
     Ok((table.key(key), postcard::to_stdvec(value).map_err(StoreError::corrupt)?))
-}
-
-fn hash_of_row(key: &[u8], value: &[u8]) -> u64 {
-    xxh3_64_with_seed(value, xxh3_64(key))
 }
 
 fn slot_key(address: Address, slot: U256) -> Vec<u8> {
@@ -215,10 +317,61 @@ pub struct IndexSnapshot {
     snapshot: Snapshot,
     keyspace: Keyspace,
     known_slots: Arc<KnownSlots>,
+    checker: Arc<Checker>,
 }
 
 impl IndexSnapshot {
+    pub fn checker(&self) -> &Arc<Checker> {
+        &self.checker
+    }
+
+    /// As they are stored.
+    pub(super) fn ranges(&self) -> Result<Ranges, StoreError> {
+        let mut ranges = Ranges::new();
+        for row in self.snapshot.range(&self.keyspace, vec![Table::Checksum as u8, 0]..) {
+            let (key, value) = row.into_inner()?;
+            let first_key =
+                key.strip_prefix(&[Table::Range as u8]).filter(|it| **it < [Table::Checksum as u8][..]);
+            let digest = postcard::from_bytes(&value).map_err(StoreError::corrupt)?;
+            ranges.insert(first_key.ok_or(StoreError::IndexDamaged)?.to_vec(), digest);
+        }
+        Ok(ranges)
+    }
+
+    /// From `first` up to `end`, unchecked.
+    pub(super) fn rows(
+        &self,
+        first: &[u8],
+        end: Option<&[u8]>,
+    ) -> impl Iterator<Item = Result<Row, StoreError>> {
+        let start = if first.is_empty() { Bound::Unbounded } else { Bound::Included(first) };
+        let keys = (start, Bound::Excluded(end.unwrap_or(&[Table::Checksum as u8])));
+        self.snapshot.range::<&[u8], _>(&self.keyspace, keys).map(|row| Ok(row.into_inner()?))
+    }
+
+    /// Cuts the rows from `first` up to `end` into ranges. It also tells the filter of their slots.
+    fn scan(&self, first: &[u8], end: Option<&[u8]>) -> Result<Ranges, StoreError> {
+        let (mut ranges, mut open) = (Ranges::new(), (first.to_vec(), Digest::default()));
+        for row in self.rows(first, end) {
+            let (key, value) = row?;
+            if open.1.rows == RANGE_ROWS {
+                ranges.extend([std::mem::replace(&mut open, (key.to_vec(), Digest::default()))]);
+            }
+            open.1.put(&key, None, &value);
+            if Table::Slot.holds(&key) {
+                self.known_slots.insert(&key);
+            }
+        }
+        // A remnant joins the range before it, or each split would leave one.
+        match ranges.last_entry().filter(|_| open.1.rows < RANGE_ROWS / 2) {
+            Some(mut last) => *last.get_mut() = last.get().and(&open.1),
+            None => ranges.extend([open]),
+        }
+        Ok(ranges)
+    }
+
     fn value_of(&self, key: &[u8]) -> Result<Option<Slice>, StoreError> {
+        self.checker.check_range_of(key)?;
         if Table::Slot.holds(key) && !self.known_slots.may_contain(key) {
             return Ok(None);
         }

@@ -7,23 +7,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::log::Log;
 use super::log_end::LogEndFile;
-use super::{Index, how_to_mend_the_log};
+use super::{Index, StoreError, how_to_mend_the_log};
 use crate::Args;
 use crate::block::Block;
 use crate::chain::Chain;
+use crate::lanes::cores;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const TRIAL_BYTES: usize = 1 << 20;
 
-/// An index takes no write after one has failed, until it is opened again.
+/// Since a snapshot has been saved, or the index takes no more writes after one that failed.
 #[derive(Debug, thiserror::Error)]
-#[error("the index must be opened again")]
+#[error("the folder must be opened again")]
 pub struct MustReopen;
 
 pub struct Disk {
@@ -106,7 +108,14 @@ pub async fn keep_indexed(chain: Chain, index: Index, args: Args) -> anyhow::Res
         let (chain, index) = (chain.clone(), index.clone());
         let apply = move || {
             let Some(block) = block else { return Ok(()) };
-            index.apply(&block).map(|old| chain.update(|view| view.mark_indexed(index.snapshot(), old)))
+            let view = chain.view();
+            view.recent_block(view.finalized()).inspect(|block| block.forget_raw_receipts());
+            drop(view);
+            let applied =
+                index.apply(&block).map(|old| chain.update(|view| view.mark_indexed(index.snapshot(), old)));
+            // Before the handle on the chain, whose end tells a stopping node that its folder is free.
+            drop(index);
+            applied
         };
         match spawn_blocking(apply).await? {
             Err(error) if args.replicas.is_empty() => {
@@ -117,6 +126,25 @@ pub async fn keep_indexed(chain: Chain, index: Index, args: Args) -> anyhow::Res
             applied => applied.context("writing the index")?,
         }
     }
+}
+
+/// Checks the ranges of the index that no read has needed yet. Ends once anyone has found one damaged.
+pub async fn check_index(chain: Chain, stop: CancellationToken) -> anyhow::Result<()> {
+    let (checker, threads) = (chain.view().index().checker().clone(), cores() / 2);
+    let check_all = async {
+        while checker.unchecked() > 0 {
+            let check = |first| {
+                // The handle on the chain makes a stopping node wait for this before it frees its folder.
+                let (checker, stop, chain) = (checker.clone(), stop.clone(), chain.clone());
+                spawn_blocking(move || (checker.check_every(first, threads, &stop), chain).0)
+            };
+            join_all((0..threads).map(check)).await;
+            sleep(RETRY_PAUSE).await;
+        }
+        std::future::pending::<()>().await
+    };
+    checker.found_damage.run_until_cancelled(check_all).await;
+    Err(StoreError::IndexDamaged.into())
 }
 
 /// Reads the records that the start did not, so that damage is known while other copies are still whole. Then

@@ -4,10 +4,10 @@
 //! drop what follows. Nor is a record dropped that is known to have been synced (see `log_end`).
 //!
 //! Telling the two apart means searching a torn record for later ones, and a record holds strangers' calldata.
-//! So each header is tied to its offset, and to a random salt that never leaves the file.
+//! So each header is tied to its offset, and to a random salt that no client sees.
 
-use std::fs::{File, OpenOptions};
-use std::io::ErrorKind;
+use std::fs::File;
+use std::io::{BufWriter, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::StoreError;
 use super::log_end::LogEnd;
+use super::segments::Segments;
 
 /// Length (4), payload checksum (4), header checksum (8). Records start at multiples of this, so that a
 /// header never spans two sectors: after a power cut it is whole, or all zeros.
@@ -49,7 +50,7 @@ impl Location {
 
 #[derive(Clone)]
 pub struct LogReader {
-    file: Arc<File>,
+    file: Arc<Segments>,
     preamble: Salt,
     /// Where a read first failed to find a record that had been written.
     damaged_at: Arc<SetOnce<u64>>,
@@ -58,7 +59,7 @@ pub struct LogReader {
 impl LogReader {
     pub fn read(&self, location: Location) -> Result<Vec<u8>, StoreError> {
         let payload = self.read_if_intact(location).and_then(|it| it.ok_or_else(|| damaged(location.offset)));
-        payload.inspect_err(|_| _ = self.damaged_at.set(location.offset))
+        payload.inspect_err(|error| self.note(location, error))
     }
 
     /// Reads some of a record. The record's own checksum cannot vouch for that, so `check` must.
@@ -72,7 +73,20 @@ impl LogReader {
         let read = self.file.read_exact_at(&mut bytes, location.offset + HEADER_BYTES + part.start as u64);
         let checked =
             read.map_err(StoreError::from).and_then(|()| check(&bytes).map_err(|_| damaged(location.offset)));
-        checked.inspect_err(|_| _ = self.damaged_at.set(location.offset))
+        checked.inspect_err(|error| self.note(location, error))
+    }
+
+    /// Unchecked, for [`copy`].
+    pub(super) fn bytes(&self, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
+        let mut bytes = vec![0; range.end.saturating_sub(range.start) as usize];
+        self.file.read_exact_at(&mut bytes, range.start)?;
+        Ok(bytes)
+    }
+
+    fn note(&self, location: Location, error: &StoreError) {
+        if error.is_damage() {
+            self.damaged_at.set(location.offset).ok();
+        }
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -88,7 +102,7 @@ impl LogReader {
         let mut offset = PREAMBLE_BYTES as u64;
         while offset <= last.offset && !stop.is_cancelled() {
             let payload_bytes =
-                self.header_at(offset).ok().and_then(|header| self.payload_bytes(offset, &header));
+                self.header_at(offset).ok().and_then(|header| payload_bytes(&self.preamble, offset, &header));
             // If the header is damaged, no length matches it.
             let location = Location { offset, payload_bytes: payload_bytes.unwrap_or(0) };
             if self.read(location).is_err() {
@@ -104,7 +118,7 @@ impl LogReader {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
             read => read?,
         }
-        Ok((self.header_at(location.offset)? == self.header_for(location.offset, &payload)?)
+        Ok((self.header_at(location.offset)? == header_for(&self.preamble, location.offset, &payload)?)
             .then_some(payload))
     }
 
@@ -113,7 +127,7 @@ impl LogReader {
         for offset in (offset..=file_bytes - HEADER_BYTES).step_by(HEADER_BYTES as usize) {
             let room = file_bytes - offset - HEADER_BYTES;
             if let Some(payload_bytes) =
-                self.payload_bytes(offset, &self.header_at(offset)?).filter(|&bytes| bytes <= room)
+                payload_bytes(&self.preamble, offset, &self.header_at(offset)?).filter(|&bytes| bytes <= room)
                 && self.read_if_intact(Location { offset, payload_bytes })?.is_some()
             {
                 return Ok(true);
@@ -124,56 +138,95 @@ impl LogReader {
 
     fn header_at(&self, offset: u64) -> Result<RecordHeader, StoreError> {
         let mut header = [0; HEADER_BYTES as usize];
-        self.file.read_exact_at(&mut header, offset)?;
-        Ok(header)
+        match self.file.read_exact_at(&mut header, offset) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(damaged(offset)),
+            read => Ok(read.map(|()| header)?),
+        }
     }
+}
 
-    fn header_for(&self, offset: u64, payload: &[u8]) -> Result<RecordHeader, StoreError> {
-        let length = u32::try_from(payload.len()).map_err(StoreError::corrupt)?;
+fn header_for(salt: &Salt, offset: u64, payload: &[u8]) -> Result<RecordHeader, StoreError> {
+    let length = u32::try_from(payload.len()).map_err(StoreError::corrupt)?;
+    let mut header = [0; HEADER_BYTES as usize];
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..8].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    let checksum = header_checksum(salt, offset, &header);
+    header[8..].copy_from_slice(&checksum);
+    Ok(header)
+}
+
+/// `None` unless this header was written at this offset of the log with this salt.
+fn payload_bytes(salt: &Salt, offset: u64, header: &RecordHeader) -> Option<u64> {
+    let length = u32::from_le_bytes(*header.first_chunk()?);
+    (header[8..] == header_checksum(salt, offset, header)).then_some(length.into())
+}
+
+fn header_checksum(salt: &Salt, offset: u64, header: &RecordHeader) -> [u8; 8] {
+    let hash = keccak256([&salt[..], &offset.to_le_bytes(), &header[..8]].concat());
+    std::array::from_fn(|at| hash[at])
+}
+
+pub fn new_salt() -> Salt {
+    let mut salt: Salt = rand::random();
+    salt[..FORMAT.len()].copy_from_slice(FORMAT);
+    salt
+}
+
+/// Makes a log with this salt from the first `bytes` of another, and checks every record. Each keeps its place, so
+/// the other's index fits. The caller must sync it.
+pub fn copy(mut from: impl Read, bytes: u64, path: &Path, salt: Salt) -> Result<(), StoreError> {
+    let mut to = BufWriter::with_capacity(1 << 20, File::create_new(path)?);
+    let (mut old_salt, mut offset, mut padded) = (salt, PREAMBLE_BYTES as u64, Vec::new());
+    from.read_exact(&mut old_salt)?;
+    to.write_all(&salt)?;
+    while offset < bytes {
         let mut header = [0; HEADER_BYTES as usize];
-        header[..4].copy_from_slice(&length.to_le_bytes());
-        header[4..8].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
-        let checksum = self.header_checksum(offset, &header);
-        header[8..].copy_from_slice(&checksum);
-        Ok(header)
+        from.read_exact(&mut header)?;
+        let payload_bytes = payload_bytes(&old_salt, offset, &header).ok_or_else(|| damaged(offset))?;
+        let end = Location { offset, payload_bytes }.end();
+        padded.resize((end - offset - HEADER_BYTES) as usize, 0);
+        from.read_exact(&mut padded)?;
+        let new_header = header_for(&salt, offset, &padded[..payload_bytes as usize])?;
+        if new_header[..8] != header[..8] {
+            return Err(damaged(offset));
+        }
+        to.write_all(&new_header)?;
+        to.write_all(&padded)?;
+        offset = end;
     }
-
-    /// `None` unless this header was written at this offset of this file.
-    fn payload_bytes(&self, offset: u64, header: &RecordHeader) -> Option<u64> {
-        let length = u32::from_le_bytes(*header.first_chunk()?);
-        (header[8..] == self.header_checksum(offset, header)).then_some(length.into())
-    }
-
-    fn header_checksum(&self, offset: u64, header: &RecordHeader) -> [u8; 8] {
-        let hash = keccak256([&self.preamble[..], &offset.to_le_bytes(), &header[..8]].concat());
-        std::array::from_fn(|at| hash[at])
-    }
+    Ok(to.flush()?)
 }
 
 pub struct Log {
     reader: LogReader,
     end: u64,
     synced_bytes: u64,
+    segment_bytes: u64,
 }
 
 impl Log {
     /// Opens a log whose first `synced_bytes` are known to have been synced. Call [`Self::next_record`] until
     /// it returns `None` before appending.
     pub fn open(path: &Path, synced_bytes: u64) -> Result<Self, StoreError> {
-        let file_bytes = if path.try_exists()? { path.metadata()?.len() } else { 0 };
+        let file_bytes = Segments::end_of(path)?;
         if file_bytes < synced_bytes {
             return Err(lost_end(file_bytes, synced_bytes));
         }
-        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file = Segments::open(path)?;
         let preamble = read_or_write_preamble(&file)?;
         // A killed process may have left its last record in the page cache only, and a new file is
         // not safe until the folders that name it are.
-        file.sync_all()?;
-        for folder in path.canonicalize()?.ancestors().skip(1).take(2) {
+        file.last().1.sync_all()?;
+        for folder in path.with_file_name(".").canonicalize()?.ancestors().take(2) {
             File::open(folder)?.sync_all()?;
         }
         let reader = LogReader { file: Arc::new(file), preamble, damaged_at: Arc::default() };
-        Ok(Self { reader, end: PREAMBLE_BYTES as u64, synced_bytes })
+        Ok(Self { reader, end: PREAMBLE_BYTES as u64, synced_bytes, segment_bytes: u64::MAX })
+    }
+
+    /// From now on, a file that has reached this size is followed by another.
+    pub fn limit_segments(&mut self, bytes: u64) {
+        self.segment_bytes = bytes;
     }
 
     pub fn synced_bytes(&self) -> u64 {
@@ -195,7 +248,7 @@ impl Log {
 
     /// Reads the record at the cursor. A torn last record is cut off.
     pub fn next_record(&mut self) -> Result<Option<(Location, Vec<u8>)>, StoreError> {
-        let file_bytes = self.reader.file.metadata()?.len();
+        let file_bytes = self.reader.file.end()?;
         if self.end + SHORTEST_RECORD_BYTES > file_bytes {
             return self.cut().map(|()| None);
         }
@@ -203,7 +256,8 @@ impl Log {
         if header == [0; HEADER_BYTES as usize] && !self.reader.has_record_after(self.end, file_bytes)? {
             return self.cut().map(|()| None);
         }
-        let payload_bytes = self.reader.payload_bytes(self.end, &header).ok_or_else(|| damaged(self.end))?;
+        let payload_bytes =
+            payload_bytes(&self.reader.preamble, self.end, &header).ok_or_else(|| damaged(self.end))?;
         let location = Location { offset: self.end, payload_bytes };
         if location.end() > file_bytes {
             return self.cut().map(|()| None);
@@ -223,10 +277,14 @@ impl Log {
         // A failed sync leaves pages that look written and are not, so a retry starts from scratch.
         self.cut()?;
         let location = Location { offset: self.end, payload_bytes: payload.len() as u64 };
-        let mut record = [&self.reader.header_for(self.end, payload)?, payload].concat();
+        let mut record = [&header_for(&self.reader.preamble, self.end, payload)?, payload].concat();
         record.resize((location.end() - location.offset) as usize, 0);
-        self.reader.file.write_all_at(&record, location.offset)?;
-        self.reader.file.sync_data()?;
+        if self.end - self.reader.file.last().0 >= self.segment_bytes {
+            self.reader.file.begin_another(self.end)?;
+        }
+        let (start, file) = self.reader.file.last();
+        file.write_all_at(&record, location.offset - start)?;
+        file.sync_data()?;
         self.end = location.end();
         Ok(location)
     }
@@ -235,9 +293,11 @@ impl Log {
         if self.end < self.synced_bytes {
             return Err(lost_end(self.end, self.synced_bytes));
         }
-        let file = &self.reader.file;
-        if file.metadata()?.len() > self.end {
-            file.set_len(self.end)?;
+        // A file is whole before the next is begun.
+        let (start, file) = self.reader.file.last();
+        let kept_bytes = self.end.checked_sub(start).ok_or_else(|| damaged(self.end))?;
+        if file.metadata()?.len() > kept_bytes {
+            file.set_len(kept_bytes)?;
             file.sync_all()?;
         }
         Ok(())
@@ -245,14 +305,18 @@ impl Log {
 }
 
 /// No record is written before the preamble is synced, so a file with none may have a torn one, and loses nothing.
-fn read_or_write_preamble(file: &File) -> Result<Salt, StoreError> {
-    let mut preamble: Salt = rand::random();
-    if file.metadata()?.len() <= PREAMBLE_BYTES as u64 {
-        preamble[..FORMAT.len()].copy_from_slice(FORMAT);
-        file.write_all_at(&preamble, 0)?;
+fn read_or_write_preamble(file: &Segments) -> Result<Salt, StoreError> {
+    let mut preamble = new_salt();
+    if file.end()? <= PREAMBLE_BYTES as u64 {
+        file.last().1.write_all_at(&preamble, 0)?;
         return Ok(preamble);
     }
-    file.read_exact_at(&mut preamble, 0)?;
+    match file.read_exact_at(&mut preamble, 0) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+            return Err(damaged(0));
+        }
+        read => read?,
+    }
     if !preamble.starts_with(FORMAT) {
         return Err(StoreError::corrupt("the block log is damaged at its start, or has another format"));
     }

@@ -5,7 +5,10 @@ mod keeper;
 mod known_slots;
 mod log;
 mod log_end;
+mod ranges;
 mod recovery;
+mod segments;
+pub mod snapshot;
 
 use std::error::Error;
 use std::io;
@@ -13,10 +16,14 @@ use std::io;
 use rustix::io::Errno;
 
 pub use index::{Index, IndexSnapshot};
-pub use keeper::{MustReopen, keep_indexed, keep_written, report_damage, wait_for_room};
+pub use keeper::{MustReopen, check_index, keep_indexed, keep_written, report_damage, wait_for_room};
 pub use log::{Location, LogReader};
 pub use log_end::LogEndFile;
-pub use recovery::{LOG_FILE, recover};
+pub use recovery::{LOST_FILE, last_block_in, recover};
+pub use segments::Segments;
+
+pub const LOG_FILE: &str = "blocks.log";
+const INDEX_FOLDER: &str = "index";
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -26,6 +33,8 @@ pub enum StoreError {
     Index(#[from] fjall::Error),
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
+    #[error("the rows of the index are not those that were written")]
+    IndexDamaged,
     #[error("{0}")]
     LostEnd(String),
     #[error("the node is stopping")]
@@ -49,6 +58,11 @@ impl StoreError {
 }
 
 impl revm::database_interface::DBErrorMarker for StoreError {}
+
+/// The next start then rebuilds the index.
+pub fn is_index_damaged(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| matches!(cause.downcast_ref(), Some(StoreError::IndexDamaged)))
+}
 
 pub fn is_out_of_room(error: &(dyn Error + 'static)) -> bool {
     is_caused_by(error, &[Errno::NOSPC, Errno::DQUOT, Errno::FBIG])

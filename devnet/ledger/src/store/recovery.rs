@@ -21,7 +21,7 @@ use veilpay_node::BadConfig;
 use super::keeper::Disk;
 use super::log::Log;
 use super::log_end::LogEndFile;
-use super::{Index, Location, StoreError};
+use super::{INDEX_FOLDER, Index, LOG_FILE, Location, StoreError, snapshot};
 use crate::Args;
 use crate::block::Block;
 use crate::finality::Rules;
@@ -31,10 +31,10 @@ use crate::state::State;
 use crate::thread_pool::NEW_BLOCKS;
 use crate::view::View;
 
-pub const LOG_FILE: &str = "blocks.log";
-const INDEX_FOLDER: &str = "index";
 /// A person writes into it how high the chain had got, when its newest blocks are lost.
-const LOST_FILE: &str = "blocks.lost";
+pub const LOST_FILE: &str = "blocks.lost";
+/// Some thousands of empty blocks share a sync.
+const REPLAY_BATCH_BYTES: usize = 1 << 20;
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
@@ -46,16 +46,28 @@ const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files
 pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
     let (folder, is_alone) = (&args.data, args.is_alone());
     let lock = lock(folder)?;
+    snapshot::install(folder)?;
     let mut end_file = is_alone.then(|| LogEndFile::in_folder(folder));
     let log = match &mut end_file {
         Some(end_file) => open_lone_log(folder, end_file),
         None => Log::open(&folder.join(LOG_FILE), 0),
     };
     let mut log = log.map_err(|error| advise(error.into(), is_alone))?;
+    args.segment_mb.inspect(|mb| log.limit_segments(u64::from(mb.get()) << 20));
     let (view, index) =
         replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| advise(it, is_alone))?;
     let min_free_bytes = args.min_free_bytes();
     Ok((view, Disk { log, end_file, folder: folder.clone(), min_free_bytes, _lock: lock }, index))
+}
+
+/// Checks a copy of a log, and cuts off a record that was being written when it was made.
+pub fn last_block_in(folder: &Path) -> Result<Arc<Block>, StoreError> {
+    let (mut log, mut last) = (Log::open(&folder.join(LOG_FILE), 0)?, None);
+    while let Some(record) = log.next_record()? {
+        last = Some(record);
+    }
+    let (location, record) = last.ok_or_else(|| StoreError::corrupt("the block log is empty"))?;
+    located(location, &record)
 }
 
 /// It tries for a second, since a node that has just stopped may still be closing its files.
@@ -128,14 +140,22 @@ fn replay(
     let rules = Rules { chain_id: args.chain_id, depth: args.finality_depth };
     let mut view = View::new(rules, first, index.snapshot(), log.reader());
     check_chain(view.hash_of(0)?, genesis_hash)?;
+    let mut batch_bytes = 0;
     while let Some((location, record)) = log.next_record()? {
         ensure!(!stop.is_cancelled(), StoreError::Stopped);
-        adopt(&mut view, &index, located(location, &record)?)?;
+        let block = located(location, &record)?;
+        batch_bytes += record.len() + block.size_bytes();
+        adopt(&mut view, block)?;
+        if batch_bytes >= REPLAY_BATCH_BYTES {
+            catch_up(&index, &mut view)?;
+            batch_bytes = 0;
+        }
     }
     let was_restored = check_lost_heights(args, view.head().number())?;
     if was_restored && end_file.is_some() {
-        void_lost_transactions(log, &mut view, &index)?;
+        void_lost_transactions(log, &mut view)?;
     }
+    catch_up(&index, &mut view)?;
     end_file.iter_mut().try_for_each(|file| file.write(log.end()))?;
     if was_restored {
         // Only now that it has been heeded, and so that it does not answer for the next loss too.
@@ -146,18 +166,22 @@ fn replay(
 }
 
 /// Puts a block that is in the log on the chain.
-fn adopt(view: &mut View, index: &Index, block: Arc<Block>) -> anyhow::Result<()> {
+fn adopt(view: &mut View, block: Arc<Block>) -> anyhow::Result<()> {
     view.extend(vec![block.clone()]).context("replaying the block log")?;
     view.mark_written(&block);
-    while let Some(old) = view.next_to_index().cloned() {
-        let overwritten = index.apply(&old)?;
-        view.mark_indexed(index.snapshot(), overwritten);
+    Ok(())
+}
+
+fn catch_up(index: &Index, view: &mut View) -> Result<(), StoreError> {
+    if view.next_to_index().is_some() {
+        index.apply_all(&view.to_index().cloned().collect::<Vec<_>>())?;
+        view.mark_all_indexed(index.snapshot());
     }
     Ok(())
 }
 
 /// Appends a block that raises the floor for nonces, and enough empty ones to make it final.
-fn void_lost_transactions(log: &mut Log, view: &mut View, index: &Index) -> anyhow::Result<()> {
+fn void_lost_transactions(log: &mut Log, view: &mut View) -> anyhow::Result<()> {
     let floor =
         nonce_floor::after(State::latest(view).nonce_floor()?, UNIX_EPOCH.elapsed().unwrap_or_default())?;
     let (depth, mut raised) = (view.rules().depth, Some((nonce_floor::SLOT, U256::from(floor))));
@@ -165,7 +189,7 @@ fn void_lost_transactions(log: &mut Log, view: &mut View, index: &Index) -> anyh
         let mut block = empty_child(view.head(), depth);
         block.state.storage.extend(raised.take());
         let record = block.encode()?;
-        adopt(view, index, located(log.append(&record)?, &record)?)?;
+        adopt(view, located(log.append(&record)?, &record)?)?;
     }
     tracing::warn!(floor, "every transaction that was signed before the restore is void");
     Ok(())

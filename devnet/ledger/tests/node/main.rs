@@ -1,5 +1,6 @@
 //! The node as its clients see it: over its ports, and across crashes.
 
+mod age;
 #[cfg(target_os = "linux")]
 mod bad_disks;
 #[cfg(target_os = "linux")]

@@ -56,7 +56,7 @@ fn records_inside_a_torn_record_are_not_taken_for_later_ones() {
     let forged = std::fs::read(dir.path().join("theirs")).unwrap().split_off(forged_at);
 
     let torn = ours.append(&[vec![0; 16], forged, copied].concat()).unwrap();
-    ours.reader.file.write_all_at(&[0; HEADER_BYTES as usize], torn.offset).unwrap();
+    ours.reader.file.last().1.write_all_at(&[0; HEADER_BYTES as usize], torn.offset).unwrap();
     assert_eq!(read_all(&dir.path().join("ours")).unwrap().1, [vec![1; 32]]);
 }
 
