@@ -72,8 +72,12 @@ impl Bids {
         self.is_closed = true;
     }
 
-    pub fn charge(&mut self, winner: &Transaction, cost: Duration) {
+    pub fn use_up(&mut self, cost: Duration) {
         self.used += cost;
+    }
+
+    pub fn charge(&mut self, winner: &Transaction, cost: Duration) {
+        self.use_up(cost);
         self.last_winning_tip_wei = winner.tip_wei();
     }
 

@@ -21,7 +21,7 @@ use lru::LruCache;
 use crate::limits::{Cost, MAX_RUN_TIME, first_try_time};
 use crate::transaction::{Rejection, Transaction};
 use bids::Bids;
-use turns::Turns;
+use turns::{Turn, Turns};
 
 /// Each transaction is charged this much on top of its size, so that one limit bounds the count too.
 const OVERHEAD_BYTES: usize = 1 << 10;
@@ -254,7 +254,7 @@ impl Pool {
             return Ok(Some(bid));
         }
         self.bids.close();
-        self.take_turn(slow_may_run, fits, nonce_of)
+        self.take_turn(|turns| turns.next(slow_may_run), fits, nonce_of)
     }
 
     /// Like [`Self::take`], for one that is to run beside `first`, and so has another sender.
@@ -268,7 +268,7 @@ impl Pool {
         if first.is_for_its_tip {
             self.take_bid(fits, nonce_of)
         } else {
-            self.take_turn(false, fits, nonce_of)
+            self.take_turn(|turns| turns.next_beside(first.tx.sender), fits, nonce_of)
         }
     }
 
@@ -277,7 +277,15 @@ impl Pool {
         !attempt.is_for_its_tip || self.bids.still_wins(&attempt.tx)
     }
 
-    /// As if it had not been taken. Its sender is charged nothing.
+    /// For a run whose result was not used. If that were free, a sender could run long only when it will conflict.
+    pub fn charge_for_discarded(&mut self, attempt: &Attempt, cost: Cost) {
+        self.turns.charge(attempt.tx.sender, cost);
+        if attempt.is_for_its_tip {
+            self.bids.use_up(cost.time);
+        }
+    }
+
+    /// As if it had not been taken.
     pub fn put_back(&mut self, Attempt { tx, .. }: &Attempt) {
         self.change_queue(tx.sender, |queue| {
             queue.by_nonce.entry(tx.nonce()).and_modify(|entry| entry.taken_for = None);
@@ -306,11 +314,11 @@ impl Pool {
 
     fn take_turn<E>(
         &mut self,
-        slow_may_run: bool,
+        next: impl Fn(&mut Turns) -> Option<Turn>,
         fits: impl Fn(&Transaction) -> bool,
         nonce_of: impl Fn(Address) -> Result<u64, E>,
     ) -> Result<Option<Attempt>, E> {
-        while let Some(turn) = self.turns.next(slow_may_run) {
+        while let Some(turn) = next(&mut self.turns) {
             let (sender, nonce) = (turn.sender, nonce_of(turn.sender)?);
             let Some(entry) = self.queues.get_mut(&sender).and_then(|queue| queue.by_nonce.get_mut(&nonce))
             else {
@@ -335,7 +343,7 @@ impl Pool {
         let Attempt { tx, time_limit, is_for_its_tip } = attempt;
         let (sender, nonce) = (tx.sender, tx.nonce());
         let was_last_try = *time_limit == MAX_RUN_TIME;
-        self.turns.charge(sender, cost.dominant());
+        self.turns.charge(sender, cost);
         if matches!(outcome, Outcome::Included) {
             self.bids.remove(tx);
             self.let_bid(sender, nonce.wrapping_add(1));

@@ -303,3 +303,34 @@ fn a_transaction_too_large_for_this_block_holds_up_nobody_and_is_first_in_the_ne
     rig.add(tx(4, 0, 100)).unwrap();
     assert_eq!(rig.drain(), [1, 4]);
 }
+
+#[test]
+fn a_sender_whose_runs_are_long_is_in_few_of_the_waves_of_a_quick_one_even_if_they_are_discarded() {
+    for is_discarded in [false, true] {
+        let mut rig = Rig::new(10_000);
+        (0..1_000)
+            .flat_map(|nonce| [1, 2].map(|sender| tx(sender, nonce, 100)))
+            .for_each(|tx| rig.add(tx).unwrap());
+        for _ in 0..500 {
+            let nonces = rig.nonces;
+            let nonce_of = |sender: Address| Ok::<_, Infallible>(nonces[usize::from(sender[19])]);
+            let first = rig.pool.take(false, |_| true, nonce_of).unwrap().unwrap();
+            let second = rig.pool.take_beside(&first, |_| true, nonce_of).unwrap();
+            for attempt in [first].into_iter().chain(second) {
+                let sender = attempt.tx.sender[19];
+                let [quick, long] =
+                    [1, 100].map(|ms| Cost { time: Duration::from_millis(ms), ..Cost::default() });
+                if sender == 2 && is_discarded {
+                    rig.pool.charge_for_discarded(&attempt, long);
+                }
+                rig.pool.settle(
+                    &attempt,
+                    Outcome::Included,
+                    if sender == 1 || is_discarded { quick } else { long },
+                );
+                rig.nonces[usize::from(sender)] += 1;
+            }
+        }
+        assert!(rig.nonces[1] > 490 && (4..8).contains(&rig.nonces[2]), "{:?}", &rig.nonces[1..3]);
+    }
+}

@@ -9,18 +9,24 @@ use std::time::Duration;
 use alloy_primitives::Address;
 use alloy_primitives::map::AddressMap;
 
+use crate::limits::Cost;
+
 /// For how many blocks a sender is slow. Its wait must end, since one high bid can leave no block any idle time.
 const SLOW_FOR_BLOCKS: u32 = 64;
 /// After so many blocks with no turn for a slow sender, one may run late in a block, which a single sender cannot
 /// prevent. That is at least twice while a sender is slow, so it cannot take those turns either.
 const SLOW_TURN_EVERY_BLOCKS: u32 = SLOW_FOR_BLOCKS / 3;
 const MAX_CREDIT: Duration = Duration::from_millis(250);
+/// All of a wave wait for its longest transaction. A pay run of the default size takes half of this.
+const LONG_RUN: Duration = Duration::from_millis(20);
 const NEGLIGIBLE_DEBT: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 struct Usage {
     /// When, on the virtual clock, it would have had all that it has used, had everyone run side by side.
     served_until: Duration,
+    /// Of its recent transactions, in processor time. It halves with each block.
+    longest_run: Duration,
     slow_for_blocks: u32,
     has_turn: bool,
 }
@@ -39,6 +45,8 @@ pub struct Turns {
     slow_have_waited: u32,
     /// Senders that have to wait for the next block.
     postponed: Vec<Address>,
+    /// Senders that have to wait for the next wave, with their places in `waiting`.
+    set_aside: Vec<((Duration, u64), Address)>,
 }
 
 /// A sender's turn, which ends with [`Turns::claim`], [`Turns::postpone`] or [`Turns::pass`].
@@ -85,16 +93,31 @@ impl Turns {
     }
 
     pub fn in_line(&self) -> impl Iterator<Item = &Address> {
-        self.waiting.values().chain(&self.slow)
+        self.waiting.values().chain(&self.slow).chain(self.set_aside.iter().map(|(_, sender)| sender))
     }
 
+    /// The first turn of a wave.
     pub fn next(&mut self, slow_may_run: bool) -> Option<Turn> {
+        self.waiting.extend(self.set_aside.drain(..));
         let slow_may_run = slow_may_run || self.slow_have_waited >= SLOW_TURN_EVERY_BLOCKS;
         match self.waiting.pop_first() {
             Some(((place, _), sender)) => Some(Turn { sender, place: Some(place) }),
             None if slow_may_run => self.slow.pop_front().map(|sender| Turn { sender, place: None }),
             None => None,
         }
+    }
+
+    /// A further turn in the wave that `first` began. A sender whose transactions run long gets none beside one whose
+    /// do not. It would otherwise be in every wave whatever it owes, and others would get one transaction for each of its.
+    pub fn next_beside(&mut self, first: Address) -> Option<Turn> {
+        let runs_long = |sender| self.usage.get(&sender).is_some_and(|usage| usage.longest_run > LONG_RUN);
+        while let Some((place, sender)) = self.waiting.pop_first() {
+            if runs_long(first) || !runs_long(sender) {
+                return Some(Turn { sender, place: Some(place.0) });
+            }
+            self.set_aside.push((place, sender));
+        }
+        None
     }
 
     /// Whether a transaction of this cost may run now. If not, the sender moves back to its proper place:
@@ -122,9 +145,11 @@ impl Turns {
         self.usage.entry(turn.sender).or_default().has_turn = false;
     }
 
-    pub fn charge(&mut self, sender: Address, cost: Duration) {
-        self.usage.entry(sender).or_default().served_until += cost;
-        self.clock += cost / (self.waiting.len() as u32 + 1);
+    pub fn charge(&mut self, sender: Address, cost: Cost) {
+        let usage = self.usage.entry(sender).or_default();
+        usage.served_until += cost.dominant();
+        usage.longest_run = usage.longest_run.max(cost.time);
+        self.clock += cost.dominant() / ((self.waiting.len() + self.set_aside.len()) as u32 + 1);
     }
 
     /// Debts halve with each block. Otherwise a crowd of new accounts would push a steady sender, such as
@@ -134,6 +159,7 @@ impl Turns {
         self.usage.retain(|_, usage| {
             let debt = usage.served_until.saturating_sub(clock);
             usage.served_until -= debt / 2;
+            usage.longest_run /= 2;
             usage.slow_for_blocks = usage.slow_for_blocks.saturating_sub(1);
             usage.has_turn || usage.slow_for_blocks > 0 || debt > NEGLIGIBLE_DEBT
         });

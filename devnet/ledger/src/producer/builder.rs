@@ -10,7 +10,6 @@ mod tests;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use alloy_consensus::proofs::ordered_trie_root_encoded;
 use alloy_consensus::{Header, Receipt, ReceiptEnvelope, ReceiptWithBloom};
 use alloy_eips::Encodable2718;
 use alloy_primitives::map::{AddressSet, HashSet};
@@ -18,6 +17,7 @@ use alloy_primitives::{Address, U256};
 use revm::context::result::InvalidTransaction;
 use revm::state::EvmState;
 
+use super::root::ordered_root;
 use crate::block::{Block, Executed, Stamp};
 use crate::evm::{self, Failure, Mode, Stopwatch};
 use crate::state::{State, StateDiff};
@@ -168,8 +168,8 @@ impl OpenBlock {
     pub fn seal(mut self) -> Block {
         let (transactions, receipts): (Vec<_>, Vec<_>) =
             self.body.iter().map(|executed| (&executed.raw_transaction, &executed.raw_receipt)).unzip();
-        self.header.transactions_root = ordered_trie_root_encoded(&transactions);
-        self.header.receipts_root = ordered_trie_root_encoded(&receipts);
+        self.header.transactions_root = ordered_root(&transactions);
+        self.header.receipts_root = ordered_root(&receipts);
         let mut block = Block::new(self.header, self.body, self.state);
         block.is_portable = !self.read_a_hash.into_inner();
         block

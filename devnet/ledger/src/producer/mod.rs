@@ -5,6 +5,7 @@ mod builder;
 mod clock;
 mod inbox;
 mod reorg;
+mod root;
 mod ticks;
 
 use std::sync::Arc;
@@ -209,15 +210,22 @@ impl Producer<'_> {
         for (at, (attempt, first_run)) in wave.iter().zip(runs).enumerate() {
             let has_place = at == 0
                 || (self.fits(&attempt.tx, started) && self.inbox.mail.lock().pool.is_still_next(attempt));
-            match first_run.transpose()?.filter(|_| has_place) {
-                Some(first_run) if self.open.is_current(&first_run) => {
+            match first_run.transpose()? {
+                Some(first_run) if has_place && self.open.is_current(&first_run) => {
                     self.settle(view, attempt, first_run)?
                 }
-                Some(_) if Instant::now() < deadline => {
-                    self.metrics.conflicted();
-                    self.settle(view, attempt, run(&self.open, attempt)?)?;
+                Some(discarded) => {
+                    let cost = Cost { time: discarded.time, ..Cost::default() };
+                    self.budget.charge(attempt.tx.sender, cost);
+                    self.inbox.mail.lock().pool.charge_for_discarded(attempt, cost);
+                    if has_place && Instant::now() < deadline {
+                        self.metrics.conflicted();
+                        self.settle(view, attempt, run(&self.open, attempt)?)?;
+                    } else {
+                        self.inbox.mail.lock().pool.put_back(attempt);
+                    }
                 }
-                _ => self.inbox.mail.lock().pool.put_back(attempt),
+                None => self.inbox.mail.lock().pool.put_back(attempt),
             }
         }
         self.metrics.executed(started.elapsed());

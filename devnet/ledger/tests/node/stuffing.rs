@@ -6,7 +6,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, Bytes, TxKind, U64, U256, bytes};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use veilpay_ledger::MAX_TRANSACTION_GAS;
+use veilpay_ledger::{BLOCK_GAS, MAX_TRANSACTION_GAS};
 
 use crate::harness::*;
 
@@ -44,18 +44,28 @@ async fn a_transaction_that_takes_too_long_or_logs_too_much_is_in_no_block_and_i
 }
 
 #[tokio::test]
-async fn a_queue_of_transactions_that_each_burn_half_a_block_costs_others_no_block() {
+async fn a_queue_of_transactions_that_would_burn_all_of_every_block_costs_others_no_block() {
     let site = Site::new();
     let (_ledger, client) = site.start(300).await;
+    // Together they ask for all of every block.
+    let burners = (1..=(BLOCK_GAS / MAX_TRANSACTION_GAS) as u8).map(Wallet);
+    for (nonce, wallet) in (0..).zip(burners.clone()) {
+        let transfer =
+            TxEip1559 { to: wallet.address().into(), value: U256::from(1u64 << 50), ..count(nonce) };
+        client.included(client.send(Wallet(0).sign(transfer)).await).await;
+    }
+    let first_nonce = burners.len() as u64;
     for nonce in 0..40 {
-        for wallet in [Wallet(1), Wallet(2)] {
+        for wallet in burners.clone() {
             client.send(wallet.sign(create(bytes!("fe"), nonce))).await;
         }
     }
-    for nonce in 0..5 {
+    for nonce in first_nonce..first_nonce + 5 {
         let hash = client.send(Wallet(0).sign(TxEip1559 { gas_limit: 231_000_000, ..count(nonce) })).await;
         let head = client.height("latest").await;
-        assert!(client.included(hash).await.block_number.unwrap() <= head + 1 + u64::from(nonce == 0));
+        assert!(
+            client.included(hash).await.block_number.unwrap() <= head + 1 + u64::from(nonce == first_nonce)
+        );
     }
     assert!(client.nonce(Wallet(1), "latest").await + client.nonce(Wallet(2), "latest").await > 0);
 }
@@ -85,7 +95,7 @@ async fn assert_a_crowd_cannot_hold_up_a_pay_run(
     bid: impl AsyncFn(&Client) -> (u128, u128),
 ) {
     /// So much that a round of the crowd's turns takes 14 blocks or more.
-    const PAY_RUN_GAS: u64 = 120_700_000 * (veilpay_ledger::BLOCK_GAS / 2_000_000_000);
+    const PAY_RUN_GAS: u64 = 120_700_000 * (BLOCK_GAS / 2_000_000_000);
     const BURNS_EACH: u64 = 3;
     let site = Site::new();
     let (_ledger, client) = site.start(300).await;
