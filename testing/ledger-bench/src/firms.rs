@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use rand::{Rng, RngCore};
@@ -18,7 +19,9 @@ use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo
 const INPUT_BYTES: usize = 992;
 const RATES: Rates = Rates { federal: 2_200, state: 500, social: 620, retirement: 400 };
 const NET_RATE: u16 = 10_000 - RATES.federal - RATES.state - RATES.social - RATES.retirement;
-const FOUNDED_AT_ONCE: usize = 2_000;
+const FOUNDED_AT_ONCE: usize = 4_000;
+/// An account sends one transaction after another, so several hand out the gas money.
+const BANKERS: usize = 16;
 const HIRING_AT_ONCE: usize = 2_000;
 
 /// The workers of one transaction.
@@ -53,22 +56,30 @@ pub async fn set_up(
 ) -> Result<Vec<Batch>> {
     let network = deploy(funder, rng).await?;
     let quotas = Quotas::new(funder.rpc().clone(), &network);
-    let gas_money = funder.rpc().balance(funder.address(), Tag::Head).await? / U256::from(2 * sizes.len());
-    let found = async |employer: Sender| -> Result<_> {
+    let gas_money = funder.rpc().balance(funder.address(), Tag::Head).await?
+        / U256::from(2 * (sizes.len() + 2 * BANKERS));
+    let mut accounts = watchers.iter().cycle().map(|it| Sender::new(it, Arc::new(Identity::generate(rng))));
+    let bankers: Vec<_> = accounts.by_ref().take(BANKERS).collect();
+    let capital = gas_money * U256::from(sizes.len() / BANKERS + 2);
+    try_join_all(bankers.iter().map(|banker| give(funder, banker, capital))).await?;
+    let found = |(employer, banker): (Sender, &Sender)| {
         let ample = Bucket { capacity_ms: 1 << 40, refill_ms_per_s: 1_000 };
-        funder.send(quotas.set_quota(employer.address(), ample)).await?;
-        funder.send(Tx::transfer(employer.address(), gas_money).gas(21_000)).await?.included().await?;
         let (payroll, creation) =
             contract::deploy(&network.contracts, employer.address(), RATES, 2027, B256::ZERO);
-        // Its own replica may not have seen the money yet.
-        while employer.rpc().balance(employer.address(), Tag::Latest).await?.is_zero() {}
-        employer.send(quotas.sponsor(payroll)).await?;
-        employer.send(creation).await?;
-        employer.send(contract::fund(payroll, B256::repeat_byte(1), noise())).await?.included().await?;
-        Ok((employer, payroll))
+        let (quota, sponsorship) = (quotas.set_quota(employer.address(), ample), quotas.sponsor(payroll));
+        let (funder, banker) = (funder.clone(), banker.clone());
+        let founded = tokio::spawn(async move {
+            let quota = funder.send(quota).await?;
+            give(&banker, &employer, gas_money).await?;
+            quota.included().await?;
+            employer.send(sponsorship).await?;
+            employer.send(creation).await?;
+            employer.send(contract::fund(payroll, B256::repeat_byte(1), noise())).await?.included().await?;
+            anyhow::Ok((employer, payroll))
+        });
+        async { founded.await? }
     };
-    let employers = watchers.iter().cycle().take(sizes.len());
-    let employers = employers.map(|watcher| Sender::new(watcher, Arc::new(Identity::generate(rng))));
+    let employers = accounts.take(sizes.len()).zip(bankers.iter().cycle());
     let founding = stream::iter(employers).map(found).buffered(FOUNDED_AT_ONCE);
     let firms: Vec<_> = founding.try_collect().await.context("cannot found the firms")?;
 
@@ -95,6 +106,13 @@ pub async fn set_up(
         .context("cannot hire")?;
     funder.send(Tx::filler(funder.address())).await?.finalized().await?;
     Ok(batches)
+}
+
+async fn give(from: &Sender, to: &Sender, wei: U256) -> Result<()> {
+    from.send(Tx::transfer(to.address(), wei).gas(21_000)).await?.included().await?;
+    // Its own replica may not have seen the money yet.
+    while to.rpc().balance(to.address(), Tag::Latest).await?.is_zero() {}
+    Ok(())
 }
 
 /// The committee never runs. The funder is the registrar.

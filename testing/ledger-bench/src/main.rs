@@ -42,6 +42,9 @@ struct Args {
     /// Send the same payments as fast as the ledger takes them
     #[arg(long)]
     flat_out: bool,
+    /// Have one firm pay everyone
+    #[arg(long)]
+    one_firm: bool,
     /// How many nodes to start from $VEILPAY_BIN: one, or three replicas
     #[arg(long, default_value_t = 3)]
     nodes: usize,
@@ -93,8 +96,9 @@ async fn run(args: Args) -> Result<()> {
         watchers.push(Watcher::start(Rpc::new(url)?).await?);
     }
     let funder = Sender::new(&watchers[0], Arc::new(funder));
-    let sizes = firms::uneven_sizes(args.rate * args.seconds, &mut rng);
-    eprintln!("hiring {} workers at {} firms", args.rate * args.seconds, sizes.len());
+    let workers = args.rate * args.seconds;
+    let sizes = if args.one_firm { vec![workers] } else { firms::uneven_sizes(workers, &mut rng) };
+    eprintln!("hiring {workers} workers at {} firms", sizes.len());
     let batches = firms::set_up(&funder, &watchers, &sizes, &mut rng).await?;
 
     eprintln!("paying");
