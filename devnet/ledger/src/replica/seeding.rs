@@ -10,15 +10,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use futures::future::select_ok;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::peer::{BULKY, Peer, QUICK, Request};
+use super::peer::{BULKY, Peer, Request};
 use crate::chain::Chain;
 use crate::store::snapshot::{self, Manifest, Piece, Source};
 use crate::store::{MustReopen, StoreError};
@@ -26,7 +28,8 @@ use crate::store::{MustReopen, StoreError};
 /// Less than this takes some seconds block by block.
 const FROM_LOG_BYTES: u64 = 4 << 20;
 const PIECES_IN_FLIGHT: usize = 4;
-const TRIES_PER_PIECE: usize = 3;
+const TRIES: usize = 3;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const LEND_IDLE_FOR: Duration = Duration::from_secs(30);
 
 /// The snapshot that this replica lends, and when it was last asked for.
@@ -74,27 +77,39 @@ pub async fn seed(
     peers: &[Peer],
     stop: &CancellationToken,
 ) -> anyhow::Result<()> {
-    for peer in peers {
+    let asks =
+        (0..).zip(peers).map(|(at, peer)| ask(peer, Request::Manifest).map_ok(move |it| (at, it)).boxed());
+    let first = select_ok(asks).await.map(|(first, _)| first);
+    let Ok((quickest, Manifest { log_bytes: FROM_LOG_BYTES.., .. })) = first else {
+        return Ok(());
+    };
+    for peer in peers.iter().cycle().skip(quickest).take(peers.len()) {
         match copy_from(peer, chain, folder, stop).await {
-            Ok(false) => break,
-            Ok(true) => return Err(MustReopen.into()),
+            Ok(()) => return Err(MustReopen.into()),
             Err(error) => tracing::warn!(source = %peer.url, "no snapshot from a replica: {error:#}"),
         }
     }
     Ok(())
 }
 
-/// Says whether the chain is long enough for that.
+/// A replica that has just started refuses for a moment.
+async fn ask<T: DeserializeOwned>(peer: &Peer, request: Request) -> anyhow::Result<T> {
+    for _ in 1..TRIES {
+        if let Ok(reply) = peer.call(&request, BULKY).await {
+            return Ok(reply);
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    peer.call(&request, BULKY).await
+}
+
 async fn copy_from(
     peer: &Peer,
     chain: &Chain,
     folder: &Path,
     stop: &CancellationToken,
-) -> anyhow::Result<bool> {
-    let manifest: Manifest = peer.call(&Request::Manifest, QUICK).await?;
-    if manifest.log_bytes < FROM_LOG_BYTES {
-        return Ok(false);
-    }
+) -> anyhow::Result<()> {
+    let manifest: Manifest = ask(peer, Request::Manifest).await?;
     tracing::info!(source = %peer.url, through = manifest.block, manifest.log_bytes, "copying a snapshot");
     let [log, rows] = manifest.pieces().map(|pieces| {
         let pieces =
@@ -108,22 +123,14 @@ async fn copy_from(
         ensure!(chain.view().head().number() == 0, "it has blocks of its own");
         Ok(snapshot::save(&folder, &manifest, log, rows)?)
     };
-    spawn_blocking(save).await?.map(|()| true)
+    spawn_blocking(save).await?
 }
 
 fn download(peer: Peer, block: u64, pieces: Vec<Piece>) -> BoxStream<'static, io::Result<Bytes>> {
     let fetch = move |piece| {
         let peer = peer.clone();
         // Spawned, so that it goes on while the pieces before it are written.
-        tokio::spawn(async move {
-            let ask = async || peer.call(&Request::Piece(block, piece), BULKY).await;
-            for _ in 1..TRIES_PER_PIECE {
-                if let Ok(bytes) = ask().await {
-                    return Ok(bytes);
-                }
-            }
-            ask().await.map_err(io::Error::other)
-        })
+        tokio::spawn(async move { ask(&peer, Request::Piece(block, piece)).await.map_err(io::Error::other) })
     };
     stream::iter(pieces).map(fetch).buffered(PIECES_IN_FLIGHT).map(|fetched| fetched?).boxed()
 }
