@@ -9,16 +9,19 @@ use std::process::Command;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use alloy_primitives::U64;
 use anyhow::{Context, Result};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
+use serde_json::{Value, json};
 use tokio::runtime;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use veilpay_chain::Rpc;
+use tokio_util::task::AbortOnDropHandle;
+use veilpay_chain::{Header, Rpc};
 use veilpay_checker::Recorder;
 use veilpay_localnet::{NodeId, Process, ProcessGroup, Signal, rewrite_pad};
-use veilpay_scenario::{FaultKind, Pad, Role, Scenario};
+use veilpay_scenario::{FaultKind, Pad, Reorg, Role, Scenario};
 
 use crate::ailments::Ailments;
 use crate::behaviour::pester::{self, Calls, Pesterer};
@@ -33,6 +36,9 @@ use crate::{Injected, InjectionLog, RigAsks, disk, leader};
 
 /// Machines find the leader this long before a fault hits it. Afterwards, one whose clock is late could find its successor.
 const LEADER_FOUND_AHEAD: Duration = Duration::from_secs(1);
+/// How long a machine is ready to take a reorganization over. One of a single block can pass unseen.
+const STAND_BY: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(100);
 /// Machines' clocks are taken to agree within this.
 const CLOCK_ERROR_MS: u64 = 250;
 
@@ -155,10 +161,7 @@ impl Supervisor {
 
     /// Starts a process that no fault touches. It ends when the result is dropped.
     pub fn spawn(&self, launch: &Launch) -> Result<Process> {
-        let mut command = Command::new(&launch.program);
-        // The keys are made for one run, and the fronts must be able to read what passes.
-        command.args(&launch.args).env("VEILPAY_TRUSTED_NETWORK", "1");
-        self.group.spawn(&mut command, &launch.log_file)
+        self.group.spawn(Command::new(&launch.program).args(&launch.args), &launch.log_file)
     }
 
     /// The node's process id, while it runs.
@@ -294,21 +297,44 @@ impl Supervisor {
     }
 
     async fn play_reorganizations(&self, start: Instant) -> Result<()> {
-        for (count, reorg) in (0..).zip(self.scenario.reorg_schedule()).filter(|_| self.has_a_replica()) {
-            sleep_until(start + Duration::from_secs_f64(reorg.at_s)).await;
-            let own_control = async || {
-                let index = if self.replicas.len() > 1 { leader::find(&self.replicas).await } else { 0 };
-                self.nodes.lock().get(&NodeId { role: Role::Ledger, index })?.launch.control_url.clone()
-            };
-            let seed = (self.scenario.seed as u64).wrapping_add(count);
-            while let Some(url) = own_control().await {
-                if order_reorganization(&url, reorg.depth, reorg.fate, seed).await?.is_some() {
-                    self.injections.begin(Injected::Reorg { depth: reorg.depth, fate: reorg.fate });
-                    break;
+        let all = (0..).zip(self.scenario.reorg_schedule()).filter(|_| self.has_a_replica());
+        let play = |(count, reorg): (u64, Reorg)| {
+            self.reorganize(
+                reorg,
+                (self.scenario.seed as u64).wrapping_add(count),
+                start + Duration::from_secs_f64(reorg.at_s),
+            )
+        };
+        try_join_all(all.map(play)).await.map(drop)
+    }
+
+    /// The leader's machine gives the order. The others stand by until they see a block replaced, since the leader may
+    /// change before it has obeyed.
+    async fn reorganize(&self, Reorg { depth, fate, .. }: Reorg, seed: u64, due: Instant) -> Result<()> {
+        let own_control = async || {
+            let index = if self.replicas.len() > 1 { leader::find(&self.replicas).await } else { 0 };
+            self.nodes.lock().get(&NodeId { role: Role::Ledger, index })?.launch.control_url.clone()
+        };
+        sleep_until(due - Duration::from_millis(2 * CLOCK_ERROR_MS)).await;
+        let replaced =
+            AbortOnDropHandle::new(tokio::spawn(until_a_block_is_replaced(self.notebook.ledger.clone())));
+        sleep_until(due).await;
+        let mut control = own_control().await;
+        loop {
+            match &control {
+                Some(url) if order_reorganization(url, depth, fate, seed).await?.is_some() => {
+                    self.injections.begin(Injected::Reorg { depth, fate });
+                    return Ok(());
                 }
+                Some(_) => {}
+                None if due.elapsed() > STAND_BY => return Ok(()),
+                None => sleep(POLL).await,
+            }
+            let has_led = std::mem::replace(&mut control, own_control().await).is_some();
+            if !has_led && replaced.is_finished() {
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     /// Brings the node's proxies, pad and process in line with its new ailments.
@@ -333,6 +359,24 @@ impl Supervisor {
             node.signal(if now.is_paused() { Signal::STOP } else { Signal::CONT });
         }
         Ok(())
+    }
+}
+
+async fn until_a_block_is_replaced(ledger: Rpc) {
+    let header = async |block: Value| {
+        ledger.request::<Header>("eth_getBlockByNumber", json!([block, false])).await.ok()
+    };
+    let mut last: Option<Header> = None;
+    loop {
+        // The newer head is read first, so that no moment goes unwatched.
+        let head = header(json!("latest")).await;
+        if let Some(last) = &last
+            && header(json!(U64::from(last.number))).await.is_some_and(|now| now.hash != last.hash)
+        {
+            return;
+        }
+        last = head.or(last);
+        sleep(POLL).await;
     }
 }
 

@@ -172,7 +172,7 @@ impl Lead<'_> {
                 Attacks::prepare(ctx, &indexer, &prover, self.junk_input_bytes)
             )?;
             say("all of set-up is final");
-            indexer.accepted_through(last_blocks.into_iter().fold(prepared.last_block, u64::max)).await;
+            indexer.accepted_through(last_blocks.into_iter().fold(prepared.last_block, u64::max)).await?;
             if let Some(registrar) = registrar {
                 registrar.cover_the_run().await?;
             }

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, Log, map::AddressMap};
 use alloy_sol_types::SolEvent;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     task::block_in_place,
@@ -33,6 +33,7 @@ use crate::{
 };
 
 const POLL: Duration = Duration::from_millis(50);
+const STANDSTILL: Duration = Duration::from_secs(300);
 /// A payment's 27, and a salary.
 const HANDLES_PER_PAYMENT: usize = 28;
 
@@ -112,11 +113,21 @@ impl ChainIndexer {
     }
 
     /// Waits until `block` is final, and a checkpoint is recorded for every honest operation.
-    pub async fn accepted_through(&self, block: u64) {
+    pub async fn accepted_through(&self, block: u64) -> Result<()> {
         self.finalized_through(block).await;
-        while self.counter.lock().backlog() > 0 {
+        let (mut least, mut fell_at) = (usize::MAX, Instant::now());
+        let backlog = || self.counter.lock().backlog();
+        while let left @ 1.. = backlog() {
+            if left < least {
+                (least, fell_at) = (left, Instant::now());
+            }
+            ensure!(
+                fell_at.elapsed() < STANDSTILL,
+                "{left} operations have waited {STANDSTILL:?} for a checkpoint"
+            );
             sleep(POLL).await;
         }
+        Ok(())
     }
 
     fn commit(&self, ctx: &LoadContext, block: &LogBlock) -> Result<NotFinal> {

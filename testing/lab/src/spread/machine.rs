@@ -17,7 +17,7 @@ use veilpay_adversary::Supervisor;
 use veilpay_chain::{Rpc, Sender, Watcher};
 use veilpay_checker::Recorder;
 use veilpay_localnet::deployment;
-use veilpay_node::network_file;
+use veilpay_node::{cleartext, network_file};
 use veilpay_protocol::Network;
 
 use super::{
@@ -62,6 +62,10 @@ impl Machine {
     pub async fn open(plan: Plan, args: &RunArgs) -> Result<Self> {
         let (plan, host, dir) = (Arc::new(plan), &args.host, std::path::absolute(&args.dir)?);
         ensure!(plan.machines.iter().any(|machine| machine.host == *host), "the plan has no host `{host}`");
+        // Said here, since a front would only refuse every call between nodes, in silence.
+        plan.processes.iter().try_for_each(|process| {
+            anyhow::Ok(cleartext::check(&process.url().parse()?, "nodes' credentials")?)
+        })?;
         let records = Records { dir: dir.join(RECORDS_DIR), writer: plan.writer(host) };
         let recorder = Recorder::create(&records.dir, &format!("{}.fronts", records.writer))
             .with_context(|| format!("cannot record in {}; use a new folder", records.dir.display()))?;

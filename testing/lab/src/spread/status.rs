@@ -64,6 +64,8 @@ fn describe_process(Sample { name, values, .. }: &Sample) -> Option<String> {
         let value = (values.get(metric)? * 10.0).round() / 10.0;
         (value > 0.0).then(|| format!("{value} {unit}"))
     });
-    let all: Vec<String> = trouble.into_iter().chain(figures).collect();
+    let unrecorded = values.get(&Metric::Head).zip(values.get(&Metric::RecordedThrough));
+    let unrecorded = unrecorded.map(|(head, recorded)| format!("recorded {recorded} of {head} blocks"));
+    let all: Vec<String> = trouble.into_iter().chain(figures).chain(unrecorded).collect();
     (!all.is_empty()).then(|| format!("{name}: {}", all.join(", ")))
 }
