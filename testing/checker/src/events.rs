@@ -15,7 +15,7 @@ pub enum Event<'a> {
     MadePublic { handle: B256 },
     Requested { id: B256, reader: Address, is_public: bool, handles: Vec<B256> },
     Denied { id: B256, reason: u8 },
-    Recorded { batch: u64, root: B256 },
+    Recorded { batch: u64, root: B256, block_hash: B256 },
 }
 
 static TOPICS: LazyLock<[B256; 8]> = LazyLock::new(|| {
@@ -75,7 +75,11 @@ impl<'a> Event<'a> {
                 handles: data.words(3)?,
             },
             6 => Self::Denied { id: indexed?, reason: data.byte(1)? },
-            _ => Self::Recorded { batch: Abi(indexed?.as_slice()).number(0)?, root: data.word(0)? },
+            _ => Self::Recorded {
+                batch: Abi(indexed?.as_slice()).number(0)?,
+                root: data.word(0)?,
+                block_hash: data.word(1)?,
+            },
         })
     }
 }

@@ -115,7 +115,18 @@ impl Replay {
                 }
                 Event::Denied { id, reason: DENIED_AS_NOT_ALLOWED } => _ = self.denied.insert(id),
                 Event::Denied { .. } => {}
-                Event::Recorded { batch, root } => self.record(batch, root),
+                Event::Recorded { batch, root, block_hash }
+                    if self.hashes.get(&(batch / 2)) == Some(&block_hash) =>
+                {
+                    self.record(batch, root)
+                }
+                // Operators endorse only final blocks, and nobody can look this root up.
+                Event::Recorded { batch, block_hash, .. } if self.part.is_first() => {
+                    let text =
+                        || format!("batch {batch} was recorded for {block_hash}, which is not its block");
+                    self.verdict.found(Violation::Lost, text);
+                }
+                Event::Recorded { .. } => {}
             }
         }
         self.emit(2 * number, covered);

@@ -220,10 +220,8 @@ fn each_time_that_a_request_is_made_is_judged_by_its_own_outcome() {
 fn with_a_wrong_root() -> Story {
     let mut story = Story::honest();
     remove!(story, Record::Manifest { .. } | Record::Certificate { .. });
-    *story.logs(3) = vec![log(
-        CHECKPOINTS,
-        &Checkpoints::Recorded { blockHash: Default::default(), batch: 2, root: OTHER },
-    )];
+    *story.logs(3) =
+        vec![log(CHECKPOINTS, &Checkpoints::Recorded { blockHash: hash_of(1), batch: 2, root: OTHER })];
     edit!(story, Record::Endorsement { root, .. } => *root = OTHER);
     story.add(ENDED_MS, certificate(OTHER, &[0, 1, 2]));
     story
@@ -319,9 +317,17 @@ fn a_checkpoint_is_recorded_once() {
         let mut story = Story::honest();
         story
             .logs(2)
-            .push(log(CHECKPOINTS, &Checkpoints::Recorded { blockHash: Default::default(), batch: 2, root }));
+            .push(log(CHECKPOINTS, &Checkpoints::Recorded { blockHash: hash_of(1), batch: 2, root }));
         assert_eq!(story.violations(), [(violation, 1)]);
     }
+}
+
+#[test]
+fn a_checkpoint_under_the_hash_of_another_block_resolves_nothing() {
+    let mut story = Story::honest();
+    let recorded = Checkpoints::Recorded { blockHash: hash_of(2), batch: 2, root: story.root };
+    *story.logs(3) = vec![log(CHECKPOINTS, &recorded)];
+    assert_eq!(story.violations(), [("lost", 1), ("unresolved", 6)]);
 }
 
 #[test]

@@ -75,7 +75,7 @@ fn payday(payments: u64, firms: u64, mut record: impl FnMut(Record)) {
         let root = checkpoint_root(handles.into_iter().zip(digests.iter().copied())).unwrap();
         logs.push(log(
             CHECKPOINTS,
-            &Checkpoints::Recorded { blockHash: B256::ZERO, batch: 2 * number, root },
+            &Checkpoints::Recorded { blockHash: hash_of(number), batch: 2 * number, root },
         ));
         record(block(number, logs));
         record(Record::Manifest { batch: 2 * number, digests });

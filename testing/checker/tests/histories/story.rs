@@ -208,10 +208,7 @@ impl Story {
             ENDED_MS,
             block(
                 3,
-                vec![log(
-                    CHECKPOINTS,
-                    &Checkpoints::Recorded { blockHash: Default::default(), batch: 2, root },
-                )],
+                vec![log(CHECKPOINTS, &Checkpoints::Recorded { blockHash: hash_of(1), batch: 2, root })],
             ),
         );
         story.add(ENDED_MS, certificate(root, &[0, 1, 2]));
