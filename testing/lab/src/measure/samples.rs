@@ -181,7 +181,7 @@ impl Sampler {
             seconds.set_missed_tick_behavior(MissedTickBehavior::Skip);
             for count in 0.. {
                 seconds.tick().await;
-                let sample = Sample {
+                let mut sample = Sample {
                     unix_s: unix_s(),
                     name: name.clone(),
                     role: role.clone(),
@@ -190,7 +190,11 @@ impl Sampler {
                 if let Err(error) = json_lines::append(&file, std::slice::from_ref(&sample)) {
                     return tracing::error!("{name} is no longer sampled: {error:#}");
                 }
-                latest.lock().insert(name.clone(), sample);
+                let mut latest = latest.lock();
+                // The disk is not scanned for every sample.
+                let disk_mb = latest.get(&name).and_then(|last| last.values.get(&Metric::DiskMb).copied());
+                disk_mb.inspect(|&disk_mb| _ = sample.values.entry(Metric::DiskMb).or_insert(disk_mb));
+                latest.insert(name.clone(), sample);
             }
         });
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::plan::Plan;
 use crate::{
@@ -14,8 +14,17 @@ use crate::{
     report::Outcome,
 };
 
-const SHOWN: [(Metric, &str); 7] = [
+/// The time between the two samples from which rates are worked out.
+const RATES_OVER: Duration = Duration::from_secs(2);
+const RATES: [(Metric, &str); 4] = [
+    (Metric::MachineBusyS, "busy"),
+    (Metric::SentMb, "MB/s sent"),
+    (Metric::CpuS, "cores"),
+    (Metric::SlotsBusyS, "of slots"),
+];
+const LEVELS: [(Metric, &str); 8] = [
     (Metric::RssMb, "MB"),
+    (Metric::DiskMb, "MB of disk"),
     (Metric::Backlog, "to compute"),
     (Metric::Unrecorded, "not recorded"),
     (Metric::NotIncluded, "not included"),
@@ -52,20 +61,37 @@ async fn describe(remote: &Remote) -> Result<String> {
         return Ok(format!("FAILED: {reason}"));
     }
     let milestone = remote.last_milestone().await?.unwrap_or_else(|| "starting".into());
-    let processes: Vec<_> = remote.latest_samples().await?.iter().filter_map(describe_process).collect();
+    let earlier = remote.latest_samples().await?;
+    sleep(RATES_OVER).await;
+    let describe = |now: &Sample| describe_process(now, earlier.iter().find(|it| it.name == now.name));
+    let processes: Vec<_> = remote.latest_samples().await?.iter().filter_map(describe).collect();
     Ok(format!("{milestone:<9} {}", processes.join("; ")))
 }
 
-fn describe_process(Sample { name, values, .. }: &Sample) -> Option<String> {
+fn describe_process(
+    Sample { name, values, unix_s, .. }: &Sample,
+    earlier: Option<&Sample>,
+) -> Option<String> {
     let is_running = values.contains_key(&Metric::RssMb);
     let trouble = (values.get(&Metric::Ready) == Some(&0.0))
         .then(|| if is_running { "NOT READY" } else { "DOWN" }.into());
-    let figures = SHOWN.iter().filter_map(|(metric, unit)| {
-        let value = (values.get(metric)? * 10.0).round() / 10.0;
+    let rates = RATES.iter().filter_map(|(metric, unit)| {
+        let earlier = earlier.filter(|earlier| earlier.unix_s < *unix_s)?;
+        Some(((values.get(metric)? - earlier.values.get(metric)?) / (unix_s - earlier.unix_s), unit))
+    });
+    let levels = LEVELS.iter().filter_map(|(metric, unit)| Some((*values.get(metric)?, unit)));
+    let figures = rates.chain(levels).filter_map(|(value, unit)| {
+        let value = (value * 10.0).round() / 10.0;
         (value > 0.0).then(|| format!("{value} {unit}"))
     });
     let unrecorded = values.get(&Metric::Head).zip(values.get(&Metric::RecordedThrough));
     let unrecorded = unrecorded.map(|(head, recorded)| format!("recorded {recorded} of {head} blocks"));
     let all: Vec<String> = trouble.into_iter().chain(figures).chain(unrecorded).collect();
+    // The line begins with the machine's name already.
+    let name = name
+        .split(" of ")
+        .next()
+        .filter(|_| !values.contains_key(&Metric::MachineBusyS))
+        .unwrap_or("machine");
     (!all.is_empty()).then(|| format!("{name}: {}", all.join(", ")))
 }
