@@ -12,6 +12,8 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant, SystemTime};
 
+use alloy_primitives::B256;
+
 use crate::{Entry, Record, Sample};
 
 const EXTENSION: &str = "history";
@@ -63,6 +65,11 @@ impl Recorder {
     pub fn sampling(&self, sample: Sample) -> Self {
         self.record(Record::Sampled(sample));
         Self { sample, ..self.clone() }
+    }
+
+    /// Whether the votes for this handle, or the shares for this request, are in the sample.
+    pub fn keeps(&self, key: &B256) -> bool {
+        self.sample.has(key)
     }
 
     pub fn record(&self, record: Record) {

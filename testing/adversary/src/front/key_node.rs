@@ -81,6 +81,7 @@ impl KeyNodeFront {
         direct: Option<&SignedRequest>,
         tampered: bool,
     ) -> Option<Released> {
+        self.notebook.recorder.keeps(&id).then_some(())?;
         direct.inspect(|signed| self.record_request(id, signed));
         let way = if direct.is_some() { Way::Direct } else { Way::Ledger };
         self.seen.lock().is_new((id, answer.signature, way, tampered)).then_some(())?;

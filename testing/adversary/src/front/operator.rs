@@ -1,8 +1,10 @@
 //! What a front does with an operator's replies and pushes: lies if it should, then records what really leaves.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock};
 
+use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use veilpay_checker::{Record, Recorder, now_ms};
@@ -13,7 +15,7 @@ use veilpay_protocol::wire::{
     AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskOperands, AskProofs, AskSettled, AskValues,
     AskVotes,
 };
-use veilpay_protocol::{B256, SignedVotes, Vote};
+use veilpay_protocol::{B256, Signature, SignedVotes, Vote};
 
 use super::Exchange;
 use super::seen::Seen;
@@ -21,20 +23,26 @@ use super::stream::Tap;
 use crate::behaviour::{Signer, lie_operator, spam};
 use crate::conduct::Switch;
 
+const FORGERIES_KEPT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+
 pub struct OperatorFront {
     index: u8,
     node: Peer,
     signer: Arc<OnceLock<Signer>>,
     recorder: Recorder,
     roots: lie_operator::Roots,
-    votes: Mutex<Seen<Vote>>,
+    /// Batches, by their signatures, and the votes in them.
+    votes: Mutex<(Seen<Signature>, Seen<Vote>)>,
+    /// The forgeries of the latest batches. Every key node is pushed the same lists.
+    forged: Mutex<LruCache<Signature, SignedVotes>>,
     endorsements: Mutex<Seen<(u64, B256)>>,
 }
 
 impl OperatorFront {
     pub fn new(index: u8, node: Peer, signer: Arc<OnceLock<Signer>>, recorder: Recorder) -> Self {
         let (roots, votes, endorsements) = Default::default();
-        Self { index, node, signer, recorder, roots, votes, endorsements }
+        let forged = Mutex::new(LruCache::new(FORGERIES_KEPT));
+        Self { index, node, signer, recorder, roots, votes, forged, endorsements }
     }
 
     pub async fn inspect(&self, mut exchange: Exchange<'_>) {
@@ -82,13 +90,26 @@ impl OperatorFront {
         }
     }
 
+    fn forge(&self, signer: &Signer, mut batch: SignedVotes) -> SignedVotes {
+        let mut forged = self.forged.lock();
+        let forgery = forged.get_or_insert(batch.signature, || {
+            lie_operator::votes(signer, &mut batch);
+            batch
+        });
+        forgery.clone()
+    }
+
     // Both read the clock before they mark anything as seen. A reply that skips a repeat can overtake the
     // one that records it, and must still leave after the time on record.
 
     fn record_votes(&self, batch: &SignedVotes) {
         let at_ms = now_ms();
-        let mut seen = self.votes.lock();
-        let fresh = batch.votes.iter().filter(|&&vote| seen.is_new(vote));
+        let (batches, seen) = &mut *self.votes.lock();
+        if !batches.is_new(batch.signature) {
+            return;
+        }
+        let fresh =
+            batch.votes.iter().filter(|&&vote| self.recorder.keeps(&vote.handle.0) && seen.is_new(vote));
         let votes: Vec<_> = fresh.map(|vote| (vote.handle.0, vote.digest.0)).collect();
         if !votes.is_empty() {
             self.recorder.record_at(at_ms, Record::Votes { operator: self.index, votes });
@@ -131,7 +152,7 @@ impl Tap<WantResults> for ResultsTap {
             _ if self.switch.get().withhold => None,
             Results::Votes(mut batch) => {
                 if let Some(signer) = self.liar("votes") {
-                    lie_operator::votes(signer, &mut batch);
+                    batch = self.front.forge(signer, batch);
                 }
                 self.front.record_votes(&batch);
                 Some(Results::Votes(batch))
