@@ -19,7 +19,7 @@ use veilpay_checker::{FinalBlock, Log, Record, Recorder, Setup, checkpoint_root}
 use veilpay_node::{Peer, PeerError};
 use veilpay_protocol::BatchId;
 use veilpay_protocol::abi::Checkpoints::Recorded;
-use veilpay_protocol::{B256, Network, Vote};
+use veilpay_protocol::{B256, Identity, Network, Vote};
 
 use crate::manifest;
 
@@ -39,6 +39,7 @@ pub struct Witness {
     ledger: Rpc,
     recorder: Recorder,
     watching: JoinSet<()>,
+    callers: Vec<Arc<Identity>>,
 }
 
 /// A block, its transactions that recorded checkpoints, and the (block, root) of each checkpoint.
@@ -66,7 +67,13 @@ impl Witness {
         for replica in ledger.each_endpoint() {
             watching.spawn(watch(replica, recorder.clone(), Arc::clone(&recorded)));
         }
-        Self { network, ledger, recorder, watching }
+        Self { network, ledger, recorder, watching, callers: Vec::new() }
+    }
+
+    /// Fetches manifests in the names of these members. An operator gives each member as much time as all strangers
+    /// together, which is enough for about 20,000 handles a second.
+    pub fn calling_as(self, callers: Vec<Arc<Identity>>) -> Self {
+        Self { callers, ..self }
     }
 
     /// Saves the finalized ledger and its checkpoints. Call it when the network has had its time to drain:
@@ -121,13 +128,21 @@ impl Witness {
         let operators: Vec<_> = operator_urls.iter().map(Peer::new).collect();
         let (count, quorum) = (operators.len(), self.network.operators.threshold);
         let turns = roots.chunks(roots.len().div_ceil(MANIFESTS_AT_ONCE).max(MANIFESTS_PER_TURN));
-        let gather = turns.enumerate().map(|(first, roots)| {
-            let operators = &operators;
-            let fetch = move |operator, batch, timeout| {
+        let gather = turns.enumerate().map(async |(first, roots)| {
+            let caller = this.callers.iter().cycle().nth(first);
+            let introduced =
+                |(index, peer): (usize, &Peer)| match caller.zip(this.network.operators.get(index)) {
+                    Some((caller, callee)) => {
+                        peer.clone().calling_as(this.network.clone(), caller.clone(), callee.address)
+                    }
+                    None => peer.clone(),
+                };
+            let operators: Vec<_> = operators.iter().enumerate().map(introduced).collect();
+            let fetch = |operator, batch, timeout| {
                 manifest::fetch(&operators[(first + operator) % count], batch, timeout)
             };
             let save = |batch, digests| this.recorder.record(Record::Manifest { batch, digests });
-            gather_manifests(roots.to_vec(), count, quorum, fetch, save)
+            gather_manifests(roots.to_vec(), count, quorum, fetch, save).await
         });
         join_all(gather).await;
         Ok(())

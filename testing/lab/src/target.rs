@@ -102,11 +102,7 @@ impl Target {
             |role| plan.nodes(role).map(|node| plan.identity(&node.name())).collect::<Result<Vec<_>>>();
         let bad_gateway = identities(Role::Gateway)?.pop().filter(|_| plan.records_all);
         Ok(Self {
-            witness: Some(Witness::start(
-                network.clone(),
-                Rpc::new(plan.replica_urls().join(","))?,
-                recorder,
-            )),
+            witness: Some(plan.witness(network.clone(), recorder)?),
             network,
             funder: Arc::new(plan.identity(FUNDER)?),
             registrar: Some(Arc::new(plan.identity(REGISTRAR)?)),

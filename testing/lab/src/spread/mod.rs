@@ -13,8 +13,6 @@ use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use veilpay_adversary::Witness;
-use veilpay_chain::Rpc;
 use veilpay_checker::Recorder;
 use veilpay_node::{CancellationToken, network_file};
 
@@ -136,6 +134,6 @@ async fn check(args: CheckArgs) -> Result<Outcome> {
     // If an earlier try has left one, and it stays, the next line fails.
     let _ = fs::remove_file(history.join(LEDGER_WRITER).with_extension("history"));
     let recorder = Recorder::create(&history, LEDGER_WRITER)?;
-    Witness::start(network, Rpc::new(plan.replica_urls().join(","))?, recorder).finish().await?;
+    plan.witness(network, recorder)?.finish().await?;
     tokio::task::spawn_blocking(move || report::conclude(&history, Some(&args.report))).await?
 }

@@ -10,10 +10,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use veilpay_checker::Sample;
+use veilpay_adversary::Witness;
+use veilpay_chain::Rpc;
+use veilpay_checker::{Recorder, Sample};
 use veilpay_localnet::{NodeId, deployment::CommitteeFile};
 use veilpay_node::identity_file;
-use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, OperatorInfo};
+use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 use veilpay_scenario::{FaultKind, Role, Scenario};
 
 use super::layout::{Layout, Service};
@@ -258,6 +260,13 @@ impl Plan {
 
     pub fn identity(&self, name: &str) -> Result<Identity> {
         identity_file::read(&self.key_file(name))
+    }
+
+    /// One that fetches manifests as the key nodes and gateways, since a payday's would take a stranger minutes.
+    pub fn witness(&self, network: Arc<Network>, recorder: Recorder) -> Result<Witness> {
+        let members = self.nodes(Role::Key).chain(self.nodes(Role::Gateway));
+        let callers = members.map(|node| self.identity(&node.name()).map(Arc::new)).collect::<Result<_>>()?;
+        Ok(Witness::start(network, Rpc::new(self.replica_urls().join(","))?, recorder).calling_as(callers))
     }
 
     /// More than two thirds of each committee are its quorum: 14 of 20, and 9 of 13.
