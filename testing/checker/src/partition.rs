@@ -17,7 +17,7 @@ use crate::{Entry, History, HistoryError, Record, Setup, Verdict, check, storage
 
 /// A part takes about 600 bytes for each of its handles and requests.
 const KEYS_PER_PART: usize = 4 << 20;
-const MAX_PARTS_AT_ONCE: usize = 4;
+const MAX_PARTS_AT_ONCE: usize = 8;
 
 /// The start of a handle or of a request's id. Two that collide are only checked in the same part.
 type Fingerprint = [u8; 8];
