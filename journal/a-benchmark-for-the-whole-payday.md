@@ -56,3 +56,38 @@ The same files are its records, and two machines copy them every two seconds. So
 - Using the ledger for the milestones would have needed no server. But the records need one anyway, and the ledger is what the faults attack.
 - The ledger is saved after the run and not during it, as before, since that is what shows that nothing final was lost.
 - The old script could lend an operator its own cores for set-up, before its compute workers started. That was not kept.
+
+## What the first rehearsals showed
+
+The test of a spread run uses addresses of the loopback. To see what real machines would, I gave each of 21 its own network namespace and a name, with three replicas, two mirrors,
+a leader killed in the second of a reorganization, a cut, a wipe and an attack. That run was clean. These came out of preparing it, and of a run with 30,000 workers on a committee of one:
+
+| Found | Cure |
+|---|---|
+| Off the loopback, a front refused every call between nodes in silence, unless `VEILPAY_TRUSTED_NETWORK=1` was set. | `spread run` says so at once. |
+| If the leader changed just as a reorganization was due, no machine gave the order. | The others stand by until they see a block replaced. |
+| Saving 840,000 handles took 27 s, and checking them 4. An operator gives all strangers 2% of a core for manifests, and packs keep no digests, so each costs a hash. A payday would have taken three minutes at best, with 16 calls at a time queueing towards a time-out of 3 s. | The witness fetches as the 13 key nodes and 3 gateways, each of which has an account of its own. |
+| A front hashed and stamped every answer, and only then was the sample taken. | It samples first. |
+| An independent review saw that the checker had come to ignore a checkpoint's block hash, so one that nobody could look up counted as recorded. | That is a violation, and has a test. |
+
+## Sizing
+
+Processor time in that run of 30,000, on a busy machine (one run):
+
+| | Hiring one worker | One payment, with its payslip and statement | Disk for both |
+|---|---|---|---|
+| Load | 5.5 ms, nearly all for the proof | 5.5 ms for the bonus's proof, and 1.6 ms for reading with one share | 5.2 KB of records |
+| Ledger | 0.3 ms | 0.7 ms, and 3.8 KB to each follower | 7.1 KB |
+| Operator | 0.2 ms | 0.9 ms | 10.3 KB |
+| Key node | 0.1 ms | 1.0 ms | |
+| Gateway | 0.1 ms | 0.7 ms with one key node | |
+
+96 slots compute at most 343 payments a second, so an operator needs under half a core, and a key node about one with the flood. Both get twice that or more, for their fronts and the network.
+The load machines are sized by set-up: 1.7 million proofs take 24 cores six and a half minutes. The first layouts had 155, 183 and 504 cores, from the costs of `b170554`; these have 105, 129 and 330.
+
+## The question for many machines
+
+On one machine, 37 nodes and all their readers share 32 cores, and no byte crosses a wire. So a run there cannot say what `payday-quarter` on 41 machines is to answer:
+
+**With the new read path and operator, does a rush that meets the flood and the loss of two key nodes hold its limits, on gateways of two cores?** At `b170554` the gateways' machines were full, and old values took 273 s.
+The same run gives each role's share of its machine, the growth of memory and disk, and the times for set-up and the check. Those decide the layout of `payday-full`, which costs over four times as much.
