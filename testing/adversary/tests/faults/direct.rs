@@ -20,10 +20,12 @@ use veilpay_keynode::{Stats, Status};
 use veilpay_localnet::{Ledger, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Decryption::requestedAtCall;
-use veilpay_protocol::stream::{Refused, Want};
-use veilpay_protocol::wire::{Answer, Claim};
+use veilpay_protocol::checkpoint::ProvedValue;
+use veilpay_protocol::stream::{Delivery, Refused, Want};
+use veilpay_protocol::wire::{Answer, AskValues, Claim};
 use veilpay_protocol::{
-    Address, B256, Class, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Request, SignedRequest,
+    Address, B256, BatchId, Class, Digest, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Request,
+    SignedRequest,
 };
 use veilpay_scenario::Fate;
 use veilpay_scenario::FaultKind::{self, Freeze, Lie};
@@ -244,7 +246,9 @@ async fn only_the_readers_own_final_permanent_grants_open_the_direct_way() {
     let (frozen, liars) = (each(NodeId::key, 8..KEY_NODES, Freeze), each(NodeId::key, 0..4, Lie));
     let bench = Bench::start(&[&frozen[..], &liars].concat()).await;
     let (permanent, revocable, fresh, unread) = (0, 1, 2, 3);
+    let (old, secret) = (4, 5);
     bench.grant_forever(unread).await;
+    bench.grant_forever(old).await;
     bench.send(&grantCall { auditor: bench.reader(), picks: vec![revocable] }).await;
 
     // Asked without a pause from before its grant is in a block. The checker knows when each share left.
@@ -256,6 +260,7 @@ async fn only_the_readers_own_final_permanent_grants_open_the_direct_way() {
     strangers_get_nothing(&bench, permanent, &early, granted).await;
 
     odd_requests_of_a_rightful_reader_harm_no_node(&bench, permanent).await;
+    no_brought_value_takes_the_place_of_the_readers_own(&bench, old, secret).await;
 
     bench.scene.inflict(&liars).await;
     assert!(!bench.read(&[permanent]).await, "a permanent grant should spare the ledger");
@@ -332,6 +337,46 @@ async fn strangers_get_nothing(bench: &Bench, permanent: u16, answered: &SignedR
     };
     let replies = join_all(bench.callers.iter().map(|[gateway, _]| gateway.call(&claim, PATIENCE))).await;
     assert!(replies.into_iter().all(|reply| reply.unwrap().is_err()), "a private value was signed");
+}
+
+/// A reader and a gateway together try to have a value opened that is not hers, by bringing it for one that is.
+async fn no_brought_value_takes_the_place_of_the_readers_own(bench: &Bench, own: u16, secret: u16) {
+    bench.scene.recorded(bench.amounts[0]).await;
+    let operator = Peer::new(&bench.scene.net().network().operators[0].url);
+    let (call, mut values) = (AskValues(vec![bench.handle(own), bench.handle(secret)]), Vec::new());
+    eventually("an operator proves both", async || {
+        values = operator.call(&call, PATIENCE).await.into_iter().flatten().flatten().collect();
+        values.len() == 2
+    })
+    .await;
+    let (truth, secret) = (&values[0], &values[1]);
+    let bring = async |value: &ProvedValue| {
+        let delivery = Delivery { values: vec![value.clone()], omits_ciphertexts: true };
+        let signed = Box::new(bench.own(&[own]));
+        let opens_the_truth = async |key_node| {
+            let (signed, delivery, block) =
+                (signed.clone(), delivery.clone(), bench.finalized_at(key_node).await);
+            for outcome in bench.want(key_node, Want::Direct { signed, block, delivery }).await {
+                assert_eq!(outcome.unwrap().digests(), [Digest::of(&truth.ciphertext)]);
+            }
+            bench.stats(key_node).await.proved
+        };
+        join_all((0..KEY_NODES).map(opens_the_truth)).await
+    };
+    let forgeries = [
+        secret.clone(),
+        ProvedValue { path: truth.path.clone(), ..secret.clone() },
+        ProvedValue { batch: BatchId(u64::MAX), path: Default::default(), ..secret.clone() },
+        ProvedValue { path: truth.path.slice(1..), ..truth.clone() },
+    ];
+    let before = join_all((0..KEY_NODES).map(async |key_node| bench.stats(key_node).await.proved)).await;
+    for forgery in &forgeries {
+        assert_eq!(bring(forgery).await, before, "{forgery:?} was taken");
+    }
+    assert!(
+        bring(truth).await.iter().zip(before).all(|(&now, before)| now > before),
+        "the truth was not taken"
+    );
 }
 
 /// A node that died of one would be among the test's mishaps.
