@@ -87,7 +87,7 @@ The load machines are sized by set-up: 1.7 million proofs take 24 cores six and 
 
 ## The question for many machines
 
-On one machine, 37 nodes and all their readers share 32 cores, and no byte crosses a wire. So a run there cannot say what `payday-quarter` on 41 machines is to answer:
+On one machine, 37 nodes and all their readers share 32 cores, and no byte crosses a wire. So a run there cannot say what `payday-quarter` on 39 machines is to answer:
 
 **With the new read path and operator, does a rush that meets the flood and the loss of two key nodes hold its limits, on gateways of two cores?** At `b170554` the gateways' machines were full, and old values took 273 s.
 The same run gives each role's share of its machine, the growth of memory and disk, and the times for set-up and the check. Those decide the layout of `payday-full`, which costs over four times as much.
