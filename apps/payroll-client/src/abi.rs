@@ -1,0 +1,37 @@
+//! The calls, events and errors of a firm, and the few of the network's that a client needs.
+#![allow(missing_docs, clippy::too_many_arguments)]
+
+use alloy_sol_types::sol;
+
+sol!(
+    #[sol(all_derives)]
+    Contract,
+    "../../contracts/artifacts/Firm.abi.json"
+);
+
+pub use Contract::{Claim, Cover, Entry, Officers, Period, Rates, Run, Worker};
+
+pub(crate) mod network {
+    alloy_sol_types::sol! {
+        struct Grantor {
+            address account;
+            bool hasQuota;
+        }
+
+        event GrantedForever(address indexed reader, address app, Grantor grantor, bytes32[] handles);
+        event ProgramRan(
+            address app, address sponsor, uint64 id, uint64[] buildsOn, bytes code, bytes operands, bytes[] inputs,
+            bytes results
+        );
+
+        function appThatGranted(address reader, bytes32[] list) returns (address);
+        function create(bytes code, bytes arguments, bytes32 salt) returns (address);
+    }
+}
+
+impl Rates {
+    /// What they leave of a pay, in basis points.
+    pub fn net(&self) -> u16 {
+        [self.federal, self.state, self.social, self.retirement].into_iter().fold(10_000, u16::saturating_sub)
+    }
+}

@@ -1,0 +1,120 @@
+//! Steps, and the one signature that approves them all (`Approvals.sol`).
+
+use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_sol_types::{SolCall, SolValue};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    abi::{Approvals, Contract},
+    message::PayrollApproval,
+    secret::Secret,
+};
+
+/// Calls that take effect together, in one transaction.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub calls: Vec<Bytes>,
+    /// From a formula, since an estimate would run a large batch several times more. `None` for a small call.
+    pub gas: Option<u64>,
+}
+
+impl Step {
+    pub fn of(call: impl SolCall, gas: Option<u64>) -> Self {
+        Self { calls: vec![call.abi_encode().into()], gas }
+    }
+}
+
+/// All that a second approver needs, beside the job, to make the very same steps. Whoever has it can read the
+/// job's amounts and the firm's names, so pass it on as you would the pay file.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Proposal {
+    pub(crate) root: B256,
+    pub(crate) terms_version: u64,
+    /// In Unix seconds.
+    pub expires_at: u64,
+    pub(crate) seed: B256,
+    pub(crate) secret: Secret,
+    pub(crate) firm_name: String,
+}
+
+impl Proposal {
+    pub(crate) fn approval(&self) -> PayrollApproval {
+        PayrollApproval { steps: self.root, termsVersion: self.terms_version, expiresAt: self.expires_at }
+    }
+}
+
+/// A job that is encrypted, and ready to be approved.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prepared {
+    /// What to give a second approver.
+    pub proposal: Proposal,
+    pub(crate) steps: Vec<Step>,
+}
+
+impl Prepared {
+    /// How many transactions it takes. None, if the job is done already.
+    pub fn steps(&self) -> usize {
+        self.steps.len()
+    }
+
+    /// The calldata and the gas of each step, which anyone may send to the firm.
+    pub fn transactions(&self, signatures: [Bytes; 2]) -> impl Iterator<Item = (Bytes, Option<u64>)> {
+        let (tree, it) = (Tree::new(&self.steps), &self.proposal);
+        let approval =
+            Approvals::Approval { steps: it.root, termsVersion: it.terms_version, expiresAt: it.expires_at };
+        (0..).zip(&self.steps).map(move |(index, Step { calls, gas })| {
+            let step = Approvals::Step { index, proof: tree.proof(index as usize), calls: calls.clone() };
+            let call =
+                Contract::executeCall { approval: approval.clone(), signatures: signatures.clone(), step };
+            (call.abi_encode().into(), *gas)
+        })
+    }
+}
+
+/// A Merkle tree of sorted pairs, level by level from the leaves. A node without a sibling moves up as it is.
+pub(crate) struct Tree(Vec<Vec<B256>>);
+
+impl Tree {
+    pub fn new(steps: &[Step]) -> Self {
+        let leaf = |(index, step): (u32, &Step)| {
+            let hashes: Vec<_> = step.calls.iter().map(keccak256).collect();
+            keccak256((index, keccak256(hashes.abi_encode_packed())).abi_encode())
+        };
+        let above = |level: &Vec<B256>| {
+            (level.len() > 1)
+                .then(|| level.chunks(2).flat_map(|pair| pair.iter().copied().reduce(parent)).collect())
+        };
+        Self(std::iter::successors(Some((0..).zip(steps).map(leaf).collect()), above).collect())
+    }
+
+    pub fn root(&self) -> B256 {
+        self.0.last().and_then(|top| top.first()).copied().unwrap_or_default()
+    }
+
+    fn proof(&self, index: usize) -> Vec<B256> {
+        self.0
+            .iter()
+            .enumerate()
+            .filter_map(|(height, level)| level.get(index >> height ^ 1).copied())
+            .collect()
+    }
+}
+
+fn parent(a: B256, b: B256) -> B256 {
+    keccak256([a.min(b), a.max(b)].abi_encode())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_steps_proof_leads_to_the_root_in_a_tree_of_any_size() {
+        for size in 1..=33 {
+            let tree = Tree::new(&vec![Step { calls: vec![Bytes::new()], gas: None }; size]);
+            for (index, &leaf) in tree.0[0].iter().enumerate() {
+                assert_eq!(tree.proof(index).into_iter().fold(leaf, parent), tree.root());
+            }
+        }
+    }
+}

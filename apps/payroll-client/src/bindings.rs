@@ -1,0 +1,73 @@
+//! The sender that each input is encrypted for (`Bindings.sol`), and the handle that it then gets.
+
+use alloy_primitives::{Address, B256, Bytes, FixedBytes, U256, keccak256};
+use alloy_sol_types::SolValue;
+use veilpay_payroll_rules::AMOUNT_LIMBS;
+
+use crate::{Network, Plaintext, abi::Period};
+
+/// What a worker's entry keeps of a payment's inputs.
+pub(crate) type Digest = FixedBytes<25>;
+
+pub(crate) fn pay(period: &Period, account: Address) -> Address {
+    let days =
+        if period.offCycle.is_zero() { u32::from(period.first) << 16 | u32::from(period.last) } else { 0 };
+    derive(keccak256((days, period.offCycle).abi_encode()), account)
+}
+
+pub(crate) fn terms(account: Address) -> Address {
+    derive(B256::right_padding_from(b"terms"), account)
+}
+
+pub(crate) fn profile(account: Address) -> Address {
+    derive(B256::right_padding_from(b"profile"), account)
+}
+
+pub(crate) fn worker(account: Address) -> Address {
+    derive(B256::right_padding_from(b"worker"), account)
+}
+
+pub(crate) fn firm() -> Address {
+    derive(B256::right_padding_from(b"firm"), Address::ZERO)
+}
+
+pub(crate) fn deposit(key: B256) -> Address {
+    derive(keccak256(key), Address::ZERO)
+}
+
+fn derive(purpose: B256, account: Address) -> Address {
+    Address::from_word(keccak256((purpose, account).abi_encode()))
+}
+
+/// Values, each with its width, for one sender. Their seeds follow from `seed` and from all that tells them apart, so
+/// no randomness serves two ciphertexts, and equal amounts do not look alike.
+pub(crate) fn plaintexts(
+    seed: B256,
+    sender: Address,
+    values: impl IntoIterator<Item = (u64, u8)>,
+) -> impl Iterator<Item = Plaintext> {
+    (0u32..).zip(values).map(move |(place, (value, limbs))| {
+        let seed = keccak256((seed, sender, place, value, u16::from(limbs)).abi_encode());
+        Plaintext { value, limbs, sender, seed }
+    })
+}
+
+/// The handle of an amount that `firm` takes from `sender`.
+pub(crate) fn handle(network: &Network, firm: Address, sender: Address, input: &Bytes) -> B256 {
+    let context = U256::from_be_slice(sender.as_slice()) << 8 | U256::from(AMOUNT_LIMBS);
+    let words: (_, _, _, u16, _, U256) =
+        (network.chain_id, network.executor, firm, 0, keccak256(input), context);
+    let mut handle = keccak256(words.abi_encode());
+    handle[Digest::len_bytes()..].copy_from_slice(&[AMOUNT_LIMBS, 0, 0, 0, 0, 0, u8::MAX]);
+    handle
+}
+
+pub(crate) fn digest(inputs: &[B256]) -> Digest {
+    let whole = if let [only] = inputs { *only } else { keccak256(inputs.abi_encode_packed()) };
+    Digest::from_slice(&whole[..Digest::len_bytes()])
+}
+
+/// A handle's width, and the bound on each of its limbs.
+pub(crate) fn shape(handle: B256) -> (u8, u64) {
+    (handle[25], U256::from_be_slice(&handle[26..]).to())
+}

@@ -1,0 +1,240 @@
+//! Running a firm.
+//!
+//! Every change is a [`Job`]. It is checked, then prepared into steps, then approved with one signature of each
+//! officer, and then sent. Preparing follows from the job, the final state and a seed alone, so a second approver
+//! checks the ciphertexts against its own file by making them again.
+
+mod books;
+mod checks;
+mod paying;
+mod register;
+mod steps;
+
+use std::cell::Cell;
+
+use alloy_primitives::{Address, B256, Bytes};
+use alloy_sol_types::SolCall;
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use veilpay_payroll_rules::sheet::{Row, SheetError};
+
+pub use self::{paying::Paid, register::StaffMember};
+use crate::{
+    Error, Firm, Founding, Host, HostError, Job, Message, Prepared, Proposal,
+    abi::{Contract, Officers},
+    approval::Tree,
+    firm::VALIDITY_S,
+    message::PayrollOffice,
+    secret::Secret,
+};
+
+/// Enough to fill every block while the earlier ones become final.
+const STEPS_IN_FLIGHT: usize = 256;
+
+/// A firm, for one of its officers. The host must send from an officer's key, which may be the reader.
+#[derive(Clone)]
+pub struct Employer<H> {
+    firm: Firm<H>,
+}
+
+/// Reported each time that a step is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Progress {
+    /// The steps that are final.
+    pub done: usize,
+    /// All steps of the job.
+    pub total: usize,
+}
+
+impl<H: Host> Employer<H> {
+    /// Acts for a firm that exists.
+    pub fn new(firm: Firm<H>) -> Self {
+        Self { firm }
+    }
+
+    /// Creates a firm whose employer is the host's sender, or finds the one that was created in the same way.
+    pub async fn create(host: H, founding: &Founding, name: &str) -> Result<Self, Error> {
+        let (address, creation) = founding.creation(&host.network(), host.sender());
+        // Sent even if the firm exists, because that creation may not be final.
+        host.send(host.network().app_registry, creation, None).await?;
+        let employer = Self::new(Firm::open(host, address).await?);
+        if !employer.has_secret().await? {
+            employer.apply(&Job::Name(name.into()), |_| ()).await?;
+        }
+        Ok(employer)
+    }
+
+    /// The firm.
+    pub fn firm(&self) -> &Firm<H> {
+        &self.firm
+    }
+
+    /// Does a job in a firm that has no second approver, with one prompt. Says whether any of it was left to do.
+    pub async fn apply(&self, job: &Job, report: impl Fn(Progress)) -> Result<bool, Error> {
+        let prepared = self.prepare(job, VALIDITY_S).await?;
+        self.send(job, &prepared, Bytes::new(), report).await?;
+        Ok(prepared.steps() != 0)
+    }
+
+    /// Checks a job, and encrypts what is left to do of it. Its approval will last `valid_s` seconds.
+    pub async fn prepare(&self, job: &Job, valid_s: u64) -> Result<Prepared, Error> {
+        // The version is read first, so that any change during the checks voids the approval.
+        let (host, summary) = (&self.firm.host, self.firm.summary().await?);
+        let (secret, names) =
+            match (self.firm.profile(summary.officers.reader, self.firm.address()).await?, job) {
+                (Some(profile), _) => profile,
+                (None, Job::Name(_)) => (Secret::derive(host.random().as_slice()), Default::default()),
+                (None, _) => return Err(Error::Unnamed),
+            };
+        let mut proposal = Proposal {
+            root: B256::ZERO,
+            terms_version: summary.termsVersion,
+            expires_at: host.now() + valid_s,
+            seed: host.random(),
+            secret,
+            firm_name: names.firm,
+        };
+        self.check(job, &summary).await?;
+        let steps = self.steps(job, &proposal).await?;
+        proposal.root = Tree::new(&steps).root();
+        Ok(Prepared { proposal, steps })
+    }
+
+    /// Signs a proposal as the second approver, if it does just what `job` says. It decrypts nothing.
+    pub async fn countersign(&self, job: &Job, proposal: &Proposal) -> Result<Bytes, Error> {
+        let summary = self.firm.summary().await?;
+        let is_current = summary.termsVersion == proposal.terms_version;
+        if !is_current || Tree::new(&self.steps(job, proposal).await?).root() != proposal.root {
+            return Err(Error::OtherProposal);
+        }
+        Ok(self.firm.host.sign(summary.officers.approver, &self.message(proposal)).await?)
+    }
+
+    /// Approves a prepared job as the employer, and returns once all of it is final. Payments are then due, and
+    /// [`fund`](Self::fund) makes them paid. `countersignature` is empty in a firm without a second approver.
+    pub async fn send(
+        &self,
+        job: &Job,
+        prepared: &Prepared,
+        countersignature: Bytes,
+        report: impl Fn(Progress),
+    ) -> Result<(), Error> {
+        if prepared.steps() == 0 {
+            return Ok(());
+        }
+        let officers = self.firm.summary().await?.officers;
+        if !officers.approver.is_zero() && countersignature.is_empty() {
+            return Err(Error::NeedsApprover(officers.approver));
+        }
+        let signature = self.firm.host.sign(officers.employer, &self.message(&prepared.proposal)).await?;
+        if let Job::Pay(payday) = job {
+            self.cover_debts(payday, prepared).await?;
+        }
+        self.send_steps(prepared, [signature, countersignature], report).await?;
+        if let Job::Pay(payday) = job { self.confirm(payday, prepared).await } else { Ok(()) }
+    }
+
+    /// Voids whatever of a proposal is not sent yet.
+    pub async fn cancel(&self, proposal: &Proposal) -> Result<(), Error> {
+        self.firm.send(Contract::cancelCall { id: self.message(proposal).digest }).await.map(drop)
+    }
+
+    /// What the employer and the approver among `next` must each sign before they take office.
+    pub async fn consent(&self, next: &Officers) -> Result<Message, Error> {
+        let version = self.firm.summary().await?.termsVersion;
+        let office =
+            PayrollOffice { employer: next.employer, approver: next.approver, termsVersion: version };
+        Ok(Message::new(&self.firm.host.network(), self.firm.address(), &office))
+    }
+
+    /// After a failure no more steps are sent, and those on their way are awaited, so none lands after the error.
+    async fn send_steps(
+        &self,
+        prepared: &Prepared,
+        signatures: [Bytes; 2],
+        report: impl Fn(Progress),
+    ) -> Result<(), Error> {
+        let (host, firm, has_failed) = (&self.firm.host, self.firm.address(), Cell::new(false));
+        let send = async |(data, gas): (Bytes, Option<u64>)| match host.send(firm, data.clone(), gas).await {
+            // The formula allows for no hint that has gone stale.
+            Err(HostError::Reverted(reason)) if reason.is_empty() && gas.is_some() => {
+                host.send(firm, data, None).await
+            }
+            sent => sent,
+        };
+        let transactions = prepared.transactions(signatures).take_while(|_| !has_failed.get());
+        let mut outcomes = stream::iter(transactions).map(send).buffer_unordered(STEPS_IN_FLIGHT);
+        let (mut progress, mut failure) = (Progress { done: 0, total: prepared.steps() }, None);
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) => {
+                    progress.done += 1;
+                    report(progress);
+                }
+                Err(error) if failure.is_none() || matches!(error, HostError::Unknown(_)) => {
+                    failure = Some(error)
+                }
+                Err(_) => {}
+            }
+            has_failed.set(failure.is_some());
+        }
+        match failure {
+            None => Ok(()),
+            Some(error) if progress.done == 0 => Err(error.into()),
+            Some(error) => Err(Error::Stopped { progress, cause: Box::new(error.into()) }),
+        }
+    }
+
+    fn message(&self, proposal: &Proposal) -> Message {
+        Message::new(&self.firm.host.network(), self.firm.address(), &proposal.approval())
+    }
+
+    async fn reader(&self) -> Result<Address, Error> {
+        Ok(self.firm.summary().await?.officers.reader)
+    }
+
+    async fn has_secret(&self) -> Result<bool, Error> {
+        let profiles =
+            self.firm.view(Contract::profilesOfCall { accounts: vec![self.firm.address()] }).await?;
+        Ok(!profiles[0].secret[0].is_zero())
+    }
+
+    /// The worker that each row means. A file may have the address that was hired, or one that has recovered it.
+    async fn accounts<T>(&self, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
+        let owners: Vec<_> = rows.iter().map(|row| row.worker).collect();
+        let accounts = self.resolve(&owners).await?;
+        let mut first_lines = std::collections::BTreeMap::new();
+        refuse(rows.iter().zip(&accounts).map(|(row, account)| {
+            (
+                row,
+                first_lines
+                    .insert(account, row.line)
+                    .map(|line| format!("is the same worker as on line {line}")),
+            )
+        }))?;
+        Ok(accounts)
+    }
+
+    async fn resolve(&self, owners: &[Address]) -> Result<Vec<Address>, Error> {
+        let known = self.firm.view_list(owners, |owners| Contract::accountsOfCall { owners }).await?;
+        Ok(known
+            .into_iter()
+            .zip(owners)
+            .map(|(known, &owner)| if known.is_zero() { owner } else { known })
+            .collect())
+    }
+}
+
+impl Job {
+    /// One call that takes no input, such as `startYear`, `closeDebt` or `setOfficers`.
+    pub fn call(call: impl SolCall) -> Self {
+        Self::Calls(vec![call.abi_encode().into()])
+    }
+}
+
+/// Fails if any row has a reason, which completes a sentence that begins with its worker.
+fn refuse<'a, T: 'a>(rows: impl Iterator<Item = (&'a Row<T>, Option<String>)>) -> Result<(), SheetError> {
+    let bad =
+        rows.filter_map(|(row, reason)| Some(Row { line: row.line, worker: row.worker, value: reason? }));
+    SheetError::of_all(&bad.collect::<Vec<_>>(), |row| format!("{} {}", row.worker, row.value))
+}

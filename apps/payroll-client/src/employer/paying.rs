@@ -1,0 +1,226 @@
+//! What comes before and after the steps of a payday: its review, the proofs for its repayments, and confirming it.
+//!
+//! The contract skips whoever has pay for the period, whatever that pay was. So it is checked here that each such
+//! worker got just what its row says, before anything is sent and again afterwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::{Address, B256, Bytes};
+use alloy_sol_types::SolCall;
+use serde::Serialize;
+use veilpay_payroll_rules::{
+    ChosenPeriod, EarlierPeriod, Employee, PayFacts, Rate, Review, review_pay,
+    sheet::{Column, Row, Sheet, SheetError},
+};
+
+use super::{Employer, refuse};
+use crate::{
+    Amounts, Error, Host, Job, PayPeriod, Payday, Prepared, Progress,
+    abi::{Contract, Views::Standing},
+    bindings::{self, Digest},
+    cover::Claim,
+    firm::{VALIDITY_S, in_parallel},
+};
+
+/// How many of a file's workers were still to be paid, and how many had been before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct Paid {
+    pub now: usize,
+    pub before: usize,
+}
+
+impl<H: Host> Employer<H> {
+    /// Makes a file's payments due, with one prompt. If it succeeds, everyone in the file has just what its row says.
+    pub async fn pay(&self, payday: Payday, report: impl Fn(Progress)) -> Result<Paid, Error> {
+        let (rows, job) = (payday.rows.len(), Job::Pay(payday));
+        let prepared = self.prepare(&job, VALIDITY_S).await?;
+        self.send(&job, &prepared, Bytes::new(), report).await?;
+        let now = inputs_in(&prepared).len();
+        Ok(Paid { now, before: rows - now })
+    }
+
+    /// What a payday would do, and what may be wrong with that. `unused` and `skipped` are those of its file.
+    pub async fn review(
+        &self,
+        payday: &Payday,
+        unused: Vec<Column>,
+        skipped: Vec<u64>,
+    ) -> Result<Review, Error> {
+        self.check_payday(payday).await?;
+        let (summary, accounts) = (self.firm.summary().await?, self.accounts(&payday.rows).await?);
+        let mut members = self.firm.members().await?;
+        let everyone: Vec<_> = members.iter().map(|member| member.account).collect();
+        let standings = self.standings(&payday.period, &everyone).await?;
+        let has_begun = standings.iter().any(|it| !it.entry.run.is_zero());
+
+        let (is_ordinary, in_file) =
+            (payday.period.off_cycle.is_none(), BTreeMap::from_iter(accounts.iter().zip(&payday.rows)));
+        // Nobody is missed in off-cycle pay.
+        let is_served = |(it, account): &(Standing, Address)| {
+            it.daysPaid != 0 || !(is_ordinary || in_file.contains_key(account))
+        };
+        let served: BTreeSet<_> =
+            standings.into_iter().zip(everyone).filter(is_served).map(|(_, it)| it).collect();
+        members.retain(|member| !member.salary.is_zero());
+        for member in &mut members {
+            let is_regular = in_file.get(&member.account).is_some_and(|row| !row.value.amounts.is_itemised());
+            if !(is_regular && is_ordinary) || served.contains(&member.account) {
+                member.salary = B256::ZERO;
+            }
+        }
+        let salaries =
+            self.firm.open_terms(summary.officers.reader, members.iter().map(|it| it.salary)).await?;
+
+        let PayPeriod { dates, off_cycle } = payday.period;
+        let facts = PayFacts {
+            period: Some(ChosenPeriod {
+                name: off_cycle.unwrap_or(dates.name()),
+                dates: Some(dates),
+                has_begun,
+            }),
+            year: summary.year,
+            treasury: self.treasury().await?,
+            staff: members
+                .iter()
+                .map(|it| Employee { worker: it.account, salary: Some(salaries[&it.salary]) })
+                .collect(),
+            already_paid: served.into_iter().collect(),
+            earlier: if is_ordinary { self.last_period(summary.runs.to()).await? } else { Vec::new() },
+            contracts: Vec::new(),
+        };
+        let rows = payday.rows.iter().zip(&accounts).map(|(row, &worker)| Row {
+            line: row.line,
+            worker,
+            value: row.value.amounts.beyond_salary(),
+        });
+        Ok(review_pay(&Sheet { rows: rows.collect(), unused, skipped }, &facts))
+    }
+
+    /// Only its length matters to a review, since the contract itself knows who has which days.
+    async fn last_period(&self, runs: u32) -> Result<Vec<EarlierPeriod>, Error> {
+        for run in (1..=runs).rev() {
+            if let PayPeriod { dates, off_cycle: None } = PayPeriod::of(&self.firm.run(run).await?) {
+                return Ok(vec![EarlierPeriod {
+                    run,
+                    name: Some(dates.name()),
+                    is_of_this_year: true,
+                    paid: Vec::new(),
+                }]);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    pub(super) async fn check_payday(&self, payday: &Payday) -> Result<(), Error> {
+        let accounts = self.accounts(&payday.rows).await?;
+        let workers = self.firm.workers(&accounts).await?;
+        let unpaid =
+            |index: usize| (!workers[index].worker.isEmployed).then(|| "does not work for this firm".into());
+        Ok(self.compare(payday, &accounts, &BTreeSet::new(), unpaid).await??)
+    }
+
+    /// Another clerk may have paid some of the file meanwhile, or reversed some of it.
+    pub(super) async fn confirm(&self, payday: &Payday, prepared: &Prepared) -> Result<(), Error> {
+        let (network, period) = (self.firm.host.network(), payday.period.encode()?);
+        let digests = inputs_in(prepared).into_iter().map(|(account, inputs)| {
+            let handle = |input| {
+                bindings::handle(&network, self.firm.address(), bindings::pay(&period, account), input)
+            };
+            bindings::digest(&inputs.iter().map(handle).collect::<Vec<_>>())
+        });
+        let comparison = async {
+            let accounts = self.accounts(&payday.rows).await?;
+            self.compare(payday, &accounts, &digests.collect(), |_| Some("had its payment reversed".into()))
+                .await
+        };
+        let progress = Progress { done: prepared.steps(), total: prepared.steps() };
+        comparison
+            .await
+            .map_err(|cause| Error::Stopped { progress, cause: cause.into() })?
+            .map_err(Error::NotAsInFile)
+    }
+
+    /// Holds each row against what its worker has had. Payments with the digests in `own` are known to be right.
+    async fn compare(
+        &self,
+        payday: &Payday,
+        accounts: &[Address],
+        own: &BTreeSet<Digest>,
+        unpaid: impl Fn(usize) -> Option<String>,
+    ) -> Result<Result<(), SheetError>, Error> {
+        let standings = self.standings(&payday.period, accounts).await?;
+        let others =
+            standings.iter().map(|it| &it.entry).filter(|it| !it.run.is_zero() && !own.contains(&it.inputs));
+        let paid = self.amounts_of(others).await?;
+        Ok(refuse(payday.rows.iter().zip(&standings).enumerate().map(
+            |(index, (row, Standing { daysPaid, entry, .. }))| {
+                let reason = match paid.get(&entry.inputs) {
+                    _ if *daysPaid == 0 => unpaid(index),
+                    _ if entry.run.is_zero() => {
+                        Some(format!("was paid for {daysPaid} of these days, in another period"))
+                    }
+                    _ if own.contains(&entry.inputs) => None,
+                    Some(amounts) => (*amounts != row.value.amounts)
+                        .then(|| format!("was paid other amounts in run {}", entry.run)),
+                    None => Some(format!(
+                        "was paid in run {}, whose amounts this key can no longer read",
+                        entry.run
+                    )),
+                };
+                (row, reason)
+            },
+        )))
+    }
+
+    /// Proves what each payment to a worker in debt covers, unless that is known, as it is after an ordinary advance.
+    pub(super) async fn cover_debts(&self, payday: &Payday, prepared: &Prepared) -> Result<(), Error> {
+        let (firm, inputs, period) = (&self.firm, inputs_in(prepared), payday.period.encode()?);
+        let (summary, accounts) = (firm.summary().await?, self.accounts(&payday.rows).await?);
+        let mut debtors: Vec<_> =
+            firm.workers(&accounts).await?.into_iter().zip(accounts).zip(&payday.rows).collect();
+        debtors.retain(|((it, account), _)| it.worker.advances != 0 && inputs.contains_key(account));
+        let terms = debtors.iter().flat_map(|((it, _), _)| [it.salary, it.worker.drawnUnder]);
+        let cents = firm.open_terms(summary.officers.reader, terms).await?;
+
+        let claims = debtors.iter().filter_map(|&((ref it, account), row)| {
+            let limit = (it.worker.drawnUnder, cents[&it.worker.drawnUnder]);
+            Some(match row.value.amounts {
+                Amounts::Bonus(_) if payday.period.off_cycle.is_some() => return None,
+                Amounts::Bonus(_) => Claim {
+                    account,
+                    pay: (it.salary, cents[&it.salary]),
+                    limit,
+                    net_rate: summary.rates.net(),
+                    net: None,
+                },
+                Amounts::Items(items) => {
+                    let (net, sender) = (inputs[&account][0].clone(), bindings::pay(&period, account));
+                    let pay =
+                        (bindings::handle(&firm.host.network(), firm.address(), sender, &net), items.net);
+                    Claim { account, pay, limit, net_rate: Rate::WHOLE.0, net: Some((net, period.clone())) }
+                }
+            })
+        });
+        in_parallel(claims.map(|claim| firm.prove(claim, firm.host.sender(), bindings::firm())))
+            .await
+            .map(drop)
+    }
+
+    pub(super) async fn standings(
+        &self,
+        period: &PayPeriod,
+        accounts: &[Address],
+    ) -> Result<Vec<Standing>, Error> {
+        let period = period.encode()?;
+        self.firm
+            .view_list(accounts, |accounts| Contract::standingsOfCall { period: period.clone(), accounts })
+            .await
+    }
+}
+
+fn inputs_in(prepared: &Prepared) -> BTreeMap<Address, Vec<Bytes>> {
+    let calls =
+        prepared.steps.iter().flat_map(|step| &step.calls).flat_map(|it| Contract::payCall::abi_decode(it));
+    calls.flat_map(|call| call.payments).map(|payment| (payment.account, payment.inputs)).collect()
+}

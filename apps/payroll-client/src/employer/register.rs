@@ -1,0 +1,112 @@
+//! Who works here, and what each was paid.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::{Address, B256};
+use alloy_sol_types::SolEvent;
+use serde::Serialize;
+
+use super::Employer;
+use crate::{
+    Amounts, Error, Host, HostError, Lines, Names, PayPeriod, RegisterLine,
+    abi::{Contract, Entry, network::GrantedForever},
+    bindings::{Digest, digest},
+    firm::{events, in_parallel},
+};
+
+/// Somebody who was ever hired.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct StaffMember {
+    pub worker: Address,
+    pub name: String,
+    pub is_employed: bool,
+    /// It was dismissed with a debt that is not closed.
+    pub owes: bool,
+}
+
+impl<H: Host> Employer<H> {
+    /// Everyone who was ever hired, by name. It takes one decryption, however many there are.
+    pub async fn staff(&self) -> Result<Vec<StaffMember>, Error> {
+        let (secret, _) =
+            self.firm.profile(self.reader().await?, self.firm.address()).await?.ok_or(Error::Unnamed)?;
+        let members = self.firm.members().await?;
+        let accounts: Vec<_> = members.iter().map(|member| member.account).collect();
+        let profiles =
+            self.firm.view_list(&accounts, |accounts| Contract::profilesOfCall { accounts }).await?;
+        let staff = members.iter().zip(profiles).map(|(member, profile)| StaffMember {
+            worker: member.account,
+            name: secret.of_worker(member.account).unseal::<Names>(&profile.text).unwrap_or_default().worker,
+            is_employed: !member.salary.is_zero(),
+            owes: !member.owed.is_zero(),
+        });
+        Ok(staff.collect())
+    }
+
+    /// A line for each worker who has a payment for this period.
+    pub async fn register(&self, period: &PayPeriod) -> Result<Vec<RegisterLine>, Error> {
+        let staff = self.staff().await?;
+        let standings = self.standings(period, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
+        let mut paid: Vec<_> = staff.into_iter().zip(standings.into_iter().map(|it| it.entry)).collect();
+        paid.retain(|(_, entry)| !entry.run.is_zero());
+        let amounts = self.amounts_of(paid.iter().map(|(_, entry)| entry)).await?;
+        if let Some((member, _)) = paid.iter().find(|(_, entry)| !amounts.contains_key(&entry.inputs)) {
+            return Err(Error::Unreadable(member.worker));
+        }
+
+        let salary = |(it, entry): &(StaffMember, Entry)| Contract::salaryAtCall {
+            account: it.worker,
+            number: entry.salary,
+        };
+        let salaries = self.firm.view_each(paid.iter().map(salary)).await?;
+        let cents = self.firm.open_terms(self.reader().await?, salaries.iter().copied()).await?;
+        let mut rates = BTreeMap::new();
+        for run in paid.iter().map(|(_, entry)| entry.run).collect::<BTreeSet<_>>() {
+            rates.insert(run, self.firm.run(run.to()).await?.rates);
+        }
+        let lines =
+            paid.into_iter().zip(salaries).map(|((StaffMember { worker, name, .. }, entry), salary)| {
+                let amounts = amounts[&entry.inputs];
+                let lines = Lines::of(&amounts, cents[&salary], &rates[&entry.run]);
+                RegisterLine { worker, name, run: entry.run.to(), amounts, lines }
+            });
+        Ok(lines.collect())
+    }
+
+    /// What these payments were made with, by digest. Those that this reader cannot open are missing.
+    pub(super) async fn amounts_of(
+        &self,
+        entries: impl Iterator<Item = &Entry>,
+    ) -> Result<BTreeMap<Digest, Amounts>, Error> {
+        let (runs, wanted): (BTreeSet<u32>, BTreeSet<_>) =
+            entries.map(|it| (it.run.to::<u32>(), it.inputs)).unzip();
+        let mut found = BTreeMap::new();
+        for run in runs {
+            let reader = self.reader().await?;
+            let each = if self.firm.run(run).await?.isItemised { Amounts::ITEMISED_INPUTS } else { 1 };
+            let mut lists = match self.lists_granted(reader, run).await {
+                Err(Error::Host(HostError::Pruned)) => continue,
+                lists => lists?,
+            };
+            lists.retain(|list| list.chunks(each).any(|inputs| wanted.contains(&digest(inputs))));
+            let values = in_parallel(lists.iter().map(|list| self.firm.open_list(reader, list))).await?;
+            for (list, values) in lists.iter().zip(values) {
+                found
+                    .extend(list.chunks(each).map(digest).zip(values.chunks(each).map(Amounts::from_inputs)));
+            }
+        }
+        Ok(found)
+    }
+
+    /// All lists that the firm granted `reader` in the blocks of a run.
+    async fn lists_granted(&self, reader: Address, run: u32) -> Result<Vec<Vec<B256>>, Error> {
+        let executor = self.firm.host.network().executor;
+        let topics = vec![Some(GrantedForever::SIGNATURE_HASH), Some(reader.into_word())];
+        let blocks = self.firm.blocks_of(run).await?.into_iter();
+        let logs =
+            in_parallel(blocks.map(async |it| Ok(self.firm.host.logs(it, executor, topics.clone()).await?)))
+                .await?;
+        let grants = events::<GrantedForever>(executor, logs.iter().flatten().map(|it| &it.log));
+        Ok(grants.filter(|grant| grant.app == self.firm.address()).map(|grant| grant.handles).collect())
+    }
+}

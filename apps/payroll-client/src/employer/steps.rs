@@ -1,0 +1,246 @@
+//! Turning a job into the calls that do what is left of it. Nothing here decrypts, or draws on chance.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::{Address, B256, Bytes};
+use alloy_sol_types::SolCall;
+use veilpay_payroll_rules::{Cents, sheet::Row};
+
+use super::Employer;
+use crate::{
+    Error, Host, HostError, Job, Names, NewTerms, PayPeriod, Payday, Proposal,
+    abi::{Contract, Posting::Payment, Staffing},
+    approval::Step,
+    bindings::{self, plaintexts},
+    firm::in_parallel,
+    job::amount,
+};
+
+const DEPOSIT_LIMBS: u8 = 6;
+
+// Measured in contracts/test/payroll/Costs.t.sol, and rounded up. Every step fits Ethereum's cap of 2^24.
+const STEP_GAS: u64 = 1_200_000;
+const REGULAR: Batching = Batching { workers: 32, gas_each: 480_000 };
+const ITEMISED: Batching = Batching { workers: 9, gas_each: 1_300_000 };
+const TERMS: Batching = Batching { workers: 32, gas_each: 480_000 };
+const TERMS_AND_PROFILE: Batching = Batching { workers: 12, gas_each: 1_250_000 };
+
+struct Batching {
+    workers: usize,
+    gas_each: u64,
+}
+
+impl Batching {
+    fn gas(&self, workers: usize) -> Option<u64> {
+        Some(STEP_GAS + self.gas_each * workers as u64)
+    }
+}
+
+impl<H: Host> Employer<H> {
+    pub(super) async fn steps(&self, job: &Job, on: &Proposal) -> Result<Vec<Step>, Error> {
+        match job {
+            Job::Name(name) => {
+                let names = Names { firm: name.clone(), worker: String::new() };
+                let profile =
+                    self.profile(self.firm.address(), &names, !self.has_secret().await?, on).await?;
+                Ok(vec![Step::of(Contract::setProfilesCall { profiles: vec![profile] }, None)])
+            }
+            Job::Deposit { cents, reference, is_whole } => {
+                self.deposit_steps(*cents, reference, *is_whole, on).await
+            }
+            Job::Hire { rows, .. } => {
+                let accounts = self.accounts(rows).await?;
+                let new = rows.iter().zip(self.firm.workers(&accounts).await?).zip(accounts);
+                let new = new.filter(|((_, it), _)| !it.worker.isEmployed).map(
+                    |((Row { value, .. }, _), account)| {
+                        let (salary, name) = (Some(value.terms.salary), Some(value.name.clone()));
+                        (account, NewTerms { salary, limit: value.terms.limit, name })
+                    },
+                );
+                self.staff_steps(&new.collect::<Vec<_>>(), true, on).await
+            }
+            Job::SetTerms(rows) => {
+                let changes =
+                    self.accounts(rows).await?.into_iter().zip(rows.iter().map(|row| row.value.clone()));
+                self.staff_steps(&changes.collect::<Vec<_>>(), false, on).await
+            }
+            Job::Dismiss(workers) => {
+                let accounts = Vec::from_iter(BTreeSet::from_iter(self.resolve(workers).await?));
+                let mut staying = Vec::new();
+                for (it, account) in self.firm.workers(&accounts).await?.into_iter().zip(accounts) {
+                    if it.salary.is_zero() {
+                        return Err(Error::NotAWorker(account));
+                    }
+                    staying.extend(it.worker.isEmployed.then_some(account));
+                }
+                let step = |some: &[Address]| {
+                    Step::of(Contract::dismissCall { accounts: some.to_vec() }, TERMS.gas(some.len()))
+                };
+                Ok(staying.chunks(TERMS.workers).map(step).collect())
+            }
+            Job::Pay(payday) => self.pay_steps(payday, on).await,
+            Job::Reverse { period, worker, note } => self.reversal_steps(period, *worker, note, on).await,
+            Job::Calls(calls) => {
+                Ok(calls.iter().map(|call| Step { calls: vec![call.clone()], gas: None }).collect())
+            }
+        }
+    }
+
+    async fn deposit_steps(
+        &self,
+        cents: Cents,
+        reference: &str,
+        is_whole: bool,
+        on: &Proposal,
+    ) -> Result<Vec<Step>, Error> {
+        let key = on.secret.idempotency_key(if is_whole { "restart" } else { "deposit" }, cents, reference);
+        if self.firm.view(Contract::doneAtCall { account: self.firm.address(), idempotencyKey: key }).await?
+            != 0
+        {
+            return if reference.is_empty() { Err(Error::NeedsReference) } else { Ok(Vec::new()) };
+        }
+        let value = (cents.within(DEPOSIT_LIMBS)?.0, DEPOSIT_LIMBS);
+        let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
+        Ok(vec![Step::of(Contract::depositCall { idempotencyKey: key, cents, isWhole: is_whole }, None)])
+    }
+
+    async fn staff_steps(
+        &self,
+        changes: &[(Address, NewTerms)],
+        is_hire: bool,
+        on: &Proposal,
+    ) -> Result<Vec<Step>, Error> {
+        let accounts: Vec<_> = changes.iter().map(|(account, _)| *account).collect();
+        let stored = self.firm.view_list(&accounts, |accounts| Contract::profilesOfCall { accounts }).await?;
+        let sealed = in_parallel(changes.iter().zip(stored).map(async |(&(account, ref new), stored)| {
+            let values: Result<Vec<_>, _> =
+                [new.salary, new.limit].into_iter().flatten().map(amount).collect();
+            let mut inputs = self.seal(on, bindings::terms(account), values?).await?.into_iter();
+            let [salary, limit] =
+                [new.salary, new.limit].map(|it| it.and_then(|_| inputs.next()).unwrap_or_default());
+            let mut profile = None;
+            if let Some(worker) = new.name.clone() {
+                let names = Names { firm: on.firm_name.clone(), worker };
+                profile = Some(self.profile(account, &names, stored.secret[0].is_zero(), on).await?);
+            }
+            Ok((Staffing::Terms { account, salary, limit }, profile))
+        }));
+        let sealed = sealed.await?;
+
+        let batching =
+            if sealed.iter().any(|(_, profile)| profile.is_some()) { TERMS_AND_PROFILE } else { TERMS };
+        let step = |batch: &[(Staffing::Terms, Option<Staffing::NewProfile>)]| {
+            let terms = batch.iter().map(|(terms, _)| terms.clone()).collect();
+            let mut step = match is_hire {
+                true => {
+                    Step::of(Contract::hireCall { hires: terms, paidUntil: 0 }, batching.gas(batch.len()))
+                }
+                false => Step::of(Contract::setTermsCall { changes: terms }, batching.gas(batch.len())),
+            };
+            let profiles: Vec<_> = batch.iter().filter_map(|(_, profile)| profile.clone()).collect();
+            step.calls.extend(
+                (!profiles.is_empty()).then(|| Contract::setProfilesCall { profiles }.abi_encode().into()),
+            );
+            step
+        };
+        Ok(sealed.chunks(batching.workers).map(step).collect())
+    }
+
+    async fn profile(
+        &self,
+        account: Address,
+        names: &Names,
+        is_first: bool,
+        on: &Proposal,
+    ) -> Result<Staffing::NewProfile, Error> {
+        let own = if account == self.firm.address() { on.secret } else { on.secret.of_worker(account) };
+        let halves = own.halves().into_iter().filter(|_| is_first);
+        let secret = self.seal(on, bindings::profile(account), halves).await?.try_into().unwrap_or_default();
+        Ok(Staffing::NewProfile { account, secret, text: own.seal(on.seed, names)? })
+    }
+
+    async fn pay_steps(&self, payday: &Payday, on: &Proposal) -> Result<Vec<Step>, Error> {
+        let (period, accounts) = (payday.period.encode()?, self.accounts(&payday.rows).await?);
+        let rows = payday.rows.iter().zip(self.standings(&payday.period, &accounts).await?).zip(accounts);
+        let due = rows.filter(|((_, standing), _)| standing.daysPaid == 0);
+        let (pays, accounts): (Vec<_>, Vec<_>) = due.map(|((row, _), account)| (&row.value, account)).unzip();
+        // If anybody has a note, everybody gets one, so that the ledger does not show who.
+        let has_notes = payday.rows.iter().any(|row| !row.value.note.is_empty());
+
+        let due = pays.into_iter().zip(self.hints(&accounts).await?).zip(accounts);
+        let payments = in_parallel(due.map(async |((pay, sums), account)| {
+            let inputs = self.seal(on, bindings::pay(&period, account), pay.amounts.inputs()?).await?;
+            let note =
+                has_notes.then(|| on.secret.of_worker(account).seal(on.seed, &pay.note)).transpose()?;
+            Ok(Payment { account, inputs, sums, note: note.unwrap_or_default() })
+        }));
+        let (regular, itemised): (Vec<_>, Vec<_>) =
+            payments.await?.into_iter().partition(|it| it.inputs.len() == 1);
+
+        let mut steps = Vec::new();
+        for (payments, is_itemised, batching) in [(regular, false, REGULAR), (itemised, true, ITEMISED)] {
+            steps.extend(payments.chunks(batching.workers).map(|batch| {
+                let (period, label, payments) = (period.clone(), payday.label, batch.to_vec());
+                Step::of(
+                    Contract::payCall { period, isItemised: is_itemised, label, payments },
+                    batching.gas(batch.len()),
+                )
+            }));
+        }
+        Ok(steps)
+    }
+
+    async fn reversal_steps(
+        &self,
+        period: &PayPeriod,
+        worker: Address,
+        note: &str,
+        on: &Proposal,
+    ) -> Result<Vec<Step>, Error> {
+        let account = self.resolve(&[worker]).await?[0];
+        let standing = self.standings(period, &[account]).await?.remove(0);
+        if standing.entry.run.is_zero() {
+            return Err(Error::NoPayment(worker));
+        }
+        let payment = Payment {
+            account,
+            inputs: self.firm.inputs_of(account, standing.entry.run.to(), standing.index).await?,
+            sums: self.hints(&[account]).await?.remove(0),
+            note: on.secret.of_worker(account).seal(on.seed, &note)?,
+        };
+        Ok(vec![Step::of(Contract::reverseCall { index: standing.index, payment }, None)])
+    }
+
+    /// Each worker's sums. The contract can work them out, but at 28,000 gas for each payment of the year, so it is
+    /// asked only about those whose last posting the ledger has pruned.
+    async fn hints(&self, accounts: &[Address]) -> Result<Vec<Vec<B256>>, Error> {
+        let paid_at: Vec<u64> =
+            self.firm.workers(accounts).await?.iter().map(|it| it.worker.paidAt.to()).collect();
+        let blocks: BTreeSet<_> = paid_at.iter().copied().filter(|&block| block != 0).collect();
+        let postings =
+            in_parallel(blocks.into_iter().map(
+                async |block| match self.firm.postings_in(block, None).await {
+                    Err(Error::Host(HostError::Pruned)) => Ok(Vec::new()),
+                    found => Ok(found?.iter().map(|it| ((it.account, block), it.sums().to_vec())).collect()),
+                },
+            ));
+        let mut logged = BTreeMap::new();
+        logged.extend(postings.await?.into_iter().flatten());
+        in_parallel(accounts.iter().zip(paid_at).map(async |(&account, block)| {
+            match logged.get(&(account, block)) {
+                None if block != 0 => self.firm.view(Contract::sumsOfCall { account, year: 0 }).await,
+                sums => Ok(sums.cloned().unwrap_or_default()),
+            }
+        }))
+        .await
+    }
+
+    async fn seal(
+        &self,
+        on: &Proposal,
+        sender: Address,
+        values: impl IntoIterator<Item = (u64, u8)>,
+    ) -> Result<Vec<Bytes>, Error> {
+        Ok(self.firm.host.encrypt(self.firm.address(), plaintexts(on.seed, sender, values).collect()).await?)
+    }
+}

@@ -1,0 +1,117 @@
+use alloy_primitives::Address;
+use alloy_sol_types::SolInterface;
+use veilpay_payroll_rules::{AmountError, Cents, Micros, sheet::SheetError};
+
+use crate::{HostError, Progress, abi::Contract::ContractErrors as Refusal};
+
+/// Why something was not done, or not all of it. No message names a flag or a button.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
+pub enum Error {
+    #[error(transparent)]
+    Host(HostError),
+    #[error("the contract refused: {}", explain(.0))]
+    Refused(Refusal),
+    #[error(transparent)]
+    Lines(#[from] SheetError),
+    #[error(transparent)]
+    Amount(#[from] AmountError),
+    #[error("{cause}. {} of {} steps are done, and asking again does the rest or says what stands in its way", .progress.done, .progress.total)]
+    Stopped { progress: Progress, cause: Box<Error> },
+    #[error("a pay could not repay a full advance, so lower these limits first\n  {}", .0.join("\n  "))]
+    LimitsAbovePay(Vec<String>),
+    #[error("{0} is not a genuine firm of this network")]
+    NotAFirm(Address),
+    #[error("this firm's creation was interrupted; create it again, in the same way")]
+    Unnamed,
+    #[error("a period must lie between 1970 and 2149")]
+    PeriodOutOfRange,
+    #[error("a name or a note may have up to {0} bytes")]
+    TextTooLong(usize),
+    #[error("this firm also needs the approval of {0}")]
+    NeedsApprover(Address),
+    #[error("that proposal is not for this file, or the firm has changed since it was made")]
+    OtherProposal,
+    #[error("the payments are due, but not paid: the treasury lacks {0}")]
+    TreasuryShort(Micros),
+    #[error("payments were sent, but the file is not paid as it stands: {}", lines(.0))]
+    NotAsInFile(SheetError),
+    #[error(
+        "the lines of {0}'s payment cannot be read: the ledger has pruned them, or they went to a former key"
+    )]
+    Unreadable(Address),
+    #[error("{0} has no such payment")]
+    NoPayment(Address),
+    #[error("{0} was never hired by this firm")]
+    NotAWorker(Address),
+    #[error("there is no run {0}")]
+    NoRun(u32),
+    #[error("nothing of that was disclosed to this key")]
+    NotDisclosed,
+    #[error("{asked} is more than the {headroom} that can still be drawn")]
+    OverLimit { asked: Cents, headroom: Micros },
+    #[error("an equal amount has taken effect before. If another is meant, give it a reference")]
+    NeedsReference,
+    #[error("a sum is too large to be proved or copied")]
+    TooLarge,
+    #[error("the network rejected a proof that this client made")]
+    ProofRejected,
+}
+
+impl From<HostError> for Error {
+    fn from(error: HostError) -> Self {
+        match &error {
+            HostError::Reverted(data) => Refusal::abi_decode(data).map_or(Self::Host(error), Self::Refused),
+            _ => Self::Host(error),
+        }
+    }
+}
+
+fn lines(SheetError(problems): &SheetError) -> String {
+    problems.iter().map(|problem| format!("\n  line {}: {}", problem.line, problem.reason)).collect()
+}
+
+fn explain(refusal: &Refusal) -> String {
+    match refusal {
+        Refusal::StaleTerms(_) => {
+            "the staff or the terms have changed since this was prepared; ask again".into()
+        }
+        Refusal::StaleTreasury(_) | Refusal::StaleCarries(_) | Refusal::StaleHeadroom(_) => {
+            "the figures have changed meanwhile; ask again".into()
+        }
+        Refusal::Expired(_) | Refusal::AdvanceExpired(_) => "it has expired; ask again".into(),
+        Refusal::Cancelled(_) => "its approval was cancelled".into(),
+        Refusal::NotSignedBy(it) => format!("it lacks the signature of {}", it.signer),
+        Refusal::NotAnOfficer(it) => format!("{} does not run this firm", it.sender),
+        Refusal::NotTheWorker(it) => format!("{} does not act for that worker", it.sender),
+        Refusal::NotEmployed(it) => format!("{} does not work for this firm", it.account),
+        Refusal::AlreadyEmployed(it) => format!("{} already works for this firm", it.account),
+        Refusal::NotHireable(it) => format!("{} cannot be hired", it.account),
+        Refusal::StillOwes(it) => format!("{} left a debt, which must be closed first", it.account),
+        Refusal::NoDebt(it) => format!("{} is not a dismissed worker who owes an advance", it.account),
+        Refusal::PaidForSomeDays(it) => format!("{} was paid for some of these days", it.account),
+        Refusal::PaidByPredecessor(_) => "the firm paid for some of these days before it moved".into(),
+        Refusal::YearNotStarted(it) => format!("the firm is still in tax year {}", it.current),
+        Refusal::YearNotNext(it) => format!("only the year after {} can be started", it.current),
+        Refusal::RatesAboveWholePay(_) => "the rates add up to more than 100%".into(),
+        Refusal::RunsDue(_) => "the payments that are due must be funded first".into(),
+        Refusal::RepaymentDue(it) => format!("the last pay of {} must be funded first", it.account),
+        Refusal::NotDue(it) => {
+            format!("run {} is paid, so a mistake can only be recovered from later pay", it.run)
+        }
+        Refusal::StillMoving(_) => "the firm has not finished moving".into(),
+        Refusal::StillInOldFirm(it) => format!("{} still works for the old firm", it.account),
+        Refusal::ReferenceUsed(_) => "this reference was used for another amount".into(),
+        Refusal::NoCredit(it) => format!("{} has no credit with this firm", it.account),
+        Refusal::DebtInInstalments(_) | Refusal::TooManyAdvances(_) => {
+            "there can be no more advances until the debt is repaid".into()
+        }
+        Refusal::LimitNotCovered(_) => "the credit limit is above what the salary leaves".into(),
+        Refusal::NotPaidInYear(it) => format!("{} was not paid in {}", it.account, it.year),
+        Refusal::NotAnOutsider(it) => format!("{} belongs to the firm", it.account),
+        Refusal::RevokedMeanwhile(_) => "the reader was revoked meanwhile, which voids this grant".into(),
+        Refusal::InvalidKey(it) => format!("{} cannot be this worker's key", it.key),
+        // Only a faulty client meets the others.
+        other => format!("{other:?}"),
+    }
+}

@@ -1,0 +1,236 @@
+//! One firm's contract, as anyone can read and call it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::{Address, B256, Bytes, Log, aliases::U24, hex, keccak256};
+use alloy_sol_types::{SolCall, SolEvent, SolValue};
+use futures::{StreamExt, TryStreamExt, stream};
+use veilpay_payroll_rules::Cents;
+
+use crate::{
+    Error, Host, HostError, Message, Names, Network, Opening,
+    abi::{Contract, Rates, Run, Views, network},
+    bindings,
+    secret::Secret,
+};
+
+const PROXY: &str = include_str!("../../../contracts/artifacts/Proxy.bin");
+const CALLS_PER_QUERY: usize = 64;
+const ACCOUNTS_PER_CALL: usize = 250;
+const HANDLES_PER_REQUEST: usize = 32;
+const IN_FLIGHT: usize = 32;
+/// How long a signature that is sent at once stays good.
+pub(crate) const VALIDITY_S: u64 = 3_600;
+
+/// A genuine firm, and the host that reaches it.
+#[derive(Clone)]
+pub struct Firm<H> {
+    pub(crate) host: H,
+    address: Address,
+}
+
+/// The firm that an employer wants to have. Its address follows from these and the employer's.
+#[derive(Clone, Debug)]
+pub struct Founding {
+    /// Those of regular pay.
+    pub rates: Rates,
+    /// The first tax year.
+    pub year: u16,
+    /// The key that reads for the firm.
+    pub reader: Address,
+    /// The firm of the first release that it takes over from.
+    pub predecessor: Option<Address>,
+    /// Tells it from another firm that began in the same way. It may be empty.
+    pub reference: String,
+}
+
+impl Founding {
+    /// The firm's address, and the call to the app registry with which `employer` creates it. A repeat does nothing.
+    pub fn creation(&self, network: &Network, employer: Address) -> (Address, Bytes) {
+        let code = hex::decode(PROXY).expect("the artifact is hex");
+        let own = (self.rates.clone(), self.year, self.reader, self.predecessor.unwrap_or_default());
+        let (name, own) = (B256::right_padding_from(b"payroll"), Bytes::from(own.abi_encode_params()));
+        let arguments = (network.decryption, network.releases, name, own).abi_encode_params();
+        let salt = keccak256(&self.reference);
+        let own_salt = keccak256((employer, keccak256(&code), salt).abi_encode());
+        let address = network.app_registry.create2_from_code(own_salt, [&code[..], &arguments].concat());
+        (
+            address,
+            network::createCall { code: code.into(), arguments: arguments.into(), salt }.abi_encode().into(),
+        )
+    }
+}
+
+impl<H: Host> Firm<H> {
+    /// Checks that `address` is a genuine firm, without calling it. Anyone can create one, so show who its employer is.
+    pub async fn open(host: H, address: Address) -> Result<Self, Error> {
+        if host.is_firm(address).await? { Ok(Self { host, address }) } else { Err(Error::NotAFirm(address)) }
+    }
+
+    /// The contract's address.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    /// What is public about the firm.
+    pub async fn summary(&self) -> Result<Views::Summary, Error> {
+        self.view(Contract::summaryCall {}).await
+    }
+
+    /// Everyone who was ever hired.
+    pub async fn members(&self) -> Result<Vec<Views::Member>, Error> {
+        let firsts = (0..self.summary().await?.members.to()).step_by(ACCOUNTS_PER_CALL);
+        let number = |it: usize| alloy_primitives::U256::from(it);
+        let page = |first| {
+            self.view(Contract::membersCall { first: number(first), count: number(ACCOUNTS_PER_CALL) })
+        };
+        Ok(in_parallel(firsts.map(page)).await?.concat())
+    }
+
+    /// A run's public record. Runs are numbered from 1.
+    pub async fn run(&self, run: u32) -> Result<Run, Error> {
+        let record = self.view(Contract::runOfCall { number: U24::saturating_from(run) }).await?;
+        if record.year == 0 { Err(Error::NoRun(run)) } else { Ok(record) }
+    }
+
+    /// Reads the final state.
+    pub async fn view<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
+        Ok(self.view_at(self.address, &[call]).await?.remove(0))
+    }
+
+    pub(crate) async fn view_each<C: SolCall>(
+        &self,
+        calls: impl Iterator<Item = C>,
+    ) -> Result<Vec<C::Return>, Error> {
+        let calls: Vec<_> = calls.collect();
+        let pages =
+            in_parallel(calls.chunks(CALLS_PER_QUERY).map(|calls| self.view_at(self.address, calls))).await?;
+        Ok(pages.into_iter().flatten().collect())
+    }
+
+    /// For a call that answers for a list of accounts.
+    pub(crate) async fn view_list<T, C: SolCall<Return = Vec<T>>>(
+        &self,
+        accounts: &[Address],
+        call: impl Fn(Vec<Address>) -> C,
+    ) -> Result<Vec<T>, Error> {
+        let pages = accounts.chunks(ACCOUNTS_PER_CALL).map(|some| self.view(call(some.to_vec())));
+        Ok(in_parallel(pages).await?.into_iter().flatten().collect())
+    }
+
+    pub(crate) async fn workers(&self, accounts: &[Address]) -> Result<Vec<Contract::workerOfReturn>, Error> {
+        self.view_each(accounts.iter().map(|&account| Contract::workerOfCall { account })).await
+    }
+
+    /// A worker's sums and extras for a year, both as one block has them.
+    pub(crate) async fn year_of(&self, account: Address, year: u16) -> Result<(Vec<B256>, Vec<B256>), Error> {
+        let calls = [
+            Contract::sumsOfCall { account, year }.abi_encode(),
+            Contract::extrasOfCall { account, year }.abi_encode(),
+        ];
+        let outputs = self.host.view(self.address, calls.map(Bytes::from).to_vec()).await?;
+        let (sums, extras) =
+            (decode::<Contract::sumsOfCall>(&outputs[0])?, decode::<Contract::extrasOfCall>(&outputs[1])?);
+        if sums.is_empty() { Err(Error::NoPayment(account)) } else { Ok((sums, extras)) }
+    }
+
+    pub(crate) async fn has_granted(&self, reader: Address, list: &[B256]) -> Result<bool, Error> {
+        let call = network::appThatGrantedCall { reader, list: list.to_vec() };
+        Ok(self.view_at(self.host.network().executor, &[call]).await? == [self.address])
+    }
+
+    async fn view_at<C: SolCall>(&self, to: Address, calls: &[C]) -> Result<Vec<C::Return>, Error> {
+        let outputs = self.host.view(to, calls.iter().map(|call| call.abi_encode().into()).collect()).await?;
+        outputs.iter().map(decode::<C>).collect()
+    }
+
+    /// Makes a call that anyone may make.
+    pub(crate) async fn send(&self, call: impl SolCall) -> Result<Vec<Log>, Error> {
+        Ok(self.host.send(self.address, call.abi_encode().into(), None).await?)
+    }
+
+    /// Makes a call as `signer`, who needs no gas if the host sends from another account.
+    pub(crate) async fn send_as(&self, signer: Address, call: impl SolCall) -> Result<Vec<Log>, Error> {
+        if signer == self.host.sender() {
+            return self.send(call).await;
+        }
+        let (call, expires_at) = (Bytes::from(call.abi_encode()), self.host.now() + VALIDITY_S);
+        let nonce = self.view(Contract::nonceOfCall { signer }).await?;
+        let message =
+            Message::call(&self.host.network(), self.address, signer, call.clone(), nonce, expires_at);
+        let signature = self.host.sign(signer, &message).await?;
+        self.send(Contract::relayCall { signer, call, expiresAt: expires_at, signature }).await
+    }
+
+    /// For inputs that nobody has to make again.
+    pub(crate) async fn encrypt(
+        &self,
+        sender: Address,
+        values: impl IntoIterator<Item = (u64, u8)>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let values = bindings::plaintexts(self.host.random(), sender, values).collect();
+        Ok(self.host.encrypt(self.address, values).await?)
+    }
+
+    /// The key nodes' word that a check is zero.
+    pub(crate) async fn zero(&self, check: Option<B256>) -> Result<(B256, Bytes), Error> {
+        let check = check.ok_or(Error::NotAFirm(self.address))?;
+        match self.host.attest(check).await? {
+            (0, signatures) => Ok((check, signatures)),
+            _ => Err(Error::ProofRejected),
+        }
+    }
+
+    pub(crate) async fn open_list(&self, reader: Address, list: &[B256]) -> Result<Vec<i128>, Error> {
+        Ok(self.host.open(reader, list, Opening::Values).await?.iter().map(|it| it.value).collect())
+    }
+
+    /// Opens salaries and limits. One that is unset is zero.
+    pub(crate) async fn open_terms(
+        &self,
+        reader: Address,
+        handles: impl IntoIterator<Item = B256>,
+    ) -> Result<BTreeMap<B256, Cents>, Error> {
+        let handles = Vec::from_iter(handles.into_iter().filter(|it| !it.is_zero()).collect::<BTreeSet<_>>());
+        let values =
+            in_parallel(handles.chunks(HANDLES_PER_REQUEST).map(|some| self.open_list(reader, some))).await?;
+        let cents = values.into_iter().flatten().map(|value| Cents(value as u64));
+        Ok(handles.into_iter().zip(cents).chain([Default::default()]).collect())
+    }
+
+    /// The secret and the names of a worker, or of the firm itself.
+    pub(crate) async fn profile(
+        &self,
+        reader: Address,
+        account: Address,
+    ) -> Result<Option<(Secret, Names)>, Error> {
+        let profile = self.view(Contract::profilesOfCall { accounts: vec![account] }).await?.remove(0);
+        if profile.secret[0].is_zero() {
+            return Ok(None);
+        }
+        let halves = self.open_list(reader, &profile.secret).await?;
+        let secret = Secret::from_halves(halves[0], halves[1]);
+        Ok(Some((secret, secret.unseal(&profile.text).unwrap_or_default())))
+    }
+}
+
+fn decode<C: SolCall>(output: &Bytes) -> Result<C::Return, Error> {
+    C::abi_decode_returns(output).map_err(|error| HostError::Other(error.into()).into())
+}
+
+/// The events of one kind that `emitter` has among `logs`.
+pub(crate) fn events<'a, E: SolEvent>(
+    emitter: Address,
+    logs: impl IntoIterator<Item = &'a Log>,
+) -> impl Iterator<Item = E> {
+    logs.into_iter()
+        .filter(move |log| log.address == emitter && log.topics().first() == Some(&E::SIGNATURE_HASH))
+        .filter_map(|log| E::decode_log_data(&log.data).ok())
+}
+
+/// Runs a few at a time, and gives their results in order.
+pub(crate) async fn in_parallel<T>(
+    work: impl Iterator<Item = impl Future<Output = Result<T, Error>>>,
+) -> Result<Vec<T>, Error> {
+    stream::iter(work).buffered(IN_FLIGHT).try_collect().await
+}

@@ -1,0 +1,130 @@
+//! What the client needs from wherever it runs.
+
+use alloy_primitives::{Address, B256, Bytes, Log};
+use serde::{Deserialize, Serialize};
+
+use crate::Message;
+
+/// A ledger, the network's nodes and some keys. Whatever it returns is verified and final.
+#[allow(async_fn_in_trait, reason = "a page's futures are not Send")]
+pub trait Host: Clone {
+    /// The network, which the host has checked to be genuine.
+    fn network(&self) -> Network;
+
+    /// The account that sends transactions and pays for their gas.
+    fn sender(&self) -> Address;
+
+    /// Unix seconds.
+    fn now(&self) -> u64;
+
+    /// Secret random bytes.
+    fn random(&self) -> B256;
+
+    /// The numbers that `Veil.normalize` takes for a sum with these limbs, or `None` if they are too large.
+    fn carries(&self, limbs: &[i64], bound: u64) -> Option<Vec<u64>>;
+
+    /// Whether the registry made `address` as a proxy for "payroll", and that name runs code which this release knows.
+    async fn is_firm(&self, address: Address) -> Result<bool, HostError>;
+
+    /// The output of each call, all at one final block.
+    async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError>;
+
+    /// A contract's logs in one final block. `None` matches any topic.
+    async fn logs(
+        &self,
+        block: u64,
+        address: Address,
+        topics: Vec<Option<B256>>,
+    ) -> Result<Vec<TxLog>, HostError>;
+
+    /// All logs of a final transaction.
+    async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError>;
+
+    /// Sends a transaction, and gives its logs once it is final. Without `gas`, it is estimated. Hundreds of calls may be
+    /// made at once, and the host lets into the ledger's pool as many as suit it.
+    async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError>;
+
+    /// Signs with one of the host's keys: the wallet's, or the reader's, which takes no prompt.
+    async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError>;
+
+    /// An input for each, in order. Equal plaintexts must give equal bytes, on every host.
+    async fn encrypt(&self, app: Address, values: Vec<Plaintext>) -> Result<Vec<Bytes>, HostError>;
+
+    /// Decrypts up to 32 handles that are one whole granted list, or were each granted alone.
+    async fn open(&self, reader: Address, handles: &[B256], how: Opening) -> Result<Vec<Opened>, HostError>;
+
+    /// A public value, with the key nodes' signatures on it.
+    async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError>;
+}
+
+/// Where a network's contracts are.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[allow(missing_docs)]
+pub struct Network {
+    pub chain_id: u64,
+    pub executor: Address,
+    pub decryption: Address,
+    pub app_registry: Address,
+    pub releases: Address,
+}
+
+/// A log, and the transaction that it is of.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+#[allow(missing_docs)]
+pub struct TxLog {
+    pub transaction_hash: B256,
+    #[serde(flatten)]
+    pub log: Log,
+}
+
+/// What an input is made from.
+#[derive(Clone, Copy, Serialize)]
+pub struct Plaintext {
+    /// Below 256 to the power of `limbs`.
+    pub value: u64,
+    /// Its width.
+    pub limbs: u8,
+    /// The address that it is bound to.
+    pub sender: Address,
+    /// Seeds the ChaCha20 from which the cipher takes all its randomness. It is as secret as the value.
+    pub seed: B256,
+}
+
+/// What a decryption is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Opening {
+    /// The values of the reader's own handles.
+    Values,
+    /// Their limbs as well.
+    Limbs,
+    /// An outsider's normalized copies, whose limbs are far smaller than their bounds.
+    Copies,
+}
+
+/// A decrypted handle.
+#[derive(Clone, Debug)]
+pub struct Opened {
+    /// Its value.
+    pub value: i128,
+    /// Empty unless they were asked for.
+    pub limbs: Vec<i64>,
+}
+
+/// Why a host could not do something.
+#[derive(Debug, thiserror::Error)]
+pub enum HostError {
+    /// The contract refused, with this data. It is empty if gas ran out.
+    #[error("the contract refused")]
+    Reverted(Bytes),
+    /// The ledger says that it no longer has this part of its history.
+    #[error("the ledger no longer has that part of its history")]
+    Pruned,
+    /// Something was sent, and may yet take effect.
+    #[error("the outcome is unknown: {0}. Ask for the same again; nothing is done twice")]
+    Unknown(String),
+    /// Anything else, as the host's own error.
+    #[error(transparent)]
+    Other(Box<dyn std::error::Error + Send + Sync>),
+}

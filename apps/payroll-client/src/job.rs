@@ -1,0 +1,221 @@
+//! What an employer can ask for.
+
+use alloy_primitives::{Address, Bytes};
+use jiff::{ToSpan, civil::Date};
+use serde::{Deserialize, Serialize};
+use veilpay_payroll_rules::{
+    AMOUNT_LIMBS, AmountError, Cents, Period, PeriodName,
+    sheet::{Row, Terms},
+};
+
+use crate::{Error, abi};
+
+const DAY_ZERO: Date = jiff::civil::date(1970, 1, 1);
+/// An itemised bonus is sent raised by this, since an input cannot be negative.
+const BONUS_OFFSET: i64 = 1 << 31;
+
+/// One thing to approve, however many transactions it takes. Whatever part of it is done already is left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Job {
+    /// Gives the firm the name that later hires see.
+    Name(String),
+    /// Adds to the treasury once for each reference.
+    Deposit {
+        /// The amount.
+        cents: Cents,
+        /// May be empty for the first deposit of an amount.
+        reference: String,
+        /// It replaces the treasury instead.
+        is_whole: bool,
+    },
+    /// Hires those who do not work here. The others must have the terms of their rows.
+    Hire {
+        /// The file.
+        rows: Vec<Row<Newcomer>>,
+        /// Dismissed workers may be among them.
+        takes_back: bool,
+    },
+    /// Changes salaries, limits and names.
+    SetTerms(Vec<Row<NewTerms>>),
+    /// Ends pay and credit.
+    Dismiss(Vec<Address>),
+    /// Pays those who have no pay for the period.
+    Pay(Payday),
+    /// Takes back a payment that is still due.
+    Reverse {
+        /// What it was for.
+        period: PayPeriod,
+        /// Who got it.
+        worker: Address,
+        /// What the worker is told.
+        note: String,
+    },
+    /// Any other calls of the firm, each a step of its own.
+    Calls(Vec<Bytes>),
+}
+
+/// Somebody to hire.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Newcomer {
+    /// May be empty.
+    pub name: String,
+    /// The salary and the limit.
+    pub terms: Terms,
+}
+
+/// What is `None` stays as it is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct NewTerms {
+    pub salary: Option<Cents>,
+    pub limit: Option<Cents>,
+    pub name: Option<String>,
+}
+
+/// A pay file, and what it is for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Payday {
+    /// The only name that a payday has.
+    pub period: PayPeriod,
+    /// The employer's own number for it.
+    pub label: u32,
+    /// The file.
+    pub rows: Vec<Row<Pay>>,
+}
+
+/// What a payment is for. It is public.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayPeriod {
+    /// Ordinary pay happens once for each worker and day.
+    pub dates: Period,
+    /// Pay with a reference happens once for that instead, and includes no salary.
+    pub off_cycle: Option<PeriodName>,
+}
+
+/// One worker's line of a pay file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pay {
+    /// What is paid.
+    pub amounts: Amounts,
+    /// For the payslip, such as the hours and the rate. May be empty.
+    pub note: String,
+}
+
+/// The two kinds of payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Amounts {
+    /// The salary and this bonus, at the firm's rates.
+    Bonus(Cents),
+    /// Figures from the firm's own payroll system.
+    Items(Items),
+}
+
+/// The lines of an itemised payment. Its gross is the sum of the first seven.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+#[allow(missing_docs)]
+pub struct Items {
+    /// Before reimbursements, and before an advance is repaid.
+    pub net: Cents,
+    pub federal: Cents,
+    pub state: Cents,
+    pub social: Cents,
+    pub retirement: Cents,
+    pub garnishment: Cents,
+    pub deductions: Cents,
+    pub reimbursement: Cents,
+    /// The cents of the gross that are a bonus. Negative if the lines are lowered to recover an earlier one.
+    pub bonus_cents: i32,
+}
+
+impl Items {
+    /// The net, the withholdings and the deductions together.
+    pub fn gross(&self) -> Cents {
+        self.net
+            + self.federal
+            + self.state
+            + self.social
+            + self.retirement
+            + self.garnishment
+            + self.deductions
+    }
+}
+
+impl Amounts {
+    pub(crate) const ITEMISED_INPUTS: usize = 9;
+
+    pub(crate) fn is_itemised(&self) -> bool {
+        matches!(self, Self::Items(_))
+    }
+
+    /// What it takes from the treasury, beside any salary.
+    pub(crate) fn beyond_salary(&self) -> Cents {
+        match self {
+            Self::Bonus(bonus) => *bonus,
+            Self::Items(items) => items.gross() + items.reimbursement,
+        }
+    }
+
+    /// Each with its width, in the contract's order.
+    pub(crate) fn inputs(&self) -> Result<Vec<(u64, u8)>, AmountError> {
+        let cents = match *self {
+            Self::Bonus(bonus) => vec![bonus],
+            Self::Items(it) => {
+                let bonus = Cents((i64::from(it.bonus_cents) + BONUS_OFFSET) as u64);
+                let extras = [it.garnishment, it.deductions, it.reimbursement, bonus];
+                [&[it.net, it.federal, it.state, it.social, it.retirement][..], &extras].concat()
+            }
+        };
+        cents.into_iter().map(amount).collect()
+    }
+
+    pub(crate) fn from_inputs(values: &[i128]) -> Self {
+        let Ok(values) = <[_; Self::ITEMISED_INPUTS]>::try_from(values) else {
+            return Self::Bonus(Cents(values[0] as u64));
+        };
+        let [net, federal, state, social, retirement, garnishment, deductions, reimbursement, bonus] =
+            values.map(|cents| Cents(cents as u64));
+        let bonus_cents = (bonus.0 as i64 - BONUS_OFFSET) as i32;
+        Self::Items(Items {
+            net,
+            federal,
+            state,
+            social,
+            retirement,
+            garnishment,
+            deductions,
+            reimbursement,
+            bonus_cents,
+        })
+    }
+}
+
+/// An amount of one worker, with its width.
+pub(crate) fn amount(cents: Cents) -> Result<(u64, u8), AmountError> {
+    Ok((cents.within(AMOUNT_LIMBS)?.0, AMOUNT_LIMBS))
+}
+
+impl PayPeriod {
+    /// A day as the contract counts it.
+    pub fn day(date: Date) -> Result<u16, Error> {
+        u16::try_from((date - DAY_ZERO).get_days())
+            .ok()
+            .filter(|&day| day != u16::MAX)
+            .ok_or(Error::PeriodOutOfRange)
+    }
+
+    pub(crate) fn encode(&self) -> Result<abi::Period, Error> {
+        let (first, last) = (Self::day(self.dates.first)?, Self::day(self.dates.last)?);
+        Ok(abi::Period { first, last, offCycle: self.off_cycle.map(|name| name.0).unwrap_or_default() })
+    }
+
+    pub(crate) fn of(run: &abi::Run) -> Self {
+        let [first, last] = [run.first, run.last].map(|day| DAY_ZERO + i32::from(day).days());
+        Self {
+            dates: Period { first, last },
+            off_cycle: (!run.offCycle.is_zero()).then_some(PeriodName(run.offCycle)),
+        }
+    }
+}

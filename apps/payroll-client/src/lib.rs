@@ -1,0 +1,34 @@
+//! The employer's and the worker's side of a firm (`contracts/src/payroll`).
+//!
+//! All that touches a ledger, a key or a clock goes through [`Host`], so that a program and a page can run the same
+//! code. Nothing is kept between calls. The final state says what is done, so whatever was interrupted is resumed by
+//! asking for it again.
+#![warn(missing_docs)]
+
+pub mod abi;
+mod approval;
+mod bindings;
+mod cover;
+mod employer;
+mod error;
+mod firm;
+mod history;
+mod host;
+mod job;
+mod message;
+mod outsider;
+mod secret;
+mod statement;
+mod worker;
+
+pub use approval::{Prepared, Proposal};
+pub use employer::{Employer, Paid, Progress, StaffMember};
+pub use error::Error;
+pub use firm::{Firm, Founding};
+pub use history::Posting;
+pub use host::{Host, HostError, Network, Opened, Opening, Plaintext, TxLog};
+pub use job::{Amounts, Items, Job, NewTerms, Newcomer, Pay, PayPeriod, Payday};
+pub use message::{Message, reader_secret};
+pub use secret::Names;
+pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};
+pub use worker::Worker;

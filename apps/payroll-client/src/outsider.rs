@@ -1,0 +1,68 @@
+//! What an auditor or a tax authority can open.
+
+use alloy_primitives::{Address, B256, U256, aliases::U24};
+use alloy_sol_types::SolEvent;
+use veilpay_payroll_rules::Micros;
+
+use crate::{
+    Error, Firm, Host, Lines, Opening, PayPeriod, Taxes, Totals,
+    abi::{Contract, Run},
+    firm::{events, in_parallel},
+};
+
+impl<H: Host> Firm<H> {
+    /// Opens the latest copy of a run's books that was made for `auditor`.
+    pub async fn audit(&self, auditor: Address, run: u32) -> Result<Totals, Error> {
+        let (block, grants) = self
+            .grants::<Contract::AuditorGranted>(auditor, self.address(), run, U256::from(run).into())
+            .await?;
+        let grant = grants.last().ok_or(Error::NotDisclosed)?;
+        let (books, record) = (self.open_copies(auditor, &grant.figures).await?, self.run(run).await?);
+        // A grant shows books that were final, so a change in its own block came after it.
+        let is_outdated = record.bookedAt.to::<u64>() >= block;
+        Ok(Totals { payments: grant.payments, is_outdated, ..self.totals_of(run, &record, &books).await? })
+    }
+
+    /// Opens the latest copy of a worker's year that was made for `authority`.
+    pub async fn taxes(&self, authority: Address, worker: Address, year: u16) -> Result<Taxes, Error> {
+        let (block, grants) = self
+            .grants::<Contract::TaxAuthorityGranted>(authority, worker, year.into(), worker.into_word())
+            .await?;
+        let grant = grants.iter().rfind(|grant| grant.year == year).ok_or(Error::NotDisclosed)?;
+        let figures = self.open_copies(authority, &grant.figures).await?;
+        let [gross, federal, state, social] = std::array::from_fn(|i| Micros(figures[i]));
+        let since = self.postings(worker, block, |_| false).await?;
+        let runs = in_parallel(since.iter().map(|posting| self.run(posting.run))).await?;
+        Ok(Taxes { gross, federal, state, social, is_outdated: runs.iter().any(|run| run.year == year) })
+    }
+
+    pub(crate) async fn totals_of(&self, run: u32, record: &Run, books: &[i128]) -> Result<Totals, Error> {
+        Ok(Totals {
+            period: PayPeriod::of(record),
+            payments: record.payments,
+            is_outdated: false,
+            is_due: run > self.summary().await?.fundedRuns.to(),
+            lines: Lines::new(&books[..6], &books[7..]),
+            treasury: Micros(books[6]),
+        })
+    }
+
+    async fn grants<E: SolEvent>(
+        &self,
+        outsider: Address,
+        subject: Address,
+        number: u32,
+        topic: B256,
+    ) -> Result<(u64, Vec<E>), Error> {
+        let when = Contract::disclosedAtCall { outsider, subject, yearOrRun: U24::saturating_from(number) };
+        let block =
+            Some(self.view(when).await?.to()).filter(|&block| block != 0).ok_or(Error::NotDisclosed)?;
+        let topics = [E::SIGNATURE_HASH, outsider.into_word(), topic].map(Some).to_vec();
+        let logs = self.host.logs(block, self.address(), topics).await?;
+        Ok((block, events(self.address(), logs.iter().map(|it| &it.log)).collect()))
+    }
+
+    async fn open_copies(&self, reader: Address, figures: &[B256]) -> Result<Vec<i128>, Error> {
+        Ok(self.host.open(reader, figures, Opening::Copies).await?.iter().map(|it| it.value).collect())
+    }
+}

@@ -1,0 +1,113 @@
+//! Names and notes, which no ledger and no node sees in the clear.
+//!
+//! The network keeps a firm's secret as two inputs that only the firm's reader may open. Each worker's secret follows
+//! from it, and is kept in the same way for that worker. So one decryption opens all the names of a firm, from any
+//! machine, and a worker opens only its own.
+
+use alloy_primitives::{Address, B128, B256, Bytes, keccak256};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use veilpay_payroll_rules::Cents;
+
+use crate::Error;
+
+/// The length of a text shows only to this many bytes.
+const BLOCK: usize = 88;
+const MAX_TEXT: usize = 4 * BLOCK;
+const NONCE: usize = 24;
+
+/// What a profile says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Names {
+    /// The firm's name.
+    pub firm: String,
+    /// The worker's name. It is empty in the firm's own profile.
+    pub worker: String,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Secret(B128);
+
+impl Secret {
+    pub fn derive(material: &[u8]) -> Self {
+        Self(B128::from_slice(&keccak256([b"secret", material].concat())[..16]))
+    }
+
+    pub fn from_halves(high: i128, low: i128) -> Self {
+        Self(((high as u128) << 64 | low as u128).into())
+    }
+
+    /// Each with its width.
+    pub fn halves(self) -> [(u64, u8); 2] {
+        let whole = u128::from(self.0);
+        [((whole >> 64) as u64, 8), (whole as u64, 8)]
+    }
+
+    pub fn of_worker(self, account: Address) -> Self {
+        Self::derive(self.mac(b"work", account.as_slice()).as_slice())
+    }
+
+    /// The first half stands for the reference and the second for the amount, so the contract can refuse a second
+    /// amount under one reference. Without a reference, each amount is its own.
+    pub fn idempotency_key(self, action: &str, Cents(cents): Cents, reference: &str) -> B256 {
+        let mut key = self.mac(b"once", format!("{action}\n{cents}\n{reference}").as_bytes());
+        if !reference.is_empty() {
+            key[..16]
+                .copy_from_slice(&self.mac(b"once", format!("{action}\n\n{reference}").as_bytes())[..16]);
+        }
+        key
+    }
+
+    /// The nonce follows from `seed` and the text, so that an approver gets the same bytes.
+    pub fn seal(self, seed: B256, value: &impl Serialize) -> Result<Bytes, Error> {
+        let mut text = serde_json::to_vec(value).expect("it is made of strings");
+        if text.len() > MAX_TEXT {
+            return Err(Error::TextTooLong(MAX_TEXT));
+        }
+        text.resize(text.len().next_multiple_of(BLOCK), b' ');
+        let nonce = &self.mac(b"salt", &[seed.as_slice(), &text].concat())[..NONCE];
+        let sealed = self.cipher().encrypt(nonce.into(), &text[..]).expect("the text is short");
+        Ok([nonce, &sealed].concat().into())
+    }
+
+    /// `None` if it was not sealed under this secret.
+    pub fn unseal<T: DeserializeOwned>(self, sealed: &[u8]) -> Option<T> {
+        let (nonce, sealed) = sealed.split_at_checked(NONCE)?;
+        serde_json::from_slice(&self.cipher().decrypt(nonce.into(), sealed).ok()?).ok()
+    }
+
+    fn cipher(self) -> XChaCha20Poly1305 {
+        XChaCha20Poly1305::new(&self.mac(b"seal", &[]).0.into())
+    }
+
+    /// Keccak cannot be extended, so a key in front makes it a MAC.
+    fn mac(self, label: &[u8; 4], data: &[u8]) -> B256 {
+        keccak256([self.0.as_slice(), label, data].concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_opens_only_under_its_workers_secret_and_its_length_does_not_show() {
+        let firm = Secret::derive(b"firm");
+        let [(high, _), (low, _)] = firm.of_worker(Address::ZERO).halves();
+        let (ann, bob) =
+            (Secret::from_halves(high.into(), low.into()), firm.of_worker(Address::repeat_byte(1)));
+        let seal = |name| firm.of_worker(Address::ZERO).seal(B256::ZERO, &name).unwrap();
+        let (short, long) = (seal("Al"), seal("Zoë \"Ann\" Müller-Lüdenscheidt"));
+        assert_eq!(short.len(), long.len());
+        assert_ne!(short[..NONCE], long[..NONCE]);
+        assert_eq!(ann.unseal(&short), Some("Al".to_owned()));
+        assert_eq!([bob, firm].map(|other| other.unseal::<String>(&short)), [None, None]);
+    }
+
+    #[test]
+    fn a_reference_fixes_half_of_a_key_whatever_the_amount() {
+        let key = |cents, reference| Secret::derive(b"").idempotency_key("deposit", Cents(cents), reference);
+        assert!(key(1, "may")[..16] == key(2, "may")[..16] && key(1, "may") != key(2, "may"));
+        assert!(key(1, "")[..16] != key(2, "")[..16] && key(1, "may")[..16] != key(1, "june")[..16]);
+    }
+}

@@ -1,0 +1,135 @@
+//! Opened figures, and where the contract's lists have each (`Types.sol`).
+
+use alloy_primitives::Address;
+use serde::Serialize;
+use veilpay_payroll_rules::{Cents, Micros};
+
+use crate::{Amounts, Names, PayPeriod, abi::Rates};
+
+/// The split of one payment, or of a sum of payments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct Lines {
+    pub gross: Micros,
+    pub federal: Micros,
+    pub state: Micros,
+    pub social: Micros,
+    pub retirement: Micros,
+    pub garnishment: Micros,
+    pub deductions: Micros,
+    pub reimbursement: Micros,
+    /// Advances that were repaid. It is zero in all that an employer or an outsider sees.
+    pub repaid: Micros,
+    pub net: Micros,
+}
+
+impl Lines {
+    /// From the six amounts, and the three extras or none.
+    pub(crate) fn new(amounts: &[i128], extras: &[i128]) -> Self {
+        let [gross, federal, state, social, retirement, net] = std::array::from_fn(|i| Micros(amounts[i]));
+        let [garnishment, deductions, reimbursement] =
+            std::array::from_fn(|i| Micros(extras.get(i).copied().unwrap_or(0)));
+        let withheld = amounts[1..5].iter().sum::<i128>() + garnishment.0 + deductions.0;
+        let repaid = Micros(gross.0 - withheld + reimbursement.0 - net.0);
+        Self {
+            gross,
+            federal,
+            state,
+            social,
+            retirement,
+            garnishment,
+            deductions,
+            reimbursement,
+            repaid,
+            net,
+        }
+    }
+
+    /// From the gross and the four withholdings, with the net that they leave before any repayment.
+    pub(crate) fn before_repayment(amounts: &[i128], extras: &[i128]) -> Self {
+        let lines = Self::new(&[amounts, &[0]].concat(), extras);
+        Self { net: lines.repaid, repaid: Micros(0), ..lines }
+    }
+
+    /// What the contract makes of these inputs, before any repayment.
+    pub(crate) fn of(amounts: &Amounts, salary: Cents, rates: &Rates) -> Self {
+        let micros = |cents: Cents| Micros::from(cents).0;
+        match *amounts {
+            Amounts::Bonus(bonus) => {
+                let factors = [10_000, rates.federal, rates.state, rates.social, rates.retirement];
+                Self::before_repayment(
+                    &factors.map(|it| i128::from((salary + bonus).0) * i128::from(it)),
+                    &[],
+                )
+            }
+            Amounts::Items(it) => Self::before_repayment(
+                &[it.gross(), it.federal, it.state, it.social, it.retirement].map(micros),
+                &[it.garnishment, it.deductions, it.reimbursement].map(micros),
+            ),
+        }
+    }
+}
+
+/// One payment, or its reversal, as its worker sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Payslip {
+    /// The firm's and the worker's.
+    pub names: Names,
+    /// What it was for.
+    pub period: PayPeriod,
+    /// The tax year.
+    pub year: u16,
+    /// The firm has not funded it yet, and may still reverse it.
+    pub is_due: bool,
+    /// These lines were taken back, and not paid.
+    pub is_reversal: bool,
+    /// The payment.
+    pub lines: Lines,
+    /// How much of the gross is a bonus.
+    pub bonus: Micros,
+    /// The year up to it. `None` if that went to a former key of the worker.
+    pub to_date: Option<Lines>,
+    /// What the employer wrote.
+    pub note: String,
+}
+
+/// A run's books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Totals {
+    /// What it was for.
+    pub period: PayPeriod,
+    /// The payments that these figures cover.
+    pub payments: u32,
+    /// The run has changed since an auditor's copy was made.
+    pub is_outdated: bool,
+    /// The firm has not funded it yet.
+    pub is_due: bool,
+    /// The sums of its payments.
+    pub lines: Lines,
+    /// As it stood after them.
+    pub treasury: Micros,
+}
+
+/// One worker's payment, as its employer sees it. It shows no advance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct RegisterLine {
+    pub worker: Address,
+    pub name: String,
+    pub run: u32,
+    /// What the pay file said.
+    pub amounts: Amounts,
+    pub lines: Lines,
+}
+
+/// A worker's year, as a tax authority was granted it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct Taxes {
+    pub gross: Micros,
+    pub federal: Micros,
+    pub state: Micros,
+    pub social: Micros,
+    /// A payment or a reversal has changed the year since.
+    pub is_outdated: bool,
+}

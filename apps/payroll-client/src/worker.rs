@@ -1,0 +1,219 @@
+//! A worker's payslips, credit and keys.
+
+use alloy_primitives::{Address, Bytes};
+use veilpay_payroll_rules::{Cents, Micros};
+
+use crate::{
+    Error, Firm, Host, Lines, Message, PayPeriod, Payslip, Posting,
+    abi::{self, Contract, Contract::ContractErrors as Refusal, Credit::AdvanceRequest},
+    bindings,
+    cover::Claim,
+    firm::events,
+    job::amount,
+    message::PayrollKey,
+    reader_secret,
+    secret::Secret,
+};
+
+/// The length of a regular payslip. An itemised one goes on with three extras, and their sums.
+const REGULAR: usize = 15;
+
+/// One worker of a firm. If the host sends from another account than the worker's, the worker needs no gas.
+#[derive(Clone)]
+pub struct Worker<H> {
+    firm: Firm<H>,
+    account: Address,
+}
+
+impl<H: Host> Worker<H> {
+    /// The worker that `address` was hired as, or has recovered.
+    pub async fn open(firm: Firm<H>, address: Address) -> Result<Self, Error> {
+        let account = firm.view(Contract::accountsOfCall { owners: vec![address] }).await?[0];
+        if account.is_zero() { Err(Error::NotAWorker(address)) } else { Ok(Self { firm, account }) }
+    }
+
+    /// The latest `count` payments and reversals, newest first.
+    pub async fn postings(&self, count: usize) -> Result<Vec<Posting>, Error> {
+        let mut postings = self.firm.postings(self.account, 0, |found| found.len() >= count).await?;
+        postings.truncate(count);
+        Ok(postings)
+    }
+
+    /// Opens one of them. One that went to a former key is first granted anew, which takes a transaction.
+    pub async fn payslip(&self, posting: &Posting) -> Result<Payslip, Error> {
+        let firm = &self.firm;
+        let (worker, run, summary) =
+            futures::try_join!(self.record(), firm.run(posting.run), firm.summary())?;
+        let figures = async {
+            if !firm.has_granted(worker.reader, &posting.payslip).await? {
+                return Ok((self.reissued(&worker, posting, run.year).await?, None));
+            }
+            let slip = firm.open_list(worker.reader, &posting.payslip).await?;
+            let extras = match slip.get(REGULAR + 3..) {
+                Some(extras) => Some(extras.to_vec()),
+                None => self.extras_before(&worker, posting, run.year).await?,
+            };
+            Ok((own_lines(&slip), extras.map(|extras| Lines::new(&slip[7..13], &extras))))
+        };
+        let ((own, to_date), profile) =
+            futures::try_join!(figures, firm.profile(worker.reader, self.account))?;
+        Ok(Payslip {
+            note: profile.as_ref().and_then(|(secret, _)| secret.unseal(&posting.note)).unwrap_or_default(),
+            names: profile.map(|(_, names)| names).unwrap_or_default(),
+            period: PayPeriod::of(&run),
+            year: run.year,
+            is_due: posting.run > summary.fundedRuns.to(),
+            is_reversal: posting.is_reversal,
+            lines: Lines::new(&own[..6], &own[7..]),
+            bonus: Micros::from_cents(own[6]),
+            to_date,
+        })
+    }
+
+    /// The sums of a whole year as they now stand, whichever keys its payslips went to. It may take a transaction.
+    pub async fn year(&self, year: u16) -> Result<Lines, Error> {
+        let (firm, account, worker) = (&self.firm, self.account, self.record().await?);
+        loop {
+            let (sums, extras) = firm.year_of(account, year).await?;
+            if firm.has_granted(worker.reader, &sums).await?
+                && firm.has_granted(worker.reader, &extras).await?
+            {
+                let (sums, extras) = futures::try_join!(
+                    firm.open_list(worker.reader, &sums),
+                    firm.open_list(worker.reader, &extras)
+                )?;
+                return Ok(Lines::new(&sums[1..7], &extras));
+            }
+            firm.send_as(worker.owner, Contract::reissueYearCall { account, year }).await?;
+        }
+    }
+
+    /// The limit less what was drawn. It is negative if the limit was lowered under a debt.
+    pub async fn headroom(&self) -> Result<Micros, Error> {
+        Ok(Micros::from_cents(self.credit().await?.1))
+    }
+
+    /// Draws an advance once for each `reference`, and says whether this call did. References start anew with a recovery.
+    pub async fn advance(&self, cents: Cents, reference: &str) -> Result<bool, Error> {
+        let (firm, account, worker) = (&self.firm, self.account, self.record().await?);
+        let purpose =
+            "Recognize my advances at this firm. Sign this only on a payroll page that you trust.".into();
+        let message = Message::new(&firm.host.network(), firm.address(), &PayrollKey { purpose });
+        let secret = Secret::derive(reader_secret(&firm.host.sign(worker.owner, &message).await?).as_slice());
+        let key = secret.idempotency_key("advance", cents, reference);
+        if firm.view(Contract::doneAtCall { account, idempotencyKey: key }).await? != 0 {
+            return if reference.is_empty() { Err(Error::NeedsReference) } else { Ok(false) };
+        }
+
+        let (credit, headroom) = self.credit().await?;
+        let over_limit = |_| Error::OverLimit { asked: cents, headroom: Micros::from_cents(headroom) };
+        let remainder = Cents(u64::try_from(headroom - i128::from(cents.0)).map_err(over_limit)?);
+        self.cover_limit().await?;
+        let mut inputs =
+            firm.encrypt(bindings::worker(account), [amount(cents)?, amount(remainder)?]).await?;
+        let request = AdvanceRequest {
+            account,
+            idempotencyKey: key,
+            creditVersion: credit.creditVersion,
+            headroom: credit.headroom,
+            draw: inputs.remove(0),
+            remainder: inputs.remove(0),
+        };
+        let logs = firm.send_as(worker.owner, Contract::requestAdvanceCall { request }).await?;
+        let requested = events::<Contract::AdvanceRequested>(firm.address(), &logs).next();
+        let (check, signatures) = firm.zero(requested.map(|it| it.check)).await?;
+        match firm.send(Contract::settleAdvanceCall { check, signatures }).await {
+            // Anyone may settle a request.
+            Err(Error::Refused(_))
+                if firm.view(Contract::doneAtCall { account, idempotencyKey: key }).await? != 0 =>
+            {
+                Ok(true)
+            }
+            settled => settled.map(|_| true),
+        }
+    }
+
+    /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
+    pub async fn set_keys(&self, reader: Address, recovery: Option<Address>) -> Result<(), Error> {
+        let call =
+            Contract::setKeysCall { account: self.account, reader, recovery: recovery.unwrap_or_default() };
+        self.firm.send_as(self.record().await?.owner, call).await.map(drop)
+    }
+
+    /// Moves this worker to the address that it named for that, whose key the host has.
+    pub async fn recover(&self, recovery: Address) -> Result<(), Error> {
+        if self.record().await?.owner != recovery {
+            self.firm
+                .send_as(recovery, Contract::recoverCall { account: self.account, reader: recovery })
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn record(&self) -> Result<abi::Worker, Error> {
+        Ok(self.firm.view(Contract::workerOfCall { account: self.account }).await?.worker)
+    }
+
+    /// With the headroom in cents. Fails with the reason if nothing can be drawn.
+    async fn credit(&self) -> Result<(Contract::creditOfReturn, i128), Error> {
+        match self.firm.view(Contract::checkCreditCall { account: self.account }).await {
+            Ok(_) | Err(Error::Refused(Refusal::LimitNotCovered(_))) => {}
+            Err(error) => return Err(error),
+        }
+        let credit = self.firm.view(Contract::creditOfCall { account: self.account }).await?;
+        let headroom = self.firm.open_list(self.record().await?.reader, &[credit.headroom]).await?[0];
+        Ok((credit, headroom))
+    }
+
+    async fn cover_limit(&self) -> Result<(), Error> {
+        let (firm, account) = (&self.firm, self.account);
+        let Contract::workerOfReturn { worker, salary } =
+            firm.view(Contract::workerOfCall { account }).await?;
+        let cents = firm.open_terms(worker.reader, [salary, worker.limit]).await?;
+        let [pay, limit] = [salary, worker.limit].map(|handle| (handle, cents[&handle]));
+        let claim = Claim { account, pay, limit, net_rate: firm.summary().await?.rates.net(), net: None };
+        firm.prove(claim, worker.owner, bindings::worker(account)).await
+    }
+
+    async fn reissued(&self, worker: &abi::Worker, posting: &Posting, year: u16) -> Result<Vec<i128>, Error> {
+        let (lines, account, index) = (own_lines(&posting.payslip), self.account, posting.index);
+        if !self.firm.has_granted(worker.reader, &lines).await? {
+            let inputs = self.firm.inputs_of(account, posting.run, index).await?;
+            let payment = abi::Posting::Payment { account, inputs, sums: Vec::new(), note: Bytes::new() };
+            self.firm.send_as(worker.owner, Contract::reissueCall { year, index, payment }).await?;
+        }
+        self.firm.open_list(worker.reader, &lines).await
+    }
+
+    /// A regular payment leaves the sums of the extras as the year's last itemised posting before it had them.
+    async fn extras_before(
+        &self,
+        worker: &abi::Worker,
+        posting: &Posting,
+        year: u16,
+    ) -> Result<Option<Vec<i128>>, Error> {
+        let now = self.firm.view(Contract::extrasOfCall { account: self.account, year }).await?;
+        // Only the zero that a year starts from has no bound.
+        if bindings::shape(now[0]).1 == 0 {
+            return Ok(Some(Vec::new()));
+        }
+        let find = |found: &[Posting]| {
+            let mut earlier = found.iter().skip_while(|it| it.payslip != posting.payslip);
+            earlier.find(|it| it.payslip.len() > REGULAR).cloned()
+        };
+        match find(&self.firm.postings(self.account, 0, |found| find(found).is_some()).await?) {
+            Some(it) if self.firm.run(it.run).await?.year == year => {
+                if !self.firm.has_granted(worker.reader, &it.payslip).await? {
+                    return Ok(None);
+                }
+                Ok(Some(self.firm.open_list(worker.reader, &it.payslip).await?.split_off(REGULAR + 3)))
+            }
+            _ => Ok(Some(Vec::new())),
+        }
+    }
+}
+
+/// A payslip without its sums: the six amounts, the bonus and any extras.
+fn own_lines<T: Copy>(slip: &[T]) -> Vec<T> {
+    slip[..6].iter().chain(slip[REGULAR - 1..].iter().take(4)).copied().collect()
+}
