@@ -28,7 +28,7 @@ Two clerks cannot slip overlapping periods past each other: a run's first batch 
 
 ## What it costs
 
-- `pay` now needs the key nodes, and needs the salaries and the treasury to be computed. Before, it needed only the ledger. An outage, or a backlog in front of a firm without a quota, now delays the sending and not only the payslips. Confirming a finished run opens nothing.
+- Without a yes, `pay` needs the key nodes, and needs the salaries and the treasury to be computed. With one it goes on after 10 s, unless the amounts could have had the file refused. Confirming a finished run opens nothing.
 - Each earlier period takes three or four reads of the ledger, 32 at a time.
 
 ## A payday from a spreadsheet
@@ -36,6 +36,14 @@ Two clerks cannot slip overlapping periods past each other: a run's first batch 
 Two files of 2,000 workers had a byte-order mark, CRLF, columns for an id, a name and a department, and amounts such as `"$4,200.00"`. Their reviews were clean.
 On a debug build with 4 operators and 4 key nodes, unpadded, on four busy cores, `--dry-run` took 0.9 to 1.3 s, hiring 28 s and paying 30 s.
 The totals, the treasury and every figure of all 2,000 payslips equalled decimal arithmetic done apart.
+
+## What independent reviews found
+
+Overlaps held against every flag, a new hire, two clerks and a new year. These passed as clean, and are now found:
+`800` under `Commission this month` or `13th month`, cells such as `CHF 800` and `40 x 25`, a `period` column that names another month, `2027-12` typed for `2027-02`, a salary raised tenfold, `1,250` before a `dept` column, and the address `0x00…01`.
+`25,250` before a `dept` column still reads as a bonus of 25.
+
+The first version also made `pay` wait for as long as the network could not open amounts, and a test had been changed to accept that. It was a regression. The test is back as it was, with a yes.
 
 ## Tests that changed
 

@@ -14,5 +14,5 @@ pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};
 pub use period::{Period, PeriodError, PeriodName};
 pub use review::{
     Employee, Finding, HireFacts, Line, PayFacts, Review, Severity, Summary, Verdict, is_contract,
-    review_hire, review_pay,
+    is_unusual_raise, review_hire, review_pay, review_unopened,
 };

@@ -212,3 +212,48 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn neither_a_header_that_ends_like_a_label_nor_a_way_of_writing_hides_money() {
+    let headers =
+        ["Commission this month", "13th month", "Tips per employee", "Hours to date"].map(|it| (it, "800"));
+    let cells =
+        ["CHF 800", "usd 800", "800+200", "1.2E+03", "800 (approved)", "40 x 25"].map(|it| ("extra", it));
+    for (header, cell) in headers.into_iter().chain(cells).chain([("commission", "about 800")]) {
+        check(
+            pay(&format!("address,bonus,{header}\nANN,0.00,{cell}"), &firm("2027-01", &[])),
+            NeedsYes,
+            &[cell],
+        );
+    }
+    assert!(sheet::bonuses(format!("address,bonus,dept\n{ANN},1,250").as_bytes()).is_err());
+}
+
+#[test]
+fn a_period_that_the_file_contradicts_or_that_skips_days_needs_a_yes() {
+    check(
+        pay("address,bonus,Pay period\nANN,,Feb 2027", &firm("2027-01", &[])),
+        NeedsYes,
+        &["listed for 2027-02-01"],
+    );
+    check(pay("address,bonus,period\nANN,,202701", &firm("2027-01", &[])), Clean, &[]);
+    check(pay(PLAIN, &firm("2027-12", &["2027-01"])), NeedsYes, &["begins only on 2027-12-01"]);
+    check(pay(PLAIN, &firm("2027-01-11..2027-01-15", &["20270104-20270108"])), Clean, &[]);
+}
+
+#[test]
+fn an_address_that_looks_made_up_needs_a_yes() {
+    let hires = sheet::hires(format!("address,salary\n{},1", Address::with_last_byte(1)).as_bytes()).unwrap();
+    check(review_hire(&hires, &HireFacts::default()), NeedsYes, &["line 2"]);
+}
+
+#[test]
+fn an_outage_lets_nothing_through_that_would_have_been_refused() {
+    let verdict = |file: &str, period| {
+        let sheet = sheet::bonuses(file.replace("ANN", &ANN.to_string()).as_bytes()).unwrap();
+        review_unopened(&sheet, &firm(period, &["2027-01"])).map(|review| review.verdict())
+    };
+    assert_eq!(verdict(PLAIN, "2027-02"), Some(NeedsYes));
+    assert_eq!(verdict(PLAIN, "2027-W02"), Some(Refused));
+    assert_eq!(verdict("address,bonus,hours\nANN,,160", "2027-02"), None);
+}

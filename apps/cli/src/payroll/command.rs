@@ -163,7 +163,14 @@ pub enum Change {
         at: AtFirm,
     },
     /// Change a worker's salary. A debt that one pay no longer covers is spread over several
-    Salary(TermArgs),
+    Salary {
+        // Off by default, for the reason that `ReviewArgs` gives.
+        /// Accept a salary of over five times the present one
+        #[arg(long, short)]
+        yes: bool,
+        #[command(flatten)]
+        terms: TermArgs,
+    },
     /// Change a worker's credit limit, to at most the net salary
     Limit(TermArgs),
     /// End a worker's pay and credit. Advances that are still owed are charged to the treasury in full, and any

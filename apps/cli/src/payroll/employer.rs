@@ -118,7 +118,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             shortfall.inspect(|shortfall| output.warn(shortfall));
             // Confirming a run opens nothing, so it works while key nodes are down.
             if review.dry_run || !plan.is_done() {
-                review.settle(&employer.review_pay(&sheet, &plan).await?, output)?;
+                review.settle(&employer.review_pay(&sheet, &plan, review.yes).await?, output)?;
             }
             if review.dry_run {
                 return Ok(());
@@ -150,8 +150,12 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 
 async fn apply(change: Change) -> Result<String> {
     Ok(match change {
-        Change::Salary(TermArgs { worker, amount, at }) => {
-            let debt = match at.employer().await?.set_salary(worker, amount).await? {
+        Change::Salary { terms: TermArgs { worker, amount, at }, yes } => {
+            let employer = at.employer().await?;
+            if !yes && let Some(present) = employer.review_raise(worker, amount).await? {
+                return Err(super::review::unusual_raise(present, amount));
+            }
+            let debt = match employer.set_salary(worker, amount).await? {
                 None | Some(Rate::WHOLE) => String::new(),
                 Some(Rate(0)) => {
                     " It is too small to repay any of the worker's advances, which stay owed.".into()

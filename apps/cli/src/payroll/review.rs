@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stderr, stdin};
 
 use anyhow::Result;
 use clap::Args;
-use veilpay_payroll::{Review, Verdict};
+use veilpay_payroll::{Cents, Review, Verdict};
 
 use crate::{exit::Exit, output::Output};
 
@@ -17,7 +17,7 @@ pub struct ReviewArgs {
     // doubt has paid somebody a wrong amount. Turn on: after reading the review. See journal/reviewing-a-run.md.
     /// Accept what the review marks "Check". What it marks "Wrong" is still refused
     #[arg(long, short)]
-    yes: bool,
+    pub yes: bool,
 }
 
 impl ReviewArgs {
@@ -51,4 +51,9 @@ fn ask(review: &Review) -> Result<()> {
         "y" | "yes" => Ok(()),
         _ => Err(Exit::BadInput.because("nothing was sent")),
     }
+}
+
+pub fn unusual_raise(present: Cents, new: Cents) -> anyhow::Error {
+    Exit::BadInput
+        .because(format!("nothing was sent: the salary is {present}. If {new} is meant, give --yes"))
 }

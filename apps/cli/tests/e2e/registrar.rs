@@ -7,7 +7,6 @@ use veilpay_chain::{Sender, Tag};
 use veilpay_client::{Bucket, HandleStage, Quotas};
 use veilpay_localnet::{NodeId, Options, Pad, PadMode, Registrar};
 use veilpay_node::identity_file;
-use veilpay_payroll::{Employer, Firm, PayOptions, sheet};
 use veilpay_protocol::{Address, BatchId, Operation, Tier, abi::Executor};
 
 use crate::{
@@ -106,20 +105,11 @@ async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
         (&forecast["shortfall"]["cost_ms"], &forecast["shortfall"]["fits_in_s"]),
         (&json!(560), &json!(null))
     );
-    // The review waits for the salaries, so the library pays without one.
-    let waiting = run(dir, &format!("{pay} --timeout 2")).await;
-    assert!(
-        waiting.stderr.contains("Waiting will not make it fit") && [5, 6].contains(&waiting.code),
-        "{waiting:?}"
-    );
-    let client = veilpay_client::Client::connect(net.network().clone()).await.unwrap();
-    let firm = Firm::open(&client, net.watcher(), payroll.parse().unwrap()).await.unwrap();
-    let key = veilpay_node::identity_file::read(&dir.join("boss.key")).unwrap();
-    let employer = Employer::new(firm, key.into()).unwrap();
-    let rows = sheet::bonuses(&std::fs::read(dir.join("staff.csv")).unwrap()).unwrap().rows;
-    let options = PayOptions { period: Some("2027-01".into()), ..PayOptions::default() };
-    let plan = employer.plan_pay(1, &rows, &options).await.unwrap();
-    assert_eq!(employer.pay_as_planned(&plan, |_| ()).await.unwrap().now, 2, "checking paid nobody");
+    fs::write(dir.join("staff.csv"), format!("address,bonus\n{ann},200\n{ben},0\n")).unwrap();
+    let paid = run(dir, &pay).await;
+    assert!(paid.stderr.contains("Waiting will not make it fit"), "{paid:?}");
+    assert!(paid.stderr.contains("no amount was checked"), "{paid:?}");
+    assert_eq!(paid.json()["now"], 2, "checking paid nobody");
     assert_eq!(
         quota_of(dir, &payroll).await["available_ms"],
         400 - 280 - 50,

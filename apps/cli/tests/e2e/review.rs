@@ -74,6 +74,8 @@ async fn a_clerks_mistakes_send_nothing_and_an_ordinary_file_asks_nothing() {
     }
     pay(plain, "--run 3 --period 2027-02-01..2027-02-27").await.succeeded();
     pay(plain, "--run 4 --period 2027-02 --again --yes").await.failed(3, "for some of the same days");
+    let raise = office.line("boss", &format!("payroll salary {} 40000", office.party("ann")));
+    veilpay(office.dir.path(), &raise).await.failed(3, "the salary is $4,000.00");
     assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "85700.00");
 }
 

@@ -135,6 +135,10 @@ async fn two_clerks_who_give_one_file_two_run_numbers_pay_it_once() {
     .await;
     second.failed(4, "run 1 has begun meanwhile");
     assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-3003.00");
+
+    let february = |run| format!("payroll pay all.csv --run {run} --period 2027-02 --again");
+    overtaken(&office, &february(3), &[&february(2)]).await.failed(4, "run 2 has begun meanwhile");
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-6006.00");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -52,6 +52,14 @@ pub enum Finding {
     OtherTaxYear { period: Period, year: u16 },
     /// A whole salary would be paid for far more or fewer days than the last one was.
     UnusualLength { period: Period, previous: Period },
+    /// Nobody was paid for the days between the last period and this one.
+    DaysSkipped { period: Period, previous: Period },
+    /// The file names another period than the one that is to be paid.
+    OtherPeriod { lines: Vec<Line> },
+    /// Addresses that no key is likely to have, such as `0x00…01`.
+    MadeUpAddress { lines: Vec<Line> },
+    /// The salaries and the treasury could not be opened, so no amount was checked.
+    NotOpened,
     /// An unused column holds `count` numbers, of which `cell` on `line` is the first.
     UnusedNumbers { column: String, count: usize, line: u64, cell: String },
     /// Staff who are not in the file, and have no pay for these days.
@@ -85,6 +93,10 @@ impl Finding {
             | Self::UnusedNumbers { .. }
             | Self::StaffLeftOut { .. }
             | Self::ZeroPay { .. }
+            | Self::DaysSkipped { .. }
+            | Self::OtherPeriod { .. }
+            | Self::MadeUpAddress { .. }
+            | Self::NotOpened
             | Self::UnusualAmount { .. } => Severity::Doubt,
             Self::ZeroSalary { .. } | Self::UnusedColumns { .. } | Self::SkippedLines { .. } => {
                 Severity::Note
@@ -102,6 +114,8 @@ impl Finding {
             | Self::PayInUnusedColumns { lines }
             | Self::MaybePaidForTheseDays { lines, .. }
             | Self::ZeroPay { lines }
+            | Self::OtherPeriod { lines }
+            | Self::MadeUpAddress { lines }
             | Self::UnusualAmount { lines }
             | Self::ZeroSalary { lines } => lines
                 .iter()
@@ -109,6 +123,8 @@ impl Finding {
                 .collect(),
             Self::StaffLeftOut { workers } => workers.iter().map(Address::to_string).collect(),
             Self::YearNotStarted { .. }
+            | Self::DaysSkipped { .. }
+            | Self::NotOpened
             | Self::TreasuryShort { .. }
             | Self::OtherTaxYear { .. }
             | Self::UnusualLength { .. }
@@ -193,6 +209,16 @@ impl fmt::Display for Finding {
             ),
             Self::ZeroPay { .. } => {
                 write!(f, "These workers get $0.00, and then count as paid for this period.")
+            }
+            Self::DaysSkipped { period, previous } => write!(
+                f,
+                "The period before ended on {}, and this one begins only on {}.",
+                previous.last, period.first
+            ),
+            Self::OtherPeriod { .. } => write!(f, "The file names another period."),
+            Self::MadeUpAddress { .. } => write!(f, "These addresses look made up."),
+            Self::NotOpened => {
+                write!(f, "The salaries and the treasury could not be opened, so no amount was checked.")
             }
             Self::UnusualAmount { .. } => write!(f, "These amounts are unusually large."),
             Self::ZeroSalary { .. } => write!(f, "These workers will be paid only their bonuses."),

@@ -6,7 +6,10 @@ use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, median, nobody, skipped, unused};
-use crate::sheet::{Row, Sheet, Terms};
+use crate::{
+    Cents,
+    sheet::{Row, Sheet, Terms},
+};
 
 /// What the ledger says of the workers in a hire file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -15,6 +18,11 @@ pub struct HireFacts {
     pub employed: Vec<Address>,
     /// Those whose code [is a contract's](super::is_contract).
     pub contracts: Vec<Address>,
+}
+
+/// Whether a new salary is so far above the old one that it needs a yes. A zero too many makes it ten times.
+pub fn is_unusual_raise(old: Cents, new: Cents) -> bool {
+    old.0 != 0 && new.0 > old.0 * 5
 }
 
 /// Reviews hiring those of `sheet` who do not work here yet. If there are none, it finds nothing.
@@ -35,10 +43,12 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
         (salary.0 > usual.0 * TIMES_THE_MEDIAN)
             .then(|| format!("gets {salary} for each period, and the file's median is {usual}"))
     };
+    let made_up = |row: &Row<Terms>| row.worker.starts_with(&[0; 12]).then(|| "is mostly zeros".into());
     let zero = |row: &Row<Terms>| (row.value.salary.0 == 0).then(|| "has a salary of $0.00".into());
 
     let mut findings = unused(sheet.unused.iter());
     findings.extend(nobody(&new, &facts.contracts));
+    findings.extend(about(&new, made_up, |lines| Finding::MadeUpAddress { lines }));
     findings.extend(about(&new, large, |lines| Finding::UnusualAmount { lines }));
     findings.extend(about(&new, zero, |lines| Finding::ZeroSalary { lines }));
     findings.extend(skipped(&sheet.skipped));

@@ -11,8 +11,8 @@ use serde::{Serialize, Serializer};
 
 pub use self::{
     finding::{Finding, Line, Severity},
-    hire::{HireFacts, review_hire},
-    pay::{Employee, PayFacts, review_pay},
+    hire::{HireFacts, is_unusual_raise, review_hire},
+    pay::{Employee, PayFacts, review_pay, review_unopened},
 };
 use crate::{
     Cents, ChosenPeriod, Micros,
@@ -45,6 +45,12 @@ pub enum Summary {
         bonuses: Cents,
         total: Cents,
         treasury: Micros,
+    },
+    Unopened {
+        period: Option<ChosenPeriod>,
+        year: u16,
+        workers: usize,
+        bonuses: Cents,
     },
     Hire {
         workers: usize,
@@ -108,7 +114,7 @@ fn nobody<T>(rows: &[&Row<T>], contracts: &[Address]) -> Option<Finding> {
 
 fn unused<'a>(columns: impl Iterator<Item = &'a Column>) -> Vec<Finding> {
     let (mut findings, mut names) = (Vec::new(), Vec::new());
-    for Column { name, numbers } in columns {
+    for Column { name, numbers, .. } in columns {
         match numbers.first().cloned() {
             Some((line, cell)) => {
                 findings.push(Finding::UnusedNumbers {
@@ -138,14 +144,17 @@ fn median(amounts: impl Iterator<Item = Cents>) -> Cents {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Self::Pay { period, year, workers, .. } | Self::Unopened { period, year, workers, .. } = self {
+            match period {
+                Some(ChosenPeriod { dates: Some(dates), .. }) => write!(f, "Period    {dates}")?,
+                Some(ChosenPeriod { name, .. }) => write!(f, "Period    {name}")?,
+                None => write!(f, "Period    unnamed")?,
+            }
+            writeln!(f, ", in tax year {year}\nTo pay    {workers} of the file's workers")?;
+        }
         match *self {
-            Self::Pay { period, year, workers, salaries, bonuses, total, treasury } => {
-                match period {
-                    Some(ChosenPeriod { dates: Some(dates), .. }) => write!(f, "Period    {dates}")?,
-                    Some(ChosenPeriod { name, .. }) => write!(f, "Period    {name}")?,
-                    None => write!(f, "Period    unnamed")?,
-                }
-                writeln!(f, ", in tax year {year}\nTo pay    {workers} of the file's workers")?;
+            Self::Unopened { bonuses, .. } => write!(f, "Gross     their salaries, and {bonuses} of bonuses"),
+            Self::Pay { salaries, bonuses, total, treasury, .. } => {
                 writeln!(f, "Gross     {total}: {salaries} of salary and {bonuses} of bonuses")?;
                 let left = Micros(treasury.0 - Micros::from(total).0);
                 write!(f, "Treasury  {treasury} before, {left} after")

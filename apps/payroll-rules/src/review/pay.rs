@@ -66,11 +66,30 @@ pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
     findings.extend(paid_before(&due, facts));
     findings.extend(tax_year(facts));
     findings.extend(length(facts));
+    findings.extend(gap(facts));
+    findings.extend(other_period(&due, &sheet.unused, facts));
     findings.extend((Micros::from(total) > treasury).then_some(Finding::TreasuryShort { total, treasury }));
     findings.extend(amounts(&payments.iter().collect::<Vec<_>>(), &sheet.unused));
     findings.extend(left_out(sheet, facts));
     findings.extend(skipped(&sheet.skipped));
     Review::new(summary, findings)
+}
+
+/// The review of a run whose salaries and treasury cannot be opened for now. `facts` gives them all as zero.
+///
+/// `None` if they could show the file to be surely wrong, so that no yes can stand in for them.
+pub fn review_unopened(sheet: &Sheet<Cents>, facts: &PayFacts) -> Option<Review> {
+    let Review { summary: Summary::Pay { period, year, workers, bonuses, .. }, mut findings } =
+        review_pay(sheet, facts)
+    else {
+        return None;
+    };
+    findings.retain(|it| {
+        !matches!(it, Finding::TreasuryShort { .. } | Finding::ZeroPay { .. } | Finding::UnusualAmount { .. })
+    });
+    findings.push(Finding::NotOpened);
+    let is_safe = sheet.unused.iter().all(|column| column.numbers.is_empty());
+    is_safe.then(|| Review::new(Summary::Unopened { period, year, workers, bonuses }, findings))
 }
 
 #[derive(Clone, Copy)]
@@ -114,6 +133,27 @@ fn length(facts: &PayFacts) -> Option<Finding> {
     let previous = facts.earlier.iter().max_by_key(|other| other.run)?.dates(facts.year)?;
     let (short, long) = (period.days().min(previous.days()), period.days().max(previous.days()));
     (2 * long > 3 * short).then_some(Finding::UnusualLength { period, previous })
+}
+
+/// A weekend between two working weeks is no gap.
+fn gap(facts: &PayFacts) -> Option<Finding> {
+    let period = facts.period.filter(|period| !period.has_begun)?.dates?;
+    // If the latest period has no dates, it may have filled the gap.
+    facts.earlier.iter().max_by_key(|other| other.run)?.dates(facts.year)?;
+    let previous =
+        facts.earlier.iter().filter_map(|other| other.dates(facts.year)).max_by_key(|it| it.last)?;
+    ((period.first - previous.last).get_days() > 3).then_some(Finding::DaysSkipped { period, previous })
+}
+
+fn other_period(due: &[&Row<Cents>], columns: &[Column], facts: &PayFacts) -> Option<Finding> {
+    let period = facts.period?.dates?;
+    let named = columns.iter().flat_map(|column| column.periods.iter().copied());
+    let others: BTreeMap<_, _> = named.filter(|(_, it)| !it.overlaps(period)).collect();
+    about(
+        due,
+        |row| Some(format!("is listed for {}", others.get(&row.line)?)),
+        |lines| Finding::OtherPeriod { lines },
+    )
 }
 
 fn amounts(payments: &[&Row<Payment>], columns: &[Column]) -> Vec<Finding> {

@@ -250,12 +250,18 @@ impl Reader<'_> {
             && is_digits(group)
             && cents.is_none_or(is_digits)
             && (is_thousands || is_decimals);
-        // A limit of 500 after a salary of 900 is in its place, and so is department 205.
+        // A limit of 500 after a salary of 900 is in its place, and so is department 205, unless the bonus is $1.
         let next = self.header.text(column + 1);
         let is_used = self.columns.values().any(|&used| used == column + 1);
         let is_in_place = match is_used || is_quantity(next) {
             true => group == "0" || !group.starts_with('0'),
-            false => group == "0" || (is_label(next) && cents.is_none() && group != "000"),
+            false => {
+                group == "0"
+                    || (is_label(next)
+                        && cents.is_none()
+                        && group != "000"
+                        && !(is_thousands && head.len() == 1))
+            }
         };
         (joins && !is_in_place).then_some(tail)
     }

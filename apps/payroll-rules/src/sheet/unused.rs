@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::amount::Notation;
+use crate::Period;
 
 /// A header that ends in one of these words announces numbers that are no money.
-const LABELS: [&str; 24] = [
+const LABELS: [&str; 19] = [
     "#",
     "id",
     "no",
@@ -19,18 +20,15 @@ const LABELS: [&str; 24] = [
     "postcode",
     "phone",
     "ssn",
-    "date",
-    "year",
-    "month",
-    "period",
     "dept",
     "department",
     "center",
     "centre",
     "grade",
     "badge",
-    "employee",
 ];
+/// These do so only as the whole header, since `Hours this month` is none.
+const WHOLE_LABELS: [&str; 6] = ["date", "year", "tax year", "month", "period", "employee"];
 
 /// A header that has one of these in it announces amounts.
 const QUANTITIES: [&str; 9] =
@@ -43,20 +41,31 @@ pub struct Column {
     pub name: String,
     /// Each line on which it holds a number other than zero, with that cell.
     pub numbers: Vec<(u64, String)>,
+    /// Each line on which it names a period.
+    #[serde(default)]
+    pub periods: Vec<(u64, Period)>,
 }
 
 impl Column {
     pub(crate) fn new(position: usize, header: &str) -> Self {
         let name = if header.is_empty() { format!("column {}", position + 1) } else { header.to_owned() };
-        Self { name, numbers: Vec::new() }
+        Self { name, numbers: Vec::new(), periods: Vec::new() }
     }
 
     pub(super) fn note(&mut self, line: u64, cell: &str, notation: Notation) {
         // A review compares salaries, and does not know the file's notation.
         let salary = (notation == Notation::Comma && self.is_salary()).then(|| notation.read(cell).ok());
         let cell = &salary.flatten().map_or_else(|| cell.to_owned(), |cents| cents.to_string());
-        let may_be_money = is_number(cell) && (!is_label(&self.name) || is_written_as_money(cell));
-        if may_be_money || (self.is_salary() && !cell.is_empty()) {
+        let may_be_money = cell.contains(|it| matches!(it, '1'..='9'))
+            && match is_label(&self.name) {
+                true => is_written_as_money(cell),
+                false => is_quantity(&self.name) || is_number(cell),
+            };
+        let names_periods =
+            ["period", "month", "week"].iter().any(|it| self.name.to_lowercase().contains(it));
+        if let Some(period) = cell.parse().ok().filter(|_| names_periods && !is_written_as_money(cell)) {
+            self.periods.push((line, period));
+        } else if may_be_money || (self.is_salary() && !cell.is_empty()) {
             self.numbers.push((line, cell.to_owned()));
         }
     }
@@ -76,7 +85,10 @@ impl Column {
 pub(crate) fn is_label(header: &str) -> bool {
     let lower = header.to_lowercase().replace('#', " #");
     let last = lower.rsplit(|it: char| !it.is_alphanumeric() && it != '#').find(|word| !word.is_empty());
-    last.is_some_and(|word| LABELS.contains(&word)) || header.ends_with("Id") || header.ends_with("eID")
+    last.is_some_and(|word| LABELS.contains(&word))
+        || WHOLE_LABELS.contains(&lower.as_str())
+        || header.ends_with("Id")
+        || header.ends_with("eID")
 }
 
 /// Whether a header is one such as `Regular hours`.
@@ -85,20 +97,15 @@ pub(crate) fn is_quantity(header: &str) -> bool {
     QUANTITIES.iter().any(|word| lower.contains(word))
 }
 
-/// Such as `160`, `(1.250,50 €)`, `USD 800` or `25/hr`, and not a date, an address or a sentence.
+/// Such as `160`, `(1.250,50 €)`, `CHF 800` or `40 x 25`, and not a date, an address or a sentence.
 fn is_number(cell: &str) -> bool {
-    const UNIT_LETTERS: usize = 7;
-    let digits = cell.trim_matches(|it: char| !it.is_ascii_digit());
-    let is_one_number =
-        digits.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,':".contains(it));
     let before = cell.split(|it: char| it.is_ascii_digit()).next().unwrap_or_default();
-    let letters = |text: &str| text.chars().filter(|it| it.is_alphabetic()).count();
-    let has_only_a_unit = (letters(before) == 0 || ["USD", "EUR", "GBP"].contains(&before.trim()))
-        && letters(cell) <= UNIT_LETTERS;
-    digits.contains(|it| matches!(it, '1'..='9'))
-        && ((is_one_number && has_only_a_unit) || cell.contains('$'))
+    let letters = before.chars().filter(|it| it.is_alphabetic()).count();
+    let is_date = cell.trim_start_matches('-').matches(['-', '/']).count() >= 2;
+    let is_other = is_date || cell.starts_with("0x") || (cell.contains('@') && !cell.contains(' '));
+    cell.contains('$') || ([0, 3].contains(&letters) && !is_other)
 }
 
 fn is_written_as_money(cell: &str) -> bool {
-    cell.contains('$') || cell.split_once('.').is_some_and(|(_, cents)| cents.len() == 2)
+    cell.contains('$') || cell.split_once('.').is_some_and(|(_, cents)| cents.len() == 2 && is_number(cell))
 }

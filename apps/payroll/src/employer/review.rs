@@ -1,13 +1,17 @@
 //! Gathering the facts for the review of a file. The rules are in `veilpay-payroll-rules`.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use alloy_primitives::{Address, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use veilpay_chain::{RpcError, Tag};
 use veilpay_payroll_rules::{
-    Employee, HireFacts, PayFacts, Review, is_contract, review_hire, review_pay, rivals,
+    Employee, HireFacts, PayFacts, Review, is_contract, is_unusual_raise, review_hire, review_pay,
+    review_unopened, rivals,
 };
 use veilpay_protocol::MAX_REQUEST_HANDLES;
 
@@ -23,7 +27,17 @@ use crate::{
     sheet::{Row, Sheet, Terms},
 };
 
+/// How long a run that has its yes waits for amounts that can only raise doubts.
+const PATIENCE: Duration = Duration::from_secs(10);
+
 impl Employer {
+    /// The present salary, if `salary` is so far above it that it needs a yes.
+    pub async fn review_raise(&self, account: Address, salary: Cents) -> Result<Option<Cents>, Error> {
+        let handle = self.firm.view_final(Payroll::workerOfCall { account }).await?.salary;
+        let present = self.open_each(vec![handle]).await?(handle);
+        Ok(is_unusual_raise(present, salary).then_some(present))
+    }
+
     /// What hiring from `sheet` would do, and what may be wrong with that. Sends nothing.
     pub async fn review_hire(&self, sheet: &Sheet<Terms>) -> Result<Review, Error> {
         self.wait_for_earlier_transactions().await?;
@@ -40,18 +54,19 @@ impl Employer {
     }
 
     /// What paying `plan`, which was made from `sheet`, would do, and what may be wrong with that. Sends nothing.
-    pub async fn review_pay(&self, sheet: &Sheet<Cents>, plan: &PayPlan) -> Result<Review, Error> {
+    ///
+    /// A run that `has_yes` is not held up by an outage or a backlog, unless the amounts could have it refused.
+    pub async fn review_pay(
+        &self,
+        sheet: &Sheet<Cents>,
+        plan: &PayPlan,
+        has_yes: bool,
+    ) -> Result<Review, Error> {
         if plan.period.is_none() && plan.runs_of(plan.start.period).next().is_none() {
             return Err(Error::PeriodUnnamed);
         }
         let mut members = self.members().await?;
         members.retain(|member| !member.salary.is_zero());
-        let (salaries, treasury, contracts) = tokio::try_join!(
-            self.salaries_of(&plan.due, &members),
-            self.treasury(),
-            self.contracts_among(&plan.due)
-        )?;
-
         let staff: Vec<_> = members.iter().map(|it| Row { line: 0, worker: it.account, value: () }).collect();
         let rivals = plan.period.map(|period| rivals(&period, plan.year, &plan.earlier)).unwrap_or_default();
         let mut earlier = plan.earlier.clone();
@@ -64,11 +79,26 @@ impl Employer {
         already_paid.extend(sheet.rows.iter().map(|row| row.worker));
         already_paid.retain(|worker| !due.contains(worker));
 
-        let staff =
-            staff.iter().map(|it| Employee { worker: it.worker, salary: salaries.get(&it.worker).copied() });
-        let contracts = [contracts, vec![self.firm.address()]].concat();
-        let (period, year, staff) = (plan.period, plan.year, staff.collect());
-        Ok(review_pay(sheet, &PayFacts { period, year, treasury, staff, already_paid, earlier, contracts }))
+        let mut facts = PayFacts {
+            period: plan.period,
+            year: plan.year,
+            treasury: Default::default(),
+            staff: staff.iter().map(|it| Employee { worker: it.worker, salary: Some(Cents(0)) }).collect(),
+            already_paid,
+            earlier,
+            contracts: [self.contracts_among(&plan.due).await?, vec![self.firm.address()]].concat(),
+        };
+        let open = async { tokio::try_join!(self.salaries_of(&plan.due, &members), self.treasury()) };
+        let (salaries, treasury) = match review_unopened(sheet, &facts).filter(|_| has_yes) {
+            None => open.await?,
+            Some(unopened) => match tokio::time::timeout(PATIENCE, open).await {
+                Err(_) | Ok(Err(Error::Client(_))) => return Ok(unopened),
+                Ok(opened) => opened?,
+            },
+        };
+        facts.treasury = treasury;
+        facts.staff.iter_mut().for_each(|it| it.salary = salaries.get(&it.worker).copied());
+        Ok(review_pay(sheet, &facts))
     }
 
     /// Fails if one of them is zero only because the network rejected it.

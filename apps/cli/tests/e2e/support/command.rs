@@ -26,7 +26,8 @@ pub fn command(dir: &Path, arguments: &str) -> Command {
 /// Says yes to the review of a file. Most tests pay from an empty treasury, or leave staff out, and each refusal that
 /// they expect must hold even so. `review.rs` tests what happens without a yes.
 pub fn with_yes(arguments: &str) -> String {
-    let is_reviewed = ["payroll pay ", "payroll hire "].iter().any(|it| arguments.starts_with(it));
+    let is_reviewed =
+        ["payroll pay ", "payroll hire ", "payroll salary "].iter().any(|it| arguments.starts_with(it));
     format!("{arguments}{}", if is_reviewed { " --yes" } else { "" })
 }
 
