@@ -5,7 +5,7 @@ use jiff::{ToSpan, civil::Date};
 use serde::{Deserialize, Serialize};
 use veilpay_payroll_rules::{
     AMOUNT_LIMBS, AmountError, Cents, Period, PeriodName,
-    sheet::{Row, Terms},
+    sheet::{Amounts, Items, NewTerms, Newcomer, Pay, Row},
 };
 
 use crate::{Error, abi};
@@ -55,24 +55,6 @@ pub enum Job {
     Calls(Vec<Bytes>),
 }
 
-/// Somebody to hire.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Newcomer {
-    /// May be empty.
-    pub name: String,
-    /// The salary and the limit.
-    pub terms: Terms,
-}
-
-/// What is `None` stays as it is.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct NewTerms {
-    pub salary: Option<Cents>,
-    pub limit: Option<Cents>,
-    pub name: Option<String>,
-}
-
 /// A pay file, and what it is for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Payday {
@@ -93,73 +75,34 @@ pub struct PayPeriod {
     pub off_cycle: Option<PeriodName>,
 }
 
-/// One worker's line of a pay file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Pay {
-    /// What is paid.
-    pub amounts: Amounts,
-    /// For the payslip, such as the hours and the rate. May be empty.
-    pub note: String,
+pub(crate) const ITEMISED_INPUTS: usize = 9;
+
+/// A payment, as the contract takes it.
+pub(crate) trait Inputs {
+    fn is_itemised(&self) -> bool;
+
+    /// What it takes from the treasury, beside any salary.
+    fn beyond_salary(&self) -> Cents;
+
+    /// Each with its width, in the contract's order.
+    fn inputs(&self) -> Result<Vec<(u64, u8)>, AmountError>;
+
+    fn from_inputs(values: &[i128]) -> Self;
 }
 
-/// The two kinds of payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Amounts {
-    /// The salary and this bonus, at the firm's rates.
-    Bonus(Cents),
-    /// Figures from the firm's own payroll system.
-    Items(Items),
-}
-
-/// The lines of an itemised payment. Its gross is the sum of the first seven.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-#[allow(missing_docs)]
-pub struct Items {
-    /// Before reimbursements, and before an advance is repaid.
-    pub net: Cents,
-    pub federal: Cents,
-    pub state: Cents,
-    pub social: Cents,
-    pub retirement: Cents,
-    pub garnishment: Cents,
-    pub deductions: Cents,
-    pub reimbursement: Cents,
-    /// The cents of the gross that are a bonus. Negative if the lines are lowered to recover an earlier one.
-    pub bonus_cents: i32,
-}
-
-impl Items {
-    /// The net, the withholdings and the deductions together.
-    pub fn gross(&self) -> Cents {
-        self.net
-            + self.federal
-            + self.state
-            + self.social
-            + self.retirement
-            + self.garnishment
-            + self.deductions
-    }
-}
-
-impl Amounts {
-    pub(crate) const ITEMISED_INPUTS: usize = 9;
-
-    pub(crate) fn is_itemised(&self) -> bool {
+impl Inputs for Amounts {
+    fn is_itemised(&self) -> bool {
         matches!(self, Self::Items(_))
     }
 
-    /// What it takes from the treasury, beside any salary.
-    pub(crate) fn beyond_salary(&self) -> Cents {
+    fn beyond_salary(&self) -> Cents {
         match self {
             Self::Bonus(bonus) => *bonus,
             Self::Items(items) => items.gross() + items.reimbursement,
         }
     }
 
-    /// Each with its width, in the contract's order.
-    pub(crate) fn inputs(&self) -> Result<Vec<(u64, u8)>, AmountError> {
+    fn inputs(&self) -> Result<Vec<(u64, u8)>, AmountError> {
         let cents = match *self {
             Self::Bonus(bonus) => vec![bonus],
             Self::Items(it) => {
@@ -171,8 +114,8 @@ impl Amounts {
         cents.into_iter().map(amount).collect()
     }
 
-    pub(crate) fn from_inputs(values: &[i128]) -> Self {
-        let Ok(values) = <[_; Self::ITEMISED_INPUTS]>::try_from(values) else {
+    fn from_inputs(values: &[i128]) -> Self {
+        let Ok(values) = <[_; ITEMISED_INPUTS]>::try_from(values) else {
             return Self::Bonus(Cents(values[0] as u64));
         };
         let [net, federal, state, social, retirement, garnishment, deductions, reimbursement, bonus] =

@@ -14,5 +14,5 @@ pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};
 pub use period::{Period, PeriodError, PeriodName};
 pub use review::{
     Employee, Finding, HireFacts, Line, PayFacts, Review, Severity, Summary, Verdict, is_contract,
-    is_unusual_raise, review_hire, review_pay, review_unopened,
+    is_unusual_raise, review_hire, review_pay, review_raises, review_unopened,
 };

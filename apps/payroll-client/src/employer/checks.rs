@@ -2,8 +2,8 @@
 
 use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::{
-    Cents, Micros,
-    sheet::{Row, Terms},
+    Cents, HireFacts, Micros, Review, review_hire, review_raises,
+    sheet::{NewTerms, Newcomer, Row, Sheet, Terms},
 };
 
 use super::{Employer, refuse};
@@ -20,6 +20,25 @@ struct Present {
 }
 
 impl<H: Host> Employer<H> {
+    /// What hiring from a file would do, and what may be wrong with that. A contract wallet can be hired.
+    pub async fn review_hire(&self, sheet: &Sheet<Newcomer>) -> Result<Review, Error> {
+        let records = self.firm.workers(&self.accounts(&sheet.rows).await?).await?;
+        let employed =
+            sheet.rows.iter().zip(records).filter(|(_, it)| it.worker.isEmployed).map(|(row, _)| row.worker);
+        let on = self.firm.host.network();
+        let contracts = vec![self.firm.address(), on.executor, on.decryption, on.app_registry, on.releases];
+        let terms = sheet.with_values(sheet.rows.iter().map(|row| row.value.terms));
+        Ok(review_hire(&terms, &HireFacts { employed: employed.collect(), contracts }))
+    }
+
+    /// What changing terms from a file would do, and what may be wrong with that.
+    pub async fn review_terms(&self, sheet: &Sheet<NewTerms>) -> Result<Review, Error> {
+        let rows = sheet.rows.iter().zip(self.present(&sheet.rows).await?);
+        Ok(review_raises(
+            &sheet.with_values(rows.map(|(row, now)| (now.salary, row.value.salary.unwrap_or(now.salary)))),
+        ))
+    }
+
     pub(super) async fn check(&self, job: &Job, firm: &Summary) -> Result<(), Error> {
         match job {
             Job::Hire { rows, takes_back } => {

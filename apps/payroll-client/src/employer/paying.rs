@@ -20,6 +20,7 @@ use crate::{
     bindings::{self, Digest},
     cover::Claim,
     firm::{VALIDITY_S, in_parallel},
+    job::Inputs,
 };
 
 /// How many of a file's workers were still to be paid, and how many had been before.

@@ -12,6 +12,7 @@ use crate::{
     abi::{Contract, Entry, network::GrantedForever},
     bindings::{Digest, digest},
     firm::{events, in_parallel},
+    job::ITEMISED_INPUTS,
 };
 
 /// Somebody who was ever hired.
@@ -83,7 +84,7 @@ impl<H: Host> Employer<H> {
         let mut found = BTreeMap::new();
         for run in runs {
             let reader = self.reader().await?;
-            let each = if self.firm.run(run).await?.isItemised { Amounts::ITEMISED_INPUTS } else { 1 };
+            let each = if self.firm.run(run).await?.isItemised { ITEMISED_INPUTS } else { 1 };
             let mut lists = match self.lists_granted(reader, run).await {
                 Err(Error::Host(HostError::Pruned)) => continue,
                 lists => lists?,

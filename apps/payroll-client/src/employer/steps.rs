@@ -13,7 +13,7 @@ use crate::{
     approval::Step,
     bindings::{self, plaintexts},
     firm::in_parallel,
-    job::amount,
+    job::{Inputs, amount},
 };
 
 const DEPOSIT_LIMBS: u8 = 6;

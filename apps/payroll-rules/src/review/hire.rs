@@ -25,6 +25,19 @@ pub fn is_unusual_raise(old: Cents, new: Cents) -> bool {
     old.0 != 0 && new.0 > old.0 * 5
 }
 
+/// Reviews a change of terms. Each row has the present salary and the new one.
+pub fn review_raises(sheet: &Sheet<(Cents, Cents)>) -> Review {
+    let rows: Vec<_> = sheet.rows.iter().collect();
+    let (before, after) =
+        (rows.iter().map(|row| row.value.0).sum(), rows.iter().map(|row| row.value.1).sum());
+    let large = |&Row { value: (old, new), .. }: &Row<_>| {
+        is_unusual_raise(old, new).then(|| format!("goes from {old} to {new}"))
+    };
+    let mut findings = unused(sheet.unused.iter());
+    findings.extend(about(&rows, large, |lines| Finding::UnusualAmount { lines }));
+    Review::new(Summary::Raises { workers: rows.len(), before, after }, findings)
+}
+
 /// Reviews hiring those of `sheet` who do not work here yet. If there are none, it finds nothing.
 pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     let employed: BTreeSet<_> = facts.employed.iter().collect();

@@ -11,7 +11,7 @@ use serde::{Serialize, Serializer};
 
 pub use self::{
     finding::{Finding, Line, Severity},
-    hire::{HireFacts, is_unusual_raise, review_hire},
+    hire::{HireFacts, is_unusual_raise, review_hire, review_raises},
     pay::{Employee, PayFacts, review_pay, review_unopened},
 };
 use crate::{
@@ -51,6 +51,11 @@ pub enum Summary {
         year: u16,
         workers: usize,
         bonuses: Cents,
+    },
+    Raises {
+        workers: usize,
+        before: Cents,
+        after: Cents,
     },
     Hire {
         workers: usize,
@@ -159,6 +164,10 @@ impl fmt::Display for Summary {
                 let left = Micros(treasury.0 - Micros::from(total).0);
                 write!(f, "Treasury  {treasury} before, {left} after")
             }
+            Self::Raises { workers, before, after } => write!(
+                f,
+                "To change {workers} workers\nSalaries  {before} before, {after} after, for each period"
+            ),
             Self::Hire { workers, salaries, limits } => write!(
                 f,
                 "To hire   {workers} of the file's workers\nSalaries  {salaries} for each period\nLimits    {limits}"

@@ -43,6 +43,18 @@ pub struct Sheet<T> {
     pub skipped: Vec<u64>,
 }
 
+impl<T> Sheet<T> {
+    /// The same file, with another value for each row.
+    pub fn with_values<U>(&self, values: impl IntoIterator<Item = U>) -> Sheet<U> {
+        let rows = self.rows.iter().zip(values).map(|(row, value)| Row {
+            line: row.line,
+            worker: row.worker,
+            value,
+        });
+        Sheet { rows: rows.collect(), unused: self.unused.clone(), skipped: self.skipped.clone() }
+    }
+}
+
 /// One worker's line in a file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row<T> {
