@@ -12,7 +12,7 @@ use crate::{
     abi::{Contract, Entry, network::GrantedForever},
     bindings::{Digest, digest},
     firm::{events, in_parallel},
-    job::ITEMISED_INPUTS,
+    job::{ITEMISED_INPUTS, Inputs},
 };
 
 /// Somebody who was ever hired.
