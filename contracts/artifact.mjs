@@ -18,7 +18,7 @@ const lines = abi.map((item) => JSON.stringify(item).replaceAll(':"eint', ':"byt
 writeFileSync(`${folder}/${name}.abi.json`, `[\n${lines.join(',\n')}\n]\n`)
 writeFileSync(`${folder}/${name}.bin`, bytecode.object.slice(2))
 
-if (PLATFORM.includes(name)) {
+if (PLATFORM.includes(name) || /^Firm./.test(name)) {
   const variables = readdirSync(out, { recursive: true })
     .filter((path) => /\.sol\/\w+\.json$/.test(path))
     .flatMap((path) => read(path).ast.nodes)

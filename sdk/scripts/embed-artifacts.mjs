@@ -2,7 +2,7 @@
 // And src/cipher/embedded.ts: the WebAssembly module.
 
 import { existsSync, readdirSync, readFileSync, writeFileSync } from 'node:fs'
-import { keccak256 } from 'viem'
+import { concat, keccak256, zeroHash } from 'viem'
 
 const path = (relative) => new URL(relative, import.meta.url)
 const abiOf = (name) =>
@@ -37,6 +37,12 @@ const hashes = ['Committees', 'Checkpoints'].map((name) => {
   )
   return [name.toLowerCase(), { creation, runtime }]
 })
+// Each module of a firm's code is created with the hash of the next, so the first one's covers them all.
+const payroll = ['Readers', 'Staff', 'Views', 'Payments', 'Office'].reduce(
+  (next, module) => keccak256(concat([codeOf(`artifacts/Firm${module}.bin`), next])),
+  zeroHash,
+)
+exports.push(`export const firstPayrollCode: Hex = '${payroll}'\n`)
 exports.push(`export const firstCode = ${JSON.stringify(Object.fromEntries(hashes))} as const\n`)
 
 const header = "// Written by scripts/embed-artifacts.mjs.\n\nimport type { Hex } from 'viem'\n\n"

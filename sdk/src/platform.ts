@@ -21,7 +21,7 @@ import {
   zeroHash,
 } from 'viem'
 import { call, readContract } from 'viem/actions'
-import { checkpointsAbi, firstCode, NetworkProbe, platform } from './artifacts.ts'
+import { checkpointsAbi, firstCode, firstPayrollCode, NetworkProbe, platform } from './artifacts.ts'
 import { readLasting, readNewest } from './blocks.ts'
 import { UnverifiedNetworkError } from './errors.ts'
 import type { Founding, Member, Network } from './network.ts'
@@ -70,6 +70,12 @@ export function checkAddresses(network: Network): Creation[] {
     creations.push({ name: `${name}' code`, address, codeHash: () => runtime })
     return address
   })
+  // Only its address is checked, which spares every page the 75 KB of its code.
+  const payroll = getCreate2Address({
+    from: contracts.factory,
+    salt: zeroHash,
+    bytecodeHash: firstPayrollCode,
+  })
   const founders = encode('(address[], uint8, address[], bytes32[], uint8, uint32, address)', [
     addressesOf(network.operators),
     network.operatorQuorum,
@@ -81,8 +87,8 @@ export function checkAddresses(network: Network): Creation[] {
   ])
   const table = encode(
     'bytes32[], address[], bytes',
-    Object.keys(firstCode).map(codeName),
-    codes,
+    [...Object.keys(firstCode), 'payroll'].map(codeName),
+    [...codes, payroll],
     founders,
   )
   const releases = create('releases', 'Releases', { committees: contracts.committees }, table)

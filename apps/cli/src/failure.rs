@@ -14,7 +14,7 @@ fn exit_of(error: &anyhow::Error) -> Exit {
     Exit::stated_in(error)
         .or_else(|| error.is::<Alarm>().then_some(Exit::Alarm))
         .or_else(|| error.is::<BadConfig>().then_some(Exit::BadInput))
-        .or_else(|| error.downcast_ref().map(crate::payroll::exit_of))
+        .or_else(|| crate::payroll::failures::exit_in(error))
         .or_else(|| error.downcast_ref().map(Exit::of_unverified))
         .or_else(|| matches!(error.downcast_ref(), Some(SendError::TooDear { .. })).then_some(Exit::Delayed))
         .unwrap_or(Exit::Failed)

@@ -77,6 +77,9 @@ enum Task {
     Payslip(payroll::worker::PayslipArgs),
     /// Take an advance against your credit limit, or see how much is left
     Advance(payroll::worker::AdvanceArgs),
+    /// As a worker, name an address that can take over if you lose your key, or take over with it
+    #[command(subcommand)]
+    Recovery(payroll::worker::RecoveryCommand),
     /// See or ask for a quota of computation; as the registrar, set quotas and prices
     #[command(subcommand)]
     Quota(quota::Command),
@@ -103,9 +106,10 @@ impl Task {
             Self::Up(args) => local::up(args, output).await,
             Self::Status(args) => status::run(args, output).await,
             Self::Down(args) => local::down(args, output).await,
-            Self::Payroll(command) => payroll::employer::run(command, output).await,
+            Self::Payroll(command) => payroll::run(command, output).await,
             Self::Payslip(args) => payroll::worker::payslip(args, output).await,
             Self::Advance(args) => payroll::worker::advance(args, output).await,
+            Self::Recovery(command) => payroll::worker::recovery(command, output).await,
             Self::Quota(command) => quota::run(command, output).await,
             Self::Keygen(args) => parties::keygen(args, output),
             Self::Deploy(args) => parties::deploy(args, output).await,

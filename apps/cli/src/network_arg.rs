@@ -1,6 +1,6 @@
 //! The `--network` option.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
@@ -18,6 +18,11 @@ pub struct NetworkArg {
 }
 
 impl NetworkArg {
+    /// The folder of the network file.
+    pub fn folder(&self) -> &Path {
+        self.network.parent().unwrap_or(&self.network)
+    }
+
     pub fn read(&self) -> Result<Network> {
         if !self.network.exists() {
             let name = self.network.display();

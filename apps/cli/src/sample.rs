@@ -1,6 +1,11 @@
 //! A made-up firm on a local network, for `veilpay demo` and `veilpay up --sample`.
 
-use std::{fmt::Write, fs, path::PathBuf, sync::Arc};
+use std::{
+    fmt::Write,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -134,6 +139,17 @@ impl Accounts {
 
     /// The sample firm that an earlier start of this network completed, if any.
     pub fn read(net: &Localnet) -> Option<Self> {
-        serde_json::from_slice(&fs::read(net.plan().dir().join(FOLDER).join(Self::FILE)).ok()?).ok()
+        Self::read_in(net.plan().dir())
+    }
+
+    /// The same, from a network's folder.
+    pub fn read_in(dir: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(dir.join(FOLDER).join(Self::FILE)).ok()?).ok()
+    }
+
+    /// Whether the pages give this address's key to every visitor.
+    pub fn has(&self, address: Address) -> bool {
+        let mut keys = self.workers.iter().chain([&self.employer, &self.auditor]).map(|it| it.key.parse());
+        keys.any(|key| key.is_ok_and(|key: Identity| key.address() == address))
     }
 }

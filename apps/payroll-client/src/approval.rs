@@ -34,7 +34,12 @@ pub struct Proposal {
     pub expires_at: u64,
     pub(crate) seed: B256,
     pub(crate) secret: Secret,
-    pub(crate) firm_name: String,
+    /// As the firm's own profile has it.
+    pub firm_name: String,
+    /// The parts of the calls that only their preparer can make, and that the contract checks: carries and consents.
+    pub(crate) evidence: Vec<Bytes>,
+    /// The second approver's. It is empty until then, and in a firm that has none.
+    pub countersignature: Bytes,
 }
 
 impl Proposal {

@@ -67,6 +67,11 @@ pub(crate) fn digest(inputs: &[B256]) -> Digest {
     Digest::from_slice(&whole[..Digest::len_bytes()])
 }
 
+/// Whether this is the zero that a sum starts from, which alone has no bound.
+pub(crate) fn is_start(handle: B256) -> bool {
+    shape(handle).1 == 0
+}
+
 /// A handle's width, and the bound on each of its limbs.
 pub(crate) fn shape(handle: B256) -> (u8, u64) {
     (handle[25], U256::from_be_slice(&handle[26..]).to())

@@ -30,7 +30,9 @@ pub enum Error {
     TextTooLong(usize),
     #[error("this firm also needs the approval of {0}")]
     NeedsApprover(Address),
-    #[error("that proposal is not for this file, or the firm has changed since it was made")]
+    #[error(
+        "that proposal is not for this file, or it has expired, or the firm has changed since it was made"
+    )]
     OtherProposal,
     #[error("the payments are due, but not paid: the treasury lacks {0}")]
     TreasuryShort(Micros),
@@ -50,8 +52,10 @@ pub enum Error {
     NotDisclosed,
     #[error("{asked} is more than the {headroom} that can still be drawn")]
     OverLimit { asked: Cents, headroom: Micros },
-    #[error("an equal amount has taken effect before. If another is meant, give it a reference")]
-    NeedsReference,
+    #[error(
+        "an equal amount took effect in block {block}. If you mean that one, it is done. If you mean another, give it a new reference"
+    )]
+    NeedsReference { block: u64 },
     #[error("a sum is too large to be proved or copied")]
     TooLarge,
     #[error("the network rejected a proof that this client made")]
@@ -102,6 +106,8 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::StillMoving(_) => "the firm has not finished moving".into(),
         Refusal::StillInOldFirm(it) => format!("{} still works for the old firm", it.account),
         Refusal::ReferenceUsed(_) => "this reference was used for another amount".into(),
+        Refusal::AlreadyDone(it) => format!("that was done in block {}", it.blockNumber),
+        Refusal::InvalidOfficers(_) => "the employer and the second approver must differ".into(),
         Refusal::NoCredit(it) => format!("{} has no credit with this firm", it.account),
         Refusal::DebtInInstalments(_) | Refusal::TooManyAdvances(_) => {
             "there can be no more advances until the debt is repaid".into()

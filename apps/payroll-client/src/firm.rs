@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use veilpay_payroll_rules::Cents;
 
 use crate::{
-    Error, Host, HostError, Message, Names, Network, Opening,
+    Error, Host, HostError, Message, Names, Network, Opening, PayPeriod,
     abi::{Contract, Rates, Run, Views, network},
     bindings,
     secret::Secret,
@@ -93,6 +93,50 @@ impl<H: Host> Firm<H> {
         if record.year == 0 { Err(Error::NoRun(run)) } else { Ok(record) }
     }
 
+    /// The worker that `address` was hired as, or has recovered.
+    pub async fn account_of(&self, address: Address) -> Result<Address, Error> {
+        let account = self.view(Contract::accountsOfCall { owners: vec![address] }).await?[0];
+        if account.is_zero() { Err(Error::NotAWorker(address)) } else { Ok(account) }
+    }
+
+    /// What is public about that worker.
+    pub async fn worker(&self, address: Address) -> Result<crate::abi::Worker, Error> {
+        Ok(self.view(Contract::workerOfCall { account: self.account_of(address).await? }).await?.worker)
+    }
+
+    /// The run of a worker's first payment in a year, if it has any.
+    pub async fn first_run_in(&self, account: Address, year: u16) -> Result<Option<u32>, Error> {
+        Ok(self.view(Contract::entriesOfCall { account, year }).await?.entries.first().map(|it| it.run.to()))
+    }
+
+    /// Every run with its number, oldest first.
+    pub async fn runs(&self) -> Result<Vec<(u32, Run)>, Error> {
+        let numbers = 1..=self.summary().await?.runs.to();
+        let records = self.view_each(numbers.clone().map(|it| Contract::runOfCall { number: U24::from(it) }));
+        Ok(numbers.zip(records.await?).collect())
+    }
+
+    /// The present staff who lack pay for some days of a period. Nobody is missed in off-cycle pay.
+    pub async fn unpaid(&self, period: &PayPeriod) -> Result<Vec<Address>, Error> {
+        let members = self.members().await?.into_iter().filter(|it| !it.salary.is_zero());
+        let staff: Vec<_> = members.filter(|_| period.off_cycle.is_none()).map(|it| it.account).collect();
+        let standings = self.standings(period, &staff).await?.into_iter().zip(staff);
+        Ok(standings
+            .filter(|(it, _)| u32::from(it.daysPaid) < period.dates.days())
+            .map(|(_, it)| it)
+            .collect())
+    }
+
+    pub(crate) async fn standings(
+        &self,
+        period: &PayPeriod,
+        accounts: &[Address],
+    ) -> Result<Vec<Views::Standing>, Error> {
+        let period = period.encode()?;
+        self.view_list(accounts, |accounts| Contract::standingsOfCall { period: period.clone(), accounts })
+            .await
+    }
+
     /// Reads the final state.
     pub async fn view<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
         Ok(self.view_at(self.address, &[call]).await?.remove(0))
@@ -135,8 +179,19 @@ impl<H: Host> Firm<H> {
     }
 
     pub(crate) async fn has_granted(&self, reader: Address, list: &[B256]) -> Result<bool, Error> {
-        let call = network::appThatGrantedCall { reader, list: list.to_vec() };
-        Ok(self.view_at(self.host.network().executor, &[call]).await? == [self.address])
+        Ok(self.have_granted(reader, [list.to_vec()]).await?[0])
+    }
+
+    pub(crate) async fn have_granted(
+        &self,
+        reader: Address,
+        lists: impl IntoIterator<Item = Vec<B256>>,
+    ) -> Result<Vec<bool>, Error> {
+        let calls: Vec<_> =
+            lists.into_iter().map(|list| network::appThatGrantedCall { reader, list }).collect();
+        let pages =
+            calls.chunks(CALLS_PER_QUERY).map(|calls| self.view_at(self.host.network().executor, calls));
+        Ok(in_parallel(pages).await?.into_iter().flatten().map(|app| app == self.address).collect())
     }
 
     async fn view_at<C: SolCall>(&self, to: Address, calls: &[C]) -> Result<Vec<C::Return>, Error> {

@@ -23,7 +23,7 @@ pub trait Host: Clone {
     /// The numbers that `Veil.normalize` takes for a sum with these limbs, or `None` if they are too large.
     fn carries(&self, limbs: &[i64], bound: u64) -> Option<Vec<u64>>;
 
-    /// Whether the registry made `address` as a proxy for "payroll", and that name runs code which this release knows.
+    /// Whether the registry made `address` as a proxy for the code that this network has released as "payroll".
     async fn is_firm(&self, address: Address) -> Result<bool, HostError>;
 
     /// The output of each call, all at one final block.

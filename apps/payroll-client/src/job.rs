@@ -1,5 +1,7 @@
 //! What an employer can ask for.
 
+use std::{collections::BTreeMap, fmt};
+
 use alloy_primitives::{Address, Bytes};
 use jiff::{ToSpan, civil::Date};
 use serde::{Deserialize, Serialize};
@@ -50,6 +52,33 @@ pub enum Job {
         worker: Address,
         /// What the worker is told.
         note: String,
+    },
+    /// Lets an auditor read the books of these runs, as they now stand.
+    GrantAuditor {
+        /// Who may read.
+        auditor: Address,
+        /// Their numbers.
+        runs: Vec<u32>,
+    },
+    /// Lets a tax authority read these workers' gross pay and taxes for a year, as they now stand.
+    GrantTaxes {
+        /// Who may read.
+        authority: Address,
+        /// The tax year.
+        year: u16,
+        /// Each must have been paid in it.
+        workers: Vec<Address>,
+    },
+    /// Changes the firm's keys.
+    Officers {
+        /// Approves every job.
+        employer: Address,
+        /// Must approve it too.
+        approver: Option<Address>,
+        /// Is granted all of the firm's figures from now on.
+        reader: Address,
+        /// Signatures of [`consent`](crate::Employer::consent), from those two whose keys the host lacks.
+        consents: BTreeMap<Address, Bytes>,
     },
     /// Any other calls of the firm, each a step of its own.
     Calls(Vec<Bytes>),
@@ -140,7 +169,19 @@ pub(crate) fn amount(cents: Cents) -> Result<(u64, u8), AmountError> {
     Ok((cents.within(AMOUNT_LIMBS)?.0, AMOUNT_LIMBS))
 }
 
+impl fmt::Display for PayPeriod {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.dates.fmt(f)?;
+        self.off_cycle.map_or(Ok(()), |name| write!(f, ", off-cycle \"{name}\""))
+    }
+}
+
 impl PayPeriod {
+    /// Whether the contract takes the two for one. A reference stands for its payments whatever their days.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.off_cycle == other.off_cycle && (self.off_cycle.is_some() || self.dates == other.dates)
+    }
+
     /// A day as the contract counts it.
     pub fn day(date: Date) -> Result<u16, Error> {
         u16::try_from((date - DAY_ZERO).get_days())
@@ -154,7 +195,8 @@ impl PayPeriod {
         Ok(abi::Period { first, last, offCycle: self.off_cycle.map(|name| name.0).unwrap_or_default() })
     }
 
-    pub(crate) fn of(run: &abi::Run) -> Self {
+    /// What a run is for.
+    pub fn of(run: &abi::Run) -> Self {
         let [first, last] = [run.first, run.last].map(|day| DAY_ZERO + i32::from(day).days());
         Self {
             dates: Period { first, last },

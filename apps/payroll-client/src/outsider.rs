@@ -33,7 +33,8 @@ impl<H: Host> Firm<H> {
         let [gross, federal, state, social] = std::array::from_fn(|i| Micros(figures[i]));
         let since = self.postings(worker, block, |_| false).await?;
         let runs = in_parallel(since.iter().map(|posting| self.run(posting.run))).await?;
-        Ok(Taxes { gross, federal, state, social, is_outdated: runs.iter().any(|run| run.year == year) })
+        let outdated_by = since.iter().zip(runs).rfind(|(_, run)| run.year == year).map(|(it, _)| it.run);
+        Ok(Taxes { gross, federal, state, social, block, outdated_by })
     }
 
     pub(crate) async fn totals_of(&self, run: u32, record: &Run, books: &[i128]) -> Result<Totals, Error> {

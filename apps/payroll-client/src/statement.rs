@@ -1,5 +1,7 @@
 //! Opened figures, and where the contract's lists have each (`Types.sol`).
 
+use std::ops::Add;
+
 use alloy_primitives::Address;
 use serde::Serialize;
 use veilpay_payroll_rules::{Cents, Micros};
@@ -23,7 +25,44 @@ pub struct Lines {
     pub net: Micros,
 }
 
+impl Add for Lines {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let [gross, federal, state, social, retirement, garnishment, deductions, reimbursement, repaid, net] =
+            std::array::from_fn(|i| Micros(self.named()[i].1.0 + other.named()[i].1.0));
+        Self {
+            gross,
+            federal,
+            state,
+            social,
+            retirement,
+            garnishment,
+            deductions,
+            reimbursement,
+            repaid,
+            net,
+        }
+    }
+}
+
 impl Lines {
+    /// Each with the name of its field, in the order of a payslip.
+    pub fn named(&self) -> [(&'static str, Micros); 10] {
+        [
+            ("gross", self.gross),
+            ("federal", self.federal),
+            ("state", self.state),
+            ("social", self.social),
+            ("retirement", self.retirement),
+            ("garnishment", self.garnishment),
+            ("deductions", self.deductions),
+            ("reimbursement", self.reimbursement),
+            ("repaid", self.repaid),
+            ("net", self.net),
+        ]
+    }
+
     /// From the six amounts, and the three extras or none.
     pub(crate) fn new(amounts: &[i128], extras: &[i128]) -> Self {
         let [gross, federal, state, social, retirement, net] = std::array::from_fn(|i| Micros(amounts[i]));
@@ -89,6 +128,10 @@ pub struct Payslip {
     pub bonus: Micros,
     /// The year up to it. `None` if that went to a former key of the worker.
     pub to_date: Option<Lines>,
+    /// The year's bonuses up to it. `None` likewise.
+    pub bonus_to_date: Option<Micros>,
+    /// All net pay up to it, without advances. `None` likewise.
+    pub balance: Option<Micros>,
     /// What the employer wrote.
     pub note: String,
 }
@@ -130,6 +173,8 @@ pub struct Taxes {
     pub federal: Micros,
     pub state: Micros,
     pub social: Micros,
-    /// A payment or a reversal has changed the year since.
-    pub is_outdated: bool,
+    /// In which it was granted.
+    pub block: u64,
+    /// The run of the first payment or reversal that has changed the year since.
+    pub outdated_by: Option<u32>,
 }

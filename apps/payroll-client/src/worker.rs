@@ -1,6 +1,6 @@
 //! A worker's payslips, credit and keys.
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, B256, Bytes};
 use veilpay_payroll_rules::{Cents, Micros};
 
 use crate::{
@@ -28,8 +28,7 @@ pub struct Worker<H> {
 impl<H: Host> Worker<H> {
     /// The worker that `address` was hired as, or has recovered.
     pub async fn open(firm: Firm<H>, address: Address) -> Result<Self, Error> {
-        let account = firm.view(Contract::accountsOfCall { owners: vec![address] }).await?[0];
-        if account.is_zero() { Err(Error::NotAWorker(address)) } else { Ok(Self { firm, account }) }
+        Ok(Self { account: firm.account_of(address).await?, firm })
     }
 
     /// The latest `count` payments and reversals, newest first.
@@ -39,6 +38,13 @@ impl<H: Host> Worker<H> {
         Ok(postings)
     }
 
+    /// The latest payment or reversal in any of these runs.
+    pub async fn latest_in(&self, runs: &[u32]) -> Result<Option<Posting>, Error> {
+        let is_wanted = |it: &Posting| runs.contains(&it.run);
+        let is_enough = |found: &[Posting]| runs.is_empty() || found.iter().any(is_wanted);
+        Ok(self.firm.postings(self.account, 0, is_enough).await?.into_iter().find(is_wanted))
+    }
+
     /// Opens one of them. One that went to a former key is first granted anew, which takes a transaction.
     pub async fn payslip(&self, posting: &Posting) -> Result<Payslip, Error> {
         let firm = &self.firm;
@@ -46,16 +52,17 @@ impl<H: Host> Worker<H> {
             futures::try_join!(self.record(), firm.run(posting.run), firm.summary())?;
         let figures = async {
             if !firm.has_granted(worker.reader, &posting.payslip).await? {
-                return Ok((self.reissued(&worker, posting, run.year).await?, None));
+                return Ok((self.reissued(&worker, posting, run.year).await?, None, None));
             }
             let slip = firm.open_list(worker.reader, &posting.payslip).await?;
             let extras = match slip.get(REGULAR + 3..) {
                 Some(extras) => Some(extras.to_vec()),
                 None => self.extras_before(&worker, posting, run.year).await?,
             };
-            Ok((own_lines(&slip), extras.map(|extras| Lines::new(&slip[7..13], &extras))))
+            let to_date = extras.map(|extras| Lines::new(&slip[7..13], &extras));
+            Ok((own_lines(&slip), to_date, Some((Micros(slip[6]), Micros::from_cents(slip[13])))))
         };
-        let ((own, to_date), profile) =
+        let ((own, to_date, sums), profile) =
             futures::try_join!(figures, firm.profile(worker.reader, self.account))?;
         Ok(Payslip {
             note: profile.as_ref().and_then(|(secret, _)| secret.unseal(&posting.note)).unwrap_or_default(),
@@ -67,6 +74,8 @@ impl<H: Host> Worker<H> {
             lines: Lines::new(&own[..6], &own[7..]),
             bonus: Micros::from_cents(own[6]),
             to_date,
+            bonus_to_date: sums.map(|(_, bonuses)| bonuses),
+            balance: sums.map(|(balance, _)| balance),
         })
     }
 
@@ -93,6 +102,15 @@ impl<H: Host> Worker<H> {
         Ok(Micros::from_cents(self.credit().await?.1))
     }
 
+    /// What was drawn and is not repaid in full, or `None` if there is no debt. Instalments are not taken off.
+    pub async fn owed(&self) -> Result<Option<Micros>, Error> {
+        let worker = self.record().await?;
+        if worker.advances == 0 {
+            return Ok(None);
+        }
+        Ok(Some(Micros(self.firm.open_list(worker.reader, &[worker.owed]).await?[0])))
+    }
+
     /// Draws an advance once for each `reference`, and says whether this call did. References start anew with a recovery.
     pub async fn advance(&self, cents: Cents, reference: &str) -> Result<bool, Error> {
         let (firm, account, worker) = (&self.firm, self.account, self.record().await?);
@@ -101,10 +119,21 @@ impl<H: Host> Worker<H> {
         let message = Message::new(&firm.host.network(), firm.address(), &PayrollKey { purpose });
         let secret = Secret::derive(reader_secret(&firm.host.sign(worker.owner, &message).await?).as_slice());
         let key = secret.idempotency_key("advance", cents, reference);
-        if firm.view(Contract::doneAtCall { account, idempotencyKey: key }).await? != 0 {
-            return if reference.is_empty() { Err(Error::NeedsReference) } else { Ok(false) };
+        let done_at = || firm.view(Contract::doneAtCall { account, idempotencyKey: key });
+        match done_at().await? {
+            0 => {}
+            block if reference.is_empty() => return Err(Error::NeedsReference { block }),
+            _ => return Ok(false),
         }
+        match self.draw(&worker, cents, key).await {
+            // Anyone may settle a request, and another process may have made the same one.
+            Err(Error::Refused(_) | Error::OverLimit { .. }) if done_at().await? != 0 => Ok(false),
+            drawn => drawn.map(|()| true),
+        }
+    }
 
+    async fn draw(&self, worker: &abi::Worker, cents: Cents, key: B256) -> Result<(), Error> {
+        let (firm, account) = (&self.firm, self.account);
         let (credit, headroom) = self.credit().await?;
         let over_limit = |_| Error::OverLimit { asked: cents, headroom: Micros::from_cents(headroom) };
         let remainder = Cents(u64::try_from(headroom - i128::from(cents.0)).map_err(over_limit)?);
@@ -122,15 +151,7 @@ impl<H: Host> Worker<H> {
         let logs = firm.send_as(worker.owner, Contract::requestAdvanceCall { request }).await?;
         let requested = events::<Contract::AdvanceRequested>(firm.address(), &logs).next();
         let (check, signatures) = firm.zero(requested.map(|it| it.check)).await?;
-        match firm.send(Contract::settleAdvanceCall { check, signatures }).await {
-            // Anyone may settle a request.
-            Err(Error::Refused(_))
-                if firm.view(Contract::doneAtCall { account, idempotencyKey: key }).await? != 0 =>
-            {
-                Ok(true)
-            }
-            settled => settled.map(|_| true),
-        }
+        firm.send(Contract::settleAdvanceCall { check, signatures }).await.map(drop)
     }
 
     /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
@@ -150,7 +171,13 @@ impl<H: Host> Worker<H> {
         Ok(())
     }
 
-    async fn record(&self) -> Result<abi::Worker, Error> {
+    /// The address that it was hired as.
+    pub fn account(&self) -> Address {
+        self.account
+    }
+
+    /// What is public about it.
+    pub async fn record(&self) -> Result<abi::Worker, Error> {
         Ok(self.firm.view(Contract::workerOfCall { account: self.account }).await?.worker)
     }
 
@@ -193,8 +220,7 @@ impl<H: Host> Worker<H> {
         year: u16,
     ) -> Result<Option<Vec<i128>>, Error> {
         let now = self.firm.view(Contract::extrasOfCall { account: self.account, year }).await?;
-        // Only the zero that a year starts from has no bound.
-        if bindings::shape(now[0]).1 == 0 {
+        if bindings::is_start(now[0]) {
             return Ok(Some(Vec::new()));
         }
         let find = |found: &[Posting]| {

@@ -56,7 +56,7 @@ const BATCH_GAS: u64 = 700_000;
 const GAS_PER_HIRE: u64 = 600_000;
 /// The dearest payment takes about 600,000 in a batch of the default size, and a little more in the largest.
 const GAS_PER_PAYMENT: u64 = 695_000;
-const SMALL_CALL_GAS: u64 = 600_000;
+pub(crate) const SMALL_CALL_GAS: u64 = 600_000;
 /// A signature of 65 bytes takes 7,600.
 const GAS_PER_SIGNATURE_BYTE: u64 = 130;
 /// Added to an estimate, since an advance may settle first. A dismissal or a new limit then runs more programs.

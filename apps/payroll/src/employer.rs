@@ -5,6 +5,7 @@
 //! done, so nobody is left out on the word of a block that a reorganization then replaces.
 
 mod credit;
+mod moving;
 mod periods;
 mod quota;
 mod readers;
@@ -26,6 +27,7 @@ use veilpay_chain::{Pending, Receipt, Revert, SendError, Sender, Tag, Tx, Watche
 use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
+pub(crate) use self::review::contracts_among;
 pub use self::runs::{PayOptions, PayPlan};
 use self::salaries::SalaryCheck;
 use crate::{

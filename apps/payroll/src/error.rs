@@ -1,4 +1,5 @@
 use alloy_primitives::Address;
+use jiff::civil::Date;
 use veilpay_chain::{Revert, RpcError, SendError};
 use veilpay_payroll_rules::PeriodError;
 
@@ -130,6 +131,21 @@ pub enum Error {
     LimitNotCovered { limit: Cents, net: Micros },
     #[error("{}", over_limit(*.asked, *.headroom))]
     OverLimit { asked: Cents, headroom: Micros },
+    #[error("this needs the key of {0}")]
+    NoKey(Address),
+    #[error(
+        "the old firm has paid for days up to {last}, which the new one would pay again after {paid_until}"
+    )]
+    PaidBeyond { last: Date, paid_until: Date },
+    #[error("this firm has moved already, and was then paid up to another day")]
+    MovedWithOtherDay,
+    #[error(
+        "the move is not finished, because {0} of the staff owe advances. The old firm now lends no more. Pay its next \
+         run, which repays them unseen, and then move again, with that run's last day"
+    )]
+    DebtsBeforeMove(usize),
+    #[error(transparent)]
+    Firm(#[from] veilpay_payroll_client::Error),
     #[error("this account cannot pay for gas; on a local network, `veilpay fund` gives it some")]
     NoGas,
     #[error("{}", if .0.data.is_empty() { NO_REASON.into() } else { format!("the contract refused: {}", explain(.0)) })]
@@ -207,6 +223,12 @@ impl From<SendError> for Error {
             other => Self::Send(other),
         }
     }
+}
+
+/// Whether the ledger has said that it no longer has something. Any other failure may pass.
+pub(crate) fn is_lost(error: &RpcError) -> bool {
+    matches!(error, RpcError::Missing)
+        || matches!(error, RpcError::Rejected(it) if it.says(&["corrupt", "damaged", "pruned"]))
 }
 
 /// All of them, since each is somebody's money.

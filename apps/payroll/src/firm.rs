@@ -21,7 +21,7 @@ use crate::{
 
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 /// An outsider's copy has a byte in each limb but the last, whatever its bound. This allows for $288 billion in a run.
-const COPY_LIMB: u64 = 1 << 26;
+pub(crate) const COPY_LIMB: u64 = 1 << 26;
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
 
 /// A genuine payroll contract, with the connections to reach it. Clones share them.

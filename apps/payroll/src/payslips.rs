@@ -60,6 +60,12 @@ impl Payslips {
         self.app.creator()
     }
 
+    /// The tax year of any worker's latest payslip, or 0 if there is none.
+    pub async fn latest_year_of(&self, account: Address) -> Result<u16, Error> {
+        let call = Payroll::workerOfCall { account };
+        Ok(self.rpc.call(self.app.address(), &call, Tag::Finalized).await?.year)
+    }
+
     /// Opens the payslip of a run, by default the latest, and gives `on_net` the run and its net pay as soon as
     /// that is verified. On a busy payday the net pay is computed and served ahead of the other amounts.
     ///

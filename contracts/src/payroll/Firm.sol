@@ -35,9 +35,12 @@ abstract contract Module {
 
     error UnknownFunction();
 
-    /// @param next Zero for the last module.
-    constructor(address next) {
-        _next = next;
+    /// @param next The hash of the next module's creation code and argument, or zero for the last. The
+    /// same factory creates them all, with a salt of zero. So these hashes are the same on every network,
+    /// and a client needs only the first to know where all the code must be.
+    constructor(bytes32 next) {
+        bytes32 hash = keccak256(abi.encodePacked(hex"ff", msg.sender, bytes32(0), next));
+        _next = next == 0 ? address(0) : address(uint160(uint256(hash)));
     }
 
     fallback() external {
@@ -54,21 +57,21 @@ abstract contract Module {
 }
 
 contract FirmOffice is Founding, Approvals, Treasury, Module {
-    constructor(address next) Module(next) {}
+    constructor(bytes32 next) Module(next) {}
 }
 
 contract FirmPayments is Payments, Reversals, Module {
-    constructor(address next) Module(next) {}
+    constructor(bytes32 next) Module(next) {}
 }
 
 contract FirmViews is Views, Module {
-    constructor(address next) Module(next) {}
+    constructor(bytes32 next) Module(next) {}
 }
 
 contract FirmStaff is Credit, Staffing, Module {
-    constructor(address next) Module(next) {}
+    constructor(bytes32 next) Module(next) {}
 }
 
 contract FirmReaders is Disclosures, WorkerKeys, Module {
-    constructor(address next) Module(next) {}
+    constructor(bytes32 next) Module(next) {}
 }

@@ -27,11 +27,9 @@ abstract contract WorkerKeys is Posting {
     function recover(address account, address reader) external {
         (Worker storage worker, address sender) = (_workers[account], _sender());
         require(sender == worker.recovery, NotTheWorker(sender));
-        // One address stands for one worker, or a pay file could not say whom it means.
-        require(
-            _accountOf(sender) == address(0) || _accountOf(sender) == account, InvalidKey(sender)
-        );
-        (worker.owner, worker.recovery, _recovered[sender]) = (sender, address(0), account);
+        // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
+        if (_accountOf(sender) == address(0)) _recovered[sender] = account;
+        (worker.owner, worker.recovery) = (sender, address(0));
         _voidRequests(worker);
         _setReader(account, reader);
     }

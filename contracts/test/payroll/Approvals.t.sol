@@ -261,6 +261,16 @@ contract FirmApprovalsTest is Office {
         _refuse(_hiring(SPARE, SALARY, 0), Staffing.NotHireable.selector);
     }
 
+    function test_hiringARecoveryAddressStrandsNoHistory() public {
+        vm.prank(ANN);
+        firm.setKeys(ANN, ANN, SPARE);
+        _hire(SPARE, SALARY, 0);
+        vm.prank(SPARE);
+        firm.recover(ANN, SPARE);
+        vm.assertEq(_open(_pay(0, ANN, 0)[NET], SPARE), 500_000 * NET_RATE);
+        vm.assertEq(firm.accountsOf(_only(SPARE))[0], SPARE);
+    }
+
     function test_nobodyButTheAddressThatAWorkerNamedGetsItsHistory() public {
         _pay(0, ANN, 0);
         bytes[4] memory calls = [

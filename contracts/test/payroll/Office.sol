@@ -63,11 +63,12 @@ abstract contract Office is Network {
     /// @dev From the bytes that ship, which also keeps them out of every test's own code.
     function _deployModules() internal returns (address module) {
         string[5] memory modules = ["Readers", "Staff", "Views", "Payments", "Office"];
+        bytes32 next;
         for (uint256 i; i < modules.length; ++i) {
-            bytes memory code =
-                bytes.concat(_artifact(string.concat("Firm", modules[i])), abi.encode(module));
+            bytes memory code = bytes.concat(_artifact(string.concat("Firm", modules[i])), next);
+            next = keccak256(code);
             assembly {
-                module := create(0, add(code, 32), mload(code))
+                module := create2(0, add(code, 32), mload(code), 0)
             }
         }
     }

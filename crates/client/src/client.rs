@@ -3,6 +3,8 @@ use std::sync::Arc;
 
 use alloy_primitives::{Address, Bytes};
 use parking_lot::Mutex;
+use rand::{CryptoRng, RngCore, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use rayon::ThreadPool;
 use veilpay_chain::{Rpc, Tag, verify_network};
 use veilpay_cipher::{InputContext, InputKey, PublicKeys};
@@ -134,6 +136,20 @@ impl Client {
         off_thread(None, move || client.encrypt_blocking(value, limbs, app, sender)).await
     }
 
+    /// Like [`encrypt`](Self::encrypt), with all randomness drawn from `seed`, so that whoever has it can make the same
+    /// bytes again. The seed is as secret as the value, and must serve no other input.
+    pub async fn encrypt_seeded(
+        &self,
+        value: u64,
+        limbs: u8,
+        app: Address,
+        sender: Address,
+        seed: [u8; 32],
+    ) -> Result<EncryptedInput, Error> {
+        let (client, mut rng) = (self.clone(), ChaCha20Rng::from_seed(seed));
+        off_thread(None, move || client.encrypt_with(value, limbs, app, sender, &mut rng)).await
+    }
+
     /// [`encrypt`](Self::encrypt) on the caller's thread. The proof takes milliseconds.
     pub fn encrypt_blocking(
         &self,
@@ -142,11 +158,21 @@ impl Client {
         app: Address,
         sender: Address,
     ) -> Result<EncryptedInput, Error> {
+        self.encrypt_with(value, limbs, app, sender, &mut rand::thread_rng())
+    }
+
+    fn encrypt_with(
+        &self,
+        value: u64,
+        limbs: u8,
+        app: Address,
+        sender: Address,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Result<EncryptedInput, Error> {
         let (chain_id, executor) = (self.network().chain_id, self.network().contracts.executor);
         let context =
             InputContext { chain_id, executor: executor.into(), app: app.into(), sender: sender.into() };
-        let bytes =
-            Bytes::from(self.shared.input_key.encrypt(value, limbs, &context, &mut rand::thread_rng())?);
+        let bytes = Bytes::from(self.shared.input_key.encrypt(value, limbs, &context, rng)?);
         let input = Operation::Input(Box::new(Input { app, sender, limbs, bytes: bytes.0.clone() }));
         let handle = input.handle(chain_id, executor, app).expect("the cipher has checked the width");
         Ok(EncryptedInput { handle, bytes })

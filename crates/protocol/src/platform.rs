@@ -79,6 +79,7 @@ impl Platform {
         let (names, codes): (Vec<_>, Vec<_>) = [
             (code_name("committees"), create!(by, "committees' code" = "artifacts/Committees"())),
             (code_name("checkpoints"), create!(by, "checkpoints' code" = "artifacts/Checkpoints"())),
+            (code_name("payroll"), derive_payroll(Factory { address: factory, creations: by.creations })),
         ]
         .into_iter()
         .unzip();
@@ -143,6 +144,27 @@ impl Platform {
             None => Ok(platform),
         }
     }
+}
+
+/// The modules of a firm's code (`Firm.sol`), from the last to the first, whose address this gives.
+fn derive_payroll(by: Factory) -> Address {
+    let (mut next, mut hash) = (Address::ZERO, B256::ZERO);
+    macro_rules! modules {
+        ($($artifact:literal),*) => {$(
+            if let Some(later) = by.creations.last().filter(|later| later.address == next) {
+                hash = keccak256(later.init_code());
+            }
+            next = create!(by, "payroll's code" = $artifact(hash), _next: next);
+        )*};
+    }
+    modules!(
+        "artifacts/FirmReaders",
+        "artifacts/FirmStaff",
+        "artifacts/FirmViews",
+        "artifacts/FirmPayments",
+        "artifacts/FirmOffice"
+    );
+    next
 }
 
 /// A name in `Releases`, as the contracts take it.

@@ -1,15 +1,25 @@
 //! The command line of `veilpay payroll`.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
+use jiff::civil::Date;
 use veilpay_payroll::{
-    Cents, Firm, Rate,
+    Cents, Rate,
     contract::{DEFAULT_BATCH, MAX_BATCH, Rates},
 };
 use veilpay_protocol::Address;
 
-use super::{AtFirm, Party, ReferenceArg, file::FileArgs, review::ReviewArgs};
+use super::{
+    file::FileArgs,
+    party::{AtFirm, Party, ReferenceArg},
+    periods::{OffCycleArg, Selection},
+    review::ReviewArgs,
+};
 use crate::exit::Exit;
+
+const FIRST_RELEASE: &str = "Only for a firm of the first release";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -18,6 +28,14 @@ pub enum Command {
         /// The tax year to start in
         #[arg(long, value_parser = value_parser!(u16).range(1..))]
         year: u16,
+        /// The name that its workers see on their payslips. Only they and you can read it
+        #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+        name: String,
+        // Off by default. Gain: all of docs/clerks.md. Why off: the pages and the benchmark still create firms of
+        // the first release. Turn on: for any firm that is new. See journal/rebuilding-payroll.md.
+        /// Use the new contract, which has itemised pay, corrections, names, registers and a second approver
+        #[arg(long)]
+        preview: bool,
         #[command(flatten)]
         rates: RateArgs,
         #[command(flatten)]
@@ -75,45 +93,22 @@ pub enum Command {
     Pay {
         #[command(flatten)]
         file: FileArgs,
-        /// The number of this pay run. The same number and file resume it
-        #[arg(long, value_parser = value_parser!(u32).range(1..))]
-        run: u32,
-        /// The days that one whole salary is paid for: 2027-01, 2027-W05 or 2027-01-01..2027-01-15. They are public.
-        /// Required, unless the run resumes or finishes a period that has begun
+        /// The days that are paid for: 2027-01, 2027-W05 or 2027-01-01..2027-01-15. They are public. Required, unless
+        /// `--run` names a run that has begun
         #[arg(long, value_name = "DATES")]
         period: Option<String>,
-        // Off by default. Gain: the same file pays just those whom an abandoned run left unpaid. Not
-        // measured. Why off: it leaves workers out, and only the clerk knows whether a rest or new pay is
-        // meant. Turn on: to finish a period after `abandon`. See journal/bugs/only-20-named.md and
-        // journal/bugs/paid-twice.md.
-        /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
+        #[command(flatten)]
+        off_cycle: OffCycleArg,
+        /// Your own number for this run. A firm of the first release needs one
+        #[arg(long, value_parser = value_parser!(u32).range(1..))]
+        run: Option<u32>,
+        // Off by default. Gain: the register can be read, and a payment reversed, before anything is paid for good.
+        // Why off: "done" means paid. Turn on: to check a run first. See journal/rebuilding-payroll.md.
+        /// Leave the payments due, so that they can still be reversed. `release` then pays them
         #[arg(long)]
-        rest: bool,
-        // Off by default. Gain: the rest is paid for the right one of several open periods. Not measured. Why
-        // off: while runs of only one period were abandoned, `--rest` is enough. Turn on: once runs of two
-        // were. See journal/bugs/rest-of-another-run.md.
-        /// Like `--rest`, for the period of this abandoned run. Needed once runs of two periods were abandoned
-        #[arg(long, value_name = "RUN", conflicts_with = "period")]
-        rest_of: Option<u32>,
-        // Off by default. Gain: one file can serve for every period. Not measured. Why off: an old file that
-        // is given by mistake would pay everyone twice. Turn on: when the same file really is new pay. See
-        // journal/bugs/paid-twice.md and journal/bugs/abandoned-monthly-file.md.
-        /// Pay this file although an earlier run may have paid it for another period. All other checks stay
-        #[arg(long)]
-        again: bool,
-        // Off by default. Gain: new pay can follow an abandoned run. Not measured. Why off: those whom that
-        // run paid might be paid twice for its period. Turn on: for that one run, after checking whom it
-        // paid. See journal/bugs/abandoned-monthly-file.md and journal/bugs/paid-twice.md.
-        /// This is new pay, also for those whose last pay was in this abandoned run. With `--rest`: what the others
-        /// were paid since was not its rest
-        #[arg(long, value_name = "RUN")]
-        despite_run: Vec<u32>,
-        // Off by default. Gain: a period can be finished after the year or the rates have changed. Not
-        // measured. Why off: its rest would be booked in another year, or at other rates, unnoticed. Turn on:
-        // when the employer accepts the present ones for it. See journal/bugs/year-inside-run.md.
-        /// Pay for a period that began in an earlier tax year or under other rates. The present ones apply
-        #[arg(long)]
-        despite_change: bool,
+        hold: bool,
+        #[command(flatten)]
+        old: OldPayArgs,
         #[command(flatten)]
         review: ReviewArgs,
         #[command(flatten)]
@@ -125,9 +120,8 @@ pub enum Command {
     },
     /// Open a run's totals, as the employer or an auditor
     Totals {
-        /// The pay run [default: the latest]
-        #[arg(long)]
-        run: Option<u32>,
+        #[command(flatten)]
+        which: Selection,
         #[command(flatten)]
         at: AtFirm,
     },
@@ -147,8 +141,160 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
+    /// Move a firm of the first release to a new one, with its staff, terms and treasury. It pays nobody. If
+    /// interrupted, run it again
+    Move {
+        /// The last day that everyone is paid for, such as 2027-01-31. The new firm pays only later days
+        #[arg(long, value_name = "DATE")]
+        paid_until: Date,
+        /// The name that its workers see on their payslips
+        #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+        name: String,
+        #[command(flatten)]
+        at: AtFirm,
+    },
     #[command(flatten)]
     Change(Change),
+    #[command(flatten)]
+    New(NewCommand),
+}
+
+/// Commands that a firm of the first release does not have.
+#[derive(Subcommand)]
+pub enum NewCommand {
+    /// Pay all payments that are due, for good
+    Release {
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Take back a payment that is still due, so that the worker can be paid anew
+    Reverse {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        which: Selection,
+        /// What the worker is told
+        #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+        note: String,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Review a file and change the salaries, limits and names in it. An empty cell changes nothing
+    Terms {
+        #[command(flatten)]
+        file: FileArgs,
+        #[command(flatten)]
+        review: ReviewArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// List everyone who was ever hired, with names and terms, as CSV
+    Staff {
+        /// Only those whose name or address has this text
+        #[arg(long, value_name = "TEXT")]
+        search: Option<String>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// List each worker's payment for a period, as CSV. It shows no advance
+    Register {
+        #[command(flatten)]
+        which: Selection,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// List each worker's sums for a tax year, as CSV. It shows no advance
+    Statements {
+        #[command(flatten)]
+        year: YearArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Agree to become a firm's employer or second approver, and print what `officers` needs for that
+    Consent {
+        #[command(flatten)]
+        next: OfficerArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Hand the firm to another key, or set or remove the second approver
+    Officers {
+        #[command(flatten)]
+        next: OfficerArgs,
+        /// What `consent` printed, for each of the two whose key this is not
+        #[arg(long = "consent", value_name = "HEX")]
+        consents: Vec<alloy_primitives::Bytes>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Void whatever of a proposal is not sent yet
+    Cancel {
+        /// The file that `--proposal` wrote
+        file: PathBuf,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+}
+
+#[derive(Args)]
+pub struct OfficerArgs {
+    /// The employer's address from now on
+    #[arg(long, value_name = "ADDRESS")]
+    pub employer: Address,
+    /// Who must approve each change too. Without it, nobody
+    #[arg(long, value_name = "ADDRESS")]
+    pub approver: Option<Address>,
+}
+
+#[derive(Args)]
+pub struct SampleArg {
+    // Off by default. Gain: a trial firm can use the sample's auditor. Why off: the pages give that key to every
+    // visitor. Turn on: for made-up figures only. See journal/bugs/sample-auditor.md.
+    /// Accept one of the sample's accounts as the reader, although its key is public
+    #[arg(long, short)]
+    pub yes: bool,
+}
+
+impl Command {
+    /// The firm that it is about. `None` for the one that it creates.
+    pub fn at(&self) -> Option<&AtFirm> {
+        use {Change as C, NewCommand as N};
+        match self {
+            Self::Create { .. } => None,
+            Self::Show { at }
+            | Self::Fund { at, .. }
+            | Self::Treasury { at }
+            | Self::Hire { at, .. }
+            | Self::Pay { at, .. }
+            | Self::Totals { at, .. }
+            | Self::Taxes { at, .. }
+            | Self::Debt { at, .. }
+            | Self::Move { at, .. }
+            | Self::Change(
+                C::Abandon { at, .. }
+                | C::Salary { terms: TermArgs { at, .. }, .. }
+                | C::Limit(TermArgs { at, .. })
+                | C::Dismiss { at, .. }
+                | C::CloseDebt { at, .. }
+                | C::Rates { at, .. }
+                | C::Year { at, .. }
+                | C::GrantAuditor { at, .. }
+                | C::GrantTax { at, .. }
+                | C::Revoke { at, .. },
+            )
+            | Self::New(
+                N::Release { at }
+                | N::Reverse { at, .. }
+                | N::Terms { at, .. }
+                | N::Staff { at, .. }
+                | N::Register { at, .. }
+                | N::Statements { at, .. }
+                | N::Consent { at, .. }
+                | N::Officers { at, .. }
+                | N::Cancel { at, .. },
+            ) => Some(at),
+        }
+    }
 }
 
 /// Commands that make one change and have nothing to show but that it is final.
@@ -204,7 +350,7 @@ pub enum Change {
         // shows that nobody is owed, or the rest is not to be paid in this year. See
         // journal/bugs/year-inside-run.md and journal/bugs/newcomer-hides-a-rest.md.
         /// Nothing that this abandoned run left unpaid is to be paid in the year that ends
-        #[arg(long, value_name = "RUN")]
+        #[arg(help_heading = FIRST_RELEASE, long, value_name = "RUN")]
         despite_run: Vec<u32>,
         #[command(flatten)]
         at: AtFirm,
@@ -213,9 +359,10 @@ pub enum Change {
     GrantAuditor {
         /// The auditor's address
         auditor: Address,
-        /// The pay run
-        #[arg(long)]
-        run: u32,
+        #[command(flatten)]
+        which: Selection,
+        #[command(flatten)]
+        sample: SampleArg,
         #[command(flatten)]
         at: AtFirm,
     },
@@ -228,6 +375,8 @@ pub enum Change {
         #[command(flatten)]
         year: YearArg,
         #[command(flatten)]
+        sample: SampleArg,
+        #[command(flatten)]
         at: AtFirm,
     },
     /// Withdraw all that an auditor or a tax authority was granted, and void any grant that is on its way
@@ -237,6 +386,43 @@ pub enum Change {
         #[command(flatten)]
         at: AtFirm,
     },
+}
+
+/// A new firm needs none of these, since its contract knows who is paid for which days.
+#[derive(Args)]
+pub struct OldPayArgs {
+    // Off by default. Gain: the same file pays just those whom an abandoned run left unpaid. Not
+    // measured. Why off: it leaves workers out, and only the clerk knows whether a rest or new pay is
+    // meant. Turn on: to finish a period after `abandon`. See journal/bugs/only-20-named.md and
+    // journal/bugs/paid-twice.md.
+    /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
+    #[arg(help_heading = FIRST_RELEASE, long)]
+    pub rest: bool,
+    // Off by default. Gain: the rest is paid for the right one of several open periods. Not measured. Why
+    // off: while runs of only one period were abandoned, `--rest` is enough. Turn on: once runs of two
+    // were. See journal/bugs/rest-of-another-run.md.
+    /// Like `--rest`, for the period of this abandoned run. Needed once runs of two periods were abandoned
+    #[arg(help_heading = FIRST_RELEASE, long, value_name = "RUN", conflicts_with = "period")]
+    pub rest_of: Option<u32>,
+    // Off by default. Gain: one file can serve for every period. Not measured. Why off: an old file that
+    // is given by mistake would pay everyone twice. Turn on: when the same file really is new pay. See
+    // journal/bugs/paid-twice.md and journal/bugs/abandoned-monthly-file.md.
+    /// Pay this file although an earlier run may have paid it for another period. All other checks stay
+    #[arg(help_heading = FIRST_RELEASE, long)]
+    pub again: bool,
+    // Off by default. Gain: new pay can follow an abandoned run. Not measured. Why off: those whom that
+    // run paid might be paid twice for its period. Turn on: for that one run, after checking whom it
+    // paid. See journal/bugs/abandoned-monthly-file.md and journal/bugs/paid-twice.md.
+    /// This is new pay, also for those whose last pay was in this abandoned run. With `--rest`: what the others
+    /// were paid since was not its rest
+    #[arg(help_heading = FIRST_RELEASE, long, value_name = "RUN")]
+    pub despite_run: Vec<u32>,
+    // Off by default. Gain: a period can be finished after the year or the rates have changed. Not
+    // measured. Why off: its rest would be booked in another year, or at other rates, unnoticed. Turn on:
+    // when the employer accepts the present ones for it. See journal/bugs/year-inside-run.md.
+    /// Pay for a period that began in an earlier tax year or under other rates. The present ones apply
+    #[arg(help_heading = FIRST_RELEASE, long)]
+    pub despite_change: bool,
 }
 
 #[derive(Args)]
@@ -254,16 +440,7 @@ pub struct TermArgs {
 pub struct YearArg {
     /// The tax year [default: the firm's current one]
     #[arg(long)]
-    year: Option<u16>,
-}
-
-impl YearArg {
-    pub async fn at(self, firm: &Firm) -> Result<u16> {
-        match self.year {
-            Some(year) => Ok(year),
-            None => Ok(firm.year().await?),
-        }
-    }
+    pub year: Option<u16>,
 }
 
 #[derive(Args)]
@@ -272,13 +449,14 @@ pub struct QuotaArg {
     // Why off: with it, nobody is hired or paid. Turn on: before a large file. No journal entry covers the
     // flag; journal/best-effort.md explains quotas.
     /// Only say whether the firm's quota covers the file, and send nothing
-    #[arg(long)]
+    #[arg(long, conflicts_with = "dry_run")]
     pub check_quota: bool,
 }
 
 #[derive(Args)]
 pub struct BatchArg {
     /// Workers in one transaction. The default fits Ethereum's cap on a transaction's gas
+    #[arg(help_heading = FIRST_RELEASE)]
     #[arg(long, default_value_t = DEFAULT_BATCH as u8, value_parser = value_parser!(u8).range(1..=MAX_BATCH as i64))]
     pub batch: u8,
 }
@@ -300,7 +478,7 @@ pub struct RateArgs {
 }
 
 impl RateArgs {
-    pub fn check(self) -> Result<Rates> {
+    pub fn check(&self) -> Result<Rates> {
         let [federal, state, social, retirement] =
             [self.federal, self.state, self.social, self.retirement].map(|rate| rate.0);
         if federal + state + social + retirement > Rate::WHOLE.0 {

@@ -13,7 +13,8 @@ use crate::exit::Exit;
 
 #[derive(Args)]
 pub struct FileArgs {
-    /// CSV or .xlsx, in dollars. It has the column address, and bonus to pay, or salary and optionally limit to hire
+    /// CSV or .xlsx, in dollars. It has the column address. To hire, salary and optionally limit and name. To pay, either
+    /// bonus, or net with what is withheld
     file: PathBuf,
     /// Read a field from another column, such as address=Receiver or 'bonus=#3'. May be repeated
     #[arg(long = "column", value_name = "FIELD=HEADER", value_parser = parse_column)]
@@ -33,14 +34,17 @@ fn parse_column(text: &str) -> Result<(Field, String), &'static str> {
 }
 
 impl FileArgs {
-    pub fn read<T>(self, parse: fn(&Layout, &[u8]) -> Result<T, SheetError>) -> Result<T> {
+    pub fn read<T>(&self, parse: fn(&Layout, &[u8]) -> Result<T, SheetError>) -> Result<T> {
         let (name, mut bytes) = (self.file.display(), Vec::new());
         // One byte too many is enough to have it refused.
         File::open(&self.file)
             .and_then(|file| file.take(MAX_BYTES as u64 + 1).read_to_end(&mut bytes))
             .map_err(|error| Exit::BadInput.because(format!("cannot read {name}: {error}")))?;
-        let layout =
-            Layout { columns: self.columns.into_iter().collect(), sheet: self.sheet, add_up: self.add_up };
+        let layout = Layout {
+            columns: self.columns.iter().cloned().collect(),
+            sheet: self.sheet.clone(),
+            add_up: self.add_up,
+        };
         parse(&layout, &bytes).map_err(Error::from).with_context(|| name.to_string())
     }
 }

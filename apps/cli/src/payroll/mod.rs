@@ -1,125 +1,120 @@
 //! The commands of employers, auditors and workers. Each acts with the one key that it is given.
 
+mod books;
+mod changes;
 pub mod command;
-pub mod employer;
+pub mod failures;
 mod file;
+mod first_release;
+mod founding;
+mod office;
+mod officers;
+mod outsiders;
+mod party;
+mod paying;
+mod periods;
+mod results;
 mod review;
 mod revoke;
+mod staffing;
+mod statements;
+mod table;
 pub mod worker;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
-
 use anyhow::Result;
-use clap::Args;
-use veilpay_chain::{SendError, Watcher};
-use veilpay_client::{Client, Error as ClientError};
-use veilpay_node::identity_file;
-use veilpay_payroll::{Error, Firm};
-use veilpay_protocol::{Address, Identity};
+use veilpay_payroll::Native;
+use veilpay_payroll_client::Firm;
 
-use crate::{exit::Exit, network_arg::NetworkArg};
+use self::{
+    command::{Change, Command, NewCommand},
+    office::Office,
+    results::Treasury,
+    statements::Summary,
+};
+use crate::{exit::Exit, output::Output};
 
-/// Who acts, and on which network.
-#[derive(Args)]
-#[command(next_help_heading = "Who and where")]
-pub struct Party {
-    /// Your own key, as `veilpay keygen` made it
-    #[arg(long, env = "VEILPAY_KEY", value_name = "FILE")]
-    key: PathBuf,
-    #[command(flatten)]
-    network: NetworkArg,
-    /// How long to wait for each decryption or transaction
-    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
-    timeout: u64,
-}
-
-/// What tells a second equal deposit, advance or firm from a repeat.
-#[derive(Args)]
-pub struct ReferenceArg {
-    // Off by default. Gain: an equal deposit, advance or firm can be made again on purpose. Not measured. Why
-    // off: the first needs none, and a command that is repeated must act only once. Turn on: for each later
-    // one, such as next month's equal amount. See journal/sending.md.
-    /// Any text, such as a date. This is done once for each reference, so give a new one to do it again on purpose
-    #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
-    reference: String,
-}
-
-const HOW_TO_REPEAT: &str = "To do it once more on purpose, give a new --reference.";
-
-/// Who acts, and at which firm.
-#[derive(Args)]
-#[command(next_help_heading = "Who and where")]
-pub struct AtFirm {
-    /// The firm's contract, as `veilpay payroll create` printed it
-    #[arg(long, env = "VEILPAY_PAYROLL", value_name = "ADDRESS")]
-    payroll: Address,
-    #[command(flatten)]
-    party: Party,
-}
-
-impl Party {
-    fn timeout(&self) -> Duration {
-        Duration::from_secs(self.timeout)
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    if let Command::Create { year, name, preview: true, rates, reference, party } = command {
+        let created =
+            founding::create(&party, year, &name, rates.check()?, reference.reference, output).await;
+        return party.conclude(created);
     }
-
-    async fn connect(&self) -> Result<(Client, Watcher, Arc<Identity>)> {
-        let (client, identity) = self.connect_to_read().await?;
-        let watcher = Watcher::start(client.rpc().clone()).await.map_err(Error::from)?;
-        Ok((client, watcher, identity))
-    }
-
-    /// Only whoever sends transactions has to follow the ledger's blocks.
-    async fn connect_to_read(&self) -> Result<(Client, Arc<Identity>)> {
-        let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
-        let client = Client::connect(self.network.read()?).await.map_err(Error::from)?;
-        Ok((client, Arc::new(identity)))
+    let Some(at) = command.at() else { return first_release::run(command, output).await };
+    command.check_files()?;
+    outsiders::refuse_public_reader(&command, at)?;
+    match at.firm().await? {
+        Some(firm) => at.party.conclude(run_at(firm, &command, at, output).await),
+        None => first_release::run(command, output).await,
     }
 }
 
-impl AtFirm {
-    async fn open(&self) -> Result<(Firm, Arc<Identity>)> {
-        let (client, watcher, identity) = self.party.connect().await?;
-        let firm = Firm::open(&client, &watcher, self.payroll).await?;
-        Ok((firm.with_timeout(self.party.timeout()), identity))
+async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, output: Output) -> Result<()> {
+    let office = async || Office::open(firm.clone(), at, output).await;
+    match command {
+        Command::Create { .. } | Command::Move { .. } => {
+            Err(Exit::BadInput.because("only a firm of the first release needs to move"))
+        }
+        Command::Show { .. } => output.result(&Summary::of(&firm).await?),
+        Command::Totals { which, .. } => books::totals(&firm, at, which, output).await,
+        Command::Taxes { worker, year, .. } => outsiders::taxes(&firm, at, *worker, year.year, output).await,
+        Command::Treasury { .. } => {
+            output.result(&Treasury { treasury: office().await?.employer.treasury().await? })
+        }
+        Command::Debt { worker, .. } => office().await?.debt(*worker).await,
+        Command::Fund { amount, restart, reference, .. } => {
+            office().await?.deposit(*amount, *restart, &reference.reference).await
+        }
+        Command::Hire { file, rehire, review, quota, .. } => {
+            office().await?.hire(file, *rehire, review, quota).await
+        }
+        Command::Pay { file, period, off_cycle, run, hold, old, review, quota, .. } => {
+            let period = periods::to_pay(&firm, period.as_deref(), off_cycle, *run, old.rest_of).await?;
+            office().await?.pay(file, period, run.unwrap_or(0), *hold, review, quota).await
+        }
+        Command::Change(change) => change_at(&office().await?, change).await,
+        Command::New(NewCommand::Consent { next, .. }) => officers::consent(firm, at, next, output).await,
+        Command::New(NewCommand::Officers { next, consents, .. }) => {
+            office().await?.set_officers(next, consents).await
+        }
+        Command::New(NewCommand::Cancel { file, .. }) => office().await?.cancel(file).await,
+        Command::New(NewCommand::Release { .. }) => office().await?.release().await,
+        Command::New(NewCommand::Reverse { worker, which, note, .. }) => {
+            office().await?.reverse(*worker, which, note).await
+        }
+        Command::New(NewCommand::Terms { file, review, .. }) => office().await?.set_terms(file, review).await,
+        Command::New(NewCommand::Staff { search, .. }) => office().await?.staff(search.as_deref()).await,
+        Command::New(NewCommand::Register { which, .. }) => office().await?.register(which).await,
+        Command::New(NewCommand::Statements { year, .. }) => office().await?.statements(year.year).await,
     }
 }
 
-/// The exit code that tells a script what to do about `error`.
-pub fn exit_of(error: &Error) -> Exit {
-    match error {
-        Error::Sheet(_) | Error::Amount(_) | Error::Period(_) | Error::NoPayroll(_) => Exit::BadInput,
-        Error::NoPayslip(_) | Error::EmptyRun | Error::NotDisclosed | Error::NoDebt(_) => Exit::Refused,
-        Error::RunOfAnotherFile(_) | Error::RunSuperseded { .. } | Error::FileOfRun { .. } => Exit::BadInput,
-        Error::RunOfAnotherPeriod(_) | Error::RunTooFarAhead { .. } | Error::NoRest => Exit::BadInput,
-        Error::PaidSince { .. } | Error::PaidForPeriod { .. } | Error::PaidInAbandonedRun { .. } => {
-            Exit::BadInput
+async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
+    match change {
+        Change::Abandon { .. } => office.abandon().await,
+        Change::Salary { terms, yes } => office.set_salary(terms.worker, terms.amount, *yes).await,
+        Change::Limit(terms) => office.set_limit(terms.worker, terms.amount).await,
+        Change::Dismiss { worker, .. } => office.dismiss(*worker).await,
+        Change::CloseDebt { worker, .. } => office.close_debt(*worker).await,
+        Change::Rates { rates, .. } => office.set_rates(rates.check()?).await,
+        Change::Year { year, .. } => office.start_year(*year).await,
+        Change::GrantAuditor { auditor, which, .. } => office.grant_auditor(*auditor, which).await,
+        Change::GrantTax { authority, file, year, .. } => {
+            office.grant_taxes(*authority, file, year.year).await
         }
-        Error::RunOfRest(_) | Error::PeriodUnnamed | Error::PeriodBeforeChange { .. } => Exit::BadInput,
-        Error::RestUnpaid { .. } | Error::UnknownFile(_) | Error::OtherTerms(_) | Error::Dismissed(_) => {
-            Exit::BadInput
+        Change::Revoke { reader, .. } => office.revoke(*reader).await,
+    }
+}
+
+impl Command {
+    /// A bad file or bad rates are named at once, also while the network is away.
+    fn check_files(&self) -> Result<()> {
+        use veilpay_payroll::sheet::Layout;
+        match self {
+            Self::Hire { file, .. } => file.read(Layout::hires).map(drop),
+            Self::Pay { file, .. } => file.read(Layout::payments).map(drop),
+            Self::Change(Change::GrantTax { file, .. }) => file.read(Layout::workers).map(drop),
+            Self::Change(Change::Rates { rates, .. }) => rates.check().map(drop),
+            _ => Ok(()),
         }
-        Error::RunUnfinished { .. } | Error::RunAbandoned(_) | Error::RestOfEither { .. } => Exit::BadInput,
-        Error::DoneLongAgo { .. } | Error::LimitAbovePay(_) | Error::RestInDoubt { .. } => Exit::BadInput,
-        Error::NotEmployed(_) | Error::StillOwes(_) => Exit::Refused,
-        Error::Rejected(_) | Error::LimitNotCovered { .. } => Exit::Refused,
-        Error::Stopped(error) => exit_of(error),
-        Error::Unknown(_) => Exit::Unknown,
-        Error::Refused(revert) if revert.data.is_empty() => Exit::Delayed,
-        Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
-            Exit::Refused
-        }
-        // A read that failed says nothing of what was asked for, whatever its words.
-        Error::Ledger(_) => Exit::Down,
-        Error::NoGas => Exit::Refused,
-        Error::Send(SendError::Halted(_)) => Exit::Alarm,
-        Error::Send(SendError::TooDear { .. }) => Exit::Delayed,
-        Error::Send(_) => Exit::Refused,
-        Error::Client(ClientError::Denied | ClientError::Expired) => Exit::Refused,
-        Error::Client(ClientError::TooFewKeyNodes | ClientError::NoGateway | ClientError::Ledger(_)) => {
-            Exit::Down
-        }
-        Error::Client(ClientError::UnverifiedNetwork(error)) => Exit::of_unverified(error),
-        Error::Client(error) if error.is_delay() => Exit::Delayed,
-        Error::Client(_) => Exit::Failed,
     }
 }

@@ -11,7 +11,7 @@ use crate::{exit::Exit, output::Output};
 #[derive(Args)]
 pub struct ReviewArgs {
     /// Print the review, and send nothing. Exits 0 only if the same command would go ahead without asking
-    #[arg(long, conflicts_with = "check_quota")]
+    #[arg(long)]
     pub dry_run: bool,
     // Off by default. Gain: a script can send a file that a person would be asked about. Not measured. Why off: each
     // doubt has paid somebody a wrong amount. Turn on: after reading the review. See journal/reviewing-a-run.md.

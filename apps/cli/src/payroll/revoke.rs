@@ -1,22 +1,18 @@
 //! `veilpay payroll revoke`, which must not let a mistyped address pass for a revocation.
 
 use anyhow::Result;
-use veilpay_payroll::Employer;
 use veilpay_protocol::Address;
 
 use crate::exit::Exit;
 
-/// Returns what to tell the employer.
-pub async fn revoke(employer: &Employer, reader: Address) -> Result<String> {
-    if employer.revoke(reader).await? {
-        return Ok(format!("{reader} may no longer read."));
-    }
+/// What to tell an employer whose revocation found no grant. `readers` are those who may still read.
+pub fn nothing_revoked(reader: Address, readers: Result<Vec<Address>>) -> Result<String> {
     // It may be a repeat, or meant for a grant that is held up, so this alone is no failure.
     let nothing = format!(
         "Nothing was taken back: {reader} held no grant as an auditor or a tax authority, and any that was on its \
          way is void."
     );
-    let readers = match employer.readers().await {
+    let readers = match readers {
         Ok(readers) => readers,
         Err(error) => return Ok(format!("{nothing} Who may still read could not be listed: {error}")),
     };

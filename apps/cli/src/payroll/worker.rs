@@ -1,23 +1,36 @@
-//! `veilpay payslip` and `veilpay advance`.
+//! `veilpay payslip`, `veilpay advance` and `veilpay recovery`.
 
-use std::fmt;
+use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::Args;
-use serde::Serialize;
-use veilpay_payroll::{AdvanceStep, Cents, Micros, Payslips, When, Worker};
+use clap::{Args, Subcommand};
+use veilpay_chain::Tag;
+use veilpay_payroll::{self as old, Cents, Micros, Native, When};
+use veilpay_payroll_client::{Error, Firm, Lines, Worker};
 use veilpay_protocol::Address;
 
-use super::{AtFirm, HOW_TO_REPEAT, ReferenceArg};
-use crate::output::Output;
+use super::{
+    failures::needs_move,
+    first_release,
+    party::{AtFirm, ReferenceArg},
+    periods::{Selection, label},
+    results::{Credit, Done, name_employer},
+    statements::{Payslip, Year},
+};
+use crate::{exit::Exit, output::Output};
+
+/// Long enough for a script's retries, and shorter than the time between any two of its regular turns.
+const REPEAT_WINDOW_S: u64 = 3_600;
 
 #[derive(Args)]
 pub struct PayslipArgs {
-    /// The pay run [default: the one that you were paid in last]
-    #[arg(long)]
-    run: Option<u32>,
     #[command(flatten)]
-    at: AtFirm,
+    which: Selection,
+    /// Show the sums of this whole tax year instead
+    #[arg(long, conflicts_with_all = ["period", "off_cycle", "run"])]
+    year: Option<u16>,
+    #[command(flatten)]
+    who: WorkerArgs,
 }
 
 #[derive(Args)]
@@ -28,66 +41,222 @@ pub struct AdvanceArgs {
     #[command(flatten)]
     reference: ReferenceArg,
     #[command(flatten)]
+    who: WorkerArgs,
+}
+
+#[derive(Subcommand)]
+pub enum RecoveryCommand {
+    /// Name the address that may take over your history, year to date and debts. Whoever has its key can, at any time
+    Set {
+        /// Without it, nobody may
+        address: Option<Address>,
+        #[command(flatten)]
+        who: WorkerArgs,
+    },
+    /// Take over a worker, with the key of the address that it named. Its old key can then do nothing more
+    Use {
+        /// The address whose key is lost
+        lost: Address,
+        #[command(flatten)]
+        who: WorkerArgs,
+    },
+}
+
+#[derive(Args)]
+pub struct WorkerArgs {
+    /// The address that you were hired as, if this key acts for two
+    #[arg(long, value_name = "ADDRESS")]
+    hired_as: Option<Address>,
+    /// Another account's key, which sends your signed requests and pays for their gas. It can read nothing
+    #[arg(long, value_name = "FILE")]
+    payer: Option<PathBuf>,
+    #[command(flatten)]
     at: AtFirm,
 }
 
-#[derive(Serialize)]
-struct Credit {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    drawn: Option<Micros>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    when: Option<When>,
-    headroom: Micros,
-}
+impl WorkerArgs {
+    async fn firm(&mut self) -> Result<Option<Firm<Native>>> {
+        self.at.party.payer = self.payer.take();
+        self.at.firm().await
+    }
 
-impl fmt::Display for Credit {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.drawn.zip(self.when) {
-            Some((drawn, When::Now)) => writeln!(f, "Drew {drawn}. It will be repaid from your next pay.")?,
-            Some((drawn, When::Before)) => {
-                writeln!(f, "You drew {drawn} before, and nothing was drawn now. {HOW_TO_REPEAT}")?
-            }
-            None => {}
+    async fn worker(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
+        let host = self.at.party.host().await?;
+        name_employer(firm.summary().await?.officers.employer, output);
+        let worker = Worker::open(firm.clone(), self.hired_as.unwrap_or(host.actor())).await?;
+        let record = worker.record().await?;
+        if record.owner != host.actor() {
+            return Err(Exit::Refused.because(format!(
+                "only {} acts for {} now",
+                record.owner,
+                worker.account()
+            )));
         }
-        write!(f, "You can still draw {}.", self.headroom.max(Micros(0)))
+        // A contract wallet has no key to read with.
+        let key = self.at.party.identity()?.address();
+        if record.reader != key {
+            output.progress(format!("Naming {key} as the key that reads for you"));
+            worker.set_keys(key, Some(record.recovery)).await?;
+        }
+        Ok(worker)
     }
 }
 
-/// Anyone can create a genuine payroll and hire anyone, so a worker is told whose it is.
-fn name_employer(employer: Address, output: Output) {
-    output.progress(format!("This is the payroll of {employer}"));
+pub async fn payslip(mut args: PayslipArgs, output: Output) -> Result<()> {
+    let (firm, at) = (args.who.firm().await?, &args.who.at);
+    match firm {
+        Some(firm) => at.party.conclude(open_payslip(&firm, &args, output).await),
+        None if args.year.is_some() => Err(needs_move()),
+        None => {
+            first_release::worker::payslip(&at.party, at.payroll, args.which.of_first_release()?, output)
+                .await
+        }
+    }
 }
 
-pub async fn payslip(args: PayslipArgs, output: Output) -> Result<()> {
-    let AtFirm { payroll, party } = args.at;
-    let (client, identity) = party.connect_to_read().await?;
-    let payslips = Payslips::at(&client, payroll, identity).await?.with_timeout(party.timeout());
-    name_employer(payslips.employer(), output);
-    output.progress("Asking the key nodes, who answer once the payment is final");
-    let show_net = |run, net| output.progress(format!("Net pay for run {run}: {net}"));
-    output.result(&payslips.open(args.run, show_net).await?)
-}
+async fn open_payslip(
+    firm: &Firm<Native>,
+    PayslipArgs { which, year, who }: &PayslipArgs,
+    output: Output,
+) -> Result<()> {
+    let (worker, predecessor) = (who.worker(firm, output).await?, firm.summary().await?.predecessor);
+    let before_move = async |year| earlier_part(&who.at, &worker, predecessor, year, output).await;
+    if let &Some(year) = year {
+        let amounts = match (worker.year(year).await, before_move(year).await?) {
+            (Err(Error::NoPayment(_)), Some((earlier, _))) => earlier,
+            (own, earlier) => own? + earlier.unwrap_or_default().0,
+        };
+        return output.result(&Year { year, amounts });
+    }
 
-pub async fn advance(args: AdvanceArgs, output: Output) -> Result<()> {
-    let (firm, identity) = args.at.open().await?;
-    name_employer(firm.employer(), output);
-    let worker = Worker::new(firm, identity);
-    let report = |step| {
-        output.progress(match step {
-            AdvanceStep::OpeningHeadroom => "Opening your headroom",
-            AdvanceStep::ProvingCover => "Proving that your pay covers your limit, once for these terms",
-            AdvanceStep::Checking => "The key nodes are checking that the amount fits, without seeing it",
-            AdvanceStep::Settling => "Settling; if you interrupt, run the same command again",
-        });
+    let posting = match which.is_empty() {
+        true => worker.postings(1).await?.pop(),
+        false => {
+            let runs = which.among(firm.runs().await?)?.map(|it| it.numbers()).unwrap_or_default();
+            worker.latest_in(&runs).await?
+        }
     };
-    let Some(amount) = args.amount else {
-        report(AdvanceStep::OpeningHeadroom);
+    let Some(posting) = posting else {
+        if let (false, Ok(run)) = (predecessor.is_zero(), which.of_first_release()) {
+            output.progress(format!("Looking in the firm that this one moved from, {predecessor}"));
+            return first_release::worker::payslip(&who.at.party, predecessor, run, output).await;
+        }
+        return Err(old::Error::NoPayslip(worker.account()).into());
+    };
+    output.progress("Asking the key nodes");
+    let slip = worker.payslip(&posting).await?;
+    let (earlier, earlier_bonuses) = before_move(slip.year).await?.unwrap_or_default();
+    output.result(&Payslip {
+        run: label(&(posting.run, firm.run(posting.run).await?)),
+        names: slip.names,
+        period: slip.period,
+        year: slip.year,
+        is_due: slip.is_due,
+        is_reversal: slip.is_reversal,
+        amounts: slip.lines,
+        bonus: slip.bonus,
+        year_to_date: slip.to_date.map(|own| own + earlier),
+        bonus_to_date: slip.bonus_to_date.map(|own| Micros(own.0 + earlier_bonuses.0)),
+        balance: slip.balance,
+        note: slip.note,
+    })
+}
+
+/// What the firm paid in a year before it moved, and the bonuses in that.
+async fn earlier_part(
+    at: &AtFirm,
+    worker: &Worker<Native>,
+    predecessor: Address,
+    year: u16,
+    output: Output,
+) -> Result<Option<(Lines, Micros)>> {
+    if predecessor.is_zero() {
+        return Ok(None);
+    }
+    let payslips = first_release::worker::payslips(&at.party, predecessor).await?;
+    if payslips.latest_year_of(worker.account()).await? != year {
+        return Ok(None);
+    }
+    if worker.account() != at.party.identity()?.address() {
+        output.warn("the year's sums leave out the pay from before the firm moved, which only your former key can read");
+        return Ok(None);
+    }
+    let last = payslips.open(None, |_, _| ()).await?;
+    let old::Split { gross, federal, state, social, retirement, net } = last.year_to_date;
+    let repaid = last.year_to_date.repaid();
+    Ok(Some((
+        Lines { gross, federal, state, social, retirement, repaid, net, ..Lines::default() },
+        last.bonus_to_date,
+    )))
+}
+
+pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {
+    let (firm, at) = (args.who.firm().await?, &args.who.at);
+    match firm {
+        Some(firm) => at.party.conclude(draw(&firm, &args, output).await),
+        None => first_release::worker::advance(at, args.amount, &args.reference.reference, output).await,
+    }
+}
+
+async fn draw(
+    firm: &Firm<Native>,
+    AdvanceArgs { amount, reference, who }: &AdvanceArgs,
+    output: Output,
+) -> Result<()> {
+    let (host, worker) = (who.at.party.host().await?, who.worker(firm, output).await?);
+    let &Some(amount) = amount else {
         return output.result(&Credit { drawn: None, when: None, headroom: worker.headroom().await? });
     };
-    let advance = worker.advance(amount, &args.reference.reference, report).await?;
-    output.result(&Credit {
-        drawn: Some(advance.drawn),
-        when: Some(advance.when),
-        headroom: advance.headroom,
-    })
+    output.progress(
+        "The key nodes check that the amount fits, without seeing it. If you interrupt, run this again",
+    );
+    host.wait_for_earlier().await?;
+    let when = match worker.advance(amount, &reference.reference).await {
+        Ok(true) => When::Now,
+        Ok(false) => When::Before,
+        Err(Error::NeedsReference { block }) if is_repeat(host, &worker, block).await? => When::Before,
+        Err(error) => return Err(error.into()),
+    };
+    let headroom = match worker.headroom().await {
+        // The credit has ended since, which does not undo the advance.
+        Err(Error::Refused(_)) => Micros(0),
+        headroom => headroom?,
+    };
+    output.result(&Credit { drawn: Some(amount.into()), when: Some(when), headroom })
+}
+
+/// Without a reference, next month's advance is asked for in the same words as a repeat.
+async fn is_repeat(host: &Native, worker: &Worker<Native>, block: u64) -> Result<bool> {
+    let rpc = host.client().rpc();
+    let (then, now) =
+        tokio::try_join!(rpc.final_header(block), rpc.header(Tag::Finalized)).map_err(old::Error::from)?;
+    Ok(now.timestamp - then.timestamp <= REPEAT_WINDOW_S && worker.record().await?.paidAt.to::<u64>() < block)
+}
+
+pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()> {
+    let (RecoveryCommand::Set { who, .. } | RecoveryCommand::Use { who, .. }) = &mut command;
+    let firm = who.firm().await?.ok_or_else(needs_move)?;
+    let (RecoveryCommand::Set { who, .. } | RecoveryCommand::Use { who, .. }) = &command;
+    let done = async {
+        let done = match command {
+            RecoveryCommand::Set { address, .. } => {
+                who.worker(&firm, output)
+                    .await?
+                    .set_keys(who.at.party.identity()?.address(), address)
+                    .await?;
+                address.map_or("Nobody may take over.".into(), |it| {
+                    format!("{it} may take over. Keep its key safe.")
+                })
+            }
+            RecoveryCommand::Use { lost, .. } => {
+                let actor = who.at.party.host().await?.actor();
+                Worker::open(firm.clone(), lost).await?.recover(actor).await?;
+                format!(
+                    "{actor} now acts for {lost}. Name a new recovery address, with `veilpay recovery set`."
+                )
+            }
+        };
+        output.result(&Done::new(done))
+    };
+    who.at.party.conclude(done.await)
 }

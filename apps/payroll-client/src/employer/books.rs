@@ -1,25 +1,20 @@
-//! The treasury, totals and years: opening them, funding what is due, and showing them to outsiders.
+//! The treasury and the totals: opening them, and funding what is due.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, B256, aliases::U24};
-use alloy_sol_types::SolCall;
-use veilpay_payroll_rules::Micros;
+use veilpay_payroll_rules::{Cents, Micros};
 
 use super::Employer;
 use crate::{
-    Error, Host, Job, Lines, Opening, Totals,
-    abi::{
-        Contract,
-        Disclosures::{Carries, Outsider},
-        Run,
-    },
+    Error, Host, Opening, Totals,
+    abi::{Contract, Contract::ContractErrors as Refusal, Run, Views::Summary},
     bindings,
     firm::{events, in_parallel},
 };
 
 const TREASURY_LIMBS: u8 = 8;
-/// The gross and the three taxes.
-const TAX_FIGURES: usize = 4;
-const TERMS_PER_CALL: usize = 100;
+const TERMS_PER_CALL: usize = 50;
 
 impl<H: Host> Employer<H> {
     /// The treasury, after all payments that are due.
@@ -30,11 +25,23 @@ impl<H: Host> Employer<H> {
 
     /// Proves that the treasury covers all that is due, which is then paid and can no longer be reversed. No prompt.
     pub async fn fund(&self) -> Result<(), Error> {
-        let (firm, summary) = (&self.firm, self.firm.summary().await?);
+        let summary = self.firm.summary().await?;
         if summary.fundedRuns == summary.runs {
             return Ok(());
         }
-        let basis = summary.treasury;
+        match self.prove_treasury(&summary).await {
+            // Another clerk has funded the same runs. Any other change is not for this call to make final.
+            Err(Error::Refused(Refusal::StaleTreasury(_)))
+                if self.firm.summary().await?.fundedRuns >= summary.runs =>
+            {
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn prove_treasury(&self, summary: &Summary) -> Result<(), Error> {
+        let (firm, basis) = (&self.firm, summary.treasury);
         let held = firm.host.open(summary.officers.reader, &[basis], Opening::Limbs).await?.remove(0);
         if held.value < 0 {
             return Err(Error::TreasuryShort(Micros(-held.value)));
@@ -60,90 +67,35 @@ impl<H: Host> Employer<H> {
         self.firm.totals_of(run, &record, &self.firm.open_list(self.reader().await?, &books).await?).await
     }
 
-    /// A worker's year before any repayment, as it now stands. It takes a transaction once the year has changed.
-    pub async fn year(&self, worker: Address, year: u16) -> Result<Lines, Error> {
-        let (reader, account) = (self.reader().await?, self.resolve(&[worker]).await?[0]);
-        let (sums, extras) = self.year_lists(account, year).await?;
-        let (sums, extras) =
-            futures::try_join!(self.firm.open_list(reader, &sums), self.firm.open_list(reader, &extras))?;
-        Ok(Lines::before_repayment(&sums[..5], &extras))
-    }
-
     /// What a dismissed worker owes, or `None` if it left no debt that is still open.
     pub async fn debt(&self, worker: Address) -> Result<Option<Micros>, Error> {
-        let record = self.firm.workers(&self.resolve(&[worker]).await?).await?.remove(0).worker;
+        let accounts = self.resolve(&[worker]).await?;
+        let (record, reader) = (self.firm.workers(&accounts).await?.remove(0).worker, self.reader().await?);
         if record.isEmployed || record.advances == 0 {
             return Ok(None);
         }
-        Ok(Some(Micros(self.firm.open_list(self.reader().await?, &[record.owed]).await?[0])))
-    }
-
-    /// Has a reader that is new granted everybody's terms, which reviews and checks need.
-    pub async fn show_terms(&self) -> Result<(), Error> {
-        let accounts: Vec<_> = self.firm.members().await?.iter().map(|member| member.account).collect();
-        let show = |some: &[Address]| self.firm.send(Contract::showTermsCall { accounts: some.to_vec() });
-        in_parallel(accounts.chunks(TERMS_PER_CALL).map(show)).await.map(drop)
-    }
-
-    /// The job that lets an auditor read a run's books as they now stand.
-    pub async fn grant_auditor(&self, auditor: Address, run: u32) -> Result<Job, Error> {
-        let (auditor, (_, books)) = (self.outsider(auditor).await?, self.books(run).await?);
-        let carries = self.carries(&books, books.len()).await?;
-        Ok(Job::call(Contract::grantAuditorCall { auditor, run: U24::from(run), carries }))
-    }
-
-    /// The job that lets a tax authority read these workers' gross pay and taxes for a year, as they now stand.
-    pub async fn grant_taxes(
-        &self,
-        authority: Address,
-        year: u16,
-        workers: &[Address],
-    ) -> Result<Job, Error> {
-        let authority = self.outsider(authority).await?;
-        let calls = self.resolve(workers).await?.into_iter().map(async |account| {
-            let carries = self.carries(&self.year_lists(account, year).await?.0, TAX_FIGURES).await?;
-            Ok(Contract::grantTaxAuthorityCall { authority: authority.clone(), account, year, carries }
-                .abi_encode()
-                .into())
-        });
-        Ok(Job::Calls(in_parallel(calls).await?))
-    }
-
-    /// Withdraws all that an outsider was granted, voids any grant on its way, and says whether it held anything.
-    pub async fn revoke(&self, outsider: Address) -> Result<bool, Error> {
-        let holds =
-            async || Ok::<_, Error>(!self.firm.view(Contract::disclosedToCall { outsider }).await?.is_zero());
-        let held = holds().await?;
-        loop {
-            self.firm.send(Contract::revokeAccessCall { outsider }).await?;
-            if !holds().await? {
-                return Ok(held);
-            }
+        if !self.firm.has_granted(reader, &[record.owed]).await? {
+            self.firm.send(Contract::showTermsCall { accounts }).await?;
         }
+        Ok(Some(Micros(self.firm.open_list(reader, &[record.owed]).await?[0])))
     }
 
-    async fn outsider(&self, account: Address) -> Result<Outsider, Error> {
-        Ok(Outsider {
-            account,
-            revocations: self.firm.view(Contract::revocationsOfCall { outsider: account }).await?,
-        })
-    }
-
-    /// For the first `count` sums of a granted list.
-    async fn carries(&self, list: &[B256], count: usize) -> Result<Vec<Carries>, Error> {
-        let opened = self.firm.host.open(self.reader().await?, list, Opening::Limbs).await?;
-        in_parallel(list.iter().zip(opened).take(count).map(async |(&sum, opened)| {
-            let (width, bound) = bindings::shape(sum);
-            let digits = self.firm.host.carries(&opened.limbs, bound).ok_or(Error::TooLarge)?;
-            let inputs =
-                self.firm.encrypt(bindings::firm(), digits.into_iter().map(|it| (it, width - 1))).await?;
-            Ok(Carries { sum, inputs })
-        }))
-        .await
+    /// Opens salaries and limits, each named with its worker. A reader that is new is first granted them.
+    pub(super) async fn open_terms(
+        &self,
+        terms: impl Iterator<Item = (Address, B256)>,
+    ) -> Result<BTreeMap<B256, Cents>, Error> {
+        let (terms, reader) = (Vec::from_iter(terms.filter(|(_, it)| !it.is_zero())), self.reader().await?);
+        let granted = self.firm.have_granted(reader, terms.iter().map(|&(_, it)| vec![it])).await?;
+        let hidden = terms.iter().zip(granted).filter(|(_, is_granted)| !is_granted).map(|(it, _)| it.0);
+        let hidden = Vec::from_iter(BTreeSet::from_iter(hidden));
+        let show = |some: &[Address]| self.firm.send(Contract::showTermsCall { accounts: some.to_vec() });
+        in_parallel(hidden.chunks(TERMS_PER_CALL).map(show)).await?;
+        self.firm.open_terms(reader, terms.into_iter().map(|(_, it)| it)).await
     }
 
     /// A run and the list of its books, which the present reader has been granted.
-    async fn books(&self, run: u32) -> Result<(Run, Vec<B256>), Error> {
+    pub(super) async fn books(&self, run: u32) -> Result<(Run, Vec<B256>), Error> {
         loop {
             let record = self.firm.run(run).await?;
             let books: Vec<_> = record.books.iter().copied().filter(|it| !it.is_zero()).collect();
@@ -151,18 +103,6 @@ impl<H: Host> Employer<H> {
                 return Ok((record, books));
             }
             self.firm.send(Contract::showRunCall { run: U24::from(run) }).await?;
-        }
-    }
-
-    /// The two lists of `showYear`, which the present reader has been granted.
-    async fn year_lists(&self, account: Address, year: u16) -> Result<(Vec<B256>, Vec<B256>), Error> {
-        loop {
-            let ((sums, extras), reader) = (self.firm.year_of(account, year).await?, self.reader().await?);
-            let shown = [&sums[1..6], &sums[7..]].concat();
-            if self.firm.has_granted(reader, &shown).await? && self.firm.has_granted(reader, &extras).await? {
-                return Ok((shown, extras));
-            }
-            self.firm.send(Contract::showYearCall { year, accounts: vec![account] }).await?;
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the contract cannot check, or could refuse only after some steps of a job have landed.
 
+use alloy_primitives::Address;
 use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::{
     Cents, HireFacts, Micros, Review, review_hire, review_raises,
@@ -9,7 +10,7 @@ use veilpay_payroll_rules::{
 use super::{Employer, refuse};
 use crate::{
     Error, Host, Job,
-    abi::{self, Contract, Rates, Views::Summary},
+    abi::{self, Contract, Rates},
 };
 
 /// A worker's record, with its salary and limit opened.
@@ -26,7 +27,11 @@ impl<H: Host> Employer<H> {
         let employed =
             sheet.rows.iter().zip(records).filter(|(_, it)| it.worker.isEmployed).map(|(row, _)| row.worker);
         let on = self.firm.host.network();
-        let contracts = vec![self.firm.address(), on.executor, on.decryption, on.app_registry, on.releases];
+        let mut contracts =
+            vec![self.firm.address(), on.executor, on.decryption, on.app_registry, on.releases];
+        // Ledgers keep their precompiles at the lowest addresses.
+        let lowest = sheet.rows.iter().map(|row| row.worker).filter(|it| it.starts_with(&[0; 18]));
+        contracts.extend(lowest.filter(|it| !it.is_zero()));
         let terms = sheet.with_values(sheet.rows.iter().map(|row| row.value.terms));
         Ok(review_hire(&terms, &HireFacts { employed: employed.collect(), contracts }))
     }
@@ -39,7 +44,21 @@ impl<H: Host> Employer<H> {
         ))
     }
 
-    pub(super) async fn check(&self, job: &Job, firm: &Summary) -> Result<(), Error> {
+    /// Each worker's salary, and its limit if it has credit. Both are nothing for somebody who does not work here.
+    pub async fn terms(&self, workers: &[Address]) -> Result<Vec<(Cents, Option<Cents>)>, Error> {
+        let rows: Vec<_> = workers.iter().map(|&worker| Row { line: 0, worker, value: () }).collect();
+        let has_credit = |it: &Present| it.worker.isEmployed && !it.worker.limit.is_zero();
+        Ok(self
+            .present(&rows)
+            .await?
+            .iter()
+            .map(|it| (it.salary, has_credit(it).then_some(it.limit)))
+            .collect())
+    }
+
+    /// Fails as [`prepare`](Self::prepare) would for a job that cannot be done.
+    pub async fn check(&self, job: &Job) -> Result<(), Error> {
+        let firm = self.firm.summary().await?;
         match job {
             Job::Hire { rows, takes_back } => {
                 let reason = |Terms { salary, limit }, now: Present| match now.worker {
@@ -75,7 +94,7 @@ impl<H: Host> Employer<H> {
                 }
                 Ok(())
             }
-            Job::Name(_) | Job::Deposit { .. } | Job::Dismiss(_) | Job::Reverse { .. } => Ok(()),
+            _ => Ok(()),
         }
     }
 
@@ -91,12 +110,11 @@ impl<H: Host> Employer<H> {
     }
 
     async fn present<T>(&self, rows: &[Row<T>]) -> Result<Vec<Present>, Error> {
-        let records = self.firm.workers(&self.accounts(rows).await?).await?;
-        let staff = records.iter().filter(|it| it.worker.isEmployed);
-        let cents = self
-            .firm
-            .open_terms(self.reader().await?, staff.flat_map(|it| [it.salary, it.worker.limit]))
-            .await?;
+        let accounts = self.accounts(rows).await?;
+        let records = self.firm.workers(&accounts).await?;
+        let staff = accounts.iter().zip(&records).filter(|(_, it)| it.worker.isEmployed);
+        let terms = staff.flat_map(|(&account, it)| [(account, it.salary), (account, it.worker.limit)]);
+        let cents = self.open_terms(terms).await?;
         let of = |handle| cents.get(&handle).copied().unwrap_or_default();
         Ok(records
             .into_iter()

@@ -6,9 +6,11 @@
 
 mod books;
 mod checks;
+mod outsiders;
 mod paying;
 mod register;
 mod steps;
+mod years;
 
 use std::cell::Cell;
 
@@ -18,14 +20,10 @@ use futures::{StreamExt, stream};
 use serde::Serialize;
 use veilpay_payroll_rules::sheet::{Row, SheetError};
 
-pub use self::{paying::Paid, register::StaffMember};
+pub use self::{paying::Paid, register::StaffMember, years::YearLine};
 use crate::{
-    Error, Firm, Founding, Host, HostError, Job, Message, Prepared, Proposal,
-    abi::{Contract, Officers},
-    approval::Tree,
-    firm::VALIDITY_S,
-    message::PayrollOffice,
-    secret::Secret,
+    Error, Firm, Founding, Host, HostError, Job, Message, Prepared, Proposal, abi::Contract, approval::Tree,
+    firm::VALIDITY_S, message::PayrollOffice, secret::Secret,
 };
 
 /// Enough to fill every block while the earlier ones become final.
@@ -72,7 +70,7 @@ impl<H: Host> Employer<H> {
     /// Does a job in a firm that has no second approver, with one prompt. Says whether any of it was left to do.
     pub async fn apply(&self, job: &Job, report: impl Fn(Progress)) -> Result<bool, Error> {
         let prepared = self.prepare(job, VALIDITY_S).await?;
-        self.send(job, &prepared, Bytes::new(), report).await?;
+        self.send(job, &prepared, report).await?;
         Ok(prepared.steps() != 0)
     }
 
@@ -93,36 +91,45 @@ impl<H: Host> Employer<H> {
             seed: host.random(),
             secret,
             firm_name: names.firm,
+            evidence: Vec::new(),
+            countersignature: Bytes::new(),
         };
-        self.check(job, &summary).await?;
+        self.check(job).await?;
+        proposal.evidence = self.evidence(job).await?;
         let steps = self.steps(job, &proposal).await?;
         proposal.root = Tree::new(&steps).root();
         Ok(Prepared { proposal, steps })
     }
 
-    /// Signs a proposal as the second approver, if it does just what `job` says. It decrypts nothing.
-    pub async fn countersign(&self, job: &Job, proposal: &Proposal) -> Result<Bytes, Error> {
-        let summary = self.firm.summary().await?;
-        let is_current = summary.termsVersion == proposal.terms_version;
-        if !is_current || Tree::new(&self.steps(job, proposal).await?).root() != proposal.root {
+    /// Makes the steps of a proposal again. It fails unless they do just what `job` says, and can still be sent.
+    pub async fn resume(&self, job: &Job, proposal: Proposal) -> Result<Prepared, Error> {
+        let is_current = self.firm.summary().await?.termsVersion == proposal.terms_version;
+        if !is_current || proposal.expires_at < self.firm.host.now() {
             return Err(Error::OtherProposal);
         }
-        Ok(self.firm.host.sign(summary.officers.approver, &self.message(proposal)).await?)
+        let steps = self.steps(job, &proposal).await?;
+        if Tree::new(&steps).root() != proposal.root {
+            return Err(Error::OtherProposal);
+        }
+        Ok(Prepared { proposal, steps })
+    }
+
+    /// Signs a proposal as the second approver, if it does just what `job` says. It decrypts nothing.
+    pub async fn countersign(&self, job: &Job, proposal: &mut Proposal) -> Result<(), Error> {
+        self.resume(job, proposal.clone()).await?;
+        let approver = self.firm.summary().await?.officers.approver;
+        proposal.countersignature = self.firm.host.sign(approver, &self.message(proposal)).await?;
+        Ok(())
     }
 
     /// Approves a prepared job as the employer, and returns once all of it is final. Payments are then due, and
-    /// [`fund`](Self::fund) makes them paid. `countersignature` is empty in a firm without a second approver.
-    pub async fn send(
-        &self,
-        job: &Job,
-        prepared: &Prepared,
-        countersignature: Bytes,
-        report: impl Fn(Progress),
-    ) -> Result<(), Error> {
+    /// [`fund`](Self::fund) makes them paid.
+    pub async fn send(&self, job: &Job, prepared: &Prepared, report: impl Fn(Progress)) -> Result<(), Error> {
         if prepared.steps() == 0 {
             return Ok(());
         }
         let officers = self.firm.summary().await?.officers;
+        let countersignature = prepared.proposal.countersignature.clone();
         if !officers.approver.is_zero() && countersignature.is_empty() {
             return Err(Error::NeedsApprover(officers.approver));
         }
@@ -139,12 +146,34 @@ impl<H: Host> Employer<H> {
         self.firm.send(Contract::cancelCall { id: self.message(proposal).digest }).await.map(drop)
     }
 
-    /// What the employer and the approver among `next` must each sign before they take office.
-    pub async fn consent(&self, next: &Officers) -> Result<Message, Error> {
-        let version = self.firm.summary().await?.termsVersion;
-        let office =
-            PayrollOffice { employer: next.employer, approver: next.approver, termsVersion: version };
+    /// What an employer and an approver must each sign before they take office. It holds until the firm next changes.
+    pub async fn consent(&self, employer: Address, approver: Option<Address>) -> Result<Message, Error> {
+        let (approver, version) = (approver.unwrap_or_default(), self.firm.summary().await?.termsVersion);
+        let office = PayrollOffice { employer, approver, termsVersion: version };
         Ok(Message::new(&self.firm.host.network(), self.firm.address(), &office))
+    }
+
+    /// The firm's name.
+    pub async fn name(&self) -> Result<String, Error> {
+        Ok(self.firm.profile(self.reader().await?, self.firm.address()).await?.ok_or(Error::Unnamed)?.1.firm)
+    }
+
+    async fn evidence(&self, job: &Job) -> Result<Vec<Bytes>, Error> {
+        match job {
+            Job::GrantAuditor { runs, .. } => self.carries_of_runs(runs).await,
+            Job::GrantTaxes { year, workers, .. } => self.carries_of_years(*year, workers).await,
+            Job::Officers { employer, approver, consents, .. } => {
+                let (message, mut signatures) = (self.consent(*employer, *approver).await?, Vec::new());
+                for officer in [Some(employer), approver.as_ref()].into_iter().flatten() {
+                    signatures.push(match consents.get(officer) {
+                        Some(given) => given.clone(),
+                        None => self.firm.host.sign(*officer, &message).await?,
+                    });
+                }
+                Ok(signatures)
+            }
+            _ => Ok(Vec::new()),
+        }
     }
 
     /// After a failure no more steps are sent, and those on their way are awaited, so none lands after the error.
@@ -226,7 +255,7 @@ impl<H: Host> Employer<H> {
 }
 
 impl Job {
-    /// One call that takes no input, such as `startYear`, `closeDebt` or `setOfficers`.
+    /// One call that takes no input, such as `startYear` or `closeDebt`.
     pub fn call(call: impl SolCall) -> Self {
         Self::Calls(vec![call.abi_encode().into()])
     }

@@ -36,9 +36,16 @@ impl<H: Host> Employer<H> {
     pub async fn pay(&self, payday: Payday, report: impl Fn(Progress)) -> Result<Paid, Error> {
         let (rows, job) = (payday.rows.len(), Job::Pay(payday));
         let prepared = self.prepare(&job, VALIDITY_S).await?;
-        self.send(&job, &prepared, Bytes::new(), report).await?;
-        let now = inputs_in(&prepared).len();
+        self.send(&job, &prepared, report).await?;
+        let now = prepared.payments();
         Ok(Paid { now, before: rows - now })
+    }
+
+    /// The amounts of those rows whose workers have no pay for the period yet.
+    pub async fn due(&self, payday: &Payday) -> Result<Vec<Amounts>, Error> {
+        let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
+        let rows = payday.rows.iter().zip(standings);
+        Ok(rows.filter(|(_, it)| it.daysPaid == 0).map(|(row, _)| row.value.amounts).collect())
     }
 
     /// What a payday would do, and what may be wrong with that. `unused` and `skipped` are those of its file.
@@ -52,7 +59,7 @@ impl<H: Host> Employer<H> {
         let (summary, accounts) = (self.firm.summary().await?, self.accounts(&payday.rows).await?);
         let mut members = self.firm.members().await?;
         let everyone: Vec<_> = members.iter().map(|member| member.account).collect();
-        let standings = self.standings(&payday.period, &everyone).await?;
+        let standings = self.firm.standings(&payday.period, &everyone).await?;
         let has_begun = standings.iter().any(|it| !it.entry.run.is_zero());
 
         let (is_ordinary, in_file) =
@@ -70,8 +77,7 @@ impl<H: Host> Employer<H> {
                 member.salary = B256::ZERO;
             }
         }
-        let salaries =
-            self.firm.open_terms(summary.officers.reader, members.iter().map(|it| it.salary)).await?;
+        let salaries = self.open_terms(members.iter().map(|it| (it.account, it.salary))).await?;
 
         let PayPeriod { dates, off_cycle } = payday.period;
         let facts = PayFacts {
@@ -150,7 +156,7 @@ impl<H: Host> Employer<H> {
         own: &BTreeSet<Digest>,
         unpaid: impl Fn(usize) -> Option<String>,
     ) -> Result<Result<(), SheetError>, Error> {
-        let standings = self.standings(&payday.period, accounts).await?;
+        let standings = self.firm.standings(&payday.period, accounts).await?;
         let others =
             standings.iter().map(|it| &it.entry).filter(|it| !it.run.is_zero() && !own.contains(&it.inputs));
         let paid = self.amounts_of(others).await?;
@@ -181,8 +187,10 @@ impl<H: Host> Employer<H> {
         let mut debtors: Vec<_> =
             firm.workers(&accounts).await?.into_iter().zip(accounts).zip(&payday.rows).collect();
         debtors.retain(|((it, account), _)| it.worker.advances != 0 && inputs.contains_key(account));
-        let terms = debtors.iter().flat_map(|((it, _), _)| [it.salary, it.worker.drawnUnder]);
-        let cents = firm.open_terms(summary.officers.reader, terms).await?;
+        let terms = debtors
+            .iter()
+            .flat_map(|((it, account), _)| [(*account, it.salary), (*account, it.worker.drawnUnder)]);
+        let cents = self.open_terms(terms).await?;
 
         let claims = debtors.iter().filter_map(|&((ref it, account), row)| {
             let limit = (it.worker.drawnUnder, cents[&it.worker.drawnUnder]);
@@ -207,16 +215,18 @@ impl<H: Host> Employer<H> {
             .await
             .map(drop)
     }
+}
 
-    pub(super) async fn standings(
-        &self,
-        period: &PayPeriod,
-        accounts: &[Address],
-    ) -> Result<Vec<Standing>, Error> {
-        let period = period.encode()?;
-        self.firm
-            .view_list(accounts, |accounts| Contract::standingsOfCall { period: period.clone(), accounts })
-            .await
+impl Prepared {
+    /// How many payments it makes.
+    pub fn payments(&self) -> usize {
+        inputs_in(self).len()
+    }
+
+    /// How many workers it hires.
+    pub fn hires(&self) -> usize {
+        let calls = self.steps.iter().flat_map(|step| &step.calls);
+        calls.flat_map(|it| Contract::hireCall::abi_decode(it)).map(|call| call.hires.len()).sum()
     }
 }
 

@@ -47,7 +47,8 @@ impl<H: Host> Employer<H> {
     /// A line for each worker who has a payment for this period.
     pub async fn register(&self, period: &PayPeriod) -> Result<Vec<RegisterLine>, Error> {
         let staff = self.staff().await?;
-        let standings = self.standings(period, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
+        let standings =
+            self.firm.standings(period, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
         let mut paid: Vec<_> = staff.into_iter().zip(standings.into_iter().map(|it| it.entry)).collect();
         paid.retain(|(_, entry)| !entry.run.is_zero());
         let amounts = self.amounts_of(paid.iter().map(|(_, entry)| entry)).await?;
@@ -60,7 +61,18 @@ impl<H: Host> Employer<H> {
             number: entry.salary,
         };
         let salaries = self.firm.view_each(paid.iter().map(salary)).await?;
-        let cents = self.firm.open_terms(self.reader().await?, salaries.iter().copied()).await?;
+        let (reader, lists) = (self.reader().await?, salaries.iter().map(|&it| vec![it]));
+        let granted = self.firm.have_granted(reader, lists).await?;
+        if let Some(index) = (0..paid.len()).find(|&it| !granted[it] && !salaries[it].is_zero()) {
+            // Only a present salary can be granted to a reader that is new.
+            let present = self.firm.workers(&paid.iter().map(|it| it.0.worker).collect::<Vec<_>>()).await?;
+            if (index..paid.len())
+                .any(|it| !granted[it] && ![B256::ZERO, present[it].salary].contains(&salaries[it]))
+            {
+                return Err(Error::Unreadable(paid[index].0.worker));
+            }
+        }
+        let cents = self.open_terms(paid.iter().map(|it| it.0.worker).zip(salaries.iter().copied())).await?;
         let mut rates = BTreeMap::new();
         for run in paid.iter().map(|(_, entry)| entry.run).collect::<BTreeSet<_>>() {
             rates.insert(run, self.firm.run(run.to()).await?.rates);

@@ -9,7 +9,7 @@ use veilpay_payroll_rules::{Cents, sheet::Row};
 use super::Employer;
 use crate::{
     Error, Host, HostError, Job, Names, NewTerms, PayPeriod, Payday, Proposal,
-    abi::{Contract, Posting::Payment, Staffing},
+    abi::{Contract, Officers, Posting::Payment, Staffing},
     approval::Step,
     bindings::{self, plaintexts},
     firm::in_parallel,
@@ -80,6 +80,18 @@ impl<H: Host> Employer<H> {
             }
             Job::Pay(payday) => self.pay_steps(payday, on).await,
             Job::Reverse { period, worker, note } => self.reversal_steps(period, *worker, note, on).await,
+            Job::GrantAuditor { auditor, runs } => self.audit_steps(*auditor, runs, &on.evidence).await,
+            Job::GrantTaxes { authority, year, workers } => {
+                self.tax_steps(*authority, *year, workers, &on.evidence).await
+            }
+            &Job::Officers { employer, approver, reader, .. } => {
+                let next = Officers { employer, approver: approver.unwrap_or_default(), reader };
+                let consents = [0, 1].map(|it| on.evidence.get(it).cloned().unwrap_or_default());
+                let is_done = self.firm.summary().await?.officers == next;
+                Ok(Vec::from_iter(
+                    (!is_done).then(|| Step::of(Contract::setOfficersCall { next, consents }, None)),
+                ))
+            }
             Job::Calls(calls) => {
                 Ok(calls.iter().map(|call| Step { calls: vec![call.clone()], gas: None }).collect())
             }
@@ -94,10 +106,12 @@ impl<H: Host> Employer<H> {
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
         let key = on.secret.idempotency_key(if is_whole { "restart" } else { "deposit" }, cents, reference);
-        if self.firm.view(Contract::doneAtCall { account: self.firm.address(), idempotencyKey: key }).await?
-            != 0
-        {
-            return if reference.is_empty() { Err(Error::NeedsReference) } else { Ok(Vec::new()) };
+        let block = self
+            .firm
+            .view(Contract::doneAtCall { account: self.firm.address(), idempotencyKey: key })
+            .await?;
+        if block != 0 {
+            return if reference.is_empty() { Err(Error::NeedsReference { block }) } else { Ok(Vec::new()) };
         }
         let value = (cents.within(DEPOSIT_LIMBS)?.0, DEPOSIT_LIMBS);
         let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
@@ -161,7 +175,8 @@ impl<H: Host> Employer<H> {
 
     async fn pay_steps(&self, payday: &Payday, on: &Proposal) -> Result<Vec<Step>, Error> {
         let (period, accounts) = (payday.period.encode()?, self.accounts(&payday.rows).await?);
-        let rows = payday.rows.iter().zip(self.standings(&payday.period, &accounts).await?).zip(accounts);
+        let rows =
+            payday.rows.iter().zip(self.firm.standings(&payday.period, &accounts).await?).zip(accounts);
         let due = rows.filter(|((_, standing), _)| standing.daysPaid == 0);
         let (pays, accounts): (Vec<_>, Vec<_>) = due.map(|((row, _), account)| (&row.value, account)).unzip();
         // If anybody has a note, everybody gets one, so that the ledger does not show who.
@@ -198,7 +213,7 @@ impl<H: Host> Employer<H> {
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
         let account = self.resolve(&[worker]).await?[0];
-        let standing = self.standings(period, &[account]).await?.remove(0);
+        let standing = self.firm.standings(period, &[account]).await?.remove(0);
         if standing.entry.run.is_zero() {
             return Err(Error::NoPayment(worker));
         }

@@ -58,6 +58,8 @@ pub enum Finding {
     OtherPeriod { lines: Vec<Line> },
     /// Addresses that no key is likely to have, such as `0x00…01`.
     MadeUpAddress { lines: Vec<Line> },
+    /// Contracts, which can open a payslip only if they are wallets.
+    MaybeNoWallet { lines: Vec<Line> },
     /// The salaries and the treasury could not be opened, so no amount was checked.
     NotOpened,
     /// An unused column holds `count` numbers, of which `cell` on `line` is the first.
@@ -96,6 +98,7 @@ impl Finding {
             | Self::DaysSkipped { .. }
             | Self::OtherPeriod { .. }
             | Self::MadeUpAddress { .. }
+            | Self::MaybeNoWallet { .. }
             | Self::NotOpened
             | Self::UnusualAmount { .. } => Severity::Doubt,
             Self::ZeroSalary { .. } | Self::UnusedColumns { .. } | Self::SkippedLines { .. } => {
@@ -116,6 +119,7 @@ impl Finding {
             | Self::ZeroPay { lines }
             | Self::OtherPeriod { lines }
             | Self::MadeUpAddress { lines }
+            | Self::MaybeNoWallet { lines }
             | Self::UnusualAmount { lines }
             | Self::ZeroSalary { lines } => lines
                 .iter()
@@ -217,6 +221,9 @@ impl fmt::Display for Finding {
             ),
             Self::OtherPeriod { .. } => write!(f, "The file names another period."),
             Self::MadeUpAddress { .. } => write!(f, "These addresses look made up."),
+            Self::MaybeNoWallet { .. } => {
+                write!(f, "Nobody can open the payslips of a contract that is not a wallet.")
+            }
             Self::NotOpened => {
                 write!(f, "The salaries and the treasury could not be opened, so no amount was checked.")
             }

@@ -79,6 +79,13 @@ impl Review {
         Self { summary, findings }
     }
 
+    /// Adds a doubt about the rows whose addresses are among `contracts`, in a firm that can hire contract wallets.
+    pub fn doubt_contracts<T>(&mut self, rows: &[Row<T>], contracts: &[Address]) {
+        let remark = |row: &Row<T>| contracts.contains(&row.worker).then(|| "is a contract".into());
+        self.findings.extend(about(&Vec::from_iter(rows), remark, |lines| Finding::MaybeNoWallet { lines }));
+        self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity()));
+    }
+
     /// Follows from the gravest finding.
     pub fn verdict(&self) -> Verdict {
         match self.findings.iter().map(Finding::severity).max() {
@@ -160,7 +167,11 @@ impl fmt::Display for Summary {
         match *self {
             Self::Unopened { bonuses, .. } => write!(f, "Gross     their salaries, and {bonuses} of bonuses"),
             Self::Pay { salaries, bonuses, total, treasury, .. } => {
-                writeln!(f, "Gross     {total}: {salaries} of salary and {bonuses} of bonuses")?;
+                match salaries {
+                    // Itemised and off-cycle pay include none.
+                    Cents(0) => writeln!(f, "Total     {total}")?,
+                    _ => writeln!(f, "Gross     {total}: {salaries} of salary and {bonuses} of bonuses")?,
+                }
                 let left = Micros(treasury.0 - Micros::from(total).0);
                 write!(f, "Treasury  {treasury} before, {left} after")
             }

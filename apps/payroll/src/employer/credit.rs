@@ -174,7 +174,7 @@ impl Employer {
         Ok(found)
     }
 
-    async fn terms_of(
+    pub(super) async fn terms_of(
         &self,
         workers: &[(Address, WorkerRecord)],
     ) -> Result<Vec<(Address, Cents, Cents)>, Error> {

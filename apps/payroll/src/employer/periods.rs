@@ -13,12 +13,12 @@ use veilpay_payroll_rules::{EarlierPeriod, Period, PeriodName};
 
 use super::{
     Employer,
-    salaries::is_lost,
     terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT},
 };
 use crate::{
     Error,
     contract::{Payroll, Run, events},
+    error::is_lost,
     rejection::Located,
 };
 

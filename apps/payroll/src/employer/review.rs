@@ -8,7 +8,7 @@ use std::{
 use alloy_primitives::{Address, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
-use veilpay_chain::{RpcError, Tag};
+use veilpay_chain::{Rpc, RpcError, Tag};
 use veilpay_payroll_rules::{
     Employee, HireFacts, PayFacts, Review, is_contract, is_unusual_raise, review_hire, review_pay,
     review_unopened, rivals,
@@ -44,7 +44,10 @@ impl Employer {
         let (employed, new) =
             self.partition(&sheet.rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
         let employed = employed.iter().map(|row| row.worker).collect();
-        Ok(review_hire(sheet, &HireFacts { employed, contracts: self.contracts_among(&new).await? }))
+        Ok(review_hire(
+            sheet,
+            &HireFacts { employed, contracts: contracts_among(self.firm.rpc(), &new).await? },
+        ))
     }
 
     /// Fails as [`hire`](Self::hire) or [`rehire`](Self::rehire) would before sending anything.
@@ -86,7 +89,8 @@ impl Employer {
             staff: staff.iter().map(|it| Employee { worker: it.worker, salary: Some(Cents(0)) }).collect(),
             already_paid,
             earlier,
-            contracts: [self.contracts_among(&plan.due).await?, vec![self.firm.address()]].concat(),
+            contracts: [contracts_among(self.firm.rpc(), &plan.due).await?, vec![self.firm.address()]]
+                .concat(),
         };
         let open = async { tokio::try_join!(self.salaries_of(&plan.due, &members), self.treasury()) };
         let (salaries, treasury) = match review_unopened(sheet, &facts).filter(|_| has_yes) {
@@ -131,16 +135,17 @@ impl Employer {
         }
         Ok(found)
     }
+}
 
-    async fn contracts_among<T>(&self, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
-        let mut found = Vec::new();
-        for rows in rows.chunks(RECORDS_PER_QUERY) {
-            let questions = rows.iter().map(|row| json!([row.worker, Tag::Latest])).collect();
-            let codes = self.firm.rpc().batch::<Bytes>("eth_getCode", questions).await?;
-            for (row, code) in rows.iter().zip(codes) {
-                found.extend(is_contract(&code.ok_or(RpcError::Missing)?).then_some(row.worker));
-            }
+/// Those of a file's workers whose code is a contract's.
+pub(crate) async fn contracts_among<T>(rpc: &Rpc, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
+    let mut found = Vec::new();
+    for rows in rows.chunks(RECORDS_PER_QUERY) {
+        let questions = rows.iter().map(|row| json!([row.worker, Tag::Latest])).collect();
+        let codes = rpc.batch::<Bytes>("eth_getCode", questions).await?;
+        for (row, code) in rows.iter().zip(codes) {
+            found.extend(is_contract(&code.ok_or(RpcError::Missing)?).then_some(row.worker));
         }
-        Ok(found)
     }
+    Ok(found)
 }

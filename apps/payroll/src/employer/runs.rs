@@ -417,7 +417,7 @@ fn is_unasked_rest(runs: &History, run: u32, record: &Run, options: &PayOptions)
     !is_said && period != run && open_period(runs, run, options) != Some(period)
 }
 
-fn refuse_unfinished(run: u32, record: &Run) -> Result<(), Error> {
+pub(super) fn refuse_unfinished(run: u32, record: &Run) -> Result<(), Error> {
     match record.is_unfinished() {
         true => Err(Error::RunUnfinished { run, paid: record.workersPaid, size: record.size }),
         false => Ok(()),

@@ -24,6 +24,7 @@ use crate::{
         Payroll::{self, Hired, Paid, SalaryChanged},
         events,
     },
+    error::is_lost,
     rejection::Located,
     sheet::Row,
 };
@@ -203,12 +204,6 @@ async fn judge(firm: &Firm, block: u64, salaries: &[Salary]) -> Result<HashMap<B
 
 fn unless_lost<T>(read: Result<Vec<T>, RpcError>) -> Result<Vec<T>, RpcError> {
     read.or_else(|error| if is_lost(&error) { Ok(Vec::new()) } else { Err(error) })
-}
-
-/// Whether the ledger has said that it no longer has something. Any other failure may pass.
-pub(super) fn is_lost(error: &RpcError) -> bool {
-    matches!(error, RpcError::Missing)
-        || matches!(error, RpcError::Rejected(it) if it.says(&["corrupt", "damaged", "pruned"]))
 }
 
 fn salary_set(log: &Log) -> Option<(Address, B256)> {

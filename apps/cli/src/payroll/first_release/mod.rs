@@ -1,19 +1,25 @@
-//! What each command of `veilpay payroll` does.
+//! The commands of a firm of the first release, until it moves.
 
-use std::fmt;
+pub mod worker;
+
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use serde::Serialize;
-use veilpay_client::{Error as ClientError, Shortfall};
-use veilpay_payroll::{
-    Employer, Error, Founding, Micros, Outcome, PayOptions, Progress, Rate, When, sheet::Layout,
-};
+use veilpay_chain::Watcher;
+use veilpay_client::Error as ClientError;
+use veilpay_payroll::{Employer, Error, Firm, Founding, PayOptions, Progress, Rate, When, sheet::Layout};
+use veilpay_protocol::{Address, Identity};
 
 use super::{
-    AtFirm, HOW_TO_REPEAT,
-    command::{Change, Command, TermArgs},
+    command::{Change, Command, OldPayArgs, TermArgs, YearArg},
+    failures::needs_move,
+    founding::introduce,
+    party::{AtFirm, Party},
+    results::{Counted, Done, Forecast, HOW_TO_REPEAT, Treasury},
+    revoke::nothing_revoked,
+    statements::Summary,
 };
-use crate::output::Output;
+use crate::{exit::Exit, output::Output};
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let report = |Progress { included, total }| {
@@ -21,28 +27,32 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         output.progress(format!("{included} of {total} workers are in a block{rest}"));
     };
     match command {
-        Command::Create { year, rates, reference, party } => {
+        Command::Create { year, name, rates, reference, party, .. } => {
+            if !name.is_empty() {
+                return Err(needs_move());
+            }
             let rates = rates.check()?;
-            let (client, watcher, identity) = party.connect().await?;
+            let (client, identity) = (party.client().await?, party.identity()?);
+            let watcher = party.watcher().await?;
             output.progress("Deploying, and waiting for finality");
             let founding = Founding { rates, year, reference: &reference.reference };
-            let (employer, when) = founding.ensure(&client, &watcher, identity, party.timeout()).await?;
+            let (employer, when) = founding.ensure(client, &watcher, identity, party.timeout()).await?;
             if when == When::Before {
                 output.progress(format!("This firm was created before. {HOW_TO_REPEAT}"));
             }
             output.result(&employer.firm().summary().await.map_err(Error::after_change)?)?;
-            let payroll = employer.firm().address();
-            // The firm exists whether or not its quota can be read.
-            match client.quotas().paying_for(payroll).await.ok().flatten() {
-                Some(quota) if quota.bucket.capacity_ms == 0 => output.warn(format!(
-                    "{quota} Until the registrar gives it one, this firm's work waits behind all covered work."
-                )),
-                Some(quota) => output.progress(format!("Quota       {quota}")),
-                None => {}
-            }
-            output.progress(format!("\nFor the commands that follow:\n  export VEILPAY_PAYROLL={payroll}"));
+            introduce(client, employer.firm().address(), output).await;
             Ok(())
         }
+        Command::Move { paid_until, name, at } => {
+            let host = at.party.host().await?;
+            let moved =
+                at.employer().await?.move_on(host, &name, paid_until, |step| output.progress(step)).await?;
+            output.result(&Summary::of(moved.firm()).await?)?;
+            introduce(host.client(), moved.firm().address(), output).await;
+            Ok(())
+        }
+        Command::New(_) => Err(needs_move()),
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),
         Command::Fund { amount, restart, reference, at } => {
             let employer = at.employer().await?;
@@ -50,19 +60,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 true => employer.restart_treasury(amount, &reference.reference).await?,
                 false => employer.fund(amount, &reference.reference).await?,
             };
-            let done = match (restart, when) {
-                (true, When::Now) => format!("The treasury is now {amount}."),
-                (false, When::Now) => {
-                    format!("Deposited {amount}. `veilpay payroll treasury` shows the sum.")
-                }
-                (true, When::Before) => format!(
-                    "The treasury was restarted at {amount} before, and is left as it is. {HOW_TO_REPEAT}"
-                ),
-                (false, When::Before) => {
-                    format!("{amount} was deposited before, and nothing was added now. {HOW_TO_REPEAT}")
-                }
-            };
-            output.result(&Done { done, when: Some(when) })
+            output.result(&Done::of_deposit(amount, restart, when))
         }
         Command::Treasury { at } => {
             output.result(&Treasury { treasury: at.employer().await?.treasury().await? })
@@ -91,20 +89,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             };
             output.result(&Counted { verb: "Hired", outcome })
         }
-        Command::Pay {
-            file,
-            run,
-            period,
-            rest,
-            rest_of,
-            again,
-            despite_run,
-            despite_change,
-            review,
-            quota,
-            batch,
-            at,
-        } => {
+        Command::Pay { file, run, period, off_cycle, hold, old, review, quota, batch, at } => {
+            if hold || off_cycle.off_cycle.is_some() {
+                return Err(needs_move());
+            }
+            let OldPayArgs { rest, rest_of, again, despite_run, despite_change } = old;
+            let run = run
+                .ok_or_else(|| Exit::BadInput.because("this firm needs a number for each run: give --run"))?;
             let sheet = file.read(Layout::bonuses)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             let rest = rest || rest_of.is_some();
@@ -125,7 +116,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             }
             output.result(&Counted { verb: "Paid", outcome: employer.pay_as_planned(&plan, report).await? })
         }
-        Command::Totals { run, at } => {
+        Command::Totals { which, at } => {
+            let run = which.of_first_release()?;
             let (firm, reader) = at.open().await?;
             output.progress("Asking the key nodes, who answer once the request is final");
             let advice = "the employer has not granted this run (`veilpay payroll grant-auditor`)";
@@ -203,22 +195,54 @@ async fn apply(change: Change) -> Result<String> {
             at.employer().await?.start_year(year, &despite_run).await?;
             format!("The year is now {year}.")
         }
-        Change::GrantAuditor { auditor, run, at } => {
+        Change::GrantAuditor { auditor, which, at, .. } => {
+            let run = which.of_first_release()?.ok_or_else(|| Exit::BadInput.because("give --run"))?;
             at.employer().await?.grant_auditor(auditor, run).await?;
             format!("{auditor} may read the totals of run {run}.")
         }
-        Change::GrantTax { authority, file, year, at } => {
+        Change::GrantTax { authority, file, year, at, .. } => {
             let workers = file.read(Layout::workers)?;
             let employer = at.employer().await?;
             let year = year.at(employer.firm()).await?;
             employer.grant_tax_authority(authority, year, &workers).await?;
             format!("{authority} may read the taxes of {} workers for {year}.", workers.len())
         }
-        Change::Revoke { reader, at } => super::revoke::revoke(&at.employer().await?, reader).await?,
+        Change::Revoke { reader, at } => {
+            let employer = at.employer().await?;
+            match employer.revoke(reader).await? {
+                true => format!("{reader} may no longer read."),
+                false => nothing_revoked(reader, employer.readers().await.map_err(Into::into))?,
+            }
+        }
     })
 }
 
+impl Party {
+    async fn watcher(&self) -> Result<Watcher> {
+        Ok(Watcher::start(self.client().await?.rpc().clone()).await.map_err(Error::from)?)
+    }
+
+    pub async fn old_firm(&self, address: Address) -> Result<Firm> {
+        Ok(Firm::open(self.client().await?, &self.watcher().await?, address)
+            .await?
+            .with_timeout(self.timeout()))
+    }
+}
+
+impl YearArg {
+    async fn at(self, firm: &Firm) -> Result<u16> {
+        match self.year {
+            Some(year) => Ok(year),
+            None => Ok(firm.year().await?),
+        }
+    }
+}
+
 impl AtFirm {
+    async fn open(&self) -> Result<(Firm, Arc<Identity>)> {
+        Ok((self.party.old_firm(self.payroll).await?, self.party.identity()?))
+    }
+
     async fn employer(&self) -> Result<Employer> {
         let (firm, identity) = self.open().await?;
         Ok(Employer::new(firm, identity)?)
@@ -230,75 +254,5 @@ fn advise_if_denied<T>(opened: Result<T, Error>, advice: &str) -> Result<T> {
     match opened {
         Err(Error::NotDisclosed | Error::Client(ClientError::Denied)) => opened.context(advice.to_owned()),
         _ => Ok(opened?),
-    }
-}
-
-#[derive(Serialize)]
-struct Done {
-    done: String,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    when: Option<When>,
-}
-
-impl Done {
-    fn new(done: String) -> Self {
-        Self { done, when: None }
-    }
-}
-
-impl fmt::Display for Done {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.done)
-    }
-}
-
-#[derive(Serialize)]
-struct Treasury {
-    treasury: Micros,
-}
-
-impl fmt::Display for Treasury {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "The treasury is {}.", self.treasury)
-    }
-}
-
-#[derive(Serialize)]
-struct Forecast {
-    shortfall: Option<Shortfall>,
-}
-
-impl fmt::Display for Forecast {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.shortfall {
-            Some(shortfall) => shortfall.fmt(f),
-            None => f.write_str("The quota covers this."),
-        }
-    }
-}
-
-#[derive(Serialize)]
-struct Counted {
-    #[serde(skip)]
-    verb: &'static str,
-    #[serde(flatten)]
-    outcome: Outcome,
-}
-
-impl fmt::Display for Counted {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Outcome { now, before, left_out } = self.outcome;
-        write!(f, "{} {now} of the file's {} workers.", self.verb, now + before + left_out)?;
-        if before > 0 {
-            let which = if left_out == 0 { "The other" } else { "Another" };
-            write!(f, " {which} {before} were done before, as the file says.")?;
-        }
-        if left_out > 0 {
-            write!(
-                f,
-                " The other {left_out} were left out, since an earlier run paid them for this period."
-            )?;
-        }
-        Ok(())
     }
 }

@@ -1,0 +1,150 @@
+//! Totals, debts, and the employer's lists.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::json;
+use veilpay_payroll::{Error as HostError, Micros, Native};
+use veilpay_payroll_client::{Employer, Firm, Lines, Totals as Books};
+use veilpay_protocol::Address;
+
+use super::{
+    office::Office,
+    outsiders::{advise_if_denied, is_denial},
+    party::AtFirm,
+    periods::{Selection, label},
+    statements::{Totals, shown},
+    table::Table,
+};
+use crate::output::Output;
+
+pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output: Output) -> Result<()> {
+    let (host, mut found) = (at.party.host().await?, which.find(firm).await?);
+    let employer =
+        (firm.summary().await?.officers.employer == host.actor()).then(|| Employer::new(firm.clone()));
+    let run = label(&found.runs[0]);
+    // The treasury is to be that after the period's last change.
+    found.runs.sort_by_key(|(_, run)| run.bookedAt);
+    output.progress("Asking the key nodes, who answer once the request is final");
+    let open = found.runs.iter().map(async |&(run, _)| match &employer {
+        Some(employer) => employer.totals(run).await,
+        None => firm.audit(host.actor(), run).await,
+    });
+    let mut opened = futures::future::join_all(open).await;
+    // A period may have got another run since the grant.
+    if opened.iter().any(Result::is_ok) {
+        opened.retain(|it| !it.as_ref().is_err_and(is_denial));
+    }
+    let advice = "the employer has not granted this run (`veilpay payroll grant-auditor`)";
+    let books: Vec<Books> = advise_if_denied(opened.into_iter().collect(), advice)?;
+    let workers_paid = books.iter().map(|it| it.payments).sum();
+    let treasury_now = match &employer {
+        Some(employer) => Some(employer.treasury().await?),
+        None => None,
+    };
+    output.result(&Totals {
+        run,
+        period: found.period,
+        workers_paid,
+        workers_unpaid: firm.unpaid(&found.period).await?.len(),
+        workers_paid_since: found
+            .runs
+            .iter()
+            .map(|(_, it)| it.payments)
+            .sum::<u32>()
+            .saturating_sub(workers_paid),
+        is_due: books.iter().any(|it| it.is_due),
+        is_outdated: books.len() < found.runs.len() || books.iter().any(|it| it.is_outdated),
+        amounts: books.iter().fold(Lines::default(), |sum, it| sum + it.lines),
+        treasury: books[books.len() - 1].treasury,
+        treasury_now,
+    })
+}
+
+#[derive(Serialize)]
+struct Debt {
+    worker: Address,
+    owed: Micros,
+    treasury: Micros,
+}
+
+impl std::fmt::Display for Debt {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { worker, owed, treasury } = self;
+        write!(f, "{worker} owes {owed}, which was charged to the treasury. That is now {treasury}.")
+    }
+}
+
+impl Office<'_> {
+    pub async fn debt(&self, worker: Address) -> Result<()> {
+        let owed = self.employer.debt(worker).await?.ok_or(HostError::NoDebt(worker))?;
+        self.output.result(&Debt { worker, owed, treasury: self.employer.treasury().await? })
+    }
+
+    pub async fn staff(&self, search: Option<&str>) -> Result<()> {
+        let (mut staff, search) = (self.employer.staff().await?, search.unwrap_or_default().to_lowercase());
+        staff.retain(|it| format!("{}\n{}", it.name, it.worker).to_lowercase().contains(&search));
+        let terms = self.employer.terms(&staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
+        let mut table = Table::of_workers(["status", "salary", "limit"]);
+        for (it, (salary, limit)) in staff.into_iter().zip(terms) {
+            let status = if it.is_employed {
+                "employed"
+            } else if it.owes {
+                "owes"
+            } else {
+                "dismissed"
+            };
+            table.push(
+                &it.name,
+                it.worker,
+                [json!(status), json!(it.is_employed.then_some(salary)), json!(limit)],
+            );
+        }
+        self.output.result(&table)
+    }
+
+    pub async fn register(&self, which: &Selection) -> Result<()> {
+        let (period, funded) = (which.find(self.firm()).await?.period, self.summary.fundedRuns.to());
+        self.output.progress(format!("The register for {period}"));
+        let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name).chain(["status"]));
+        for it in self.employer.register(&period).await? {
+            let status = json!(if it.run > funded { "due" } else { "paid" });
+            table.push(&it.name, it.worker, shown(it.lines).map(|(_, amount)| json!(amount)).chain([status]));
+        }
+        self.output.result(&table)
+    }
+
+    /// Of a worker's pay before a move, the employer may read only the gross and the taxes.
+    pub async fn statements(&self, year: Option<u16>) -> Result<()> {
+        let year = year.unwrap_or(self.summary.year);
+        let mut before = BTreeMap::new();
+        if !self.summary.predecessor.is_zero() {
+            before = self.predecessor().await?.taxes_of_all(year).await?;
+        }
+        if self.summary.fundedRuns < self.summary.runs && year == self.summary.year {
+            self.output.warn("these sums include payments that are due, and not yet paid");
+        }
+        if !before.is_empty() {
+            self.output.warn(
+                "the firm moved in this year. Those whom it paid before have only their gross and taxes",
+            );
+        }
+        let mut years: BTreeMap<_, _> =
+            self.employer.years(year).await?.into_iter().map(|it| (it.worker, it.lines)).collect();
+        let staff = self.employer.staff().await?.into_iter().map(|it| (it.worker, it.name));
+        let everyone: Vec<_> = staff.chain(before.keys().map(|&it| (it, String::new()))).collect();
+        let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name));
+        for (worker, name) in everyone {
+            let (own, earlier) = (years.remove(&worker), before.remove(&worker));
+            let cell = |(index, (_, amount)): (usize, (_, Micros))| match earlier {
+                Some(earlier) => json!(earlier.get(index).map(|it| Micros(it.0 + amount.0))),
+                None => json!(amount),
+            };
+            if own.is_some() || earlier.is_some() {
+                table.push(&name, worker, shown(own.unwrap_or_default()).enumerate().map(cell));
+            }
+        }
+        self.output.result(&table)
+    }
+}

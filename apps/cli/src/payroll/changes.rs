@@ -1,0 +1,43 @@
+//! Deposits, the rates and the tax year.
+
+use anyhow::Result;
+use veilpay_payroll::{Cents, When, contract::Rates};
+use veilpay_payroll_client::{
+    Error, Job,
+    abi::Contract::{self, ContractErrors as Refusal},
+};
+
+use super::{founding::new_rates, office::Office, results::Done};
+
+impl Office<'_> {
+    pub async fn deposit(&self, cents: Cents, is_whole: bool, reference: &str) -> Result<()> {
+        let when = match self.apply(&Job::Deposit { cents, reference: reference.into(), is_whole }).await {
+            Ok(None) => return Ok(()),
+            Ok(Some(sent)) if sent.steps() != 0 => When::Now,
+            Ok(Some(_)) => When::Before,
+            Err(error) => match error.downcast_ref() {
+                // Another process has made the same deposit meanwhile.
+                Some(Error::Refused(Refusal::AlreadyDone(_))) if !reference.is_empty() => When::Before,
+                Some(Error::Refused(Refusal::AlreadyDone(it))) => {
+                    return Err(Error::NeedsReference { block: it.blockNumber }.into());
+                }
+                _ => return Err(error),
+            },
+        };
+        self.output.result(&Done::of_deposit(cents, is_whole, when))
+    }
+
+    pub async fn set_rates(&self, rates: Rates) -> Result<()> {
+        self.change(&Job::call(Contract::setRatesCall { next: new_rates(&rates) }), "The rates are changed.")
+            .await
+    }
+
+    pub async fn start_year(&self, next: u16) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        let done = format!("The year is now {next}.");
+        if self.firm().summary().await?.year == next {
+            return self.output.result(&Done::new(done));
+        }
+        self.change(&Job::call(Contract::startYearCall { next }), done).await
+    }
+}

@@ -1,0 +1,79 @@
+//! What a script should do about each of payroll's errors.
+
+use veilpay_chain::SendError;
+use veilpay_client::Error as ClientError;
+use veilpay_payroll::Error;
+use veilpay_payroll_client::{Error as FirmError, HostError};
+
+use crate::exit::Exit;
+
+/// `None` for an error that is not payroll's.
+pub fn exit_in(error: &anyhow::Error) -> Option<Exit> {
+    error.downcast_ref().map(exit_of).or_else(|| error.downcast_ref().map(exit_of_firm))
+}
+
+fn exit_of_firm(error: &FirmError) -> Exit {
+    use FirmError::*;
+    match error {
+        Host(HostError::Other(error)) => error.downcast_ref().map_or(Exit::Failed, exit_of),
+        Host(HostError::Unknown(_)) => Exit::Unknown,
+        Host(HostError::Reverted(reason)) if reason.is_empty() => Exit::Delayed,
+        Host(HostError::Pruned) | Unreadable(_) | TooLarge | ProofRejected => Exit::Failed,
+        Stopped { cause, .. } => exit_of_firm(cause),
+        Lines(_) | Amount(_) | LimitsAbovePay(_) | NotAFirm(_) | PeriodOutOfRange | TextTooLong(_) => {
+            Exit::BadInput
+        }
+        NeedsApprover(_) | OtherProposal | NeedsReference { .. } => Exit::BadInput,
+        Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {
+            Exit::Refused
+        }
+        NoPayment(_) | NotAWorker(_) | NoRun(_) | NotDisclosed | OverLimit { .. } => Exit::Refused,
+    }
+}
+
+fn exit_of(error: &Error) -> Exit {
+    match error {
+        Error::Sheet(_) | Error::Amount(_) | Error::Period(_) | Error::NoPayroll(_) => Exit::BadInput,
+        Error::NoPayslip(_) | Error::EmptyRun | Error::NotDisclosed | Error::NoDebt(_) => Exit::Refused,
+        Error::RunOfAnotherFile(_) | Error::RunSuperseded { .. } | Error::FileOfRun { .. } => Exit::BadInput,
+        Error::RunOfAnotherPeriod(_) | Error::RunTooFarAhead { .. } | Error::NoRest => Exit::BadInput,
+        Error::PaidSince { .. } | Error::PaidForPeriod { .. } | Error::PaidInAbandonedRun { .. } => {
+            Exit::BadInput
+        }
+        Error::RunOfRest(_) | Error::PeriodUnnamed | Error::PeriodBeforeChange { .. } => Exit::BadInput,
+        Error::RestUnpaid { .. } | Error::UnknownFile(_) | Error::OtherTerms(_) | Error::Dismissed(_) => {
+            Exit::BadInput
+        }
+        Error::RunUnfinished { .. } | Error::RunAbandoned(_) | Error::RestOfEither { .. } => Exit::BadInput,
+        Error::DoneLongAgo { .. } | Error::LimitAbovePay(_) | Error::RestInDoubt { .. } => Exit::BadInput,
+        Error::NotEmployed(_) | Error::StillOwes(_) => Exit::Refused,
+        Error::Rejected(_) | Error::LimitNotCovered { .. } => Exit::Refused,
+        Error::Stopped(error) => exit_of(error),
+        Error::Unknown(_) => Exit::Unknown,
+        Error::Firm(error) => exit_of_firm(error),
+        Error::PaidBeyond { .. } | Error::MovedWithOtherDay => Exit::BadInput,
+        Error::NoKey(_) | Error::DebtsBeforeMove(_) => Exit::Refused,
+        Error::Refused(revert) if revert.data.is_empty() => Exit::Delayed,
+        Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
+            Exit::Refused
+        }
+        // A read that failed says nothing of what was asked for, whatever its words.
+        Error::Ledger(_) => Exit::Down,
+        Error::NoGas => Exit::Refused,
+        Error::Send(SendError::Halted(_)) => Exit::Alarm,
+        Error::Send(SendError::TooDear { .. }) => Exit::Delayed,
+        Error::Send(_) => Exit::Refused,
+        Error::Client(ClientError::Denied | ClientError::Expired) => Exit::Refused,
+        Error::Client(ClientError::TooFewKeyNodes | ClientError::NoGateway | ClientError::Ledger(_)) => {
+            Exit::Down
+        }
+        Error::Client(ClientError::UnverifiedNetwork(error)) => Exit::of_unverified(error),
+        Error::Client(error) if error.is_delay() => Exit::Delayed,
+        Error::Client(_) => Exit::Failed,
+    }
+}
+
+pub fn needs_move() -> anyhow::Error {
+    Exit::BadInput
+        .because("a firm of the first release cannot do that. `veilpay payroll move` moves it to a new one")
+}

@@ -1,0 +1,55 @@
+//! `veilpay payroll create`.
+
+use anyhow::Result;
+use veilpay_client::Client;
+use veilpay_payroll::contract::Rates;
+use veilpay_payroll_client::{Error, Firm, Founding, Host, abi};
+use veilpay_protocol::Address;
+
+use super::{party::Party, results::HOW_TO_REPEAT, statements::Summary};
+use crate::{exit::Exit, output::Output};
+
+pub async fn create(
+    party: &Party,
+    year: u16,
+    name: &str,
+    rates: Rates,
+    reference: String,
+    output: Output,
+) -> Result<()> {
+    if !party.has_one_key() {
+        return Err(Exit::BadInput
+            .because("create the firm with a key, and hand it over with `veilpay payroll officers`"));
+    }
+    if !(1970..2149).contains(&year) {
+        return Err(Exit::BadInput.because("the year must lie between 1970 and 2148"));
+    }
+    let host = party.host().await?;
+    let founding =
+        Founding { rates: new_rates(&rates), year, reader: host.reader(), predecessor: None, reference };
+    match Firm::open(host.clone(), founding.creation(&host.network(), host.sender()).0).await {
+        Ok(_) => output.progress(format!("This firm was created before. {HOW_TO_REPEAT}")),
+        Err(Error::NotAFirm(_)) => output.progress("Creating the firm, and waiting for finality"),
+        Err(_) => {}
+    }
+    let employer = host.found(&founding, name).await?;
+    output.result(&Summary::of(employer.firm()).await?)?;
+    introduce(host.client(), employer.firm().address(), output).await;
+    Ok(())
+}
+
+pub fn new_rates(&Rates { federal, state, social, retirement }: &Rates) -> abi::Rates {
+    abi::Rates { federal, state, social, retirement }
+}
+
+/// Shows a new firm's quota, and how to name the firm. It exists whether or not its quota can be read.
+pub async fn introduce(client: &Client, payroll: Address, output: Output) {
+    match client.quotas().paying_for(payroll).await.ok().flatten() {
+        Some(quota) if quota.bucket.capacity_ms == 0 => output.warn(format!(
+            "{quota} Until the registrar gives it one, this firm's work waits behind all covered work."
+        )),
+        Some(quota) => output.progress(format!("Quota       {quota}")),
+        None => {}
+    }
+    output.progress(format!("\nFor the commands that follow:\n  export VEILPAY_PAYROLL={payroll}"));
+}

@@ -1,0 +1,200 @@
+//! Getting a job approved and sent, by the employer alone or with a second approver.
+
+use std::{cell::Cell, fs, io::ErrorKind, path::Path, time::Instant};
+
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use veilpay_client::Work;
+use veilpay_node::whole_file;
+use veilpay_payroll::{Error as HostError, Native};
+use veilpay_payroll_client::{Employer, Error, Firm, Job, Prepared, Progress, Proposal, abi::Views::Summary};
+
+use super::{
+    command::QuotaArg,
+    party::AtFirm,
+    results::{Done, Forecast},
+};
+use crate::{exit::Exit, output::Output};
+
+/// For a job that is sent at once.
+const VALID_S: u64 = 3_600;
+/// A second approver has a weekend.
+const PROPOSAL_VALID_S: u64 = 3 * 86_400;
+
+/// A firm, for one of its two officers.
+pub struct Office<'a> {
+    pub employer: Employer<Native>,
+    /// As it was when the command began.
+    pub summary: Summary,
+    pub at: &'a AtFirm,
+    pub host: &'a Native,
+    pub output: Output,
+}
+
+impl<'a> Office<'a> {
+    pub async fn open(firm: Firm<Native>, at: &'a AtFirm, output: Output) -> Result<Self> {
+        let (host, summary) = (at.party.host().await?, firm.summary().await?);
+        let officers = &summary.officers;
+        if ![officers.employer, officers.approver].contains(&host.actor()) {
+            return Err(HostError::NotEmployer { account: host.actor(), employer: officers.employer }.into());
+        }
+        Ok(Self { employer: Employer::new(firm), summary, at, host, output })
+    }
+
+    pub fn firm(&self) -> &Firm<Native> {
+        self.employer.firm()
+    }
+
+    /// The second approver can open nothing, so it is shown no review. It checks a proposal against its own file.
+    pub fn is_approver(&self) -> bool {
+        self.host.actor() == self.summary.officers.approver
+    }
+
+    /// Does a job that has nothing to show but `done`.
+    pub async fn change(&self, job: &Job, done: impl Into<String>) -> Result<()> {
+        match self.apply(job).await? {
+            Some(_) => self.output.result(&Done::new(done.into())),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives what was sent, once it is final. For the second approver it only signs, says so, and gives `None`.
+    pub async fn apply(&self, job: &Job) -> Result<Option<Prepared>> {
+        if self.is_approver() {
+            return self.countersign(job).await.map(|()| None);
+        }
+        self.host.wait_for_earlier().await?;
+        let prepared = match self.summary.officers.approver.is_zero() {
+            true if self.at.proposal.is_some() => {
+                return Err(Exit::BadInput
+                    .because("nothing was sent: this firm has no second approver to propose to"));
+            }
+            true => self.employer.prepare(job, VALID_S).await?,
+            false => self.propose(job).await?,
+        };
+        let first_final = Cell::new(None);
+        let report = |Progress { done, total }| {
+            // Steps become final a block at a time, so only a second or more tells a pace.
+            let (since, done_then) = first_final.get().unwrap_or((Instant::now(), done));
+            first_final.set(Some((since, done_then)));
+            let left = match (since.elapsed().as_secs() * (total - done) as u64)
+                .checked_div((done - done_then) as u64)
+            {
+                Some(seconds @ 1..) => format!("; about {seconds} s to go"),
+                _ => String::new(),
+            };
+            if total > 1 && (done * 10 / total > (done - 1) * 10 / total) {
+                self.output.progress(format!("{done} of {total} batches are final{left}"));
+            }
+        };
+        self.employer.send(job, &prepared, report).await?;
+        Ok(Some(prepared))
+    }
+
+    /// Voids every approval that is held up on its way to the ledger, by a change that changes nothing.
+    pub async fn void_approvals(&self) -> Result<Option<Prepared>> {
+        let name =
+            if self.is_approver() { self.read_proposal()?.firm_name } else { self.employer.name().await? };
+        self.apply(&Job::Name(name)).await
+    }
+
+    /// For a job whose opposite may be held up. Were it only found to be done, that could still undo it.
+    pub async fn apply_for_good(&self, job: &Job) -> Result<Option<Prepared>> {
+        match self.apply(job).await? {
+            Some(prepared) if prepared.steps() == 0 && self.summary.officers.approver.is_zero() => {
+                self.void_approvals().await?;
+                self.apply(job).await
+            }
+            applied => Ok(applied),
+        }
+    }
+
+    pub async fn cancel(&self, file: &Path) -> Result<()> {
+        self.employer.cancel(&read(file)?.ok_or_else(|| no_proposal(file))?).await?;
+        self.output.result(&Done::new("Nothing more of that proposal can be sent.".into()))
+    }
+
+    /// Warns if the firm's quota does not cover `work`. Says whether that is all that was asked for.
+    pub async fn forecast(&self, work: Work, quota: &QuotaArg) -> Result<bool> {
+        let quotas = self.host.client().quotas();
+        let shortfall = quotas.shortfall(self.firm().address(), work).await.map_err(HostError::from)?;
+        if quota.check_quota {
+            self.output.result(&Forecast { shortfall })?;
+        } else if let Some(shortfall) = shortfall {
+            self.output.warn(shortfall);
+        }
+        Ok(quota.check_quota)
+    }
+
+    /// Gives the job once the file has its countersignature.
+    async fn propose(&self, job: &Job) -> Result<Prepared> {
+        let (file, approver) = (self.proposal_file()?, self.summary.officers.approver);
+        let mut earlier = None;
+        if let Some(proposal) = read(file)? {
+            match self.employer.resume(job, proposal).await {
+                Ok(prepared) if !prepared.proposal.countersignature.is_empty() => return Ok(prepared),
+                Ok(prepared) => earlier = Some(prepared),
+                Err(Error::OtherProposal) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if earlier.is_none() {
+            let prepared = self.employer.prepare(job, PROPOSAL_VALID_S).await?;
+            if prepared.steps() == 0 {
+                return Ok(prepared);
+            }
+            write(file, &prepared.proposal)?;
+        }
+        Err(Exit::Delayed.because(format!(
+            "nothing was sent: {} waits for {approver}, who approves it with the same command. Then run this again. \
+             The file shows all amounts and names, so pass it on as you would a pay file",
+            file.display()
+        )))
+    }
+
+    async fn countersign(&self, job: &Job) -> Result<()> {
+        let mut proposal = self.read_proposal()?;
+        self.employer.countersign(job, &mut proposal).await?;
+        write(self.proposal_file()?, &proposal)?;
+        let until = Timestamp::from_second(proposal.expires_at.try_into()?)?.strftime("%F %R UTC");
+        self.output.result(&Done::new(format!(
+            "The proposal does just what this command says, and you have approved it. The employer can send it until {until}."
+        )))
+    }
+
+    fn read_proposal(&self) -> Result<Proposal> {
+        let file = self.proposal_file()?;
+        read(file)?.ok_or_else(|| no_proposal(file))
+    }
+
+    fn proposal_file(&self) -> Result<&Path> {
+        let approver = self.summary.officers.approver;
+        self.at.proposal.as_deref().ok_or_else(|| {
+            Exit::BadInput.because(format!(
+                "nothing was sent: {approver} must approve each change, so give --proposal FILE"
+            ))
+        })
+    }
+}
+
+/// `None` if there is no such file. Any other file is refused, so that none is overwritten.
+fn read(file: &Path) -> Result<Option<Proposal>> {
+    let bad = |why: &dyn std::fmt::Display| {
+        Exit::BadInput.because(format!("{} is no proposal: {why}", file.display()))
+    };
+    match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => serde_json::from_slice(&bytes.map_err(|error| bad(&error))?)
+            .map(Some)
+            .map_err(|error| bad(&error)),
+    }
+}
+
+fn write(file: &Path, proposal: &Proposal) -> Result<()> {
+    whole_file::replace(file, whole_file::SECRET, &serde_json::to_vec(proposal)?)
+        .with_context(|| format!("cannot write {}", file.display()))
+}
+
+fn no_proposal(file: &Path) -> anyhow::Error {
+    Exit::BadInput.because(format!("there is no {}. The employer's command writes it", file.display()))
+}

@@ -1,0 +1,132 @@
+//! Paying a file, and what can be done while its payments are due.
+
+use anyhow::Result;
+use veilpay_client::Work;
+use veilpay_payroll::{
+    Outcome,
+    contract::PAYMENT,
+    sheet::{Layout, Sheet},
+};
+use veilpay_payroll_client::{Amounts, Error, Job, PayPeriod, Payday};
+use veilpay_protocol::Address;
+
+use super::{
+    command::QuotaArg,
+    file::FileArgs,
+    office::Office,
+    periods::Selection,
+    results::{Counted, Done},
+    review::ReviewArgs,
+};
+use crate::exit::Exit;
+
+/// What an itemised payment takes from the firm's quota (`Recipe.sol`).
+const ITEMISED: Work = Work { adds: 32, muls: 8, inputs: 9 };
+
+impl Office<'_> {
+    pub async fn pay(
+        &self,
+        file: &FileArgs,
+        period: PayPeriod,
+        label: u32,
+        hold: bool,
+        review: &ReviewArgs,
+        quota: &QuotaArg,
+    ) -> Result<()> {
+        let Sheet { rows, unused, skipped } = file.read(Layout::payments)?;
+        let (size, payday) = (rows.len(), Payday { period, label, rows });
+        if !self.is_approver() {
+            self.host.wait_for_earlier().await?;
+            let due = self.employer.due(&payday).await?.into_iter();
+            let work = due.map(|it| if matches!(it, Amounts::Items(_)) { ITEMISED } else { PAYMENT });
+            let work = work.fold(Work::default(), |sum, it| sum + it);
+            if self.forecast(work, quota).await? {
+                return Ok(());
+            }
+            if !hold && work != Work::default() {
+                self.refuse_other_due(&period, "nothing was sent", Exit::BadInput).await?;
+            }
+            if review.dry_run || work != Work::default() {
+                review.settle(&self.employer.review(&payday, unused, skipped).await?, self.output)?;
+            }
+        }
+        if review.dry_run || quota.check_quota {
+            return Ok(());
+        }
+        let Some(sent) = self.apply(&Job::Pay(payday)).await? else { return Ok(()) };
+        let is_due = self.due_periods().await?.iter().any(|it| it.is_same(&period));
+        if is_due && !hold {
+            self.refuse_other_due(&period, "the payments are due, but not paid", Exit::Refused).await?;
+            self.fund().await?;
+        }
+        let verb = if is_due && hold { "Due, and not yet paid:" } else { "Paid" };
+        let now = sent.payments();
+        self.output.result(&Counted { verb, outcome: Outcome { now, before: size - now, left_out: 0 } })?;
+        if is_due && hold {
+            self.output.progress(
+                "`veilpay payroll register` lists them, `reverse` takes one back, and `release` pays them.",
+            );
+        }
+        Ok(())
+    }
+
+    pub async fn release(&self) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        let periods = self.due_periods().await?;
+        self.fund().await?;
+        let periods: Vec<_> = periods.iter().map(PayPeriod::to_string).collect();
+        self.output.result(&Done::new(match periods.is_empty() {
+            true => "No payment was due.".into(),
+            false => format!("Paid all that was due for {}.", periods.join(" and for ")),
+        }))
+    }
+
+    pub async fn reverse(&self, worker: Address, which: &Selection, note: &str) -> Result<()> {
+        let period = which.find(self.firm()).await?.period;
+        let done = format!("{worker} now has no payment for {period}, and can be paid for it anew.");
+        self.change(&Job::Reverse { period, worker, note: note.into() }, done).await
+    }
+
+    pub async fn abandon(&self) -> Result<()> {
+        if self.void_approvals().await?.is_none() {
+            return Ok(());
+        }
+        self.output.result(&Done::new(
+            "No run that was approved until now pays anybody more. Paying a file again pays those whom it has not. \
+             `veilpay payroll release` pays what is due."
+                .into(),
+        ))
+    }
+
+    async fn fund(&self) -> Result<()> {
+        self.output.progress("Proving that the treasury covers the payments");
+        match self.employer.fund().await {
+            Err(short @ Error::TreasuryShort(_)) => Err(Exit::Refused
+                .because(format!("{short}. Deposit that with `veilpay payroll fund`, and run this again"))),
+            funded => Ok(funded?),
+        }
+    }
+
+    /// Funding pays all that is due, so it would also end another run's hold.
+    async fn refuse_other_due(&self, period: &PayPeriod, state: &str, exit: Exit) -> Result<()> {
+        match self.due_periods().await?.into_iter().find(|other| !other.is_same(period)) {
+            None => Ok(()),
+            Some(other) => Err(exit.because(format!(
+                "{state}: payments for {other} are due, and would be paid with these. `veilpay payroll release` pays \
+                 all that is due, and `--hold` leaves these due too"
+            ))),
+        }
+    }
+
+    async fn due_periods(&self) -> Result<Vec<PayPeriod>> {
+        let (summary, mut periods) = (self.firm().summary().await?, Vec::<PayPeriod>::new());
+        for number in summary.fundedRuns.to::<u32>() + 1..=summary.runs.to() {
+            let run = self.firm().run(number).await?;
+            let period = PayPeriod::of(&run);
+            if run.payments != 0 && !periods.iter().any(|it| it.is_same(&period)) {
+                periods.push(period);
+            }
+        }
+        Ok(periods)
+    }
+}

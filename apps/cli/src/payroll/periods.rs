@@ -1,0 +1,117 @@
+//! Which payday a command means.
+
+use anyhow::Result;
+use clap::Args;
+use veilpay_payroll::{Native, Period, PeriodName};
+use veilpay_payroll_client::{Firm, PayPeriod, abi::Run};
+
+use super::failures::needs_move;
+use crate::exit::Exit;
+
+#[derive(Args)]
+pub struct OffCycleArg {
+    /// The reference of pay beside the ordinary, such as spot-bonus-7. It is public, includes no salary, and reaches
+    /// each worker once
+    #[arg(long, value_name = "REFERENCE")]
+    pub off_cycle: Option<PeriodName>,
+}
+
+/// A payday that has begun.
+#[derive(Args)]
+pub struct Selection {
+    /// The days that it paid for, such as 2027-01 [default: the latest]
+    #[arg(long, value_name = "DATES", conflicts_with = "run")]
+    period: Option<Period>,
+    /// Its reference, if it was off-cycle
+    #[arg(long, value_name = "REFERENCE", conflicts_with = "run")]
+    off_cycle: Option<PeriodName>,
+    /// Its number
+    #[arg(long)]
+    pub run: Option<u32>,
+}
+
+/// The contract keeps a run for each kind of payment, and begins another after each funding.
+pub struct Runs {
+    pub period: PayPeriod,
+    pub runs: Vec<(u32, Run)>,
+}
+
+impl Runs {
+    pub fn numbers(&self) -> Vec<u32> {
+        self.runs.iter().map(|(number, _)| *number).collect()
+    }
+}
+
+impl Selection {
+    pub fn is_empty(&self) -> bool {
+        self.period.is_none() && self.off_cycle.is_none() && self.run.is_none()
+    }
+
+    pub fn of_first_release(&self) -> Result<Option<u32>> {
+        if self.period.is_some() || self.off_cycle.is_some() { Err(needs_move()) } else { Ok(self.run) }
+    }
+
+    pub async fn find(&self, firm: &Firm<Native>) -> Result<Runs> {
+        self.among(firm.runs().await?)?.ok_or_else(|| Exit::Refused.because("nobody was paid in that run"))
+    }
+
+    pub fn among(&self, mut runs: Vec<(u32, Run)>) -> Result<Option<Runs>> {
+        let period = match self.run {
+            Some(label) => period_labelled(&runs, label)?,
+            None => runs.iter().map(|(_, run)| PayPeriod::of(run)).rfind(|it| {
+                match (self.off_cycle, self.period) {
+                    (Some(_), _) => it.off_cycle == self.off_cycle,
+                    (None, Some(dates)) => it.off_cycle.is_none() && it.dates == dates,
+                    (None, None) => true,
+                }
+            }),
+        };
+        Ok(period.map(|period| {
+            runs.retain(|(_, run)| PayPeriod::of(run).is_same(&period));
+            Runs { period, runs }
+        }))
+    }
+}
+
+/// The employer's number for a run, or the contract's if it gave none.
+pub fn label((number, run): &(u32, Run)) -> u32 {
+    if run.label == 0 { *number } else { run.label }
+}
+
+fn period_labelled(runs: &[(u32, Run)], wanted: u32) -> Result<Option<PayPeriod>> {
+    let mut periods = runs.iter().filter(|run| label(run) == wanted).map(|(_, run)| PayPeriod::of(run));
+    let Some(first) = periods.next() else { return Ok(None) };
+    match periods.find(|other| !other.is_same(&first)) {
+        Some(other) => {
+            Err(Exit::BadInput.because(format!("run {wanted} could be {first} or {other}; give --period")))
+        }
+        None => Ok(Some(first)),
+    }
+}
+
+/// What `pay` is to pay for. A number stands for one period only.
+pub async fn to_pay(
+    firm: &Firm<Native>,
+    typed: Option<&str>,
+    &OffCycleArg { off_cycle }: &OffCycleArg,
+    run: Option<u32>,
+    rest_of: Option<u32>,
+) -> Result<PayPeriod> {
+    let refuse = |reason: String| Exit::BadInput.because(format!("nothing was sent: {reason}"));
+    let dates =
+        typed.map(str::parse::<Period>).transpose().map_err(|error| refuse(format!("the period {error}")))?;
+    let mut runs = if run.or(rest_of).is_some() { firm.runs().await? } else { Vec::new() };
+    if rest_of.is_none() {
+        runs.retain(|(_, run)| run.label != 0);
+    }
+    let begun = rest_of.or(run).map(|label| period_labelled(&runs, label)).transpose()?.flatten();
+    match (dates.map(|dates| PayPeriod { dates, off_cycle }), begun) {
+        (Some(period), None) => Ok(period),
+        (Some(period), Some(begun)) if period.is_same(&begun) => Ok(period),
+        (None, Some(begun)) if off_cycle.is_none_or(|_| off_cycle == begun.off_cycle) => Ok(begun),
+        (_, Some(begun)) => Err(refuse(format!("that run pays for {begun}. A new period needs a new run"))),
+        (None, None) => {
+            Err(refuse("new pay must say which days it is for, so give `--period`, such as 2027-01".into()))
+        }
+    }
+}

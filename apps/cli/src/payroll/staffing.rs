@@ -1,0 +1,140 @@
+//! Hiring, changing terms and dismissing.
+
+use anyhow::Result;
+use veilpay_payroll::{
+    Cents, Error as HostError, Outcome,
+    contract::TERM,
+    sheet::{Layout, Row},
+};
+use veilpay_payroll_client::{Error, Job, NewTerms, abi::Contract};
+use veilpay_payroll_rules::{Summary, is_unusual_raise};
+use veilpay_protocol::Address;
+
+use super::{
+    command::QuotaArg,
+    file::FileArgs,
+    office::Office,
+    results::{Counted, Done},
+    review::{ReviewArgs, unusual_raise},
+};
+use crate::exit::Exit;
+
+impl Office<'_> {
+    pub async fn hire(
+        &self,
+        file: &FileArgs,
+        takes_back: bool,
+        review: &ReviewArgs,
+        quota: &QuotaArg,
+    ) -> Result<()> {
+        let sheet = file.read(Layout::newcomers)?;
+        let (size, mut now) = (sheet.rows.len(), 0);
+        let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
+        if !self.is_approver() {
+            self.host.wait_for_earlier().await?;
+            self.employer.check(&job).await.map_err(advise_on_hire)?;
+            let mut found = self.employer.review_hire(&sheet).await?;
+            if let Summary::Hire { workers, .. } = found.summary {
+                now = workers;
+            }
+            if now != 0 {
+                found.doubt_contracts(&sheet.rows, &self.host.contracts_among(&sheet.rows).await?);
+            }
+            // A salary, the halves of a secret, and perhaps a limit.
+            let limits = sheet.rows.iter().filter(|row| row.value.terms.limit.is_some()).count();
+            if self.forecast(TERM * (3 * now + limits.min(now)), quota).await? {
+                return Ok(());
+            }
+            review.settle(&found, self.output)?;
+        }
+        if review.dry_run || quota.check_quota {
+            return Ok(());
+        }
+        let sent = if takes_back { self.apply_for_good(&job).await? } else { self.apply(&job).await? };
+        let Some(now) = sent.map(|sent| sent.hires()) else { return Ok(()) };
+        self.output
+            .result(&Counted { verb: "Hired", outcome: Outcome { now, before: size - now, left_out: 0 } })
+    }
+
+    pub async fn set_terms(&self, file: &FileArgs, review: &ReviewArgs) -> Result<()> {
+        let sheet = file.read(Layout::new_terms)?;
+        let job = Job::SetTerms(sheet.rows.clone());
+        if !self.is_approver() {
+            self.employer.check(&job).await?;
+            review.settle(&self.employer.review_terms(&sheet).await?, self.output)?;
+        }
+        if review.dry_run {
+            return Ok(());
+        }
+        self.change(&job, format!("The {} workers of the file now have its terms.", sheet.rows.len())).await
+    }
+
+    pub async fn set_salary(&self, worker: Address, salary: Cents, yes: bool) -> Result<()> {
+        if !yes && !self.is_approver() {
+            let (present, _) = self.employer.terms(&[worker]).await?[0];
+            if is_unusual_raise(present, salary) {
+                return Err(unusual_raise(present, salary));
+            }
+        }
+        let terms = NewTerms { salary: Some(salary), ..NewTerms::default() };
+        self.set_one(worker, terms, format!("The salary of {worker} is now {salary}.")).await
+    }
+
+    pub async fn set_limit(&self, worker: Address, limit: Cents) -> Result<()> {
+        let terms = NewTerms { limit: Some(limit), ..NewTerms::default() };
+        self.set_one(worker, terms, format!("The credit limit of {worker} is now {limit}.")).await
+    }
+
+    pub async fn dismiss(&self, worker: Address) -> Result<()> {
+        if self.apply_for_good(&Job::Dismiss(vec![worker])).await?.is_none() {
+            return Ok(());
+        }
+        self.output.result(&Done::new(match self.firm().worker(worker).await?.advances {
+            0 => format!("Dismissed {worker}."),
+            _ => format!(
+                "Dismissed {worker}, whose advances are charged to the treasury in full. Any instalments on them went \
+                 back to the worker. `veilpay payroll debt {worker}` shows how much is owed."
+            ),
+        }))
+    }
+
+    pub async fn close_debt(&self, worker: Address) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        let (record, done) =
+            (self.firm().worker(worker).await?, format!("{worker} no longer owes anything."));
+        if !record.isEmployed && record.advances == 0 {
+            return self.output.result(&Done::new(done));
+        }
+        self.change(
+            &Job::call(Contract::closeDebtCall { account: self.firm().account_of(worker).await? }),
+            done,
+        )
+        .await
+    }
+
+    /// Its errors speak of no line, since there is no file.
+    async fn set_one(&self, worker: Address, value: NewTerms, done: String) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        if !self.firm().worker(worker).await?.isEmployed {
+            return Err(HostError::NotEmployed(worker).into());
+        }
+        self.change(&Job::SetTerms(vec![Row { line: 0, worker, value }]), done).await.map_err(|error| {
+            match error.downcast_ref() {
+                Some(Error::Lines(lines)) => {
+                    Exit::BadInput.because(format!("nothing was sent: {}", lines.0[0].reason))
+                }
+                _ => error,
+            }
+        })
+    }
+}
+
+fn advise_on_hire(error: Error) -> anyhow::Error {
+    match error {
+        Error::Lines(lines) => Exit::BadInput.because(format!(
+            "{lines}\nHiring changes nobody's terms, which `veilpay payroll terms` does. `--rehire` takes back those \
+             who were dismissed"
+        )),
+        other => other.into(),
+    }
+}

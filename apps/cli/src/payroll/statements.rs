@@ -1,0 +1,252 @@
+//! Payslips, totals and a firm's summary, as text or as JSON. Nothing is rounded.
+
+use std::fmt;
+
+use anyhow::Result;
+use serde::{Serialize, Serializer};
+use veilpay_payroll::{Micros, Native, Rate};
+use veilpay_payroll_client::{Firm, Lines, Names, PayPeriod};
+use veilpay_protocol::Address;
+
+use super::{periods::label, table::plain};
+
+/// In the order of [`Lines::named`], each with whether it is shown when it is zero.
+const LABELS: [(&str, bool); 10] = [
+    ("Gross", true),
+    ("Federal tax", true),
+    ("State tax", true),
+    ("Social security", true),
+    ("Retirement", true),
+    ("Garnishment", false),
+    ("Other deductions", false),
+    ("Reimbursement", false),
+    ("Advances repaid", false),
+    ("Net", true),
+];
+
+#[derive(Serialize)]
+pub struct Payslip {
+    pub run: u32,
+    pub names: Names,
+    pub period: PayPeriod,
+    pub year: u16,
+    pub is_due: bool,
+    pub is_reversal: bool,
+    pub amounts: Lines,
+    pub bonus: Micros,
+    /// `None`, like the next two, if it went to a former key.
+    pub year_to_date: Option<Lines>,
+    pub bonus_to_date: Option<Micros>,
+    /// All net pay from this firm up to this payment.
+    pub balance: Option<Micros>,
+    pub note: String,
+}
+
+/// A worker's sums for a tax year.
+#[derive(Serialize)]
+pub struct Year {
+    pub year: u16,
+    pub amounts: Lines,
+}
+
+#[derive(Serialize)]
+pub struct Totals {
+    pub run: u32,
+    pub period: PayPeriod,
+    pub workers_paid: u32,
+    /// The present staff who lack pay for these days.
+    pub workers_unpaid: usize,
+    /// Those who were paid after an auditor's copy was made.
+    pub workers_paid_since: u32,
+    pub is_due: bool,
+    pub is_outdated: bool,
+    /// Its net includes what was handed out early, as advances.
+    #[serde(serialize_with = "without_repaid")]
+    pub amounts: Lines,
+    pub treasury: Micros,
+    /// With later deposits and payments. Only the employer may read it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub treasury_now: Option<Micros>,
+}
+
+/// What is public about a firm, in the final state.
+#[derive(Serialize)]
+pub struct Summary {
+    payroll: Address,
+    employer: Address,
+    approver: Option<Address>,
+    moved_from: Option<Address>,
+    is_moving: bool,
+    year: u16,
+    federal: Rate,
+    state: Rate,
+    social: Rate,
+    retirement: Rate,
+    latest_run: u32,
+    latest_period: Option<PayPeriod>,
+    paid_in_latest_run: u32,
+    unpaid_in_latest_run: usize,
+    has_payments_due: bool,
+}
+
+impl Summary {
+    pub async fn of(firm: &Firm<Native>) -> Result<Self> {
+        let (it, mut runs) = (firm.summary().await?, firm.runs().await?);
+        let has_payments_due =
+            runs.iter().any(|(number, run)| *number > it.fundedRuns.to() && run.payments != 0);
+        let latest_period = runs.last().map(|(_, run)| PayPeriod::of(run));
+        runs.retain(|(_, run)| latest_period.is_some_and(|it| it.is_same(&PayPeriod::of(run))));
+        let named = |address: Address| (!address.is_zero()).then_some(address);
+        Ok(Self {
+            payroll: firm.address(),
+            employer: it.officers.employer,
+            approver: named(it.officers.approver),
+            moved_from: named(it.predecessor),
+            is_moving: it.isMoving,
+            year: it.year,
+            federal: Rate(it.rates.federal),
+            state: Rate(it.rates.state),
+            social: Rate(it.rates.social),
+            retirement: Rate(it.rates.retirement),
+            latest_run: runs.first().map_or(0, label),
+            latest_period,
+            paid_in_latest_run: runs.iter().map(|(_, run)| run.payments).sum(),
+            unpaid_in_latest_run: match latest_period {
+                Some(period) => firm.unpaid(&period).await?.len(),
+                None => 0,
+            },
+            has_payments_due,
+        })
+    }
+}
+
+fn without_repaid<S: Serializer>(lines: &Lines, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(shown(*lines))
+}
+
+fn write_row(
+    f: &mut fmt::Formatter<'_>,
+    label: &str,
+    cells: impl IntoIterator<Item: fmt::Display>,
+) -> fmt::Result {
+    write!(f, "{label:<18}")?;
+    cells.into_iter().try_for_each(|cell| write!(f, "{cell:>22}"))?;
+    writeln!(f)
+}
+
+fn write_lines(f: &mut fmt::Formatter<'_>, columns: &[Lines]) -> fmt::Result {
+    for (row, (label, is_always_shown)) in LABELS.into_iter().enumerate() {
+        let cells = columns.iter().map(|lines| lines.named()[row].1);
+        if is_always_shown || cells.clone().any(|cell| cell.0 != 0) {
+            write_row(f, label, cells)?;
+        }
+    }
+    Ok(())
+}
+
+/// Unexplained, `$957.055` looks like a mistake, or like thousands.
+fn note_fractions(f: &mut fmt::Formatter<'_>, columns: &[Lines]) -> fmt::Result {
+    if columns.iter().flat_map(Lines::named).all(|(_, amount)| amount.is_whole_cents()) {
+        return Ok(());
+    }
+    writeln!(f, "Amounts are exact: fractions of a cent are not rounded.")
+}
+
+impl fmt::Display for Payslip {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (label, text) in
+            [("Employer", &self.names.firm), ("Worker", &self.names.worker), ("Note", &self.note)]
+        {
+            if !text.is_empty() {
+                writeln!(f, "{label:<18}{}", plain(text))?;
+            }
+        }
+        writeln!(f, "{:<18}{}, in tax year {}", "Period", self.period, self.year)?;
+        let columns: Vec<_> = [self.amounts].into_iter().chain(self.year_to_date).collect();
+        write_row(
+            f,
+            "Payslip",
+            [format!("Run {}", self.run), "Year to date".into()].iter().take(columns.len()),
+        )?;
+        write_lines(f, &columns)?;
+        write_row(
+            f,
+            "Bonuses",
+            [self.bonus].into_iter().chain(self.bonus_to_date.filter(|_| columns.len() > 1)),
+        )?;
+        if self.is_reversal {
+            writeln!(
+                f,
+                "REVERSED: this payment was taken back before it was paid. The year to date leaves it out."
+            )?;
+        } else if self.is_due {
+            writeln!(f, "DUE: this is not paid yet, and your employer may still correct it.")?;
+        }
+        note_fractions(f, &columns)
+    }
+}
+
+impl fmt::Display for Year {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_row(f, "Tax year", [self.year])?;
+        write_lines(f, &[self.amounts])?;
+        note_fractions(f, &[self.amounts])
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<18}{}", "Period", self.period)?;
+        write_row(f, "Totals", [format!("Run {}", self.run)])?;
+        write_row(f, "Workers paid", [self.workers_paid])?;
+        if self.workers_unpaid != 0 {
+            write_row(f, "Staff NOT paid", [self.workers_unpaid])?;
+        }
+        write_lines(f, &[self.amounts])?;
+        write_row(f, "Treasury after it", [self.treasury])?;
+        self.treasury_now.map_or(Ok(()), |now| write_row(f, "Treasury now", [now]))?;
+        if self.is_outdated {
+            writeln!(
+                f,
+                "OUT OF DATE: the run has changed since this copy was granted. Ask the employer for a new grant."
+            )?;
+        }
+        if self.is_due {
+            writeln!(f, "DUE: some of these payments are not paid yet, and may still be reversed.")?;
+        }
+        writeln!(f, "The net includes any part of this pay that was handed out early, as an advance.")?;
+        note_fractions(f, &[self.amounts])
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { payroll, employer, year, federal, state, social, retirement, .. } = self;
+        writeln!(f, "Payroll     {payroll}\nEmployer    {employer}")?;
+        self.approver.map_or(Ok(()), |approver| writeln!(f, "Approver    {approver}"))?;
+        let state_of_move = if self.is_moving { ", NOT FINISHED" } else { "" };
+        self.moved_from.map_or(Ok(()), |old| writeln!(f, "Moved from  {old}{state_of_move}"))?;
+        writeln!(f, "Year        {year}")?;
+        writeln!(
+            f,
+            "Withholds   federal {federal}%, state {state}%, social {social}%, retirement {retirement}%"
+        )?;
+        let Some(period) = self.latest_period else { return writeln!(f, "Latest run  none yet") };
+        write!(f, "Latest run  {}, for {period}, with {} paid", self.latest_run, self.paid_in_latest_run)?;
+        if self.unpaid_in_latest_run != 0 {
+            write!(f, " and {} of the staff NOT paid", self.unpaid_in_latest_run)?;
+        }
+        if self.has_payments_due {
+            write!(
+                f,
+                "\nDUE         Some payments are not paid for good. `veilpay payroll release` pays them."
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// An employer is never told what was repaid, and a zero would claim that nothing was.
+pub fn shown(lines: Lines) -> impl Iterator<Item = (&'static str, Micros)> {
+    lines.named().into_iter().filter(|(name, _)| *name != "repaid")
+}

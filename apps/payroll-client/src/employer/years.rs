@@ -1,0 +1,77 @@
+//! Each worker's year, as its employer may see it.
+
+use alloy_primitives::{Address, B256};
+use serde::Serialize;
+
+use super::Employer;
+use crate::{Error, Host, Lines, abi::Contract, bindings, firm::in_parallel};
+
+/// A weekly worker's sums take 1.5 million gas to work out.
+const WORKERS_PER_CALL: usize = 8;
+
+/// One worker's year before any repayment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct YearLine {
+    pub worker: Address,
+    pub name: String,
+    pub lines: Lines,
+}
+
+/// The two lists of `showYear`.
+pub(super) struct YearLists {
+    pub sums: Vec<B256>,
+    extras: Vec<B256>,
+}
+
+impl<H: Host> Employer<H> {
+    /// A line for everyone who was paid in a year, as it now stands. It takes transactions once the year has changed.
+    pub async fn years(&self, year: u16) -> Result<Vec<YearLine>, Error> {
+        let (staff, reader) = (self.staff().await?, self.reader().await?);
+        let lists = self.year_lists(year, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
+        let paid = staff.into_iter().zip(lists).filter_map(|(member, lists)| Some((member, lists?)));
+        in_parallel(paid.map(async |(member, YearLists { sums, extras })| {
+            let sums = self.firm.open_list(reader, &sums).await?;
+            let extras = if bindings::is_start(extras[0]) {
+                Vec::new()
+            } else {
+                self.firm.open_list(reader, &extras).await?
+            };
+            Ok(YearLine {
+                worker: member.worker,
+                name: member.name,
+                lines: Lines::before_repayment(&sums[..5], &extras),
+            })
+        }))
+        .await
+    }
+
+    /// The present reader has been granted them. `None` for a worker who was not paid in that year.
+    pub(super) async fn year_lists(
+        &self,
+        year: u16,
+        accounts: &[Address],
+    ) -> Result<Vec<Option<YearLists>>, Error> {
+        let (firm, reader) = (&self.firm, self.reader().await?);
+        loop {
+            let years =
+                in_parallel(accounts.iter().map(async |&account| match firm.year_of(account, year).await {
+                    Err(Error::NoPayment(_)) => Ok(None),
+                    found => found.map(|(sums, extras)| {
+                        Some(YearLists { sums: [&sums[1..6], &sums[7..]].concat(), extras })
+                    }),
+                }));
+            let years = years.await?;
+            let lists = years.iter().flatten().flat_map(|it| [it.sums.clone(), it.extras.clone()]);
+            let granted = firm.have_granted(reader, lists).await?;
+            let paid = accounts.iter().zip(&years).filter(|(_, lists)| lists.is_some());
+            let hidden = paid.zip(granted.chunks(2)).filter(|(_, granted)| granted.contains(&false));
+            let hidden: Vec<_> = hidden.map(|((&account, _), _)| account).collect();
+            if hidden.is_empty() {
+                return Ok(years);
+            }
+            let show = |some: &[Address]| firm.send(Contract::showYearCall { year, accounts: some.to_vec() });
+            futures::future::try_join_all(hidden.chunks(WORKERS_PER_CALL).map(show)).await?;
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! Runs payroll's client in a program, with keys of its own.
+
+use std::{
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, SystemTime},
+};
+
+use alloy_primitives::{Address, B256, Bytes, Log, hex};
+use alloy_sol_types::SolValue;
+use futures::{TryFutureExt, future::try_join_all};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::sync::{OnceCell, Semaphore};
+use veilpay_chain::{RpcError, Sender, Tag, Tx, Watcher, until_found};
+use veilpay_client::{AppCode, Client, Error as ClientError, carry_inputs};
+use veilpay_payroll_client::{
+    Employer, Founding, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, reader_secret,
+};
+use veilpay_protocol::{Handle, Identity, Input, code_name};
+
+use crate::{
+    Error,
+    employer::contracts_among,
+    firm::COPY_LIMB,
+    outcome::{refusing_for_good, within},
+    sheet::Row,
+};
+
+static PROXY: LazyLock<AppCode> = LazyLock::new(|| {
+    AppCode::new(
+        hex::decode(include_str!("../../../contracts/artifacts/Proxy.bin")).expect("the artifact is hex"),
+    )
+});
+const PROXY_RUNTIME: &str = include_str!("../../../contracts/artifacts/Proxy.runtime");
+/// Enough batches for 1,000 payments in one block, and few enough not to crowd the ledger's pool.
+const TRANSACTIONS_IN_POOL: usize = 32;
+/// Added to an estimate, since an advance may settle first. A dismissal or a new limit then runs more programs.
+const SPARE_GAS: u64 = 500_000;
+
+/// Whose keys a [`Native`] host has.
+pub struct Keys {
+    /// It signs and reads.
+    pub own: Arc<Identity>,
+    /// A contract wallet (ERC-1271) that takes the signatures of `own` for its own.
+    pub wallet: Option<Address>,
+    /// Sends the transactions in place of `own`, and pays for their gas.
+    pub payer: Option<Arc<Identity>>,
+}
+
+/// A network's client, and some keys. Clones share them.
+#[derive(Clone)]
+pub struct Native(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    keys: Keys,
+    reader: Identity,
+    timeout: Duration,
+    /// Only whoever sends transactions has to follow the ledger's blocks.
+    sender: OnceCell<Sender>,
+    pool: Semaphore,
+    has_changed: AtomicBool,
+}
+
+#[derive(Deserialize)]
+struct Receipt {
+    logs: Vec<Log>,
+}
+
+impl Native {
+    /// `timeout` is for each decryption, and each wait for a transaction.
+    pub fn new(client: Client, keys: Keys, timeout: Duration) -> Self {
+        let signature = keys.own.sign(Message::sign_in(&network_of(&client)).digest);
+        let reader =
+            Identity::from_secret(&reader_secret(&signature.0).0).expect("nearly every hash is a key");
+        let (pool, sender) = (Semaphore::new(TRANSACTIONS_IN_POOL), OnceCell::new());
+        Self(Arc::new(Shared { client, keys, reader, timeout, sender, pool, has_changed: false.into() }))
+    }
+
+    /// The network's client.
+    pub fn client(&self) -> &Client {
+        &self.0.client
+    }
+
+    /// Who acts: the wallet, if there is one.
+    pub fn actor(&self) -> Address {
+        self.0.keys.wallet.unwrap_or(self.0.keys.own.address())
+    }
+
+    /// The key that reads for this actor's firms. The pages derive the same one. A wallet's signer reads for it.
+    pub fn reader(&self) -> Address {
+        if self.0.keys.wallet.is_some() { self.0.keys.own.address() } else { self.0.reader.address() }
+    }
+
+    /// Whether one of its transactions has taken effect.
+    pub fn has_changed(&self) -> bool {
+        self.0.has_changed.load(Ordering::Relaxed)
+    }
+
+    /// Waits for what an interrupted process may have left on its way, so that the final state says what is done.
+    pub async fn wait_for_earlier(&self) -> Result<(), Error> {
+        within(self.0.timeout, self.ledger_sender().await?.wait_for_earlier()).await.map(drop)
+    }
+
+    /// Creates a firm unless it exists. This key becomes its employer and its sponsor.
+    pub async fn found(&self, founding: &Founding, name: &str) -> Result<Employer<Self>, Error> {
+        let (address, _) = founding.creation(&self.network(), self.sender());
+        let (sponsored, created) =
+            tokio::join!(self.sponsor(address), Employer::create(self.clone(), founding, name));
+        sponsored.and(created.map_err(Error::from))
+    }
+
+    /// Has the sender's quota pay for a firm, after asking for one if the registrar grants on request.
+    pub async fn sponsor(&self, firm: Address) -> Result<(), Error> {
+        if self.client().network().registrar.is_none() {
+            return Ok(());
+        }
+        // A firm works without a quota, so a registrar that is away or grants none must not stop it.
+        let _ = self.client().quotas().request(self.sender()).await;
+        self.transact(self.client().quotas().sponsor(firm)).await.map(drop)
+    }
+
+    /// Those of a file's workers whose code is a contract's.
+    pub async fn contracts_among<T>(&self, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
+        contracts_among(self.client().rpc(), rows).await
+    }
+
+    fn sending_key(&self) -> &Arc<Identity> {
+        self.0.keys.payer.as_ref().unwrap_or(&self.0.keys.own)
+    }
+
+    async fn ledger_sender(&self) -> Result<&Sender, Error> {
+        let start = async || {
+            Ok(Sender::new(&Watcher::start(self.client().rpc().clone()).await?, self.sending_key().clone()))
+        };
+        self.0.sender.get_or_try_init(start).await
+    }
+
+    async fn transact(&self, tx: Tx) -> Result<Vec<Log>, Error> {
+        let (sender, timeout) = (self.ledger_sender().await?, self.0.timeout);
+        let place = self.0.pool.acquire().await.expect("it is never closed");
+        let send = || sender.send(tx.clone()).err_into();
+        let pending =
+            refusing_for_good(timeout, send, || sender.simulate(&tx, Tag::Finalized).err_into()).await?;
+        within(timeout, pending.included()).await?;
+        drop(place);
+        let logs = within(timeout, pending.finalized()).await?.logs.clone();
+        self.0.has_changed.store(true, Ordering::Relaxed);
+        Ok(logs)
+    }
+
+    fn key_of(&self, address: Address) -> Result<&Identity, Error> {
+        [&*self.0.keys.own, &self.0.reader]
+            .into_iter()
+            .find(|key| key.address() == address)
+            .ok_or(Error::NoKey(address))
+    }
+}
+
+impl Host for Native {
+    fn network(&self) -> Network {
+        network_of(self.client())
+    }
+
+    fn sender(&self) -> Address {
+        self.sending_key().address()
+    }
+
+    fn now(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    }
+
+    fn random(&self) -> B256 {
+        B256::new(rand::random())
+    }
+
+    fn carries(&self, limbs: &[i64], bound: u64) -> Option<Vec<u64>> {
+        carry_inputs(limbs, bound)
+    }
+
+    async fn is_firm(&self, address: Address) -> Result<bool, HostError> {
+        let contracts = self.client().network().contracts;
+        match self.client().verify_app(address, &PROXY).await {
+            Ok(app) if app.registry() == contracts.app_registry => {}
+            Ok(_) | Err(ClientError::UnverifiedApp(_)) => return Ok(false),
+            Err(error) => return Err(failure(error)),
+        }
+        let code: Bytes = self
+            .client()
+            .rpc()
+            .read_state("eth_getCode", json!(address), Tag::Finalized)
+            .await
+            .map_err(failure)?;
+        if code.is_empty() {
+            return Err(failure(ClientError::NotFinal));
+        }
+        let genuine = PROXY_RUNTIME
+            .replace("{_releases}", &hex::encode(contracts.releases.abi_encode()))
+            .replace("{_name}", &hex::encode(code_name("payroll")));
+        Ok(hex::encode(code) == genuine)
+    }
+
+    async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError> {
+        let rpc = self.client().rpc();
+        let at = rpc.header(Tag::Finalized).await.map_err(failure)?.tag();
+        let calls: Vec<_> = calls.iter().map(|data| json!({ "to": to, "data": data })).collect();
+        let outputs = match calls.len() {
+            1 => vec![None],
+            _ => rpc
+                .batch("eth_call", calls.iter().map(|it| json!([it, at])).collect())
+                .await
+                .map_err(failure)?,
+        };
+        let alone = outputs.into_iter().zip(calls).map(async |(output, call)| match output {
+            Some(output) => Ok(output),
+            None => rpc.read_state("eth_call", call, at).await,
+        });
+        try_join_all(alone).await.map_err(failure)
+    }
+
+    async fn logs(
+        &self,
+        block: u64,
+        address: Address,
+        topics: Vec<Option<B256>>,
+    ) -> Result<Vec<TxLog>, HostError> {
+        let rpc = self.client().rpc();
+        let hash = rpc.final_header(block).await.map_err(of_history)?.hash;
+        let filter = json!([{ "blockHash": hash, "address": address, "topics": topics }]);
+        until_found(|| rpc.request("eth_getLogs", filter.clone())).await.map_err(of_history)
+    }
+
+    async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError> {
+        let read = || self.client().rpc().request("eth_getTransactionReceipt", json!([transaction]));
+        until_found(read).await.map(|Receipt { logs }| logs).map_err(of_history)
+    }
+
+    async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
+        let tx = Tx::raw(to, data).known_widths().spare_gas(SPARE_GAS);
+        self.transact(gas.into_iter().fold(tx, Tx::gas)).await.map_err(failure)
+    }
+
+    async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {
+        let signer = if Some(signer) == self.0.keys.wallet { self.0.keys.own.address() } else { signer };
+        Ok(self.key_of(signer).map_err(failure)?.sign(message.digest).0.into())
+    }
+
+    async fn encrypt(&self, app: Address, values: Vec<Plaintext>) -> Result<Vec<Bytes>, HostError> {
+        let client = self.client();
+        let inputs =
+            values.iter().map(|it| client.encrypt_seeded(it.value, it.limbs, app, it.sender, it.seed.0));
+        let inputs: Vec<_> =
+            try_join_all(inputs).await.map_err(failure)?.into_iter().map(|it| it.bytes).collect();
+        // An input that the operators reject counts as zero, so each is judged here first.
+        let as_used = values.iter().zip(&inputs).map(|(it, bytes)| Input {
+            app,
+            sender: it.sender,
+            limbs: it.limbs,
+            bytes: bytes.0.clone(),
+        });
+        match client.check_inputs(as_used.collect::<Vec<_>>()).await {
+            Err(error) if !error.is_delay() => Err(failure(error)),
+            _ => Ok(inputs),
+        }
+    }
+
+    async fn open(&self, reader: Address, handles: &[B256], how: Opening) -> Result<Vec<Opened>, HostError> {
+        let handles: Vec<_> = handles.iter().copied().map(Handle).collect();
+        let request = self.client().decrypt(self.key_of(reader).map_err(failure)?, &handles);
+        let request = match how {
+            Opening::Values => request,
+            Opening::Limbs => request.unfolded(),
+            Opening::Copies => request.expecting(COPY_LIMB),
+        };
+        let opened = request.grants([]).timeout(self.0.timeout).await.map_err(failure)?.values;
+        Ok(opened
+            .into_iter()
+            .map(|it| Opened { value: it.value, limbs: it.limbs.unwrap_or_default() })
+            .collect())
+    }
+
+    async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError> {
+        let request = self.client().decrypt_public(&[Handle(handle)]).timeout(self.0.timeout);
+        let mut attested = request.await.map_err(failure)?;
+        Ok((attested.decrypted.values[0].value, attested.signatures.remove(0)))
+    }
+}
+
+fn network_of(client: &Client) -> Network {
+    let (chain_id, at) = (client.network().chain_id, client.network().contracts);
+    Network {
+        chain_id,
+        executor: at.executor,
+        decryption: at.decryption,
+        app_registry: at.app_registry,
+        releases: at.releases,
+    }
+}
+
+/// Whatever the client has no word for stays this crate's [`Error`], for its exit code.
+fn failure(error: impl Into<Error>) -> HostError {
+    match error.into() {
+        Error::Refused(revert) => HostError::Reverted(revert.data),
+        Error::Unknown(reason) => HostError::Unknown(reason),
+        other => HostError::Other(other.into()),
+    }
+}
+
+fn of_history(error: RpcError) -> HostError {
+    if crate::error::is_lost(&error) { HostError::Pruned } else { failure(error) }
+}
