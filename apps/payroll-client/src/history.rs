@@ -26,6 +26,11 @@ pub struct Posting {
 }
 
 impl Posting {
+    /// The handle of its net pay, which is computed and served ahead of the other amounts.
+    pub fn net(&self) -> B256 {
+        self.payslip[5]
+    }
+
     /// The worker's eight sums after it.
     pub(crate) fn sums(&self) -> &[B256] {
         &self.payslip[6..14]

@@ -74,8 +74,8 @@ impl Native {
     /// `timeout` is for each decryption, and each wait for a transaction.
     pub fn new(client: Client, keys: Keys, timeout: Duration) -> Self {
         let signature = keys.own.sign(Message::sign_in(&network_of(&client)).digest);
-        let reader =
-            Identity::from_secret(&reader_secret(&signature.0).0).expect("nearly every hash is a key");
+        let reader = Identity::from_secret(&reader_secret(signature.0.as_slice()).0)
+            .expect("nearly every hash is a key");
         let (pool, sender) = (Semaphore::new(TRANSACTIONS_IN_POOL), OnceCell::new());
         Self(Arc::new(Shared { client, keys, reader, timeout, sender, pool, has_changed: false.into() }))
     }

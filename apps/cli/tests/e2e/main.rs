@@ -6,6 +6,7 @@ mod anvil;
 mod bad_input;
 mod books;
 mod checkpoints;
+mod clerks;
 mod committees;
 mod delays;
 mod direct;

@@ -16,7 +16,7 @@ use veilpay_payroll_rules::{
 use super::{Employer, refuse};
 use crate::{
     Amounts, Error, Host, Job, PayPeriod, Payday, Prepared, Progress,
-    abi::{Contract, Views::Standing},
+    abi::{Contract, Contract::ContractErrors as Refusal, Views::Standing},
     bindings::{self, Digest},
     cover::Claim,
     firm::{VALIDITY_S, in_parallel},
@@ -120,6 +120,13 @@ impl<H: Host> Employer<H> {
     }
 
     pub(super) async fn check_payday(&self, payday: &Payday) -> Result<(), Error> {
+        let (summary, period) = (self.firm.summary().await?, payday.period.encode()?);
+        if summary.isMoving {
+            return Err(Error::Refused(Refusal::StillMoving(Contract::StillMoving)));
+        }
+        if period.offCycle.is_zero() && period.first < summary.firstDay {
+            return Err(Error::Refused(Refusal::PaidByPredecessor((summary.firstDay,).into())));
+        }
         let accounts = self.accounts(&payday.rows).await?;
         let workers = self.firm.workers(&accounts).await?;
         let unpaid =

@@ -1,0 +1,21 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Signatures} from "../src/lib/Signatures.sol";
+
+/// @title The least that a contract wallet is: it takes one key's signatures for its own (ERC-1271)
+contract Wallet {
+    address private immutable _owner;
+
+    constructor(address owner) {
+        _owner = owner;
+    }
+
+    function isValidSignature(bytes32 hash, bytes calldata signature)
+        external
+        view
+        returns (bytes4)
+    {
+        return Signatures.signer(hash, signature) == _owner ? msg.sig : bytes4(0);
+    }
+}
