@@ -11,6 +11,16 @@ contract Wallet {
         _owner = owner;
     }
 
+    receive() external payable {}
+
+    function execute(address to, uint256 value, bytes calldata data) external {
+        require(msg.sender == _owner);
+        (bool succeeded, bytes memory reason) = to.call{value: value}(data);
+        assembly ("memory-safe") {
+            if iszero(succeeded) { revert(add(reason, 32), mload(reason)) }
+        }
+    }
+
     function isValidSignature(bytes32 hash, bytes calldata signature)
         external
         view

@@ -29,7 +29,8 @@ impl Step {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Proposal {
     pub(crate) root: B256,
-    pub(crate) terms_version: u64,
+    /// What it was checked against. Compare it with the version that a review saw.
+    pub terms_version: u64,
     /// In Unix seconds.
     pub expires_at: u64,
     pub(crate) seed: B256,

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256, Bytes};
 use veilpay_payroll_rules::{Cents, Micros};
 
 use crate::{
-    Error, Firm, Host, Lines, Message, PayPeriod, Payslip, Posting,
+    Error, Firm, Host, HostError, Lines, Message, PayPeriod, Payslip, Posting,
     abi::{self, Contract, Contract::ContractErrors as Refusal, Credit::AdvanceRequest},
     bindings,
     cover::Claim,
@@ -79,9 +79,24 @@ impl<H: Host> Worker<H> {
         })
     }
 
-    /// The sums of a whole year as they now stand, whichever keys its payslips went to. It may take a transaction.
+    /// The sums of a whole year as they now stand, whichever keys its payslips went to. If those are former keys,
+    /// it takes a transaction.
     pub async fn year(&self, year: u16) -> Result<Lines, Error> {
         let (firm, account, worker) = (&self.firm, self.account, self.record().await?);
+        let (sums, _) = firm.year_of(account, year).await?;
+        let is_last = |it: &Posting| it.sums() == sums;
+        match firm.postings(account, 0, |found| found.iter().any(is_last)).await {
+            Ok(postings) => {
+                if let Some(last) = postings.iter().find(|it| is_last(it))
+                    && firm.has_granted(worker.reader, &last.payslip).await?
+                    && let Some(to_date) = self.payslip(last).await?.to_date
+                {
+                    return Ok(to_date);
+                }
+            }
+            Err(Error::Host(HostError::Pruned)) => {}
+            Err(error) => return Err(error),
+        }
         loop {
             let (sums, extras) = firm.year_of(account, year).await?;
             if firm.has_granted(worker.reader, &sums).await?

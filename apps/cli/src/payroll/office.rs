@@ -29,6 +29,8 @@ pub struct Office<'a> {
     pub at: &'a AtFirm,
     pub host: &'a Native,
     pub output: Output,
+    /// The version of the terms from before the review.
+    reviewed: Cell<Option<u64>>,
 }
 
 impl<'a> Office<'a> {
@@ -38,7 +40,7 @@ impl<'a> Office<'a> {
         if ![officers.employer, officers.approver].contains(&host.actor()) {
             return Err(HostError::NotEmployer { account: host.actor(), employer: officers.employer }.into());
         }
-        Ok(Self { employer: Employer::new(firm), summary, at, host, output })
+        Ok(Self { employer: Employer::new(firm), summary, at, host, output, reviewed: Cell::new(None) })
     }
 
     pub fn firm(&self) -> &Firm<Native> {
@@ -48,6 +50,13 @@ impl<'a> Office<'a> {
     /// The second approver can open nothing, so it is shown no review. It checks a proposal against its own file.
     pub fn is_approver(&self) -> bool {
         self.host.actor() == self.summary.officers.approver
+    }
+
+    /// From now on the job is sent only under the present terms, since its review shows no later change.
+    pub async fn begin_review(&self) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        self.reviewed.set(Some(self.firm().summary().await?.termsVersion));
+        Ok(())
     }
 
     /// Does a job that has nothing to show but `done`.
@@ -72,6 +81,13 @@ impl<'a> Office<'a> {
             true => self.employer.prepare(job, VALID_S).await?,
             false => self.propose(job).await?,
         };
+        if self.reviewed.take().is_some_and(|it| it != prepared.proposal.terms_version)
+            && prepared.steps() != 0
+        {
+            return Err(Exit::Refused.because(
+                "nothing was sent: the staff or the terms changed during the review; run this again",
+            ));
+        }
         let first_final = Cell::new(None);
         let report = |Progress { done, total }| {
             // Steps become final a block at a time, so only a second or more tells a pace.

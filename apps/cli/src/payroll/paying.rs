@@ -36,7 +36,7 @@ impl Office<'_> {
         let Sheet { rows, unused, skipped } = file.read(Layout::payments)?;
         let (size, payday) = (rows.len(), Payday { period, label, rows });
         if !self.is_approver() {
-            self.host.wait_for_earlier().await?;
+            self.begin_review().await?;
             let due = self.employer.due(&payday).await?.into_iter();
             let work = due.map(|it| if matches!(it, Amounts::Items(_)) { ITEMISED } else { PAYMENT });
             let work = work.fold(Work::default(), |sum, it| sum + it);

@@ -31,7 +31,7 @@ impl Office<'_> {
         let (size, mut now) = (sheet.rows.len(), 0);
         let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
         if !self.is_approver() {
-            self.host.wait_for_earlier().await?;
+            self.begin_review().await?;
             self.employer.check(&job).await.map_err(advise_on_hire)?;
             let mut found = self.employer.review_hire(&sheet).await?;
             if let Summary::Hire { workers, .. } = found.summary {
@@ -60,6 +60,7 @@ impl Office<'_> {
         let sheet = file.read(Layout::new_terms)?;
         let job = Job::SetTerms(sheet.rows.clone());
         if !self.is_approver() {
+            self.begin_review().await?;
             self.employer.check(&job).await?;
             review.settle(&self.employer.review_terms(&sheet).await?, self.output)?;
         }

@@ -94,9 +94,9 @@ async fn nobody_is_paid_twice_through_a_kill_a_reorganization_and_two_clerks() {
     let count = |gross: &str| register.as_array().unwrap().iter().filter(|it| it["gross"] == gross).count();
     assert_eq!(
         [one.code == 0, other.code == 0],
-        ["1001.00", "1002.00"].map(|gross| count(gross) == WORKERS.into())
+        ["1001.00", "1002.00"].map(|gross| count(gross) == usize::from(WORKERS))
     );
-    assert_eq!(count("1001.00") + count("1002.00"), WORKERS.into());
+    assert_eq!(count("1001.00") + count("1002.00"), usize::from(WORKERS));
     for month in ["01", "02"] {
         let totals = desk.boss(&format!("totals --period 2027-{month}")).await.json();
         assert_shows(
