@@ -68,7 +68,10 @@ contract FirmMoveTest is Office {
         _dismissInOld(ANN);
         _do(abi.encodeCall(Founding.finishMove, (0)));
         _pay(0, ANN, 0);
+        // The same code from the same creator would have the same address.
+        vm.startPrank(BOSS);
         address code = _deployModules();
+        vm.stopPrank();
         vm.prank(names.committees());
         names.release("payroll", code);
         vm.assertEq(_open(_pay(1, ANN, 0)[BALANCE_LINE], ANN), 1_000_000 * NET_RATE);
