@@ -52,7 +52,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     #[command(flatten)]
-    Task(Task),
+    Task(Box<Task>),
     #[command(flatten)]
     Node(nodes::Command),
     /// Run the bundled EVM ledger, a replica or a mirror of it, or back it up
