@@ -21,7 +21,10 @@ Asking for fewer confirmations would let four bad dealers deal junk to four abse
 - **Randomness may repeat,** as on a machine that is restored from a snapshot. One polynomial that is dealt to two committees would let their shares be mixed. So a dealer's randomness also hashes the sharing and its own share.
 - **Other dealers give other shares.** All seats must combine the same dealings, so the ledger's order picks them.
 
-Opening a parcel looks its digits up in a table, so it does not run in constant time. That happens once for each start, and nobody outside can ask for it.
+## Opening in constant time
+
+Opening a parcel first looked its digits up in a hash table. We argued that this happens once for each start, and that nobody outside can ask for it. An independent review questioned that.
+The 144 addresses that are read are the whole share, a neighbour on the same machine can watch the cache, and every start repeats the trace. So each limb is now held against all 65,536 digits: 9.4 million comparisons for each start.
 
 ## Tests
 

@@ -5,7 +5,7 @@
 use std::iter::StepBy;
 use std::ops::Range as Indices;
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 use merlin::Transcript;
 use rand_core::CryptoRngCore;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
@@ -77,11 +77,6 @@ impl Witness {
         Self { values, blindings: randomness.clone(), randomness, digits }
     }
 
-    /// `rG` and `mG + rK` for each limb.
-    fn ciphertext(&self, key: &PublicKey) -> Vec<u8> {
-        self.values.iter().zip(&self.randomness).flat_map(|(m, r)| encrypt(m, r, key)).flatten().collect()
-    }
-
     /// `Σ w_i m_i` and `Σ w_i r_i`. The weights are fixed after the limbs, so one proof of these covers all limbs.
     fn weighted(&self, transcript: &mut Transcript) -> [Zeroizing<Scalar>; 2] {
         let [mut m, mut r] = [Scalar::ZERO; 2].map(Zeroizing::new);
@@ -94,13 +89,13 @@ impl Witness {
     }
 }
 
-/// One limb.
-fn encrypt(m: &Scalar, r: &Scalar, key: &PublicKey) -> [Word; 2] {
-    [RistrettoPoint::mul_base(r).compress().0, commit(m, r, key)]
-}
-
-fn commit(m: &Scalar, r: &Scalar, base: &PublicKey) -> Word {
-    (RistrettoPoint::mul_base(m) + r * base.point).compress().0
+/// `rG` and `mG + rK` for each `(m, r)`, and then each `mG + rH` if the bases are `K` and `H`.
+fn encrypt(limbs: &[(&Scalar, &Scalar)], bases: &[Point]) -> Vec<Word> {
+    let hints = group::base_products(&limbs.iter().map(|&(_, r)| r).collect::<Vec<_>>());
+    let on_base = |base| limbs.iter().map(move |&(m, r)| [(m, &*G), (r, base)]);
+    let others = group::commitments(bases.iter().flat_map(on_base));
+    let (masked, commitments) = others.split_at(limbs.len());
+    hints.iter().zip(masked).flat_map(|(hint, masked)| [hint, masked]).chain(commitments).copied().collect()
 }
 
 /// The size of so many proved limbs.
@@ -130,27 +125,32 @@ impl Statement<'_> {
 
     /// The ciphertext, and then any commitments.
     pub fn limbs(&self, witness: &Witness) -> Vec<u8> {
-        let mut bytes = witness.ciphertext(self.key);
-        if let Some(base) = self.commitment_base {
-            bytes
-                .extend(witness.values.iter().zip(&witness.randomness).flat_map(|(m, r)| commit(m, r, base)));
-        }
-        bytes
+        let limbs: Vec<_> = witness.values.iter().zip(&witness.randomness).collect();
+        encrypt(&limbs, &self.bases()).into_flattened()
+    }
+
+    /// The key, and any `H`.
+    fn bases(&self) -> Vec<Point> {
+        let words = [self.key].into_iter().chain(self.commitment_base).map(|base| &base.encoded.0);
+        group::decode_each([words]).remove(0).expect("each was encoded from its point")
     }
 
     /// Appends the proofs to `bytes`, which are the [`Self::limbs`].
     pub fn prove_for(self, bytes: Vec<u8>, witness: &Witness, rng: &mut impl CryptoRngCore) -> Vec<u8> {
+        let bases = self.bases();
         let Self { mut transcript, label, range, opening: kind, key, commitment_base } = self;
         transcript.append_message(label, &bytes);
-        let base = &commitment_base.unwrap_or(key).point;
-        let range_proof = range.prove(transcript.clone(), base, &witness.digits, &witness.blindings, rng);
+        let base = (&bases[bases.len() - 1], &commitment_base.unwrap_or(key).point);
+        let in_range: Vec<&Word> =
+            column(bases.len(), witness.digits.len()).map(|i| &bytes.as_chunks().0[i]).collect();
+        let range_proof =
+            range.prove(transcript.clone(), base, &in_range, (&witness.digits, &witness.blindings), rng);
         transcript.append_message(b"range-proof", &range_proof);
 
         let [m, r] = witness.weighted(&mut transcript);
         let nonce_r = transcript.nonce(&r, rng);
         let nonce_m = transcript.nonce(&nonce_r, rng);
-        let mut commitments = encrypt(&nonce_m, &nonce_r, key).to_vec();
-        commitments.extend(commitment_base.map(|base| commit(&nonce_m, &nonce_r, base)));
+        let commitments = encrypt(&[(&nonce_m, &nonce_r)], &bases);
         let opening = kind.of(&transcript, &commitments);
         let challenge = kind.challenge(&transcript, &opening);
         let responses = [*nonce_r + challenge * *r, *nonce_m + challenge * *m].map(|it| it.to_bytes());

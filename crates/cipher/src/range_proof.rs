@@ -2,19 +2,17 @@
 //!
 //! Whoever knows the logarithm of `P` can open a commitment to any number, so a proof says nothing about them.
 //!
-//! The `bulletproofs` crate makes the proofs. It checks only one at a time, so the verifier's equations (section 6.2 of
-//! the paper) are written out here, to be checked in batches. A test holds the two against each other.
+//! The format is the `bulletproofs` crate's. That checks one proof at a time and cannot use the lanes, so the verifier's
+//! equations (section 6.2 of the paper) and the prover are written out here. Tests hold both against the crate.
+
+mod prover;
 
 use std::sync::OnceLock;
 
-use bulletproofs::{BulletproofGens, PedersenGens, RangeProof};
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use merlin::Transcript;
-use rand_core::CryptoRngCore;
 use sha3::Shake256;
 use sha3::digest::{ExtendableOutput, Update, XofReader};
-use zeroize::Zeroizing;
 
 use crate::encoding::{self, TranscriptExt, WORD, Word};
 use crate::group::{self, G, Point};
@@ -23,9 +21,8 @@ use crate::group::{self, G, Point};
 pub struct Range {
     pub bits: usize,
     max_count: usize,
-    for_proving: OnceLock<BulletproofGens>,
     /// `G_0, H_0, G_1, H_1, ..`, so that a proof about fewer numbers uses the first ones.
-    generators: OnceLock<Vec<Point>>,
+    generators: OnceLock<(Vec<RistrettoPoint>, Vec<Point>)>,
 }
 
 /// A proof that is well formed, with its challenges. The names are the paper's.
@@ -66,34 +63,16 @@ pub const fn proof_len(bits: usize, count: usize) -> usize {
 
 impl Range {
     pub const fn new(bits: usize, max_count: usize) -> Self {
-        Self { bits, max_count, for_proving: OnceLock::new(), generators: OnceLock::new() }
+        Self { bits, max_count, generators: OnceLock::new() }
     }
 
-    /// A proof is about a power of two of numbers, so the rest are zeros with no blinding.
-    pub fn prove(
-        &self,
-        mut statement: Transcript,
-        base: &RistrettoPoint,
-        numbers: &[u64],
-        blindings: &[Scalar],
-        rng: &mut impl CryptoRngCore,
-    ) -> Vec<u8> {
-        let padded = numbers.len().next_power_of_two();
-        let mut all_numbers = Zeroizing::new(vec![0; padded]);
-        let mut all_blindings = Zeroizing::new(vec![Scalar::ZERO; padded]);
-        all_numbers[..numbers.len()].copy_from_slice(numbers);
-        all_blindings[..numbers.len()].copy_from_slice(blindings);
-        let (proof, _) = RangeProof::prove_multiple_with_rng(
-            self.for_proving.get_or_init(|| BulletproofGens::new(self.bits, self.max_count)),
-            &PedersenGens { B: RISTRETTO_BASEPOINT_POINT, B_blinding: *base },
-            &mut statement,
-            &all_numbers,
-            &all_blindings,
-            self.bits,
-            rng,
-        )
-        .expect("there are generators for this many numbers");
-        proof.to_bytes()
+    fn begin(&self, transcript: &mut Transcript, commitments: &[&Word]) {
+        let padded = commitments.len().next_power_of_two();
+        transcript.append_message(b"dom-sep", b"rangeproof v1");
+        transcript.append_u64(b"n", self.bits as u64);
+        transcript.append_u64(b"m", padded as u64);
+        (0..padded)
+            .for_each(|i| transcript.append_message(b"V", commitments.get(i).copied().unwrap_or(&[0; WORD])));
     }
 
     /// Reads a proof about these commitments, and replays its transcript.
@@ -110,18 +89,11 @@ impl Range {
         let responses = [t, tau, mu, a, b].into_iter().map(|word| encoding::scalar(word));
         let responses = responses.collect::<Option<Vec<_>>>()?.try_into().ok()?;
 
-        let padded = count.next_power_of_two();
-        transcript.append_message(b"dom-sep", b"rangeproof v1");
-        transcript.append_u64(b"n", self.bits as u64);
-        transcript.append_u64(b"m", padded as u64);
-        (0..padded)
-            .for_each(|i| transcript.append_message(b"V", commitments.get(i).copied().unwrap_or(&[0; WORD])));
+        self.begin(&mut transcript, commitments);
         let y = round(&mut transcript, [("A", big_a), ("S", s)], "y");
         let z = round(&mut transcript, [], "z");
         let x = round(&mut transcript, [("T_1", t_1), ("T_2", t_2)], "x");
-        let w = round(&mut transcript, [("t_x", t), ("t_x_blinding", tau), ("e_blinding", mu)], "w");
-        transcript.append_message(b"dom-sep", b"ipp v1");
-        transcript.append_u64(b"n", (self.bits * padded) as u64);
+        let w = begin_inner_product(&mut transcript, [t, tau, mu], self.bits * count.next_power_of_two());
         let u = rounds
             .as_chunks()
             .0
@@ -207,7 +179,8 @@ impl Range {
 
     fn vanish(&self, residues: &[Residue]) -> bool {
         let used = residues.iter().map(|residue| residue.of_generators.len()).max().unwrap_or(0);
-        let mut terms: Vec<_> = self.generators()[..used].iter().map(|point| (Scalar::ZERO, point)).collect();
+        let mut terms: Vec<_> =
+            self.generators().1[..used].iter().map(|point| (Scalar::ZERO, point)).collect();
         for Residue { of_generators, others, .. } in residues {
             terms.iter_mut().zip(of_generators).for_each(|(term, scalar)| term.0 += scalar);
             terms.extend(others);
@@ -217,7 +190,7 @@ impl Range {
     }
 
     /// As the crate derives them. It does not show its own.
-    fn generators(&self) -> &[Point] {
+    fn generators(&self) -> &(Vec<RistrettoPoint>, Vec<Point>) {
         self.generators.get_or_init(|| {
             let mut points = Vec::new();
             for number in 0..self.max_count as u32 {
@@ -231,9 +204,18 @@ impl Range {
                     points.push(RistrettoPoint::from_uniform_bytes(&uniform));
                 }
             }
-            group::adopt(&points)
+            let adopted = group::adopt(&points);
+            (points, adopted)
         })
     }
+}
+
+/// The challenge `w`.
+fn begin_inner_product(transcript: &mut Transcript, [t, tau, mu]: [&Word; 3], size: usize) -> Scalar {
+    let w = round(transcript, [("t_x", t), ("t_x_blinding", tau), ("e_blinding", mu)], "w");
+    transcript.append_message(b"dom-sep", b"ipp v1");
+    transcript.append_u64(b"n", size as u64);
+    w
 }
 
 fn round<const N: usize>(

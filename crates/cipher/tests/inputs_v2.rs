@@ -112,3 +112,16 @@ fn an_input_cannot_be_widened_with_the_zero_limb_that_pads_its_proof() {
     input.splice(3 * 64..3 * 64, [0; 64]);
     assert_eq!(key.verify(&retagged(&input, 4, &CONTEXT), 4, &CONTEXT), Err(Error::BadInputProof));
 }
+
+/// Equal hints would show the difference of two values, and equal masks in two range proofs the value itself.
+#[test]
+fn inputs_from_one_seed_share_no_point_unless_they_are_the_same() {
+    let (_, key, rng) = setup();
+    let encrypt = |value, limbs, context| key.encrypt(value, limbs, &context, &mut rng.clone()).unwrap();
+    let first = encrypt(5, 4, CONTEXT);
+    assert_eq!(encrypt(5, 4, CONTEXT), first);
+    let elsewhere = InputContext { sender: [9; 20], ..CONTEXT };
+    for other in [encrypt(6, 4, CONTEXT), encrypt(5, 3, CONTEXT), encrypt(5, 4, elsewhere)] {
+        assert!(other.chunks(32).all(|word| first.chunks(32).all(|own| own != word)));
+    }
+}

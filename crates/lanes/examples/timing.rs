@@ -73,6 +73,9 @@ mod timing {
         };
         test("products", false, &|secret| drop(lanes.products(&[(secret, &point); LANES])));
         test("base_products", false, &|secret| drop(lanes.base_products(&[secret; LANES])));
+        test("secret_sums", false, &|secret| {
+            drop(lanes.secret_sums(&[(secret, &point); 2 * LANES], &[LANES; 2]))
+        });
         test("x25519", false, &|secret| drop(lanes.x25519(&[(secret, &word); LANES])));
         test("x25519_base", false, &|secret| drop(lanes.x25519_base(&[secret; LANES])));
         test("sums (public)", true, &|secret| drop(lanes.sums(&[(secret, &point); LANES], &[1; LANES])));

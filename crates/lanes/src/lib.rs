@@ -3,9 +3,9 @@
 //! Every function takes a batch of any size, and gives the bytes that `curve25519-dalek` gives. A batch costs the same
 //! whether its last eight lanes are full or not.
 //!
-//! **Secrets.** Only [`Lanes::products`], [`Lanes::base_products`], [`Lanes::x25519`] and [`Lanes::x25519_base`] may be
-//! given any. In them no branch and no address follows a secret, nothing secret is put on the heap but the result, and
-//! the stack is wiped afterwards. Registers are not.
+//! **Secrets.** Only [`Lanes::products`], [`Lanes::base_products`], [`Lanes::secret_sums`], [`Lanes::x25519`] and
+//! [`Lanes::x25519_base`] may be given any. In them no branch and no address follows a secret, nothing secret is put on
+//! the heap but the result or the parts of a sum, and the stack is wiped afterwards. Registers are not.
 //!
 //! **`unsafe`.** This is the workspace's only crate with any. It is used to call code that needs the processor's
 //! features, in `dispatch!`, and to turn arrays into vectors and back, in `vector.rs`. There is no raw pointer.
@@ -73,6 +73,9 @@ impl Lanes {
 
         /// Each secret scalar times the base point, encoded.
         fn base_products(scalars: &[&Word]) -> Zeroizing<Vec<Word>> = products, wipe_stack;
+
+        /// What [`Self::sums`] gives, for secret scalars. Neither the sums nor their parts are wiped.
+        fn secret_sums(terms: &[(&Word, &Point)], lengths: &[usize]) -> Vec<Point> = products, wipe_stack;
 
         /// RFC 7748's function of each secret key and public key. It is zero for a public key of low order.
         fn x25519(pairs: &[(&Word, &Word)]) -> Zeroizing<Vec<Word>> = x25519, wipe_stack;

@@ -9,6 +9,7 @@ use zeroize::Zeroizing;
 use crate::edwards::{Addend, Extended};
 use crate::field::{Element, Row, sum};
 use crate::ristretto::encode_each;
+use crate::sums::{MAX_TERMS_IN_A_LANE, Term, in_pieces};
 use crate::vector::{Vector, splat, vector};
 use crate::{LANES, Point, Word, signed_digits};
 
@@ -40,6 +41,34 @@ pub fn products(terms: &[(&Word, &Point)]) -> Zeroizing<Vec<Word>> {
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn base_products(scalars: &[&Word]) -> Zeroizing<Vec<Word>> {
     Zeroizing::new(encode_each(scalars, |scalars| times_base(scalars)))
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn secret_sums(terms: &[Term], lengths: &[usize]) -> Vec<Point> {
+    in_pieces(terms, lengths, |pieces| {
+        // The digits stay on the stack, so they are kept as bytes. A lane whose piece has ended adds zero.
+        let (mut digits, mut tables) = ([[[0i8; LANES]; PLACES]; MAX_TERMS_IN_A_LANE], Vec::new());
+        let longest = pieces.iter().map(|piece| piece.len()).max().unwrap_or(0);
+        for (index, digits) in digits[..longest].iter_mut().enumerate() {
+            let terms = pieces.map(|piece| piece.get(index).copied().unwrap_or((&[0; 32], piece[0].1)));
+            for (lane, (scalar, _)) in terms.into_iter().enumerate() {
+                for (place, digit) in digits.iter_mut().zip(signed_digits(scalar, WINDOW_BITS)) {
+                    place[lane] = digit as i8;
+                }
+            }
+            tables.push(Extended::gather(terms.map(|term| term.1)).multiples());
+        }
+        let mut sum = Extended::IDENTITY;
+        for place in (0..PLACES).rev() {
+            for (multiples, digits) in tables.iter().zip(&digits) {
+                let digits = vector(digits[place].map(|digit| digit as u64));
+                sum.add(&select(digits, |entry, coordinate| multiples[entry].0[coordinate]));
+            }
+            sum.double(if place > 0 { WINDOW_BITS } else { 0 });
+        }
+        sum
+    })
 }
 
 /// Each place has its own table, so nothing is doubled.

@@ -7,12 +7,12 @@ use crate::field::Row;
 use crate::vector::mask;
 use crate::{LANES, Point, Word, fill, signed_digits};
 
-type Term<'a> = (&'a Word, &'a Point);
+pub type Term<'a> = (&'a Word, &'a Point);
 
 /// From here on, buckets take fewer additions than tables.
 const MIN_TERMS_FOR_BUCKETS: usize = 128;
 /// The tables of so many fit the second-level cache.
-const MAX_TERMS_IN_A_LANE: usize = 32;
+pub const MAX_TERMS_IN_A_LANE: usize = 32;
 const TABLE_BITS: usize = 4;
 
 /// So that no vector in it straddles two cache lines.
@@ -22,18 +22,27 @@ struct Aligned<T>(T);
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn sums(terms: &[Term], lengths: &[usize]) -> Vec<Point> {
-    let sums = cut(terms, lengths);
-    if sums.len() == 1 && terms.len() >= MIN_TERMS_FOR_BUCKETS {
+    if lengths == [terms.len()] && terms.len() >= MIN_TERMS_FOR_BUCKETS {
         return vec![pippenger(terms)];
     }
-    // Each lane takes a piece of a sum. The pieces are the shortest that need no more passes.
+    in_pieces(terms, lengths, |pieces| straus(pieces))
+}
+
+/// Each lane takes a piece of a sum. The pieces are the shortest that need no more passes. Only `add_up` sees a scalar.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn in_pieces(
+    terms: &[Term],
+    lengths: &[usize],
+    add_up: impl Fn([&[Term]; LANES]) -> Extended,
+) -> Vec<Point> {
+    let sums = cut(terms, lengths);
     let counts = |most: usize| lengths.iter().map(move |length| length.div_ceil(most));
     let passes = |most| counts(most).sum::<usize>().div_ceil(LANES);
     let most = (1..=MAX_TERMS_IN_A_LANE).min_by_key(|&most| passes(most)).unwrap_or(1);
     let pieces: Vec<&[Term]> = sums.iter().flat_map(|sum| sum.chunks(most)).collect();
     let mut parts = Vec::with_capacity(pieces.len());
     for pieces in pieces.chunks(LANES) {
-        parts.extend_from_slice(&straus(fill(pieces)).scatter()[..pieces.len()]);
+        parts.extend_from_slice(&add_up(fill(pieces)).scatter()[..pieces.len()]);
     }
     small_sums(&parts.iter().map(|part| (1, part)).collect::<Vec<_>>(), &counts(most).collect::<Vec<_>>())
 }

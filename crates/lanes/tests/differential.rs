@@ -163,9 +163,11 @@ fn sums_are_the_same_whether_short_or_long() {
         let points: Vec<_> = (0..lengths.iter().sum()).map(|_| *pool.choose(rng).unwrap()).collect();
         let mut words: Vec<Word> = points.iter().map(|_| word(rng)).collect();
         words.iter_mut().for_each(|word| word[bytes..].fill(0));
-        let sums = lanes.sums(&words.iter().zip(points.iter().map(|it| &it.1)).collect::<Vec<_>>(), &lengths);
-        let expected = expected_sums(words.into_iter().map(scalar).collect(), &points, &lengths);
-        assert_eq!(lanes.encode(&sums.iter().collect::<Vec<_>>()), expected);
+        let terms: Vec<_> = words.iter().zip(points.iter().map(|it| &it.1)).collect();
+        let expected = expected_sums(words.iter().copied().map(scalar).collect(), &points, &lengths);
+        for sums in [lanes.sums(&terms, &lengths), lanes.secret_sums(&terms, &lengths)] {
+            assert_eq!(lanes.encode(&sums.iter().collect::<Vec<_>>()), expected);
+        }
     });
 }
 

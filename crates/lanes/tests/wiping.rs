@@ -51,6 +51,7 @@ fn two_secrets_leave_the_same_stack() {
         let left = [
             differing_bytes(|secret| drop(lanes.products(&vec![(secret, &point); count]))),
             differing_bytes(|secret| drop(lanes.base_products(&vec![secret; count]))),
+            differing_bytes(|secret| drop(lanes.secret_sums(&vec![(secret, &point); count], &[count]))),
             differing_bytes(|secret| drop(lanes.x25519(&vec![(secret, &[9; 32]); count]))),
             differing_bytes(|secret| drop(lanes.x25519_base(&vec![secret; count]))),
         ];

@@ -14,7 +14,7 @@ export type EncryptInputParameters = {
   sender?: Address
   /**
    * 32 secret bytes from which all the input's randomness follows, so that whoever has them can make it again, and can
-   * read it. Never use the same ones for two values: anyone could then read their difference.
+   * read it. Two inputs from the same bytes show only whether they are the same.
    */
   seed?: Hex
 }

@@ -50,6 +50,11 @@ pub fn base_products(lanes: Lanes, scalars: &[&Scalar]) -> Zeroizing<Vec<Word>> 
     lanes.base_products(&scalars.iter().map(|scalar| scalar.as_bytes()).collect::<Vec<_>>())
 }
 
+pub fn commitments(lanes: Lanes, terms: &[(&Scalar, &Point)], lengths: &[usize]) -> Vec<Word> {
+    let terms: Vec<_> = terms.iter().map(|(scalar, point)| (scalar.as_bytes(), own(point))).collect();
+    lanes.encode(&lanes.secret_sums(&terms, lengths).iter().collect::<Vec<_>>())
+}
+
 pub fn x25519(lanes: Lanes, pairs: &[(&Word, &Word)]) -> Zeroizing<Vec<Word>> {
     lanes.x25519(pairs)
 }

@@ -1,8 +1,8 @@
 //! The group's arithmetic, a batch at a time.
 //!
 //! A process does it in one of two ways, which give the same bytes: on eight lanes where the processor has them, and
-//! otherwise with `curve25519-dalek`. The rest of the crate is written once, on this interface. Only making a proof
-//! of range or a dealing, which is rare, uses dalek directly.
+//! otherwise with `curve25519-dalek`. The rest of the crate is written once, on this interface. Only a dealing's
+//! polynomial, which is rare, and one point of a range proof use dalek directly.
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
@@ -84,6 +84,14 @@ pub fn products(terms: &[(&Scalar, &Point)]) -> Zeroizing<Vec<Word>> {
 /// Each secret times G, encoded, in constant time.
 pub fn base_products(scalars: &[&Scalar]) -> Zeroizing<Vec<Word>> {
     dispatch!(base_products(scalars))
+}
+
+/// `Σ secret point` for each list, encoded, in constant time. Each is to be published, so none is wiped.
+pub fn commitments<'a>(
+    lists: impl IntoIterator<Item = impl IntoIterator<Item = (&'a Scalar, &'a Point)>>,
+) -> Vec<Word> {
+    let (terms, lengths) = flatten(lists);
+    dispatch!(commitments(&terms, &lengths))
 }
 
 /// X25519 of each secret key and public key.

@@ -2,7 +2,7 @@
 //!
 //! Encoding a point takes a square root here, but encoding the doubles of many takes one inversion in all.
 
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
+use curve25519_dalek::traits::{IsIdentity, MultiscalarMul, VartimeMultiscalarMul};
 use curve25519_dalek::{MontgomeryPoint, RistrettoPoint, Scalar};
 use zeroize::Zeroizing;
 
@@ -60,6 +60,13 @@ pub fn products(terms: &[(&Scalar, &Point)]) -> Zeroizing<Vec<Word>> {
 
 pub fn base_products(scalars: &[&Scalar]) -> Zeroizing<Vec<Word>> {
     Zeroizing::new(scalars.iter().map(|scalar| RistrettoPoint::mul_base(scalar).compress().0).collect())
+}
+
+pub fn commitments(terms: &[(&Scalar, &Point)], lengths: &[usize]) -> Vec<Word> {
+    let sums = each_sum(terms, lengths, |terms| {
+        RistrettoPoint::multiscalar_mul(terms.iter().map(|term| term.0), terms.iter().map(|term| own(term.1)))
+    });
+    encode(sums.iter())
 }
 
 pub fn x25519(pairs: &[(&Word, &Word)]) -> Zeroizing<Vec<Word>> {

@@ -11,7 +11,8 @@ pub(crate) mod v2;
 
 use curve25519_dalek::Scalar;
 use merlin::Transcript;
-use rand_core::CryptoRngCore;
+use rand_chacha::ChaCha20Rng;
+use rand_core::{CryptoRngCore, SeedableRng};
 
 use crate::keys::PublicKey;
 use crate::proved_limbs::{self, Parsed, Witness};
@@ -72,6 +73,9 @@ impl InputKey {
     }
 
     /// Encrypts `value` in `limbs` bytes, and returns the ciphertext followed by its proofs.
+    ///
+    /// In format 2 the randomness also hashes the other arguments. So if `rng` repeats, as it does for a caller who
+    /// seeds it twice alike, that shows only whether two inputs are the same.
     pub fn encrypt(
         &self,
         value: u64,
@@ -79,6 +83,13 @@ impl InputKey {
         context: &InputContext,
         rng: &mut impl CryptoRngCore,
     ) -> Result<Vec<u8>> {
+        let Some(seed) = &self.seed else {
+            return Ok(self.prove(&witness(value, limbs, rng)?, context, rng));
+        };
+        let keyed = v2::statement(self, seed, context).transcript.build_rng();
+        let keyed = keyed.rekey_with_witness_bytes(b"value", &value.to_le_bytes());
+        let keyed = keyed.rekey_with_witness_bytes(b"limbs", &[limbs]).finalize(rng);
+        let rng = &mut ChaCha20Rng::from_rng(keyed).expect("a transcript's generator never fails");
         Ok(self.prove(&witness(value, limbs, rng)?, context, rng))
     }
 

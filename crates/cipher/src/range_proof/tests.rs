@@ -1,10 +1,15 @@
-//! The batch verifier against the `bulletproofs` crate's own.
+//! The prover and the batch verifier against the `bulletproofs` crate's own.
 
+use std::sync::LazyLock;
+
+use bulletproofs::{BulletproofGens, PedersenGens, RangeProof};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use rand_chacha::ChaCha20Rng;
-use rand_core::SeedableRng;
+use rand_core::{RngCore, SeedableRng};
 
 use super::*;
+
+static GENERATORS: LazyLock<BulletproofGens> = LazyLock::new(|| BulletproofGens::new(16, 16));
 
 #[derive(Clone)]
 struct Case {
@@ -24,20 +29,34 @@ fn case(range: &Range, numbers: &[u64], rng: &mut ChaCha20Rng) -> Case {
     let blindings: Vec<_> = numbers.iter().map(|_| Scalar::random(rng)).collect();
     let commit =
         |(&number, &blinding): (&u64, &Scalar)| pedersen().commit(number.into(), blinding).compress().0;
-    let proof = range.prove(statement(), &pedersen().B_blinding, numbers, &blindings, rng);
-    Case {
-        commitments: numbers.iter().zip(&blindings).map(commit).collect(),
-        proof: proof.as_chunks().0.to_vec(),
-    }
+    let commitments: Vec<Word> = numbers.iter().zip(&blindings).map(commit).collect();
+
+    let (mut all_numbers, mut all_blindings) = (numbers.to_vec(), blindings.clone());
+    all_numbers.resize(numbers.len().next_power_of_two(), 0);
+    all_blindings.resize(all_numbers.len(), Scalar::ZERO);
+    let (expected, _) = RangeProof::prove_multiple_with_rng(
+        &GENERATORS,
+        &pedersen(),
+        &mut statement(),
+        &all_numbers,
+        &all_blindings,
+        range.bits,
+        &mut rng.clone(),
+    )
+    .unwrap();
+    let base = pedersen().B_blinding;
+    let (bases, words) = ((&group::adopt(&[base])[0], &base), commitments.iter().collect::<Vec<_>>());
+    let proof = range.prove(statement(), bases, &words, (numbers, &blindings), rng);
+    assert!(proof == expected.to_bytes(), "the crate makes another proof of {numbers:?}");
+    Case { commitments, proof: proof.as_chunks().0.to_vec() }
 }
 
 fn theirs(range: &Range, Case { commitments, proof }: &Case, rng: &mut ChaCha20Rng) -> bool {
     let mut padded: Vec<_> = commitments.iter().copied().map(CompressedRistretto).collect();
     padded.resize(padded.len().next_power_of_two(), CompressedRistretto::default());
     RangeProof::from_bytes(proof.as_flattened()).is_ok_and(|proof| {
-        let generators = range.for_proving.get().unwrap();
         proof
-            .verify_multiple_with_rng(generators, &pedersen(), &mut statement(), &padded, range.bits, rng)
+            .verify_multiple_with_rng(&GENERATORS, &pedersen(), &mut statement(), &padded, range.bits, rng)
             .is_ok()
     })
 }
@@ -59,6 +78,16 @@ fn ours(range: &Range, cases: &[Case]) -> Vec<bool> {
     });
     let mut verdicts = range.verify_all(&claims.collect::<Vec<_>>()).into_iter();
     parsed.iter().map(|parsed| parsed.is_some() && verdicts.next().unwrap()).collect()
+}
+
+/// So it hides as much as the crate's: each random number is drawn, and used, in the same way.
+#[test]
+fn the_same_random_numbers_give_the_crates_own_proof() {
+    let (range, rng) = (Range::new(8, 8), &mut ChaCha20Rng::seed_from_u64(1));
+    for count in (1..=8).cycle().take(40) {
+        let numbers: Vec<u64> = (0..count).map(|_| rng.next_u64() % 256).collect();
+        assert_eq!(ours(&range, &[case(&range, &numbers, rng)]), [true]);
+    }
 }
 
 #[test]

@@ -3,16 +3,15 @@
 //! The dealer picks the randomness so that `Σ 65536^i r_i = 0`. The hints, so weighted, then add up to the identity,
 //! and the masked points to the share times G, which anyone can hold against the dealer's commitments.
 
-use std::collections::HashMap;
-
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT as G;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_core::CryptoRngCore;
+use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 use zeroize::Zeroizing;
 
 use crate::LIMB_BYTES;
-use crate::encoding::{self, Word};
+use crate::encoding;
 use crate::proved_limbs::{Opening, Statement, Witness, proved_len, verify_all};
 use crate::range_proof::Range;
 
@@ -57,11 +56,11 @@ pub fn verify(
     }
 }
 
-/// Opens the parcels of one seat.
+/// Opens the parcels of one seat, in constant time: each limb is held against every digit.
 pub struct Opener<'a> {
     secret: &'a Scalar,
-    /// Each digit, by the encoding of twice its point.
-    digits: HashMap<Word, u16>,
+    /// The fingerprint of each digit.
+    digits: Vec<u64>,
 }
 
 impl<'a> Opener<'a> {
@@ -69,16 +68,39 @@ impl<'a> Opener<'a> {
         let multiples = std::iter::successors(Some(RistrettoPoint::default()), |point| Some(point + G));
         let multiples: Vec<_> = multiples.take(1 << LIMB_BITS).collect();
         let words = multiples.chunks(1 << 10).flat_map(RistrettoPoint::double_and_compress_batch);
-        Self { secret, digits: words.map(|word| word.0).zip(0..=u16::MAX).collect() }
+        Self { secret, digits: words.map(|word| fingerprint(&word.0)).collect() }
     }
 
-    /// The share in the parcel that `bytes` begins with.
+    /// The share in the parcel that `bytes` begins with. A forged limb may pass for a digit, so check the share.
     pub fn open(&self, bytes: &[u8]) -> Option<Zeroizing<Scalar>> {
-        let mut share = Zeroizing::new(Scalar::ZERO);
+        let (mut share, mut is_whole) = (Zeroizing::new(Scalar::ZERO), Choice::from(1));
         for (limb, place) in points(bytes)?.chunks(2).zip(place_values()) {
             let point = Zeroizing::new(limb[1] - self.secret * limb[0]);
-            *share += place * Scalar::from(*self.digits.get((*point + *point).compress().as_bytes())?);
+            let wanted = Zeroizing::new(fingerprint(&(*point + *point).compress().0));
+            let mut found = Zeroizing::new(u32::MAX);
+            for (candidate, digit) in self.digits.iter().zip(0..) {
+                found.conditional_assign(&digit, candidate.ct_eq(&wanted));
+            }
+            is_whole &= !found.ct_eq(&u32::MAX);
+            *share += place * Scalar::from(*found);
         }
-        Some(share)
+        bool::from(is_whole).then_some(share)
+    }
+}
+
+/// Part of the encoding of twice a point.
+fn fingerprint(word: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(word.as_chunks().0[1])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn no_two_digits_have_one_fingerprint() {
+        assert_eq!(HashSet::<u64>::from_iter(Opener::new(&Scalar::ONE).digits).len(), 1 << LIMB_BITS);
     }
 }
