@@ -28,7 +28,7 @@ rm "$fresh/Firm.bin"
 for module in "$fresh"/Firm[A-Z]*.abi.json; do rm "$module"; done
 
 # Handles, proofs and every existing network depend on the very bytes of these.
-for name in Executor Decryption AppRegistry; do
+for name in Executor Decryption AppRegistry Payroll; do
     cmp -s {"$fresh",released/b170554}/$name.bin || { echo "$name must stay as it was released" >&2; exit 1; }
 done
 

@@ -32,6 +32,20 @@ Anyone can make a tag. What keeps format 1 out of a new contract is the length, 
 A verdict must be a function of the handle. Somebody could send an input of format 2 to operators that do not know it yet, have it checkpointed as zero, and halt every operator that computes it again later.
 So the transcript binds a seed that nobody knew until those operators had stopped. A key with no seed knows only format 1.
 
+## Checking on the ledger
+
+For a while clients made the tag and no contract read it, so the new payroll took format 1 too. An independent review of that contract found this.
+
+`Programs.fromExternal` cannot check, since an input and its sender may be bound later. So `run` walks the code as far as its last input. The old payroll must keep its very bytes, and calls `runUnchecked`;
+`artifacts.sh` fails if they change. A wrong width has an error of its own, which clients read from the simulation, so they throw what they threw before.
+
+We did not make clients refuse to send where they cannot simulate, or where the simulation reverts and gas is given. That would stop correct programs, such as one that sends a hire and a pay without waiting.
+
+## Seeded inputs
+
+An approver makes a run's inputs again from a seed. With the seed as the only source, one seed for two values showed their difference. One seed for the same value in two places was worse than we first thought:
+two range proofs with equal masks give `α`, and then the value's bits by a search of 2^16 steps. So the randomness now also hashes the key, context, width and value.
+
 ## Tests
 
 `crates/cipher/tests/inputs_v2.rs` makes the forgery in both formats, and plants an input. `input/v2.rs` breaks each of the three equations in turn. The proofs have had no outside review.

@@ -35,7 +35,10 @@ contract Calculator {
     }
 
     function _evaluate(Step calldata step) private returns (eint) {
-        if (step.op == Op.Input) return Veil.fromExternal(step.input, uint8(step.number));
+        // Unchecked, so that tests can see what the operators make of any bytes.
+        if (step.op == Op.Input) {
+            return eint.wrap(Veil._executor().input(step.input, msg.sender, uint8(step.number)));
+        }
         if (step.op == Op.Constant) return Veil.asEint(step.number);
         eint a = _values[step.a];
         if (step.op == Op.Add) return a.add(_values[step.b]);

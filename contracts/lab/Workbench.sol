@@ -91,7 +91,7 @@ contract Workbench {
 
     /// @notice Lets the sender read whatever the operators make of these bytes.
     function echo(bytes calldata input) external {
-        Veil.fromExternal(input, LIMBS).allowRead(msg.sender);
+        eint.wrap(Veil._executor().input(input, msg.sender, LIMBS)).allowRead(msg.sender);
     }
 
     function _setBalance(uint32 account, eint balance) private {

@@ -83,6 +83,11 @@ library Veil {
         keccak256(abi.encode(uint256(keccak256("veilpay.network")) - 1)) & ~bytes32(uint256(0xff));
 
     error WrongCarryCount(uint256 needed);
+    /// @notice The input was encrypted in another width than the contract takes.
+    error WrongWidth(uint8 made, uint8 taken);
+    /// @notice The input is damaged, is of the first release's format, or was made for another
+    /// network, contract or sender.
+    error ForeignInput();
 
     /// @notice Joins a network. One address is enough, on any chain.
     /// @param decryption The Decryption contract that the network file names.
@@ -108,9 +113,10 @@ library Veil {
 
     /// @notice Takes in an unsigned number below 256^limbs that `msg.sender` encrypted for this
     /// contract. Its bound is 255.
-    /// @dev The operators check the proof, not the ledger. An input that is malformed, or was made
-    /// for another contract, sender or width, does not revert: its value is zero.
+    /// @dev An input that was made for another contract, sender or width reverts. But the operators
+    /// check its proof, not the ledger: a cheat's input does not revert, and its value is zero.
     function fromExternal(bytes calldata input, uint8 limbs) internal returns (eint) {
+        _checkInput(input, msg.sender, limbs);
         return eint.wrap(_executor().input(input, msg.sender, limbs));
     }
 
@@ -298,6 +304,32 @@ library Veil {
         return _network().executor;
     }
 
+    /// @dev The length keeps out format 1, which retired key nodes could forge. The tag, which is
+    /// the last eight bytes, catches honest mistakes. docs/cipher.md has both.
+    function _checkInput(bytes memory input, address sender, uint8 limbs) internal view {
+        if (input.length != _inputLength(limbs)) {
+            for (uint8 made = 1; made <= 8; ++made) {
+                require(input.length != _inputLength(made), WrongWidth(made, limbs));
+            }
+            revert ForeignInput();
+        }
+        bytes32 body;
+        uint64 tag;
+        assembly ("memory-safe") {
+            body := keccak256(add(input, 32), sub(mload(input), 8))
+            tag := and(mload(add(input, mload(input))), 0xffffffffffffffff)
+        }
+        bytes32 hash =
+            keccak256(abi.encode(block.chainid, _executor(), address(this), sender, limbs, body));
+        require(tag == uint64(bytes8(hash)), ForeignInput());
+    }
+
+    function _inputLength(uint256 limbs) private pure returns (uint256) {
+        unchecked {
+            return 568 + 96 * limbs + (limbs > 4 ? 192 : limbs > 2 ? 128 : limbs > 1 ? 64 : 0);
+        }
+    }
+
     function _network() private pure returns (Network storage network) {
         bytes32 slot = NETWORK_SLOT;
         assembly ("memory-safe") {
@@ -332,6 +364,7 @@ library Programs {
     uint256 private constant OPERANDS = 32;
     uint256 private constant INPUTS = 64;
 
+    bytes8 private constant STEP_SIZES = hex"1609050503050303";
     uint8 private constant VERSION = 1;
     uint256 private constant FIRST_OPERAND = 257;
 
@@ -399,10 +432,9 @@ library Programs {
 
     /// @notice The same for all inputs so far.
     function bindSenders(Program memory p, address sender) internal pure {
-        bytes8 sizes = hex"1609050503050303";
         for (uint256 position = 1; position < p.code.length;) {
             uint8 step = uint8(p.code[position]);
-            position += uint8(sizes[step]);
+            position += uint8(STEP_SIZES[step]);
             if (step == INPUT) bindSender(p, position, sender);
         }
     }
@@ -466,6 +498,13 @@ library Programs {
     /// keeps a contract's users from draining it. A sponsored program that builds on the results
     /// pays for this one, though, unless it is computed and recorded by then.
     function run(Program memory p, bool isSponsored) internal {
+        _checkInputs(p);
+        runUnchecked(p, isSponsored);
+    }
+
+    /// @notice Runs a program whatever its inputs are. One that was made for another contract,
+    /// sender or width then counts as zero, and one of format 1 may have been forged.
+    function runUnchecked(Program memory p, bool isSponsored) internal {
         p.results = Veil._executor().run(p.code, p.operands, p.inputs, isSponsored);
     }
 
@@ -503,6 +542,21 @@ library Programs {
             }
         }
         require(!isStray, NotResults());
+    }
+
+    /// @dev Not in `fromExternal`, since an input and its sender may be bound later.
+    function _checkInputs(Program memory p) private view {
+        bytes memory code = p.code;
+        for ((uint256 index, uint256 position) = (0, 1); index < p.inputs.length;) {
+            uint8 step = uint8(code[position]);
+            position += uint8(STEP_SIZES[step]);
+            if (step != INPUT) continue;
+            uint256 word;
+            assembly ("memory-safe") {
+                word := mload(add(code, position))
+            }
+            Veil._checkInput(p.inputs[index++], address(uint160(word)), uint8(word >> 160));
+        }
     }
 
     function _name(Term term) private pure returns (uint256) {

@@ -18,14 +18,18 @@ contract NormalizeTest is Network {
     ) public {
         vm.recordLogs();
         limbs = limbs % 8 + 1;
-        eint sum = this.input(_encrypt(terms[0] % 256 ** uint256(limbs)), limbs);
-        sum = sum.sub(this.input(_encrypt(terms[1] % 256 ** uint256(limbs)), limbs));
+        eint sum = this.input(_own(terms[0] % 256 ** uint256(limbs), limbs), limbs);
+        sum = sum.sub(this.input(_own(terms[1] % 256 ** uint256(limbs), limbs), limbs));
         for (uint256 i; i < factors.length; ++i) {
             sum = sum.mul(factors[i] % 180 + 1);
         }
         int256 value = _open(sum.allowThis(), address(this));
 
-        eint normal = this.normalize(sum, _carries(sum, address(this))).allowThis();
+        bytes[] memory carries = _carries(sum, address(this));
+        for (uint256 i; i < carries.length; ++i) {
+            carries[i] = _own(uint256(bytes32(carries[i])), limbs - 1);
+        }
+        eint normal = this.normalize(sum, carries).allowThis();
         vm.assertEq(_open(normal, address(this)), value);
         int256[8] memory seen = _openLimbs(normal, address(this));
         for (uint256 i; i + 1 < limbs; ++i) {
@@ -40,5 +44,9 @@ contract NormalizeTest is Network {
 
     function normalize(eint sum, bytes[] calldata carries) external returns (eint) {
         return sum.normalize(carries);
+    }
+
+    function _own(uint256 value, uint8 limbs) private returns (bytes memory) {
+        return _encrypt(value, limbs, address(this), address(this));
     }
 }

@@ -24,10 +24,11 @@ contract ProgramsTest is Network {
     }
 
     function testFuzz_aProgramGivesTheHandlesOfItsOperationsOneByOne(
-        bytes memory input,
+        uint16 value,
         uint32 number,
         uint8 k
     ) public {
+        bytes memory input = _encrypt(value, 2, address(this), msg.sender);
         Program memory p;
         Term sum = p.add(p.fromExternal(input, 2), p.load(seven));
         Term last = p.fold(p.neg(p.mul(p.sub(sum, p.asEint(number >> 8)), k)));
@@ -56,7 +57,7 @@ contract ProgramsTest is Network {
         eint value = seven;
         for (uint256 i = 1; i <= 3; ++i) {
             p.bind(terms, Veil.listOf(value));
-            p.bindInput(0, _encrypt(10 * i));
+            p.bindInput(0, _encrypt(10 * i, 1, address(this), msg.sender));
             value = p.runFor(sum);
         }
         vm.assertEq(_open(value.allowThis(), address(this)), 7 + 3 + 60);
@@ -68,7 +69,10 @@ contract ProgramsTest is Network {
         Program memory p;
         Term sum = p.asEint(0);
         for (uint256 i; i < length; ++i) {
-            sum = p.add(p.add(sum, p.load(seven)), p.fromExternal(_encrypt(i), 1));
+            sum = p.add(
+                p.add(sum, p.load(seven)),
+                p.fromExternal(_encrypt(i, 1, address(this), msg.sender), 1)
+            );
         }
         int256 n = int256(uint256(length));
         vm.assertEq(_open(p.runFor(sum).allowThis(), address(this)), 7 * n + n * (n - 1) / 2);

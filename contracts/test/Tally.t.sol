@@ -60,6 +60,6 @@ contract TallyTest is Network {
 
     function _contribute(address member, uint256 amount) private {
         vm.prank(member);
-        tally.contribute(_encrypt(amount));
+        tally.contribute(_encrypt(amount, 4, address(tally), member));
     }
 }

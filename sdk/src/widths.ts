@@ -1,7 +1,8 @@
 /**
  * Refuses a call in which a contract would take an encrypted input in another width than it was
- * made in. Such an input counts as zero. Only the contract's code knows the width, so the call is
- * simulated, and the width is read from the executor's event.
+ * made in. A contract reverts on such an input, or counts it as zero if it was compiled with the
+ * first release. Only its code knows the width, so the call is simulated, and the width is read
+ * from the revert or from the executor's event.
  */
 
 import {
@@ -13,6 +14,8 @@ import {
   numberToHex,
   type SendTransactionParameters,
   size,
+  slice,
+  toFunctionSelector,
   type WriteContractParameters,
 } from 'viem'
 import { sendTransaction, sendTransactionSync } from 'viem/actions'
@@ -24,8 +27,9 @@ import { INPUT_WIDTHS } from './handle.ts'
 import { inputsIn } from './program.ts'
 
 type Call = { account?: Account | Address | null; to?: Address | null; data?: Hex; value?: bigint }
-type Simulated = { calls: { logs?: Log[] | null }[] }[]
+type Simulated = { calls: { logs?: Log[] | null; returnData?: Hex | null }[] }[]
 
+const WRONG_WIDTH = toFunctionSelector('WrongWidth(uint8,uint8)')
 /** JSON-RPC's, EIP-1474's and EIP-1193's. Some providers have only words. */
 const UNSUPPORTED_CODES: unknown[] = [-32601, -32004, 4200]
 const UNSUPPORTED_WORDS = /not supported|unsupported/i
@@ -72,8 +76,11 @@ async function checkWidths({ client, ledger, network }: Context, call: Call) {
     if (UNSUPPORTED_CODES.includes(error.code) || UNSUPPORTED_WORDS.test(error.details)) return []
     throw error
   })
+  const { logs, returnData } = blocks[0]?.calls[0] ?? {}
+  if (returnData?.startsWith(WRONG_WIDTH) && size(returnData) === 68)
+    throw new WrongWidthError(Number(slice(returnData, 4, 36)), Number(slice(returnData, 36)))
   // A call that reverts has no logs. The estimate of its gas, or its receipt, reports that.
-  for (const { input, limbs } of inputsIn(blocks[0]?.calls[0]?.logs ?? [], network)) {
+  for (const { input, limbs } of inputsIn(logs ?? [], network)) {
     const made = INPUT_WIDTHS.get(size(input))
     if (made !== undefined && made !== limbs) throw new WrongWidthError(made, limbs)
   }

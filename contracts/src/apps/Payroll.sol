@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Veil, eint} from "../Veil.sol";
 import {PayRuns} from "./payroll/PayRuns.sol";
+import {Unchecked} from "./payroll/Unchecked.sol";
 
 /// @title One firm's confidential payroll
 /// @notice Created by the employer through the app registry, and written only against the Veil
@@ -148,7 +149,7 @@ contract Payroll is PayRuns {
         returns (eint figure)
     {
         require(eint.unwrap(carries.sum) == eint.unwrap(sum), StaleCarries());
-        figure = sum.normalize(carries.inputs).allowRead(reader);
+        figure = Unchecked.normalize(sum, carries.inputs).allowRead(reader);
         _disclosed[reader].push(figure);
     }
 

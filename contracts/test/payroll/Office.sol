@@ -98,18 +98,7 @@ abstract contract Office is Network {
         internal
         returns (bytes memory input)
     {
-        uint256 rounds = limbs > 4 ? 3 : limbs > 2 ? 2 : limbs - 1;
-        input = new bytes(96 * uint256(limbs) + 32 * (15 + 2 * rounds) + 80);
-        bytes32 noise = keccak256(abi.encode(++_serial));
-        assembly {
-            for { let end := mload(input) } gt(end, 31) { end := sub(end, 32) } {
-                mstore(add(input, end), noise)
-            }
-            mstore(add(input, 32), value)
-        }
-        bytes32 tag =
-            keccak256(abi.encode(block.chainid, executor, firm, sender, limbs, keccak256(input)));
-        input = bytes.concat(input, bytes8(tag));
+        input = _encrypt(value, limbs, address(firm), sender);
         _isHonest[eint.unwrap(_handleOf(input, limbs, sender))] = true;
     }
 

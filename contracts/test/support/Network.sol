@@ -102,6 +102,25 @@ abstract contract Network {
         return abi.encode(value, ++_inputs);
     }
 
+    /// @dev With the length and the tag of a real input.
+    function _encrypt(uint256 value, uint8 limbs, address app, address sender)
+        internal
+        returns (bytes memory input)
+    {
+        uint256 rounds = limbs > 4 ? 3 : limbs > 2 ? 2 : limbs - 1;
+        input = new bytes(96 * uint256(limbs) + 32 * (15 + 2 * rounds) + 80);
+        bytes32 noise = keccak256(abi.encode(++_inputs));
+        assembly {
+            for { let end := mload(input) } gt(end, 31) { end := sub(end, 32) } {
+                mstore(add(input, end), noise)
+            }
+            mstore(add(input, 32), value)
+        }
+        bytes32 tag =
+            keccak256(abi.encode(block.chainid, executor, app, sender, limbs, keccak256(input)));
+        input = bytes.concat(input, bytes8(tag));
+    }
+
     /// @dev Evaluates what was logged since `vm.recordLogs`, and counts the handles that are new.
     function _evaluate() internal returns (Vm.Log[] memory logs, uint256 newHandles) {
         logs = vm.getRecordedLogs();

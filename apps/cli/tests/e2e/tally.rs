@@ -31,9 +31,13 @@ async fn a_tally_publishes_its_sum_and_none_of_its_parts() {
     let app = client.verify_app(tally, &code).await.unwrap();
     assert_eq!(app.creator(), creator);
 
-    // An input of another width would count as zero, and use up the member's only contribution.
+    // In a tally of the first release, an input of another width would count as zero, and use up the member's only
+    // contribution. This one reverts.
+    let old = hex::decode(include_str!("../../../../contracts/released/b170554/Tally.bin")).unwrap();
+    let (old, create) = AppCode::new(old).create(contracts, creator, arguments.abi_encode(), B256::ZERO);
+    net.funder().send(create).await.unwrap().included().await.unwrap();
     let first = Sender::new(net.watcher(), members[0].clone());
-    for limbs in [1, 3, 8] {
+    for (tally, limbs) in [tally, old].into_iter().flat_map(|tally| [1, 3, 8].map(|limbs| (tally, limbs))) {
         let input = client.encrypt(100, limbs, tally, first.address()).await.unwrap().bytes;
         let contribute = Tx::call(tally, &Tally::contributeCall { input });
         for tx in [contribute.clone(), contribute.gas(1_000_000)] {

@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {Program, Term, eint} from "../../Veil.sol";
 import {Covers} from "./Covers.sol";
 import {Idempotent} from "./Idempotent.sol";
+import {Unchecked} from "./Unchecked.sol";
 
 /// @title Advances against an encrypted credit limit
 /// @notice The cipher cannot compare, but inputs are proved to be unsigned. So a worker splits the
@@ -154,7 +155,7 @@ abstract contract Advances is Covers, Idempotent {
             _voidRequests(worker);
         }
         Program memory p;
-        return p.runFor(_shareOfDebt(p, worker, uint16(share)));
+        return Unchecked.runFor(p, _shareOfDebt(p, worker, uint16(share)));
     }
 
     /// @dev Gives a worker who leaves the instalments that pays have withheld.
@@ -200,7 +201,7 @@ abstract contract Advances is Covers, Idempotent {
         bool isSponsored
     ) private {
         Term balance = p.add(p.load(worker.balanceBefore), amount);
-        p.run(isSponsored);
+        p.runUnchecked(isSponsored);
         worker.balance = _keep(p.valueOf(balance), account);
         worker.isBalanceAdvanced = true;
     }
@@ -218,7 +219,7 @@ abstract contract Advances is Covers, Idempotent {
         Program memory p;
         Term drawn = p.fromExternal(draw, AMOUNT_LIMBS);
         Term left = p.fromExternal(remainder, AMOUNT_LIMBS);
-        p.run(advance.isSponsored);
+        p.runUnchecked(advance.isSponsored);
         advance.draw = p.valueOf(drawn).allowReadForever(msg.sender);
         advance.remainder = _keep(p.valueOf(left), msg.sender);
     }
@@ -228,7 +229,7 @@ abstract contract Advances is Covers, Idempotent {
         Program memory p;
         Term left = p.sub(p.load(headroom), p.load(advance.draw));
         Term check = p.fold(p.sub(left, p.load(advance.remainder)));
-        p.run(advance.isSponsored);
+        p.runUnchecked(advance.isSponsored);
         return p.valueOf(check).makePubliclyDecryptable();
     }
 

@@ -65,7 +65,7 @@ abstract contract Covers is Staff {
         );
         left = p.sub(left, p.fromExternal(slack, SLACK_LIMBS));
         left = p.normalize(left, SLACK_LIMBS, carries);
-        p.run(msg.sender == employer || _sponsorRequests(worker, REQUESTS_PER_CLAIM));
+        p.runUnchecked(msg.sender == employer || _sponsorRequests(worker, REQUESTS_PER_CLAIM));
         require(
             _isSame(claim.salary, p.valueOf(salary))
                 && (_isSame(claim.limit, worker.limit) || _isSame(claim.limit, worker.drawnUnder)),

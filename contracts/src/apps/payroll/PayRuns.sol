@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {Program, Term, Veil, eint} from "../../Veil.sol";
 import {Advances} from "./Advances.sol";
 import {Recipe, Recipes} from "./Recipe.sol";
+import {Unchecked} from "./Unchecked.sol";
 
 /// @title Paying workers, and the firm's totals
 /// @notice A payment is 27 operations. No sum can outgrow its bound in a firm's life: a payment's
@@ -430,7 +431,7 @@ abstract contract PayRuns is Advances {
         p.bind(recipe.salaryAndOwed, terms);
         p.bind(recipe.sumsBefore, _takeSums(worker, account));
         p.bind(recipe.booksBefore, books);
-        p.run();
+        Unchecked.run(p);
         _issuePayslip(run, account, p.valuesOf(recipe.payslip));
         return p.valuesOf(recipe.books);
     }
@@ -509,7 +510,7 @@ abstract contract PayRuns is Advances {
     }
 
     function _setTreasury(Program memory p, Term next) private returns (eint) {
-        return treasury = _keep(p.runFor(next), employer);
+        return treasury = _keep(Unchecked.runFor(p, next), employer);
     }
 
     function _deposit(Program memory p, bytes calldata cents) private view returns (Term) {

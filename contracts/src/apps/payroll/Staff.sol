@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Program, Term, Veil, eint} from "../../Veil.sol";
+import {Unchecked} from "./Unchecked.sol";
 
 /// @title A firm's workers and their terms
 /// @notice Inputs are in cents. Everything derived from them is in micro-dollars (cents times basis
@@ -276,7 +277,8 @@ abstract contract Staff {
             // May go below zero, and then no draw can match it.
             delete p;
             Term raised = p.add(p.load(worker.headroom), p.load(limit));
-            worker.headroom = _keep(p.runFor(p.sub(raised, p.load(worker.limit))), account);
+            worker.headroom =
+                _keep(Unchecked.runFor(p, p.sub(raised, p.load(worker.limit))), account);
         }
         worker.limit = limit;
         _voidRequests(worker);
@@ -284,6 +286,6 @@ abstract contract Staff {
 
     /// @dev Both sides may read every salary and every limit.
     function _keepTerm(Program memory p, Term term, address account) private returns (eint) {
-        return _keep(p.runFor(term), account).allowReadForever(employer);
+        return _keep(Unchecked.runFor(p, term), account).allowReadForever(employer);
     }
 }

@@ -1,10 +1,10 @@
 //! Refuses a call in which a contract would take an encrypted input in another width than it was made in.
 //!
-//! Such an input counts as zero. Only the contract's code knows the width, so the call is simulated, and the
-//! width is read from the executor's event.
+//! A contract reverts on such an input, or counts it as zero if it was compiled with the first release. Only its code
+//! knows the width, so the call is simulated, and the width is read from the revert or from the executor's event.
 
-use alloy_primitives::{Address, Log, U256};
-use alloy_sol_types::SolEvent;
+use alloy_primitives::{Address, Bytes, Log, U256};
+use alloy_sol_types::{SolError, SolEvent, sol};
 use serde::Deserialize;
 use serde_json::json;
 use veilpay_cipher::input_width;
@@ -17,13 +17,20 @@ use crate::{Rpc, RpcError, Tag};
 const WORD: usize = 32;
 const SELECTOR: usize = 4;
 
+sol! {
+    /// Of `Veil.sol`.
+    error WrongWidth(uint8 made, uint8 taken);
+}
+
 #[derive(Deserialize)]
 struct SimulatedBlock {
     calls: [SimulatedCall; 1],
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct SimulatedCall {
+    return_data: Option<Bytes>,
     /// A call that reverts has none. The estimate of its gas, or its receipt, reports that.
     logs: Option<Vec<Log>>,
 }
@@ -34,11 +41,15 @@ pub(super) async fn check(rpc: &Rpc, from: Address, tx: &Tx) -> Result<(), SendE
         return Ok(());
     }
     let request = json!({ "blockStateCalls": [{ "calls": [tx.to_json(from)] }] });
-    let logs = match rpc.read_state::<[SimulatedBlock; 1]>("eth_simulateV1", request, Tag::Head).await {
-        Ok([SimulatedBlock { calls: [call] }]) => call.logs.unwrap_or_default(),
+    let call = match rpc.read_state::<[SimulatedBlock; 1]>("eth_simulateV1", request, Tag::Head).await {
+        Ok([SimulatedBlock { calls: [call] }]) => call,
         Err(RpcError::Rejected(rejection)) if rejection.is_unsupported() => return Ok(()),
         Err(error) => return Err(error.into()),
     };
+    if let Ok(WrongWidth { made, taken }) = WrongWidth::abi_decode(&call.return_data.unwrap_or_default()) {
+        return Err(SendError::WrongWidth { made, taken });
+    }
+    let logs = call.logs.unwrap_or_default();
     let programs =
         logs.iter().filter_map(|log| Program::from_abi(ProgramRan::decode_log_data(log).ok()?).ok());
     for computation in programs.flat_map(|program| program.computations) {
