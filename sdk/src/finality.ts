@@ -37,3 +37,27 @@ export async function untilHeadIsFinal(ledger: Client, signal: AbortSignal): Pro
   }
   return false
 }
+
+/** An endpoint may lag or be stale, so no wait for finality keeps a reader from the other gateways for longer. */
+const MAX_HOLD_MS = 8000
+/** For each block that has yet to become final, up to a whole poll. */
+const POLL_PER_BLOCK_MS = 250
+
+/** Resolves when `block` is final, or the ledger fails to say, or after eight seconds. */
+export function brieflyUntilFinal(
+  ledger: Client,
+  block: bigint,
+  signal: AbortSignal,
+): Promise<void> {
+  const over = new AbortController()
+  const either = AbortSignal.any([signal, over.signal])
+  const poll = async (): Promise<void> => {
+    const final = await Promise.race([getNewestBlock(ledger, 'finalized'), sleep(POLL_MS, either)])
+    if (!final || final.number >= block) return
+    await sleep(Math.min(POLL_PER_BLOCK_MS * Number(block - final.number), POLL_MS), either)
+    return poll()
+  }
+  return Promise.race([poll(), sleep(MAX_HOLD_MS, either)])
+    .catch(() => {})
+    .finally(() => over.abort())
+}

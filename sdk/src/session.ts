@@ -24,6 +24,7 @@ type Options = {
   onDenial?: () => void
   priority?: Priority
   expected?: bigint
+  finality?: Promise<void>
 }
 
 export class DecryptSession {
@@ -47,13 +48,13 @@ export class DecryptSession {
 
   /** The verified limbs of every handle. */
   async run(): Promise<bigint[][]> {
-    const [{ report, priority, expected }, { signal }] = [this.options, this.wait]
+    const [{ report, priority, expected, finality }, { signal }] = [this.options, this.wait]
     const onStage = (stage: Stage) => {
       if (!this.#isOpening) report({ stage, shares: this.collector.count() })
     }
     report({ stage: 'queued' })
     const plaintexts = await this.context.reads.run({ priority, signal }, () =>
-      raceGateways(this.context, { call: (call) => this.#call(call), onStage, signal }),
+      raceGateways(this.context, { call: (call) => this.#call(call), onStage, finality, signal }),
     )
     const job = plaintexts.map((limbs) => limbs.map((limb) => ({ ...limb, expected })))
     return this.context.engine('decodeLimbs', job, { priority, signal })

@@ -4,7 +4,7 @@ import { createClient, custom, numberToHex, zeroAddress, zeroHash } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { afterEach, beforeEach, expect, test, vi } from 'vitest'
 import type { Context } from '../src/context.ts'
-import { untilHeadIsFinal } from '../src/finality.ts'
+import { brieflyUntilFinal, untilHeadIsFinal } from '../src/finality.ts'
 import { sleep, Wait } from '../src/gateway/wait.ts'
 import { WaitTimeoutError } from '../src/index.ts'
 import { signRequests, type Terms } from '../src/request.ts'
@@ -20,15 +20,19 @@ const ethereum: Chain = (s) => {
 }
 const quick: Chain = (s) => ({ latest: s + 2, finalized: s })
 
-/** How and when a read ends whose answer comes after `answerS`. */
-async function play(chain: Chain, answerS: number, timeoutMs?: number) {
+function start(chain: Chain) {
   const startedMs = performance.now()
   const nowS = () => Math.floor((performance.now() - startedMs) / 1000)
   const request = async ({ params: [tag] }: { params: ['latest' | 'finalized'] }) => {
     const heights = chain(nowS())
     return heights ? { number: numberToHex(heights[tag]), hash: zeroHash } : new Promise(() => {})
   }
-  const ledger = createClient({ transport: custom({ request }) })
+  return { nowS, ledger: createClient({ transport: custom({ request }) }) }
+}
+
+/** How and when a read ends whose answer comes after `answerS`. */
+async function play(chain: Chain, answerS: number, timeoutMs?: number) {
+  const { nowS, ledger } = start(chain)
   const read = async (wait: Wait) => {
     wait.report({ stage: 'not_final' })
     await sleep(answerS * 1000, wait.signal)
@@ -74,4 +78,17 @@ test.each<[string, Chain, number]>([
   ['a chain that makes nothing final', (s) => ({ latest: s, finalized: 0 }), 62],
 ])('a read that is said for ever to be not final ends on %s', async (_, chain, minutes) => {
   expect(await play(chain, NEVER_S)).toEqual(['gave up', minutes])
+})
+
+test.for([
+  ['is final', quick, 0n, 0],
+  ['becomes final', quick, 5n, 5],
+  ['is far from final', ethereum, 97n, 8],
+  ['is on a ledger that does not answer', () => undefined, 5n, 1],
+] as const)('the other gateways are spared only briefly for a block that %s', async (row) => {
+  const [, chain, block, seconds] = row
+  const { nowS, ledger } = start(chain)
+  const ended = brieflyUntilFinal(ledger, block, new AbortController().signal).then(nowS)
+  await vi.runAllTimersAsync()
+  expect(await ended).toBe(seconds)
 })

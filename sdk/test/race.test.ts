@@ -24,7 +24,7 @@ const refusing =
     Promise.reject(new GatewayError('no', problem, retryAfterMs))
 
 /** Runs a race over gateways that reply so, for `ms`. */
-async function play(replies: Reply[], ms: number) {
+async function play(replies: Reply[], ms: number, finality?: Promise<void>) {
   const gateways = new GatewayRanking(Object.keys(replies), 0)
   const [calls, stages] = [replies.map(() => [] as number[][]), [] as Stage[]]
   const [startedMs, stop] = [performance.now(), new AbortController()]
@@ -38,6 +38,7 @@ async function play(replies: Reply[], ms: number) {
         return (replies[index] as Reply)(call)
       },
       onStage: (stage) => stages.push(stage),
+      finality,
       signal: stop.signal,
     },
   )
@@ -69,6 +70,14 @@ test('whatever two gateways say or do not say, the third has answered after 600 
       const { end, order } = await play([first, second, honest], 600)
       expect([end, order[0]]).toEqual(['opened', 2])
     }
+})
+
+test('until an answer can exist, a further gateway is called only in place of one that failed', async () => {
+  const final = () => new Promise<void>((resolve) => setTimeout(resolve, 6000))
+  const waiting = await play([silent, silent, silent], 7000, final())
+  expect(waiting.calls).toEqual([[[0, 0]], [[6300, 1]], [[6600, 2]]])
+  const { calls } = await play([refusing(), silent, silent], 7000, final())
+  expect([calls[1], calls[2]?.[0]?.[0]]).toEqual([[[0, 0]], 6300])
 })
 
 test('a prompt answer costs one call', async () => {

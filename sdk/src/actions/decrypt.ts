@@ -4,6 +4,7 @@ import { valueOfLimbs } from '../cipher/carries.ts'
 import type { Context } from '../context.ts'
 import { MAX_DEFAULT_THREADS } from '../engine.ts'
 import { AccessDeniedError, AccountRequiredError, RequestExpiredError } from '../errors.ts'
+import { brieflyUntilFinal } from '../finality.ts'
 import { sleep, type Wait, type WaitOptions } from '../gateway/wait.ts'
 import { findGrants, neededGrants } from '../grants.ts'
 import { type Handle, shapeOf } from '../handle.ts'
@@ -52,6 +53,11 @@ export type DecryptParameters = WaitOptions & {
    * Decoding is then quicker. A larger limb still opens, but whoever times the reader learns that it is larger.
    */
   expected?: bigint
+  // Off by default. Gain: a new payslip is asked of one gateway, and not of all three. Why off: only
+  // the application knows the block. Turn on: whenever a value may be asked for before its grant is
+  // final. See journal/cheap-reads.md.
+  /** The block of the grant. No answer can exist before it is final, so one gateway is asked until then. */
+  grantedIn?: bigint
   /** The reader. The client's account by default. */
   account?: Account | Address
 }
@@ -76,7 +82,7 @@ export async function decryptLimbs(
   wait: Wait,
   fold: Terms['fold'],
 ): Promise<bigint[][]> {
-  const { handles, urgent = [], onValues, grants, expected, account } = parameters
+  const { handles, urgent = [], onValues, grants, expected, grantedIn, account } = parameters
   const reader = account ?? context.client.account
   if (!reader) throw new AccountRequiredError()
   for (const handle of handles) shapeOf(handle)
@@ -84,6 +90,8 @@ export async function decryptLimbs(
   await wait.forLedger(context.publicKeys)
   await wait.forLedger(() => context.epochs.refresh())
 
+  const finality =
+    grantedIn === undefined ? undefined : brieflyUntilFinal(context.ledger, grantedIn, wait.signal)
   const distinct = [...new Set(handles)]
   const first = distinct.filter((handle) => urgent.includes(handle))
   const rest = distinct.filter((handle) => !urgent.includes(handle))
@@ -142,6 +150,7 @@ export async function decryptLimbs(
           void searchEarly()
         },
         expected,
+        finality,
       })
       return await session.run().finally(() => over.abort(LEFT_OVER))
     } catch (error) {

@@ -4,7 +4,8 @@
  *
  * A gateway's "still computing" cannot be checked, so nothing that a gateway says earns it time. The
  * next one is called after a fixed head start, and the earlier calls stay open. A call has no time-out
- * of its own, so a long wait ends with every gateway asked once.
+ * of its own, so a long wait ends with every gateway asked once. The head start counts from the moment
+ * at which an answer could exist, if the reader knows that from the ledger.
  */
 
 import { at, times } from '../lists.ts'
@@ -36,20 +37,32 @@ export class Hedge {
   readonly #gateways: Gateway[]
   /** How many have been called. */
   #started = 0
+  #isHeld = false
 
   constructor(gateways: number) {
     this.#gateways = times(gateways, () => ({ calledMs: 0, pauseMs: FIRST_PAUSE_MS }))
     this.#scheduleRest(0)
   }
 
+  /** No answer can exist yet, so a further gateway is called only when no call is open. */
+  hold() {
+    this.#isHeld = true
+  }
+
+  /** An answer can exist from now on. */
+  release(nowMs: number) {
+    this.#isHeld = false
+    this.#scheduleRest(nowMs + HEAD_START_MS)
+  }
+
   nextDueMs(): number | undefined {
-    const dues = this.#gateways.flatMap(({ dueMs }) => dueMs ?? [])
+    const dues = this.#callable().flatMap(({ dueMs }) => dueMs ?? [])
     return dues.length > 0 ? Math.min(...dues) : undefined
   }
 
   /** A gateway to call now, and how many other calls are open. */
   nextCall(nowMs: number): { rank: number; open: number } | undefined {
-    const rank = this.#gateways.findIndex(({ dueMs }) => dueMs !== undefined && dueMs <= nowMs)
+    const rank = this.#callable().findIndex(({ dueMs }) => dueMs !== undefined && dueMs <= nowMs)
     if (rank < 0) return undefined
     const open = this.#gateways.filter(({ dueMs }) => dueMs === undefined).length
     Object.assign(at(this.#gateways, rank), { dueMs: undefined, calledMs: nowMs })
@@ -84,6 +97,11 @@ export class Hedge {
   waiting(): Stage {
     const words = this.#gateways.flatMap(({ waiting }) => waiting ?? [])
     return words.find((word) => word !== 'rate_limited') ?? words[0] ?? 'unreachable'
+  }
+
+  #callable() {
+    const isWaiting = this.#isHeld && this.#gateways.some(({ dueMs }) => dueMs === undefined)
+    return isWaiting ? this.#gateways.slice(0, this.#started) : this.#gateways
   }
 
   #scheduleRest(firstMs: number) {

@@ -24,6 +24,8 @@ export type Race<T> = {
    */
   call: (call: Call) => Promise<T | undefined>
   onStage: (stage: Stage) => void
+  /** Until this resolves no answer can exist, and only one gateway is troubled. */
+  finality?: Promise<void>
   signal: AbortSignal
 }
 
@@ -62,6 +64,11 @@ class Caller<T> {
     this.#ranked = context.gateways.ranked()
     this.#hedge = new Hedge(this.#ranked.length)
     race.signal.addEventListener('abort', () => clearTimeout(this.#timer))
+    if (race.finality) this.#hedge.hold()
+    void race.finality?.then(() => {
+      this.#hedge.release(this.#nowMs())
+      if (!race.signal.aborted) this.callDue()
+    })
   }
 
   callDue() {
