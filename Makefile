@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-ledger bench-operator fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-networks test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
+.PHONY: build dist demo bench bench-ledger bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-networks test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -56,6 +56,14 @@ payroll-under-faults: programs tools
 # Takes from the ledger's disks whatever was not synced, first with one node and then with three.
 powercut: programs
 	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py power --nodes $$nodes || exit 1; done
+
+# Feeds our decoders for FUZZ_S seconds, guided by coverage. It needs a C++ compiler.
+FUZZ_S ?= 300
+COVERAGE := -Cpasses=sancov-module $(patsubst %,-Cllvm-args=-sanitizer-coverage-%,level=4 inline-8bit-counters pc-table trace-compares)
+fuzz:
+	mkdir -p target/fuzz/corpus
+	RUSTFLAGS="$(COVERAGE)" cargo run --locked -p veilpay-fuzz --features libfuzzer --target host-tuple --target-dir target/fuzz -- \
+		-max_total_time=$(FUZZ_S) -max_len=8192 -artifact_prefix=target/fuzz/ target/fuzz/corpus
 
 # Holds the arithmetic on lanes against curve25519-dalek for some minutes, from a new seed.
 fuzz-lanes:

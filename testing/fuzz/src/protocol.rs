@@ -1,0 +1,82 @@
+//! Messages between nodes, programs in the ledger's logs, and a gateway's JSON.
+
+use alloy_sol_types::SolEvent;
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::json;
+use veilpay_protocol::Program;
+use veilpay_protocol::abi::Executor::ProgramRan;
+use veilpay_protocol::gateway::{ClaimCall, DecryptCall, DecryptLine};
+use veilpay_protocol::stream::{Results, Shares, WantResults, WantShares};
+use veilpay_protocol::wire::{self, Call};
+
+use crate::{Target, bytes, json};
+
+/// The bytes are tried as every call and reply.
+pub const MESSAGE: Target = Target {
+    run: |case| {
+        macro_rules! calls {
+            ($($call:ident)*) => { $(decodes::<wire::$call>(case) | decodes::<<wire::$call as Call>::Reply>(case))|* };
+        }
+        calls!(AskVotes AskCiphertexts AskProofs AskEndorsements AskManifest)
+            | calls!(AskOperands AskValues AskSettled AskHandle Claim)
+            | decodes::<WantShares>(case)
+            | decodes::<Shares>(case)
+            | decodes::<WantResults>(case)
+            | decodes::<Vec<Results>>(case)
+    },
+    seeds: || {
+        let file = json(include_str!("../../../vectors/messages.json"));
+        let exchanges = file["messages"].as_object().into_iter().flat_map(|it| it.values());
+        exchanges.flat_map(|pair| [0, 1].map(|side| bytes(&pair[side]["bytes"]))).collect()
+    },
+};
+
+/// The data of the executor's event.
+pub const PROGRAM: Target = Target {
+    run: |case| {
+        let event = ProgramRan::decode_raw_log([ProgramRan::SIGNATURE_HASH], case);
+        event.is_ok_and(|event| Program::from_abi(event).is_ok())
+    },
+    seeds: || {
+        let input = [&[0, 4][..], &[3; 20]].concat();
+        // The version, an input, a constant, a sum with an operand, a product, a fold and a mark.
+        let code = [&[1], &input[..], &[1; 9], &[2, 0, 0, 1, 0], &[5, 0, 2, 0, 7], &[6, 0, 3], &[7, 0, 4]];
+        let event = ProgramRan {
+            code: code.concat().into(),
+            operands: [1; 32].into(),
+            inputs: vec![[2; 8].into()],
+            results: [3; 5 * 32].into(),
+            ..ProgramRan::default()
+        };
+        vec![event.encode_data()]
+    },
+};
+
+/// What a gateway is asked, and what it answers.
+pub const JSON: Target = Target {
+    run: |case| {
+        DecryptLine::parse(case).is_some()
+            | serde_json::from_slice::<DecryptCall>(case).is_ok()
+            | serde_json::from_slice::<ClaimCall>(case).is_ok()
+    },
+    seeds: || {
+        let (word, signature) = (format!("0x{}", "01".repeat(32)), format!("0x{}1b", "01".repeat(64)));
+        let share = json!({ "key_node": 1, "epoch": 0, "block": 9, "sealed": word, "signature": signature, "path": word });
+        let request = json!({
+            "reader": word[..42], "handles": [word], "public_key": word, "expiry": 9, "grants": [[word]],
+            "via": "any", "fold": "high",
+        });
+        let cases = [
+            json!({ "error": "rate_limited", "message": "", "retry_after_ms": 1 }),
+            json!({ "id": word, "stage": "ready", "answers": [{ "ciphertexts": [word], "shares": [share] }] }),
+            json!({ "request": request, "signature": signature }),
+        ];
+        cases.map(|case| case.to_string().into_bytes()).into()
+    },
+};
+
+fn decodes<T: Serialize + DeserializeOwned>(case: &[u8]) -> bool {
+    let Ok(encoded) = wire::decode::<T>(case).map(|message| wire::encode(&message)) else { return false };
+    assert_eq!(wire::decode::<T>(&encoded).map(|message| wire::encode(&message)), Ok(encoded));
+    true
+}
