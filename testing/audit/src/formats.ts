@@ -29,7 +29,10 @@ export const networkAbi = parseAbi([
   'event Recorded(uint64 indexed batch, bytes32 root, bytes32 blockHash)',
   'struct SignedCheckpoint { uint64 batch; bytes32 blockHash; bytes32 root; bytes signatures; }',
   'function record(SignedCheckpoint[] checkpoints)',
-  'function publicKeys() view returns (bytes)',
+  'event Seated(uint8 indexed role, uint32 indexed epoch, uint8 threshold, address[] members)',
+  'struct Roster { uint32 epoch; uint8 threshold; address[] members; }',
+  'struct Ceremony { Roster roster; uint32 previous; bytes32[] dealingKeys; uint8[] dealers; bytes publicKeys; }',
+  'function sitting() view returns (Roster operators, Ceremony keyNodes)',
 ])
 
 export const quotasAbi = parseAbi([

@@ -3,21 +3,21 @@
 import { execFileSync } from 'node:child_process'
 import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { join, relative } from 'node:path'
-import { decodeFunctionResult, encodeFunctionData, type Hex } from 'viem'
+import type { Hex } from 'viem'
 import { ACTS } from './acts.ts'
 import { BROKEN_STREAMS } from './broken-streams.ts'
 import { Intruder } from './clients/intruder.ts'
-import { rpc, Sender, watchFinality } from './clients/ledger.ts'
+import { learnEpochs, rpc, Sender, watchFinality } from './clients/ledger.ts'
 import { Load } from './clients/load.ts'
 import { Readers } from './clients/readers.ts'
 import { copyLedger, inspectOperators, searchForPlaintext } from './closing.ts'
 import { ENCORES } from './encores.ts'
-import { networkAbi } from './formats.ts'
 import { emptyRecord, now, type RunRecord } from './record.ts'
 import { Cluster, type Member } from './rig/cluster.ts'
 import { CHECKOUT, deploy } from './rig/deploy.ts'
 import { accountOf } from './rig/identity.ts'
 import { CLASSES, subscribe } from './stream.ts'
+import { SUCCESSION } from './succession.ts'
 import { Dice, hex, must, range, sha256, sleep, unhex, until } from './util.ts'
 import { report } from './verdict/report.ts'
 import { ask, calls, streams } from './wire.ts'
@@ -110,12 +110,7 @@ async function play(record: RunRecord, root: string) {
   )
   await load.deploy(registrar)
   await cluster.ready()
-  const publicKeys = { abi: networkAbi, functionName: 'publicKeys' } as const
-  const call = { to: network.contracts.committees, data: encodeFunctionData(publicKeys) }
-  record.network.publicKeys = decodeFunctionResult({
-    ...publicKeys,
-    data: await rpc(ledger.url, 'eth_call', call, 'latest'),
-  })
+  await until('the key', () => learnEpochs(record, ledger.url))
   await load.start()
   sampleVotes(record, cluster.all('operator'), load, dice.fork('votes'))
   await sleep(5000)
@@ -124,7 +119,10 @@ async function play(record: RunRecord, root: string) {
     work.catch((error) => record.mishaps.push(`${what}: ${error}`))
   for (const [name, act] of dice
     .sample(Object.entries(ACTS))
-    .concat(dice.sample(Object.entries(ENCORES)), Object.entries(BROKEN_STREAMS))) {
+    .concat(
+      dice.sample(Object.entries(ENCORES)),
+      Object.entries({ ...BROKEN_STREAMS, ...SUCCESSION }),
+    )) {
     say(name)
     cluster.note(name)
     await attempt(name, act({ record, cluster, load, readers }, dice.fork(name)))

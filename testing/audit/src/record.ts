@@ -19,8 +19,9 @@ export type Release = {
   keyNode: number
   /** What the key node was asked. A gateway does not say. */
   way: 'ledger' | 'direct' | 'either'
-  /** The block that it signed into its answer. */
+  /** The block and the epoch that it signed into its answer. */
   block: number
+  epoch: number
   digests: Hex[]
   ms: number
 }
@@ -66,7 +67,8 @@ export function emptyRecord(seed: number, commit: string) {
       keyNodes: [] as Address[],
       /** By key node, the seat of the ledger node that it reads. */
       seats: [] as number[],
-      publicKeys: '0x' as Hex,
+      /** By the key nodes' epoch. The members above are those of epoch 0. */
+      publicKeys: {} as { [epoch: number]: Hex },
     },
 
     inputs: [] as { hash: Hex; sender: Address; limbs: number; value: string }[],

@@ -12,7 +12,7 @@ import type { Member } from '../rig/cluster.ts'
 import { credentialOf } from '../rig/identity.ts'
 import { type KeyPair, unseal } from '../sealing.ts'
 import { CLASSES } from '../stream.ts'
-import { hex, must, range, sha256, sleep, unhex } from '../util.ts'
+import { hex, must, range, sha256, sleep, unhex, until } from '../util.ts'
 import { type Answer, ask, calls, type SignedRequest, type Want } from '../wire.ts'
 import { engineOf } from './readers.ts'
 import { ShareStream } from './share-stream.ts'
@@ -21,7 +21,7 @@ const engine = engineOf('./own-cipher-thread.js')
 
 /** It is held back until the key node calls block `after` final. */
 type Question = { id: Hex; block: number; want: Want; after: number; isWanted?: boolean }
-type Own = { key: KeyPair; isPublic: boolean; shares: Map<number, Buffer> }
+type Own = { key: KeyPair; isPublic: boolean; epoch: number; shares: Map<number, Buffer> }
 type Shown = { signed: SignedRequest; untilMs: number; answeredBy: Set<number> }
 
 const MAX_QUESTIONS = 2000
@@ -48,7 +48,7 @@ export class Intruder {
 
   /** The intruder holds this request's one-time key, and opens whatever it is given. */
   own(request: Hex, key: KeyPair, isPublic: boolean) {
-    this.#own.set(request, { key, isPublic, shares: new Map() })
+    this.#own.set(request, { key, isPublic, epoch: 0, shares: new Map() })
   }
 
   /** It goes on until each key node has given shares, or says that the block holds no such request. */
@@ -173,21 +173,29 @@ export class Intruder {
 
   #take(request: Hex, keyNode: number, way: Release['way'], answer: Answer) {
     const digests = answer.ciphertexts.map((bytes) => hex(sha256(unhex(bytes))))
-    this.record.releases.push({ request, keyNode, way, block: answer.block, digests, ms: now() })
-    this.#collect(request, keyNode, answer).catch((error) =>
+    const { block, epoch } = answer
+    this.record.releases.push({ request, keyNode, way, block, epoch, digests, ms: now() })
+    this.#collect(request, keyNode, way, answer).catch((error) =>
       this.record.mishaps.push(`opening ${request}: ${error}`),
     )
   }
 
-  async #collect(id: Hex, keyNode: number, answer: Answer) {
+  async #collect(id: Hex, keyNode: number, way: Release['way'], answer: Answer) {
     const own = this.#own.get(id)
     if (!own || own.shares.size >= THRESHOLD) return
+    // Shares of two epochs do not combine, so whoever gave an older one is asked again.
+    const { block, epoch } = answer
+    const outdated = epoch > own.epoch ? [...own.shares.keys()] : epoch < own.epoch ? [keyNode] : []
+    for (const seat of way === 'ledger' ? outdated : [])
+      must(this.#open[seat]).add({ id, block, want: { onLedger: { id, block } }, after: 0 })
+    if (epoch < own.epoch) return
+    if (epoch > own.epoch) Object.assign(own, { epoch, shares: new Map() })
     own.shares.set(keyNode, unseal(own.key, id, keyNode, answer.sealed))
     if (own.shares.size < THRESHOLD) return
 
     const { reader, handles, ms: startMs } = must(this.record.requests[id])
     const opened = await engine('openShares', {
-      publicKeys: unhex(this.record.network.publicKeys),
+      publicKeys: unhex(await until('keys', () => this.record.network.publicKeys[epoch])),
       requestId: unhex(id),
       subjects: handles.map((handle, i) => ({
         handle: unhex(handle),

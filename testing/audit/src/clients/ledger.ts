@@ -1,7 +1,16 @@
 /** The audit's own use of JSON-RPC: watching finality, and sending until a transaction is final. */
 
-import { type Address, type Hex, keccak256, type RpcLog, type RpcTransactionReceipt } from 'viem'
+import {
+  type Address,
+  decodeFunctionResult,
+  encodeFunctionData,
+  type Hex,
+  keccak256,
+  type RpcLog,
+  type RpcTransactionReceipt,
+} from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
+import { networkAbi } from '../formats.ts'
 import { now, type RunRecord } from '../record.ts'
 import type { Member } from '../rig/cluster.ts'
 import { sleep, until } from '../util.ts'
@@ -40,6 +49,17 @@ export async function watchFinality(record: RunRecord, { name, url, role }: Memb
     if (block)
       record.finality.push({ node: name, askedMs, block: Number(block.number), hash: block.hash })
   }
+}
+
+/** Gives the final epochs of operators and key nodes, and records the public keys of the latter. */
+export async function learnEpochs({ network }: RunRecord, url: string) {
+  const sitting = { abi: networkAbi, functionName: 'sitting' } as const
+  const call = { to: network.contracts.committees, data: encodeFunctionData(sitting) }
+  const data = await rpc<Hex>(url, 'eth_call', call, 'finalized')
+  const [operators, { roster, publicKeys }] = decodeFunctionResult({ ...sitting, data })
+  if (publicKeys === '0x') throw new Error('there is no key yet')
+  network.publicKeys[roster.epoch] = publicKeys
+  return [operators.epoch, roster.epoch]
 }
 
 export type Receipt = { block: number; logs: RpcLog[]; contract?: Address | null }

@@ -40,7 +40,10 @@ function plusOne(ciphertext: Hex) {
   return hex(bytes)
 }
 
-type Answers = { ciphertexts: Hex[]; shares: { key_node: number; block: number }[] }[]
+type Answers = {
+  ciphertexts: Hex[]
+  shares: { key_node: number; block: number; epoch: number }[]
+}[]
 type Line = { answers?: Answers; block?: number; stage?: string; error?: string; message?: string }
 
 /** The signal is the SDK's, which hangs up with it. */
@@ -193,8 +196,16 @@ export class Readers {
     if (block) this.onInclusion(request, block)
     for (const { ciphertexts, shares } of answers) {
       const digests = ciphertexts.map((bytes) => hex(sha256(unhex(bytes))))
-      for (const { key_node: keyNode, block } of shares)
-        this.record.releases.push({ request, keyNode, way: 'either', block, digests, ms: now() })
+      for (const { key_node: keyNode, block, epoch } of shares)
+        this.record.releases.push({
+          request,
+          keyNode,
+          way: 'either',
+          block,
+          epoch,
+          digests,
+          ms: now(),
+        })
     }
     const isTwisted = this.tampering?.urls.some((gateway) => url.startsWith(gateway))
     const line = isTwisted ? this.#twist(structuredClone({ ...truth, answers })) : truth

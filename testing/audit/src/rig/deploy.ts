@@ -24,6 +24,9 @@ const CONTROL_PORT = FIRST_PORT - 1
 /** The first operators have a NATS server and two workers each. */
 export const NATS_OPERATORS = 3
 
+export const veilpay = async (cwd: string, ...args: string[]) =>
+  (await promisify(execFile)(VEILPAY, args, { cwd })).stdout
+
 const table = (fields: object) =>
   Object.entries(fields)
     .map(([key, value]) => `${key} = ${JSON.stringify(value)}\n`)
@@ -53,8 +56,7 @@ export async function deploy(
   }
   const [servers, workers] = [add('nats', NATS_OPERATORS), add('worker', 2 * NATS_OPERATORS)]
   const natsUrl = (index: number) => `nats://${host}:${must(servers[index]).port}`
-  const run = async (...args: string[]) =>
-    (await promisify(execFile)(VEILPAY, args, { cwd: root })).stdout
+  const run = (...args: string[]) => veilpay(root, ...args)
   const keygen = async (dir: string) =>
     JSON.parse(await run('keygen', join(dir, 'identity.key'), '--json'))
 
@@ -84,7 +86,12 @@ export async function deploy(
   await cluster.ready(ledgers)
 
   const sealingKeys = new Map<string, string>()
-  let committee = table({ operator_quorum: QUORUM, key_threshold: THRESHOLD, registrar })
+  let committee = table({
+    operator_quorum: QUORUM,
+    key_threshold: THRESHOLD,
+    registrar,
+    change_delay_s: 1,
+  })
   for (const [name, members] of Object.entries(committees))
     for (const { dir, url, role } of members) {
       const { address, sealing_key } = await keygen(dir)

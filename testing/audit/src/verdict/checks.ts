@@ -29,6 +29,28 @@ async function countSigners(hash: Hex, signatures: Hex, committee: Hex[]) {
   return signers.size
 }
 
+/** If 8 public shares do not give the public key, the polynomial has degree 8 and 8 shares give nothing. */
+function isSharedByThreshold(publicKeys: Hex) {
+  const { Point } = ristretto255
+  const [key, ...shares] = range(KEY_NODES + 1).map((i) =>
+    Point.fromBytes(unhex(publicKeys).subarray(32 * i, 32 * i + 32)),
+  )
+  const givesKey = (first: number, count: number) => {
+    const xs = range(count).map((i) => BigInt(first + i + 1))
+    const weight = (x: bigint) =>
+      xs.reduce(
+        (w, y) => (y === x ? w : Point.Fn.mul(w, Point.Fn.div(y, Point.Fn.create(y - x)))),
+        1n,
+      )
+    return xs
+      .reduce((sum, x) => sum.add(must(shares[Number(x) - 1]).multiply(weight(x))), Point.ZERO)
+      .equals(must(key))
+  }
+  return range(KEY_NODES - THRESHOLD + 1).every(
+    (first) => givesKey(first, THRESHOLD) && !givesKey(first, THRESHOLD - 1),
+  )
+}
+
 export const CHECKS = {
   *saved({ blocks, finality, transactions }) {
     for (const [number, { parent }] of blocks.entries())
@@ -75,13 +97,14 @@ export const CHECKS = {
 
   async *operatorQuorum(
     { network, checkpointCalls, outages, fresh, releases, requests },
-    { roots, emitted },
+    { roots, emitted, seated },
   ) {
-    for (const [batch, { root, tx }] of roots) {
+    for (const [batch, { root, tx, operatorEpoch }] of roots) {
       const { args } = decodeFunctionData({ abi: networkAbi, data: must(checkpointCalls[tx]) })
       const { blockHash, signatures } = must(args?.[0]?.find((one) => one.batch === BigInt(batch)))
       const hash = hashTypedData(typed(network, 'Checkpoint', { batch, blockHash, root }))
-      if ((await countSigners(hash, signatures, network.operators)) < QUORUM)
+      const sitting = seated.operators.get(operatorEpoch)?.members ?? network.operators
+      if ((await countSigners(hash, signatures, sitting)) < QUORUM)
         yield `too few signed batch ${batch}`
     }
     for (const { fromMs, toMs, recorded } of outages.filter(({ role }) => role === 'operators')) {
@@ -96,7 +119,8 @@ export const CHECKS = {
     }
   },
 
-  async *right({ network, reads, badClaims }, { values }) {
+  async *right({ network, reads, badClaims }, { values, seated }) {
+    const committees = [network.keyNodes, ...[...seated.keyNodes.values()].map((it) => it.members)]
     for (const { handles, values: got, signatures } of reads) {
       const expected = handles.map((handle) => values.get(handle))
       if (got && `${got}` !== `${expected}`) yield `${handles} gave ${got}, not ${expected}`
@@ -104,8 +128,8 @@ export const CHECKS = {
       const hash = hashTypedData(
         typed(network, 'Plaintext', { handle: handles[0], value: expected[0] ?? 0n }),
       )
-      if ((await countSigners(hash, signatures, network.keyNodes)) < THRESHOLD)
-        yield `too few signed ${handles}`
+      const counts = await Promise.all(committees.map((it) => countSigners(hash, signatures, it)))
+      if (Math.max(...counts) < THRESHOLD) yield `too few signed ${handles}`
     }
     for (const { request, keyNode, signed } of badClaims)
       if (signed) yield `key node ${keyNode} signed a bad claim on ${request}`
@@ -140,10 +164,11 @@ export const CHECKS = {
       given.set(release.request, [...(given.get(release.request) ?? []), release])
     for (const { request = '0x', values, startMs, endMs = 0 } of reads) {
       if (!values) continue
-      const nodes = new Set(
-        given.get(request)?.flatMap(({ ms, keyNode }) => (ms <= endMs ? [keyNode] : [])),
-      )
-      if (nodes.size < THRESHOLD) yield `${request} was opened with ${nodes.size} key nodes`
+      const inTime = given.get(request)?.filter(({ ms }) => ms <= endMs) ?? []
+      const nodesOf = (epoch: string) =>
+        new Set(inTime.flatMap((it) => (it.epoch === Number(epoch) ? [it.keyNode] : []))).size
+      const nodes = Math.max(...Object.keys(network.publicKeys).map(nodesOf))
+      if (nodes < THRESHOLD) yield `${request} was opened with ${nodes} key nodes of one epoch`
       if (
         outages.some(
           ({ role, fromMs, toMs }) => role === 'keyNodes' && fromMs < startMs && endMs < toMs,
@@ -151,25 +176,28 @@ export const CHECKS = {
       )
         yield `${request} was opened with five key nodes down`
     }
-    // If 8 public shares do not give the public key, the polynomial has degree 8 and 8 shares give nothing.
-    const { Point } = ristretto255
-    const [key, ...shares] = range(KEY_NODES + 1).map((i) =>
-      Point.fromBytes(unhex(network.publicKeys).subarray(32 * i, 32 * i + 32)),
+    for (const [epoch, keys] of Object.entries(network.publicKeys))
+      if (!isSharedByThreshold(keys)) yield `the key is not shared 9 of 13 in epoch ${epoch}`
+  },
+
+  *epochs(record, { seated, roots }) {
+    const { network, releases } = record
+    const keys = Object.values(network.publicKeys).map(
+      (keys) => keys.slice(2).match(/.{64}/g) ?? [],
     )
-    const givesKey = (first: number, count: number) => {
-      const xs = range(count).map((i) => BigInt(first + i + 1))
-      const weight = (x: bigint) =>
-        xs.reduce(
-          (w, y) => (y === x ? w : Point.Fn.mul(w, Point.Fn.div(y, Point.Fn.create(y - x)))),
-          1n,
-        )
-      return xs
-        .reduce((sum, x) => sum.add(must(shares[Number(x) - 1]).multiply(weight(x))), Point.ZERO)
-        .equals(must(key))
+    if (new Set(keys.map(([key]) => key)).size !== 1) yield 'the network key has changed'
+    const shares = keys.flatMap(([, ...shares]) => shares)
+    if (new Set(shares).size < shares.length) yield 'a share has outlived its epoch'
+    const earliestMs = earliestReleases(record)
+    for (const release of releases.filter(({ epoch }) => epoch > 0)) {
+      const { keyNode, epoch, ms } = release
+      const block = seated.keyNodes.get(epoch)?.block
+      if (block === undefined || ms < earliestMs({ ...release, block }))
+        yield `key node ${keyNode} answered in epoch ${epoch} before that was final`
     }
-    for (const first of range(KEY_NODES - THRESHOLD + 1))
-      if (!givesKey(first, THRESHOLD) || givesKey(first, THRESHOLD - 1))
-        yield 'the key is not shared 9 of 13'
+    if (releases.every(({ epoch }) => epoch === 0)) yield 'no later key nodes gave a share'
+    if ([...roots.values()].every(({ operatorEpoch }) => operatorEpoch === 0))
+      yield 'no later operators recorded a checkpoint'
   },
 
   *answered({ reads }, { requests }) {

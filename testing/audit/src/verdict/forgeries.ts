@@ -18,6 +18,7 @@ const JUNK = word(1n)
 const REVOKE = toEventSelector('Revoke(bytes32,address,address)')
 const GRANT = toEventSelector('Grant(bytes32,address,address)')
 const GRANT_FOREVER = toEventSelector('GrantForever(bytes32,address)')
+const SEATED = toEventSelector('Seated(uint8,uint32,uint8,address[])')
 const REQUESTED = toEventSelector(
   'Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[],bool)',
 )
@@ -31,6 +32,16 @@ const edit = <T extends object>(item: T | undefined, change: Partial<T>) =>
 
 /** These change the ledger, so the reference is made again. The others leave it alone. */
 export const LEDGER_FORGERIES: Forgery[] = [
+  [
+    'resolved',
+    "a checkpoint is filed under another block's hash",
+    (r, { roots }) => edit(r.blocks[must([...roots.keys()][0]) >> 1], { hash: JUNK }),
+  ],
+  [
+    'operatorQuorum',
+    'the newcomers were never seated',
+    (r) => edit(r, { logs: r.logs.filter(({ topics }) => topics[0] !== SEATED) }),
+  ],
   [
     'allowed',
     'a grant comes just after its request',
@@ -244,6 +255,25 @@ export const FORGERIES: Forgery[] = [
     'named',
     "the liars' answers come too late",
     (r) => r.reads.map((read) => edit(read, { enoughMs: must(r.liarsNeeded[0]).toMs + 1 })),
+  ],
+  [
+    'keyThreshold',
+    'shares of two epochs are mixed',
+    (r) => r.releases.map((release) => release.keyNode < 5 && edit(release, { epoch: 0 })),
+  ],
+  [
+    'epochs',
+    'a new share comes before its epoch is final',
+    (r) =>
+      edit(
+        r.releases.find(({ epoch }) => epoch > 0),
+        { ms: must(r.releases[0]).ms },
+      ),
+  ],
+  [
+    'epochs',
+    'a change keeps the shares',
+    ({ network: { publicKeys } }) => edit(publicKeys, { 1: publicKeys[0] }),
   ],
   ['secret', 'a log holds an amount', (r) => r.filesWithPlaintext.push('node.log')],
 ]

@@ -11,14 +11,18 @@ const selectors = new Set(
   abi.flatMap((item) => (item.type === 'event' ? [toEventSelector(item)] : [])),
 )
 
+type Seating = { block: number; members: Hex[] }
+
 export type Reference = ReturnType<typeof replay>
 
-export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
+export function replay({ network, blocks, logs, inputs, requests: sent }: RunRecord) {
   const values = new Map<Hex, bigint>()
   /** By batch, its distinct handles in order. */
   const emitted = new Map<number, Set<Hex>>()
   const requests = new Map<Hex, { block: number; handles: Hex[]; isPublic: boolean }>()
-  const roots = new Map<number, { root: Hex; block: number; tx: Hex }>()
+  const roots = new Map<number, { root: Hex; block: number; tx: Hex; operatorEpoch: number }>()
+  /** The committees after the founders', by epoch. */
+  const seated = { operators: new Map<number, Seating>(), keyNodes: new Map<number, Seating>() }
   const errors = { handles: [] as string[], access: [] as string[], twice: [] as string[] }
   const counts = { operations: 0, rejectedInputs: 0, denials: 0, trespasses: 0 }
 
@@ -120,8 +124,14 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
     } else if (eventName === 'Recorded') {
       const of = Number(args.batch)
       if (roots.has(of)) errors.twice.push(`batch ${of} was recorded twice`)
-      roots.set(of, { root: args.root, block, tx })
+      if (args.blockHash !== blocks[of >> 1]?.hash)
+        errors.handles.push(`batch ${of} was recorded under another block's hash`)
+      const operatorEpoch = Math.max(0, ...seated.operators.keys())
+      roots.set(of, { root: args.root, block, tx, operatorEpoch })
+    } else if (eventName === 'Seated' && args.epoch > 0) {
+      const committee = args.role === 1 ? seated.operators : seated.keyNodes
+      committee.set(args.epoch, { block, members: args.members.map(lower) })
     }
   }
-  return { values, emitted, requests, grantedAt, classOf, roots, errors, counts }
+  return { values, emitted, requests, grantedAt, classOf, roots, seated, errors, counts }
 }

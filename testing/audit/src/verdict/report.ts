@@ -35,6 +35,7 @@ function coverage(record: RunRecord, { counts, requests, roots, classOf }: Refer
     longestWaitS: Math.round(Math.max(...waitsMs) / 1000),
     sharesSeen: releases.length,
     ofThoseGivenDirectly: releases.filter(({ way }) => way === 'direct').length,
+    ofThoseInLaterEpochs: releases.filter(({ epoch }) => epoch > 0).length,
     votesSampled: record.votes.length,
     badClaims: record.badClaims.length,
     nodeFaults: faults.reduce((count, { nodes }) => count + nodes.length, 0),
