@@ -1,11 +1,11 @@
-// Prints what the cipher costs in the built SDK, without signatures: `node sdk/scripts/costs.mjs`.
+// Prints the processor time of the cipher in the built SDK, without signatures: `node sdk/scripts/costs.mjs`.
 // First run the cipher's `costs` example with `target` as its argument. That writes the reads.
 
 import { readFileSync } from 'node:fs'
 import { loadCipher, wasm } from '../dist/cipher/wasm.js'
 import { inlineEngine } from '../dist/engine.js'
 
-const ROUNDS = 40
+const ROUNDS = 200
 
 function load(name) {
   const text = readFileSync(new URL(`../../target/${name}.json`, import.meta.url), 'utf8')
@@ -28,9 +28,10 @@ async function read({ secretKey, answers, ...job }) {
 async function measure(name, step) {
   const times = []
   for (let round = 0; round < ROUNDS; round++) {
-    const start = performance.now()
+    const start = process.cpuUsage()
     await step()
-    times.push(performance.now() - start)
+    const { user, system } = process.cpuUsage(start)
+    times.push((user + system) / 1000)
   }
   const median = times.toSorted((a, b) => a - b)[ROUNDS / 2]
   console.log(`${name}: first ${times[0].toFixed(1)} ms, median ${median.toFixed(1)} ms`)
