@@ -8,20 +8,25 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
-use veilpay_chain::{Updates, follow};
+use veilpay_chain::follow;
 use veilpay_protocol::{ChainUpdate, Handle, Tier, wire::HandleReport};
 use veilpay_scheduler::{
-    CatchUp, CheckedOperands, Computed, Engine, OldBlock, PageSearch, Policy, Recording, Round, SETTLED,
+    CatchUp, CheckedOperands, Computed, Engine, OldBlock, PageSearch, Plan, Policy, Recording, Round, SETTLED,
 };
 
 use crate::{
     Operator, Settings,
     catch_up::{choose_start, fetch_operands},
+    intake::Intake,
     store::Store,
-    workers::{Crew, InputRules, Task, WorkerEvent, Workers},
+    workers::{Crew, InputRules, WorkerEvent, Workers},
 };
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
+const EVENTS_AT_ONCE: usize = 32;
+/// To wake a thread costs more than to hash a job's results.
+const VOTE_EVERY: Duration = Duration::from_millis(5);
+const QUEUED_RESULTS: usize = 4096;
 
 pub enum Command {
     Recalibrate(Settings),
@@ -41,10 +46,11 @@ pub enum Command {
 pub struct Coordinator {
     operator: Arc<Operator>,
     settings: Settings,
-    rules: InputRules,
     engine: Engine<Store>,
     catch_up: CatchUp,
-    updates: Updates,
+    intake: Intake,
+    /// New results, for the thread that hashes them and tells subscribers.
+    results: crossbeam_channel::Sender<Vec<Computed>>,
     commands: mpsc::Receiver<Command>,
     workers: Workers,
     crew: Crew,
@@ -77,9 +83,10 @@ impl Coordinator {
         Ok(Self {
             engine,
             catch_up: CatchUp::new(operator.index, network.operators.len()),
-            updates: follow(operator.rpc.clone(), network, operator.scope(), start),
-            workers: Workers::start(&settings, operator.ctx.identity.address(), &rules).await?,
-            rules,
+            intake: Intake::new(follow(operator.rpc.clone(), network, operator.scope(), start)),
+            results: spawn_voter(operator.clone())?,
+            workers: Workers::start(&settings, operator.ctx.identity.address(), &rules, &operator.store)
+                .await?,
             crew: Crew::default(),
             reverted: 0,
             last_block_took: Duration::ZERO,
@@ -95,13 +102,15 @@ impl Coordinator {
         let mut reports = tokio::time::interval(REPORT_EVERY);
         reports.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
+            let costs = self.settings.capacity(self.crew.slots).costs;
             tokio::select! {
                 () = ctx.shutdown.cancelled() => return Ok(()),
-                Some(update) = self.updates.recv(), if self.has_room() => {
-                    self.take_in(&update.map_err(|fatal| ctx.halt(fatal))?)?;
-                    ctx.note_update(self.updates.is_progressing());
+                next = self.intake.next(&self.operator, costs), if self.has_room() => {
+                    let (update, plan) = next?;
+                    self.take_in(&update, plan)?;
+                    ctx.note_update(self.intake.is_progressing());
                 }
-                event = self.workers.next_event() => self.on_worker(event?),
+                event = self.workers.next_event() => self.on_workers(event?)?,
                 Some(command) = self.commands.recv() => self.on_command(command)?,
                 _ = reports.tick() => self.report()?,
             }
@@ -116,7 +125,7 @@ impl Coordinator {
 
     fn catch_up(&mut self) -> Result<()> {
         let before = self.catch_up.stage();
-        self.catch_up.advance(&mut self.engine, self.updates.caught_up())?;
+        self.catch_up.advance(&mut self.engine, self.intake.caught_up())?;
         let stage = self.catch_up.stage();
         if stage != before {
             tracing::info!(?stage, "catching up");
@@ -131,11 +140,13 @@ impl Coordinator {
     }
 
     fn serve_subscribers(&mut self) {
-        let (votes, promoted) = (self.engine.take_votes(), self.engine.take_promoted());
+        let (results, promoted) = (self.engine.take_results(), self.engine.take_promoted());
+        if !results.is_empty() {
+            _ = self.results.send(results);
+        }
         for subscriptions in self.operator.subscriptions.iter() {
             let demand = {
                 let mut subscriptions = subscriptions.lock();
-                subscriptions.on_computed(&votes);
                 subscriptions.on_block(promoted.iter().copied());
                 subscriptions.take_demand()
             };
@@ -150,17 +161,20 @@ impl Coordinator {
     }
 
     /// No job is handed out while a block is taken in. So workers first get work for as long as the last one took.
-    fn take_in(&mut self, update: &ChainUpdate) -> Result<()> {
-        let ChainUpdate::Commit(_) = update else { return self.on_update(update) };
+    fn take_in(&mut self, update: &ChainUpdate, plan: Option<Plan>) -> Result<()> {
+        let ChainUpdate::Commit(_) = update else { return self.on_update(update, None) };
         self.dispatch(self.crew.room + self.crew.reserve, self.last_block_took * self.crew.slots as u32)?;
         let started = Instant::now();
-        self.on_update(update)?;
+        self.on_update(update, plan)?;
         self.last_block_took = started.elapsed();
         Ok(())
     }
 
-    fn on_update(&mut self, update: &ChainUpdate) -> Result<()> {
-        self.engine.apply(update)?;
+    fn on_update(&mut self, update: &ChainUpdate, plan: Option<Plan>) -> Result<()> {
+        match (update, plan) {
+            (ChainUpdate::Commit(block), Some(plan)) => self.engine.commit(block, plan)?,
+            _ => self.engine.apply(update)?,
+        }
         self.operator.recording.lock().apply(update);
         if let ChainUpdate::Commit(block) = update {
             let handles = || block.batch(Tier::Covered).map(|computation| computation.result);
@@ -183,7 +197,13 @@ impl Coordinator {
         Ok(())
     }
 
-    fn on_worker(&mut self, event: WorkerEvent) {
+    fn on_workers(&mut self, first: WorkerEvent) -> Result<()> {
+        let waiting: Vec<_> =
+            std::iter::from_fn(|| self.workers.try_next_event()).take(EVENTS_AT_ONCE).collect();
+        [first].into_iter().chain(waiting).try_for_each(|event| self.on_worker(event))
+    }
+
+    fn on_worker(&mut self, event: WorkerEvent) -> Result<()> {
         match event {
             WorkerEvent::Finished(report) => {
                 self.operator.status.lock().pad_s += report.pad.as_secs_f64();
@@ -197,11 +217,13 @@ impl Coordinator {
                 self.operator.status.lock().retried_jobs += 1;
                 self.engine.finish(job, Vec::new());
             }
+            WorkerEvent::CannotLoad(job, operand) => self.engine.cannot_load(job, operand?)?,
             WorkerEvent::Crew(crew) => {
                 self.crew = crew;
                 self.engine.resize(self.settings.capacity(crew.slots.max(1)));
             }
         }
+        Ok(())
     }
 
     fn on_command(&mut self, command: Command) -> Result<()> {
@@ -238,7 +260,7 @@ impl Coordinator {
             && let Some(job) = self.engine.next_job()?
         {
             pad = pad.saturating_sub(Duration::from_micros(job.pad_us()));
-            self.workers.send(Task::new(job, self.settings.mode, self.rules.clone()));
+            self.workers.send(job, self.settings.mode);
         }
         Ok(())
     }
@@ -271,4 +293,18 @@ impl Coordinator {
         self.operator.ctx.set_lacking((status.workers == 0).then_some("workers"));
         Ok(())
     }
+}
+
+/// The thread ends with the sender.
+fn spawn_voter(operator: Arc<Operator>) -> Result<crossbeam_channel::Sender<Vec<Computed>>> {
+    let (sender, results) = crossbeam_channel::bounded::<Vec<Computed>>(QUEUED_RESULTS);
+    std::thread::Builder::new().name("voter".into()).spawn(move || {
+        while let Ok(first) = results.recv() {
+            let all = [first].into_iter().chain(results.try_iter().take(QUEUED_RESULTS));
+            let votes: Vec<_> = all.flatten().map(|result| result.vote()).collect();
+            operator.subscriptions.iter().for_each(|subscriptions| subscriptions.lock().on_computed(&votes));
+            std::thread::sleep(VOTE_EVERY);
+        }
+    })?;
+    Ok(sender)
 }

@@ -15,6 +15,7 @@ mod api;
 mod catch_up;
 mod checkpoints;
 mod coordinator;
+mod intake;
 mod memo;
 mod recorder;
 mod repair;

@@ -9,7 +9,6 @@ use std::{
 use alloy_primitives::map::{HashMap, HashSet};
 use bytes::Bytes;
 use tokio::{task::spawn_blocking, time::sleep};
-use veilpay_chain::Scope;
 use veilpay_protocol::{Computation, Handle};
 use veilpay_scheduler::{CompleteBatch, Computed, CostClass, Gap, PageSearch};
 
@@ -35,7 +34,8 @@ pub async fn run(operator: &Operator) -> io::Result<Infallible> {
 
 async fn repair(operator: &Operator, damaged: Damaged) -> io::Result<()> {
     let (batch, contracts) = (damaged.batch(), operator.ctx.network.contracts);
-    let block = until_answered(|| operator.rpc.final_block(batch.block.number, contracts, Scope::All)).await;
+    let block =
+        until_answered(|| operator.rpc.final_block(batch.block.number, contracts, operator.scope())).await;
     let mut listed = HashSet::<Handle>::default();
     let manifest: Vec<_> = block.batch(batch.tier).filter(|it| listed.insert(it.result)).collect();
 

@@ -42,7 +42,7 @@ async fn a_streams_read_that_fails_stops_the_operator_with_an_error_and_costs_no
     store.put(
         BlockId { number: 1, hash: B256::ZERO }.into(),
         false,
-        Computed { handle, ciphertext: Bytes::new() },
+        &Computed { handle, ciphertext: Bytes::new() },
     );
     store.close();
     store.run().unwrap();

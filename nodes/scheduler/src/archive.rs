@@ -101,7 +101,7 @@ pub trait Archive {
     }
 
     /// Adds a loose value, or gives one another home. This and the next five do not wait for the disk.
-    fn put(&mut self, home: Home, rejected: bool, value: Computed);
+    fn put(&mut self, home: Home, rejected: bool, value: &Computed);
     /// `None` unless the value is loose.
     fn home(&self, handle: Handle) -> Option<Home>;
     /// The homes of all loose values.

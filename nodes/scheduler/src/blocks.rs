@@ -11,7 +11,7 @@ pub struct OpenBatch {
     pub block: BlockId,
     /// In the order of its manifest.
     pub handles: Vec<Handle>,
-    /// The nodes that it still waits for.
+    /// The operations that it still waits for.
     pub missing: usize,
     /// Made for this batch's chains, and discarded with it.
     pub partial_sums: Vec<Handle>,

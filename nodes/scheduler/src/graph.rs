@@ -1,14 +1,17 @@
-//! The operations that are in memory and still to be done.
+//! The tasks that are in memory and still to be done.
 //!
-//! A node leaves the graph when its ciphertext exists. So an operand that is not here is finished, and an
-//! operation is ready when none of its operands is here. There are no counters to keep right when a block is
-//! reverted, a job is retried or a result arrives from a peer.
+//! A node is one task. It leaves the graph when its ciphertexts exist, and is ready when it needs no other. Whatever
+//! concerns only some of its steps, such as a repeat or a copy from a peer, first [splits](Graph::split) it.
 
-use alloy_primitives::map::{HashMap, HashSet};
+use alloy_primitives::map::HashMap;
 use smallvec::SmallVec;
-use veilpay_protocol::{Address, Handle, Operation, ProgramId};
+use veilpay_protocol::{Address, Computation, Handle, Operation, ProgramId};
 
-use crate::{Home, policy::CostClass};
+use crate::{
+    Costs, Home, JobId,
+    plan::{Shape, Steps},
+    policy::CostClass,
+};
 
 /// Why an operation is wanted, from the least urgent reason to the most. It only ever rises, and what an
 /// operation needs has at least its priority.
@@ -45,12 +48,20 @@ pub enum Entry {
     BestEffort(ProgramId),
 }
 
+/// Names a node or an expected handle. It is never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeId(u64);
+
+pub type Edges = SmallVec<[NodeId; 2]>;
+
+#[derive(Clone)]
 pub struct Node {
-    pub operation: Operation,
+    pub steps: Steps,
+    pub shape: Shape,
     pub home: Home,
     pub sponsor: Address,
     pub priority: Priority,
-    /// Its place in line. Covered work is in the order in which the ledger covered it.
+    /// The place in line of its last step. Covered work is in the order in which the ledger covered it.
     pub position: u64,
     /// The block that covered it.
     pub covered_in: u64,
@@ -59,23 +70,62 @@ pub struct Node {
     /// The same figure when it was last paid for, before it became a payslip's.
     pub paid_us: u64,
     pub work_us: u64,
-    /// The longest path of unfinished operations that led here when the node was added.
+    /// The longest path of unfinished operations that led through it when it was added.
     pub depth: u32,
     /// The same in time, without the node itself. No number of slots does such a path any faster.
     pub path_us: u32,
-    /// The priority that a request for this very handle gives it.
+    /// The priority that a request for one of its results gives it.
     pub if_requested: Priority,
-    /// A request names this very handle.
+    /// The same for its last result, if that is marked.
+    pub if_mark_requested: Option<Priority>,
+    /// A request names its last result.
     pub requested: bool,
     pub entries: SmallVec<[Entry; 1]>,
+    /// All that it still waits for.
+    pub needs: Edges,
     /// May still name nodes that are gone, or no longer depend on this one.
-    pub dependents: SmallVec<[Handle; 1]>,
+    pub dependents: Edges,
+    pub job: Option<JobId>,
 }
 
 impl Node {
+    /// Best-effort work that needs nothing, and that nothing waits for.
+    pub fn new(steps: Steps, shape: Shape, home: Home, sponsor: Address, costs: &Costs) -> Self {
+        Self {
+            work_us: work_us(&steps, costs),
+            steps,
+            shape,
+            home,
+            sponsor,
+            priority: Priority::BestEffort,
+            position: 0,
+            covered_in: 0,
+            due_us: 0,
+            paid_us: 0,
+            depth: 0,
+            path_us: 0,
+            if_requested: Priority::Requested,
+            if_mark_requested: None,
+            requested: false,
+            entries: SmallVec::new(),
+            needs: Edges::new(),
+            dependents: Edges::new(),
+            job: None,
+        }
+    }
+
+    pub fn last(&self) -> Handle {
+        self.steps[self.steps.len() - 1].result
+    }
+
     /// Idle slots cannot do work that waits behind a long chain. So no quota bounds how much of it gets ready at once.
     pub fn is_parked(&self, long_chain_ms: u64) -> bool {
-        u64::from(self.path_us) >= long_chain_ms * 1000
+        u64::from(self.path_us) + self.before_last_us() >= long_chain_ms * 1000
+    }
+
+    /// About how long its last step waits for the others.
+    pub fn before_last_us(&self) -> u64 {
+        self.work_us - self.work_us / self.steps.len() as u64
     }
 
     pub fn is_put_off(&self) -> bool {
@@ -87,10 +137,16 @@ impl Node {
     }
 }
 
-/// Roughly what a node takes, with its entries in the queue and the manifest. An input also holds its proof.
-/// From 400 to 570 bytes were measured, the most for late payslips just after the tables have doubled.
-pub fn node_bytes(operation: &Operation) -> u64 {
-    450 + if let Operation::Input(input) = operation { input.bytes.len() as u64 } else { 0 }
+fn work_us(steps: &[Computation], costs: &Costs) -> u64 {
+    steps.iter().map(|step| costs.work_us(&step.operation)).sum()
+}
+
+/// Roughly what a node of these steps takes, with its entries in the queue and the manifest. An input also holds its proof.
+pub fn node_bytes(steps: &[Computation]) -> u64 {
+    let proof = |step: &Computation| {
+        if let Operation::Input(input) = &step.operation { input.bytes.len() } else { 0 }
+    };
+    250 + steps.iter().map(|step| 200 + proof(step) as u64).sum::<u64>()
 }
 
 /// A handle that this operator lacks, and that it means to copy from a peer. It is of a block that was skipped, or of
@@ -98,24 +154,26 @@ pub fn node_bytes(operation: &Operation) -> u64 {
 pub struct Expected {
     pub home: Home,
     pub cost: CostClass,
-    pub dependents: Vec<Handle>,
+    pub dependents: Edges,
+    id: NodeId,
 }
 
 #[derive(Default)]
 pub struct Graph {
-    nodes: HashMap<Handle, Box<Node>>,
+    nodes: HashMap<NodeId, Box<Node>>,
+    makers: HashMap<Handle, NodeId>,
     expected: HashMap<Handle, Expected>,
-    /// Kept apart from the nodes, because a job outlives a reorganization that removes and restores them.
-    running: HashSet<Handle>,
+    expected_by_id: HashMap<NodeId, Handle>,
+    last_id: u64,
     bytes: u64,
     /// By priority.
     work_us: [u64; Priority::ALL.len()],
-    best_effort_nodes: usize,
+    best_effort_steps: usize,
 }
 
 impl Graph {
     pub fn covered_len(&self) -> usize {
-        self.nodes.len() - self.best_effort_nodes
+        self.makers.len() - self.best_effort_steps
     }
 
     pub fn bytes(&self) -> u64 {
@@ -127,88 +185,132 @@ impl Graph {
         self.work_us[least as usize..].iter().sum()
     }
 
-    pub fn get(&self, handle: Handle) -> Option<&Node> {
-        self.nodes.get(&handle).map(Box::as_ref)
+    pub fn get(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get(&id).map(Box::as_ref)
     }
 
-    pub fn get_mut(&mut self, handle: Handle) -> Option<&mut Node> {
-        self.nodes.get_mut(&handle).map(Box::as_mut)
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Node> {
+        self.nodes.get_mut(&id).map(Box::as_mut)
     }
 
-    pub fn depth(&self, handle: Handle) -> u32 {
-        self.get(handle).map_or(0, |node| node.depth)
+    /// The node that has this handle among its results.
+    pub fn maker(&self, handle: Handle) -> Option<(NodeId, &Node)> {
+        self.makers.get(&handle).map(|id| (*id, &*self.nodes[id]))
     }
 
     pub fn is_pending(&self, handle: Handle) -> bool {
-        self.nodes.contains_key(&handle) || self.expected.contains_key(&handle)
+        self.makers.contains_key(&handle) || self.expected.contains_key(&handle)
     }
 
     pub fn cost(&self, handle: Handle) -> Option<CostClass> {
-        let of_node = self.get(handle).map(|node| CostClass::of(&node.operation));
-        of_node.or_else(|| Some(self.expected.get(&handle)?.cost))
+        let step = self.maker(handle).and_then(|(_, node)| node.steps.iter().find(|it| it.result == handle));
+        step.map(|it| CostClass::of(&it.operation)).or_else(|| Some(self.expected.get(&handle)?.cost))
     }
 
-    /// The nodes that were waiting for this handle when they were added.
-    pub fn dependents(&self, handle: Handle) -> impl Iterator<Item = &Node> {
-        let of_node = self.get(handle).into_iter().flat_map(|node| &node.dependents);
-        let of_expected = self.expected.get(&handle).into_iter().flat_map(|expected| &expected.dependents);
-        of_node.chain(of_expected).filter_map(|&dependent| self.get(dependent))
+    /// The nodes behind these edges. Behind an expected handle is the node that makes it, if there is one.
+    pub fn behind<'a>(&'a self, edges: &'a [NodeId]) -> impl Iterator<Item = (NodeId, &'a Node)> {
+        edges.iter().filter_map(|id| {
+            self.get(*id).map(|node| (*id, node)).or_else(|| self.maker(*self.expected_by_id.get(id)?))
+        })
     }
 
-    pub fn is_running(&self, handle: Handle) -> bool {
-        self.running.contains(&handle)
-    }
-
-    pub fn set_running(&mut self, handle: Handle, running: bool) {
-        if running {
-            self.running.insert(handle);
-        } else {
-            self.running.remove(&handle);
-        }
+    /// The nodes that were waiting for this one's last result when they were added.
+    pub fn dependents(&self, id: NodeId) -> impl Iterator<Item = &Node> {
+        let of_expected =
+            self.get(id).and_then(|node| self.expected.get(&node.last())).map(|it| &it.dependents);
+        self.get(id)
+            .map(|node| &node.dependents)
+            .into_iter()
+            .chain(of_expected)
+            .flatten()
+            .filter_map(|&it| self.get(it))
     }
 
     /// The node, if a job could start with it now.
-    pub fn ready(&self, handle: Handle) -> Option<&Node> {
-        self.ready_after(handle, |_| false)
+    pub fn ready(&self, id: NodeId) -> Option<&Node> {
+        self.get(id).filter(|node| node.needs.is_empty() && node.job.is_none())
     }
 
-    /// The node, if a job could go on to it after the steps that it already `has`.
-    pub fn ready_after(&self, handle: Handle, has: impl Fn(Handle) -> bool) -> Option<&Node> {
-        let node = self.get(handle)?;
-        let at_hand = |operand| !self.is_pending(operand) || has(operand);
-        (node.operation.operands().all(at_hand) && !self.is_running(handle)).then_some(node)
+    /// Those of `edges` that lead to an operand of these steps.
+    pub fn needed_by(&self, steps: &[Computation], edges: &[NodeId]) -> Edges {
+        let operands = steps.iter().flat_map(|step| step.operation.operands());
+        let all = operands.flat_map(|it| [self.makers.get(&it).copied(), self.expectation(it)]).flatten();
+        all.filter(|id| edges.contains(id)).collect()
     }
 
-    pub fn insert(&mut self, handle: Handle, node: Node) {
-        self.link(handle, &node.operation);
-        self.bytes += node_bytes(&node.operation);
+    pub fn insert(&mut self, mut node: Node) -> NodeId {
+        let id = self.new_id();
+        self.link(id, &mut node.needs);
+        self.bytes += node_bytes(&node.steps);
         self.work_us[node.priority as usize] += node.work_us;
-        self.best_effort_nodes += usize::from(node.priority == Priority::BestEffort);
-        let previous = self.nodes.insert(handle, Box::new(node));
-        debug_assert!(previous.is_none(), "{handle} was added twice");
+        self.best_effort_steps += node.steps.len() * usize::from(node.priority == Priority::BestEffort);
+        for step in node.steps.iter() {
+            let previous = self.makers.insert(step.result, id);
+            debug_assert!(previous.is_none(), "{} was added twice", step.result);
+        }
+        self.nodes.insert(id, Box::new(node));
+        id
     }
 
-    /// Gives a node another way to the same bytes.
-    pub fn rewrite(&mut self, handle: Handle, operation: Operation) {
-        self.link(handle, &operation);
-        if let Some(node) = self.get_mut(handle) {
-            node.operation = operation;
+    /// Gives a node of one step another way to the same bytes.
+    pub fn rewrite(&mut self, id: NodeId, step: Computation, mut needs: Edges) {
+        self.link(id, &mut needs);
+        if let Some(node) = self.get_mut(id) {
+            (node.steps, node.needs) = ([step].into(), needs);
         }
     }
 
-    pub fn remove(&mut self, handle: Handle) -> Option<Box<Node>> {
-        let node = self.nodes.remove(&handle)?;
-        self.bytes -= node_bytes(&node.operation);
-        self.work_us[node.priority as usize] -= node.work_us;
-        self.best_effort_nodes -= usize::from(node.priority == Priority::BestEffort);
-        Some(node)
+    pub fn remove(&mut self, id: NodeId) -> Option<Box<Node>> {
+        self.take(id).inspect(|node| self.release(id, &node.dependents))
+    }
+
+    /// Replaces a node by pieces that begin at its first step and at each of `cuts`. Each needs only what it uses, and is
+    /// needed only by what uses it.
+    pub fn split(&mut self, id: NodeId, cuts: impl Iterator<Item = usize>, costs: &Costs) -> Vec<NodeId> {
+        let Some(mut whole) = self.take(id) else { return Vec::new() };
+        let (mut edges, dependents) =
+            (std::mem::take(&mut whole.needs), std::mem::take(&mut whole.dependents));
+        let (outside, mut start, mut path_us) = (edges.len(), 0, whole.path_us);
+        for end in cuts.chain([whole.steps.len()]) {
+            let (steps, after) = (&whole.steps[start..end], whole.steps.len() - end);
+            let piece = Node {
+                steps: steps.into(),
+                work_us: work_us(steps, costs),
+                position: whole.position - after as u64,
+                depth: whole.depth.saturating_sub(after as u32),
+                path_us,
+                if_mark_requested: whole.if_mark_requested.filter(|_| after == 0),
+                requested: whole.requested && after == 0,
+                needs: self.needed_by(steps, &edges),
+                ..(*whole).clone()
+            };
+            (start, path_us) = (end, path_us.saturating_add(piece.work_us as u32));
+            edges.push(self.insert(piece));
+        }
+        let pieces = edges[outside..].to_vec();
+        for dependent in dependents {
+            let Some(node) = self.get(dependent).filter(|node| node.needs.contains(&id)) else { continue };
+            let mut used = self.needed_by(&node.steps, &pieces);
+            self.link(dependent, &mut used);
+            self.release(id, &[dependent]);
+            self.nodes.entry(dependent).and_modify(|node| node.needs.extend(used));
+        }
+        pieces
     }
 
     pub fn expect(&mut self, handle: Handle, home: Home, cost: CostClass) {
-        let expected = self.expected.entry(handle).or_insert(Expected { home, cost, dependents: Vec::new() });
+        let id = self.new_id();
+        let expected =
+            self.expected.entry(handle).or_insert(Expected { home, cost, dependents: Edges::new(), id });
+        self.expected_by_id.insert(expected.id, handle);
         if home < expected.home {
             (expected.home, expected.cost) = (home, cost);
         }
+    }
+
+    /// The edge by which to wait for an expected handle.
+    pub fn expectation(&self, handle: Handle) -> Option<NodeId> {
+        self.expected.get(&handle).map(|expected| expected.id)
     }
 
     pub fn is_expected(&self, handle: Handle) -> bool {
@@ -218,18 +320,21 @@ impl Graph {
     /// Whatever comes to use the handle later must expect it anew.
     pub fn unexpect_if_unused(&mut self, handle: Handle) {
         if self.expected.get(&handle).is_some_and(|expected| expected.dependents.is_empty()) {
-            self.expected.remove(&handle);
+            self.take_expected(handle);
         }
     }
 
     pub fn take_expected(&mut self, handle: Handle) -> Option<Expected> {
-        self.expected.remove(&handle)
+        let expected = self.is_expected(handle).then(|| self.expected.remove(&handle))??;
+        self.expected_by_id.remove(&expected.id);
+        self.release(expected.id, &expected.dependents);
+        Some(expected)
     }
 
     /// Gives one node a higher priority.
-    pub fn raise(&mut self, handle: Handle, priority: Priority) -> Option<&mut Node> {
-        let node = self.nodes.get_mut(&handle).filter(|node| node.priority < priority)?;
-        self.best_effort_nodes -= usize::from(node.priority == Priority::BestEffort);
+    pub fn raise(&mut self, id: NodeId, priority: Priority) -> Option<&mut Node> {
+        let node = self.nodes.get_mut(&id).filter(|node| node.priority < priority)?;
+        self.best_effort_steps -= node.steps.len() * usize::from(node.priority == Priority::BestEffort);
         self.work_us[node.priority as usize] -= node.work_us;
         self.work_us[priority as usize] += node.work_us;
         node.priority = priority;
@@ -238,27 +343,51 @@ impl Graph {
 
     /// Raises a covered node and all that it needs, and returns those that were lower. A walk ends where an
     /// earlier one of this priority began, so however often a chain is requested, each link is walked once.
-    pub fn raise_with_operands(&mut self, handle: Handle, priority: Priority) -> Vec<Handle> {
-        let (mut raised, mut stack) = (Vec::new(), vec![handle]);
-        while let Some(handle) = stack.pop() {
-            if self.get(handle).is_some_and(|node| node.priority > Priority::BestEffort)
-                && let Some(node) = self.raise(handle, priority)
+    pub fn raise_with_needs(&mut self, id: NodeId, priority: Priority) -> Vec<NodeId> {
+        let (mut raised, mut stack) = (Vec::new(), vec![id]);
+        while let Some(id) = stack.pop() {
+            if self.get(id).is_some_and(|node| node.priority > Priority::BestEffort)
+                && self.raise(id, priority).is_some()
             {
-                stack.extend(node.operation.operands());
-                raised.push(handle);
+                stack.extend(self.behind(&self.nodes[&id].needs).map(|(id, _)| id));
+                raised.push(id);
             }
         }
         raised
     }
 
-    fn link(&mut self, handle: Handle, operation: &Operation) {
-        for operand in operation.operands() {
-            if let Some(node) = self.get_mut(operand) {
-                node.dependents.push(handle);
-            }
-            if let Some(expected) = self.expected.get_mut(&operand) {
-                expected.dependents.push(handle);
+    fn take(&mut self, id: NodeId) -> Option<Box<Node>> {
+        let node = self.nodes.remove(&id)?;
+        node.steps.iter().for_each(|step| _ = self.makers.remove(&step.result));
+        self.bytes -= node_bytes(&node.steps);
+        self.work_us[node.priority as usize] -= node.work_us;
+        self.best_effort_steps -= node.steps.len() * usize::from(node.priority == Priority::BestEffort);
+        Some(node)
+    }
+
+    fn link(&mut self, id: NodeId, needs: &mut Edges) {
+        needs.sort_unstable();
+        needs.dedup();
+        for need in needs.iter() {
+            match self.nodes.get_mut(need) {
+                Some(node) => node.dependents.push(id),
+                None => {
+                    _ = self.expected.entry(self.expected_by_id[need]).and_modify(|it| it.dependents.push(id))
+                }
             }
         }
+    }
+
+    fn release(&mut self, id: NodeId, dependents: &[NodeId]) {
+        for dependent in dependents {
+            if let Some(node) = self.nodes.get_mut(dependent) {
+                node.needs.retain(|need| *need != id);
+            }
+        }
+    }
+
+    fn new_id(&mut self) -> NodeId {
+        self.last_id += 1;
+        NodeId(self.last_id)
     }
 }

@@ -1,6 +1,6 @@
 //! An operator's mind: what is left to compute, in which order, and what to record on the ledger.
 //!
-//! There are no sockets, threads or clocks here. Chain updates and finished jobs go in; jobs, votes and complete
+//! There are no sockets, threads or clocks here. Chain updates and finished jobs go in; jobs, results and complete
 //! batches come out. The operator and the simulators drive the same code, and since time is the ledger's, all honest
 //! operators choose the same order.
 //!
@@ -18,6 +18,7 @@ mod job;
 mod memory;
 #[cfg(feature = "testing")]
 pub mod plain;
+mod plan;
 mod policy;
 mod queue;
 mod recording;
@@ -30,9 +31,10 @@ pub use catch_up::{
 };
 pub use engine::{Counters, Engine};
 pub use history::OldBlock;
-pub use job::{Computed, Job, JobId, Step};
+pub use job::{Assignment, Computed, Job, JobId, Step};
 #[cfg(feature = "testing")]
 pub use memory::MemoryArchive;
+pub use plan::Plan;
 pub use policy::{Capacity, CostClass, Costs, LanePolicy, Policy};
 pub use recording::{Record, Recording};
 pub use subscriptions::{MustClose, SubscriptionId, Subscriptions};

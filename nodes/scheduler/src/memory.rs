@@ -87,7 +87,8 @@ impl Archive for MemoryArchive {
         Ok(self.rows.get(&handle).cloned())
     }
 
-    fn put(&mut self, home: Home, rejected: bool, Computed { handle, ciphertext }: Computed) {
+    fn put(&mut self, home: Home, rejected: bool, Computed { handle, ciphertext }: &Computed) {
+        let (handle, ciphertext) = (*handle, ciphertext.clone());
         if !matches!(self.rows.get(&handle), Some(Row { place: Place::Packed(_), .. })) {
             self.rows.insert(handle, Row { place: Place::Loose(home), rejected, ciphertext });
             self.homes.insert(home);

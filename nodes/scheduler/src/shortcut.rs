@@ -12,28 +12,30 @@
 //! stay where they were, to be filled in later, every stretch at once.
 
 use alloy_primitives::keccak256;
-use smallvec::SmallVec;
-use veilpay_protocol::{Handle, Operation};
+use veilpay_protocol::{Computation, Handle, Operation};
 
-use crate::graph::{Graph, Node};
+use crate::{
+    Home,
+    graph::{Graph, Node, NodeId},
+};
 
 const SHORTEST_STRETCH: usize = 16;
 /// Nothing is handed out during a walk, so only this much of a chain's end is looked at.
 pub const MAX_CHAIN_LINKS: usize = 100_000;
 
-/// The longest path of unfinished operations that leads to a handle, from first to last.
+/// The longest path of unfinished nodes that leads to one, from first to last.
 pub struct Chain {
-    pub links: Vec<Handle>,
+    nodes: Vec<NodeId>,
+    pub links: usize,
     pub serial_us: u64,
 }
 
-/// `result = base + term`, or `base - term`.
-#[derive(Clone, Copy)]
-struct Link {
-    result: Handle,
+/// Consecutive nodes that only add terms to `base`, or subtract them.
+pub struct Stretch {
+    pub nodes: Vec<NodeId>,
     base: Handle,
-    term: Handle,
-    subtracts: bool,
+    /// Each with whether it is subtracted.
+    terms: Vec<(Handle, bool)>,
 }
 
 /// Partial sums have no limbs, which no handle on the ledger can say of itself.
@@ -43,104 +45,87 @@ pub fn is_partial_sum(handle: Handle) -> bool {
 
 impl Chain {
     /// Only links of blocks after `oldest` count.
-    pub fn to(graph: &Graph, last: Handle, oldest: u64) -> Self {
-        let deeper = |node: &Node| node.operation.operands().max_by_key(|&operand| graph.depth(operand));
-        let (mut links, mut serial_us, mut next) = (Vec::new(), 0, Some(last));
+    pub fn to(graph: &Graph, last: NodeId, oldest: u64) -> Self {
+        let (mut chain, mut next) =
+            (Self { nodes: Vec::new(), links: 0, serial_us: 0 }, Some(last).zip(graph.get(last)));
         // Partial sums belong to the covered batch of the link that they lead to.
-        let link = |handle| {
-            Some((
-                handle,
-                graph.get(handle).filter(|it| it.home.number > oldest && it.is_listed_in(it.home.number))?,
-            ))
-        };
-        while let Some((handle, node)) = next.and_then(link).filter(|_| links.len() < MAX_CHAIN_LINKS) {
-            links.push(handle);
-            serial_us += node.work_us;
+        while let Some((id, node)) =
+            next.filter(|(_, it)| it.home.number > oldest && it.is_listed_in(it.home.number))
+            && chain.links < MAX_CHAIN_LINKS
+        {
+            chain.nodes.push(id);
+            chain.links += node.steps.len();
+            chain.serial_us += node.work_us;
             // A newer block may repeat what this link waits to copy. A shortcut would outlive that block's nodes.
-            next =
-                deeper(node).filter(|&it| graph.get(it).is_some_and(|it| it.home.number <= node.home.number));
+            next = graph
+                .behind(&node.needs)
+                .max_by_key(|(_, it)| it.depth)
+                .filter(|(_, it)| it.home.number <= node.home.number);
         }
-        links.reverse();
-        Self { links, serial_us }
+        chain.nodes.reverse();
+        chain
     }
 
-    /// Cuts the chain into stretches, and returns the nodes that it added or rewrote.
-    pub fn shorten(&self, graph: &mut Graph) -> Vec<Handle> {
+    pub fn stretches(&self, graph: &Graph) -> Vec<Stretch> {
         // A stretch and the joining of all stretches are both serial, and the root balances them.
-        let length = self.links.len().isqrt().max(SHORTEST_STRETCH);
-        let (mut changed, mut stretch) = (Vec::new(), Vec::<Link>::new());
-        for pair in self.links.windows(2) {
-            let start = stretch.first().map_or(pair[0], |first| first.base);
-            match Link::of(graph, pair[1], pair[0], graph.depth(start)) {
-                Some(link) => stretch.push(link),
-                None => stretch.clear(),
-            }
-            if stretch.len() == length {
-                bypass(graph, &stretch, &mut changed);
-                stretch.clear();
+        let length = self.links.isqrt().max(SHORTEST_STRETCH);
+        let (mut stretches, mut begun) = (Vec::new(), None);
+        for pair in self.nodes.windows(2) {
+            let Some((before, node)) = graph.get(pair[0]).zip(graph.get(pair[1])) else { continue };
+            let new =
+                || (before.depth, Stretch { nodes: Vec::new(), base: before.last(), terms: Vec::new() });
+            let (start_depth, mut stretch) = begun.take().unwrap_or_else(new);
+            let Some(terms) = terms_of(graph, node, before.last(), start_depth) else { continue };
+            stretch.nodes.push(pair[1]);
+            stretch.terms.extend(terms);
+            if stretch.terms.len() >= length {
+                stretches.push(stretch);
+            } else {
+                begun = Some((start_depth, stretch));
             }
         }
-        changed
+        stretches
     }
 }
 
-impl Link {
-    /// A term deeper than the stretch's start may wait for the chain itself, and then nothing is gained.
-    fn of(graph: &Graph, result: Handle, base: Handle, start_depth: u32) -> Option<Self> {
-        let (term, subtracts) = match graph.get(result)?.operation {
-            Operation::Add(a, b) => (if a == base { b } else { a }, false),
+/// A term as deep as the stretch's start may wait for the chain itself, and then nothing is gained.
+fn terms_of(graph: &Graph, node: &Node, mut base: Handle, start_depth: u32) -> Option<Vec<(Handle, bool)>> {
+    let term_of = |step: &Computation| {
+        let base = std::mem::replace(&mut base, step.result);
+        let (term, subtracts) = match step.operation {
+            Operation::Add(a, b) | Operation::Add(b, a) if a == base => (b, false),
             Operation::Sub(a, b) if a == base => (b, true),
             _ => return None,
         };
-        let untouched = !graph.is_running(result) && ![result, base, term].into_iter().any(is_partial_sum);
-        (untouched && graph.depth(term) < start_depth).then_some(Self { result, base, term, subtracts })
-    }
+        let is_untouched = node.job.is_none() && ![step.result, base, term].into_iter().any(is_partial_sum);
+        (is_untouched && graph.maker(term).is_none_or(|(_, it)| it.depth < start_depth))
+            .then_some((term, subtracts))
+    };
+    node.steps.iter().map(term_of).collect()
 }
 
-fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
-    let [first, .., last] = stretch else { return };
-    let Some(&Node {
-        home, sponsor, priority, position, covered_in, due_us, paid_us, work_us, path_us, ..
-    }) = graph.get(last.result)
-    else {
-        return;
-    };
-    let combine = |a, b, subtracts| if subtracts { Operation::Sub(a, b) } else { Operation::Add(a, b) };
-
-    // Signs are taken relative to the first term's, which saves a negation.
-    let mut sum = first.term;
-    for link in &stretch[1..] {
-        let operation = combine(sum, link.term, link.subtracts != first.subtracts);
-        sum = name(last.result, &operation);
-        let (entries, dependents) = (SmallVec::new(), SmallVec::new());
-        let node = Node {
-            operation,
-            home,
-            sponsor,
-            priority,
-            position,
-            covered_in,
-            due_us,
-            paid_us,
-            work_us,
-            depth: 0,
-            path_us,
-            if_requested: priority,
-            requested: false,
-            entries,
-            dependents,
+impl Stretch {
+    /// The partial sums of its terms, and then the step that gets the stretch's `last` result from them.
+    pub fn bypass(&self, last: Handle, home: Home) -> (Vec<Computation>, Computation) {
+        let combine = |a, b, subtracts| if subtracts { Operation::Sub(a, b) } else { Operation::Add(a, b) };
+        // Signs are taken relative to the first term's, which saves a negation.
+        let (mut sum, first_subtracts) = self.terms[0];
+        let add = |&(term, subtracts): &(Handle, bool)| {
+            let operation = combine(sum, term, subtracts != first_subtracts);
+            sum = name(last, home, &operation);
+            Computation { result: sum, operation }
         };
-        graph.insert(sum, node);
-        changed.push(sum);
+        let sums = self.terms[1..].iter().map(add).collect();
+        (sums, Computation { result: last, operation: combine(self.base, sum, first_subtracts) })
     }
-    graph.rewrite(last.result, combine(first.base, sum, first.subtracts));
-    changed.push(last.result);
 }
 
 /// The name fixes the bytes, as a handle does, so even a result from before a restart is safe to use.
-fn name(owner: Handle, operation: &Operation) -> Handle {
+/// Two blocks may compute one link, and each discards its own partial sums.
+fn name(owner: Handle, home: Home, operation: &Operation) -> Handle {
     let (code, lhs, rhs) = operation.words();
-    let mut word = keccak256([owner.0.as_slice(), &[code], lhs.as_slice(), rhs.as_slice()].concat());
+    let mut word =
+        keccak256([owner.0.as_slice(), &home.to_bytes(), &[code], lhs.as_slice(), rhs.as_slice()].concat());
     word[25..].fill(0);
     Handle(word)
 }

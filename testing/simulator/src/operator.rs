@@ -85,6 +85,7 @@ fn boot(
         ageing_blocks,
         total_lane: LanePolicy { after_blocks: 5, ..Policy::default().total_lane },
         best_effort_window_bytes,
+        look_ups_per_block: [0, 4, 256][slots as usize % 3],
         ..Policy::default()
     };
     (
@@ -220,6 +221,7 @@ impl World {
             && self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
             && let Some(job) = self.operators[index].engine.next_job().unwrap()
         {
+            let job = job.load(self.operators[index].engine.archive()).unwrap().unwrap();
             let (node, results, is_lost) = (Node::Operator(index), plain::work(&job), self.strikes(0.05));
             if is_lost {
                 let (late, delay_ms) = (results.clone(), self.rng.gen_range(0..10_000));
@@ -242,7 +244,8 @@ impl World {
             self.operators[index].recording.completed(batch);
         }
         let SimOperator { engine, subscriptions, .. } = &mut self.operators[index];
-        let (votes, promoted) = (engine.take_votes(), engine.take_promoted());
+        let (votes, promoted) =
+            (Vec::from_iter(engine.take_results().iter().map(|it| it.vote())), engine.take_promoted());
         for subscriptions in subscriptions.iter_mut() {
             subscriptions.on_computed(&votes);
             subscriptions.on_block(promoted.iter().copied());

@@ -7,6 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
+    ops::Deref,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -113,7 +114,7 @@ impl Loose {
         self.slot(handle).map(|slot| slot.group.home)
     }
 
-    pub fn put(&self, home: Home, record: &Record) {
+    pub fn put(&self, home: Home, record: &Record<impl Deref<Target = [u8]>>) {
         let (key, mut shard) = self.shard(record.handle);
         shard.insert(key, self.append(home, record));
     }
@@ -230,7 +231,7 @@ impl Loose {
         Ok(())
     }
 
-    fn append(&self, home: Home, record: &Record) -> Slot {
+    fn append(&self, home: Home, record: &Record<impl Deref<Target = [u8]>>) -> Slot {
         let mut files = self.files.lock();
         let tenancy = files.last_mut().expect("there is always a file to append to");
         let mut tail = tenancy.file.tail.lock();

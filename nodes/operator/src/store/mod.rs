@@ -202,8 +202,8 @@ impl Archive for Store {
         Ok(self.records(handles)?.into_iter().map(|record| Some(record?.ciphertext)).collect())
     }
 
-    fn put(&mut self, home: Home, rejected: bool, Computed { handle, ciphertext }: Computed) {
-        self.0.loose.put(home, &Record { handle, rejected, ciphertext });
+    fn put(&mut self, home: Home, rejected: bool, value: &Computed) {
+        self.0.loose.put(home, &Record { handle: value.handle, rejected, ciphertext: &value.ciphertext[..] });
     }
 
     fn home(&self, handle: Handle) -> Option<Home> {

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io,
+    ops::Deref,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -14,21 +15,23 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const CHECKSUM_BYTES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Record {
+pub struct Record<B = Bytes> {
     pub handle: Handle,
     /// An input whose proof failed.
     pub rejected: bool,
-    pub ciphertext: Bytes,
+    pub ciphertext: B,
 }
 
-impl Record {
+impl<B: Deref<Target = [u8]>> Record<B> {
     pub fn write(&self, out: &mut Vec<u8>) {
         let length = u16::try_from(2 * self.ciphertext.len()).expect("a ciphertext has at most 512 bytes");
         out.put_slice(self.handle.0.as_slice());
         out.put_u16_le(length | u16::from(self.rejected));
         out.put_slice(&self.ciphertext);
     }
+}
 
+impl Record {
     /// Takes one from the front of `bytes`.
     pub fn take(bytes: &mut Bytes) -> Option<Self> {
         let mut handle = Handle(B256::ZERO);

@@ -3,28 +3,31 @@
 
 mod decoded;
 mod evaluate;
+mod loaders;
 mod nats;
 mod pad;
 mod remote;
 mod roster;
 mod threads;
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use alloy_primitives::keccak256;
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use veilpay_protocol::{Address, Operation, wire};
-use veilpay_scheduler::{Computed, Job, JobId};
+use veilpay_protocol::{Address, Handle, Operation, wire};
+use veilpay_scheduler::{Assignment, Computed, Job, JobId};
 
 pub use self::{
     pad::cpu_time,
     remote::{WorkerArgs, run_worker},
 };
-use crate::{PadMode, Settings};
+use crate::{PadMode, Settings, store::Store};
 
+/// A spare job for this many threads keeps them busy while the next is loaded.
+const SLOTS_PER_SPARE: usize = 8;
 /// Enough to last through a block of the rush.
 const RESERVE_PER_SLOT: usize = 7;
 
@@ -81,11 +84,13 @@ pub struct Crew {
     pub cpu: Duration,
 }
 
-/// Each task ends in exactly one `Finished` or `Lost`.
+/// Each task ends in exactly one `Finished`, `Lost` or `CannotLoad`.
 #[derive(Debug)]
 pub enum WorkerEvent {
     Finished(Report),
     Lost(JobId),
+    /// The store lacks this operand, or failed.
+    CannotLoad(JobId, io::Result<Handle>),
     /// The results of a job that was given up, perhaps by this operator's previous process.
     Late(Report),
     Crew(Crew),
@@ -93,35 +98,45 @@ pub enum WorkerEvent {
 
 /// The channels need no bound of their own, since the coordinator keeps within [`Crew::room`] and its reserve.
 pub struct Workers {
-    send: Box<dyn Fn(Task) + Send>,
+    loaders: crossbeam_channel::Sender<(Assignment, PadMode)>,
     events: mpsc::UnboundedReceiver<WorkerEvent>,
 }
 
 impl Workers {
-    pub async fn start(settings: &Settings, operator: Address, rules: &InputRules) -> Result<Self> {
+    pub async fn start(
+        settings: &Settings,
+        operator: Address,
+        rules: &InputRules,
+        store: &Store,
+    ) -> Result<Self> {
         let (tell, events) = mpsc::unbounded_channel();
         let slots = settings.slots;
-        let send: Box<dyn Fn(Task) + Send> = if let Some(server) = &settings.nats {
+        let loaders = if let Some(server) = &settings.nats {
             let owner = keccak256(wire::encode(&(operator, rules)));
-            let tasks = nats::dispatch(server, slots, owner, rules, tell).await?;
-            Box::new(move |task| _ = tasks.send(task))
+            let tasks = nats::dispatch(server, slots, owner, rules, tell.clone()).await?;
+            loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(task))?
         } else {
             _ = tell.send(WorkerEvent::Crew(Crew {
                 workers: 1,
                 slots,
-                room: slots,
+                room: slots + slots / SLOTS_PER_SPARE,
                 reserve: RESERVE_PER_SLOT * slots,
                 cpu: Duration::ZERO,
             }));
+            let finished = tell.clone();
             let tasks =
-                threads::spawn(slots, move |(), report| _ = tell.send(WorkerEvent::Finished(report)))?;
-            Box::new(move |task| _ = tasks.send(((), task)))
+                threads::spawn(slots, move |(), report| _ = finished.send(WorkerEvent::Finished(report)))?;
+            loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(((), task)))?
         };
-        Ok(Self { send, events })
+        Ok(Self { loaders, events })
     }
 
-    pub fn send(&self, task: Task) {
-        (self.send)(task);
+    pub fn send(&self, assignment: Assignment, mode: PadMode) {
+        _ = self.loaders.send((assignment, mode));
+    }
+
+    pub fn try_next_event(&mut self) -> Option<WorkerEvent> {
+        self.events.try_recv().ok()
     }
 
     pub async fn next_event(&mut self) -> Result<WorkerEvent> {

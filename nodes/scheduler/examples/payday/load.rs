@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{
     Address, B256, Block, Computation, Event, Handle, Input,
     Operation::{self, Add, Mul, Neg, Sub},
-    Program, ProgramId,
+    PermanentGrant, Program, ProgramId,
 };
 use veilpay_scenario::{AttackKind, PayTransaction, Scenario};
 
@@ -202,6 +202,12 @@ impl Load {
                 *total = emit(Add(*total, amount));
             }
             self.end_program(firm, Program { awaited: vec![net], ..Program::default() });
+            let handles = [&[gross, federal, state, social, retirement, net][..], &to_date].concat();
+            self.events.push(Event::GrantedForever(PermanentGrant {
+                reader: Address::ZERO,
+                grantor: Default::default(),
+                handles,
+            }));
             if !self.rng.gen_bool(self.payslip_share) {
                 continue;
             }

@@ -136,10 +136,10 @@ fn play(scenario: &Scenario, policy: Policy, late_blocks: Range<u64>) -> Result<
             running.push(Reverse((
                 now_us + job.pad_us(),
                 job.id,
-                job.steps.iter().map(|step| step.result).collect(),
+                job.steps().map(|step| step.result).collect(),
             )));
         }
-        engine.take_votes();
+        engine.take_results();
         engine.take_complete()?;
     }
 
@@ -187,7 +187,7 @@ impl Archive for Finished {
         }))
     }
 
-    fn put(&mut self, _: Home, _: bool, value: Computed) {
+    fn put(&mut self, _: Home, _: bool, value: &Computed) {
         let serial = serial(value.handle);
         self.handles.resize(self.handles.len().max(serial / 64 + 1), 0);
         self.handles[serial / 64] |= 1 << (serial % 64);

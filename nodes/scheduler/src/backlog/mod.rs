@@ -356,5 +356,9 @@ impl Backlog {
 }
 
 fn program_bytes(program: &Program) -> u64 {
-    450 + program.computations.iter().map(|computation| node_bytes(&computation.operation)).sum::<u64>()
+    450 + program
+        .computations
+        .iter()
+        .map(|computation| node_bytes(std::slice::from_ref(computation)))
+        .sum::<u64>()
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io};
 
 use veilpay_protocol::{Address, BatchId, Handle, Program, ProgramId, Tier};
 
-use super::{Engine, GAPS_AT_ONCE, follow::Origin};
+use super::{Engine, GAPS_AT_ONCE, admit::Origin};
 use crate::{Archive, Gap, Home, archive::PROGRAMS, backlog::Standing, graph::Entry, policy::CostClass};
 
 /// Nothing is handed out while programs are read, so each call reads at most about this many operations.
@@ -37,10 +37,16 @@ impl<A: Archive> Engine<A> {
     }
 
     fn start(&mut self, id: ProgramId, program: &Program) -> io::Result<()> {
-        let origin = Origin { home: self.backlog.home(id), sponsor: program.sponsor, tier: Tier::BestEffort };
+        let origin = Origin {
+            home: self.backlog.home(id),
+            sponsor: program.sponsor,
+            tier: Tier::BestEffort,
+            is_beside_mark: false,
+            entry: Some(Entry::BestEffort(id)),
+        };
         let mut missing = 0;
         for computation in &program.computations {
-            missing += usize::from(self.admit(computation, origin, Some(Entry::BestEffort(id)))?);
+            missing += usize::from(self.admit(computation, origin)?);
         }
         self.backlog.start(id, program, missing);
         Ok(())
@@ -79,16 +85,23 @@ impl<A: Archive> Engine<A> {
         // In ledger order, so that each operation comes after its operands.
         for (home, program) in paid_for.into_values() {
             self.counters.promoted += 1;
-            let first_position = self.next_position;
+            let (first_position, is_beside_mark) = (self.next_position, !program.awaited.is_empty());
             for computation in &program.computations {
-                self.admit(computation, Origin { home, sponsor, tier: Tier::Covered }, None)?;
+                self.admit(
+                    computation,
+                    Origin { home, sponsor, tier: Tier::Covered, is_beside_mark, entry: None },
+                )?;
                 self.newly_promoted.push(computation.result);
             }
             // After a reorganization, a program that was paid for long ago is read again for free. It covers nothing new.
             if self.next_position > first_position {
-                program.computations.iter().for_each(|it| self.queue.pay_again(&mut self.graph, it.result));
+                for computation in &program.computations {
+                    if let Some((id, _)) = self.graph.maker(computation.result) {
+                        self.queue.pay_again(&mut self.graph, id);
+                    }
+                }
             }
-            self.take_marks(&program);
+            self.take_marks(&program.awaited);
         }
         Ok(())
     }
@@ -129,7 +142,7 @@ impl<A: Archive> Engine<A> {
         let mut missing = Vec::new();
         for computation in &program.computations {
             let handle = computation.result;
-            if self.graph.is_pending(handle) || !self.claim(computation, home)? {
+            if !self.claim(computation, home)? {
                 self.graph.expect(handle, home, CostClass::of(&computation.operation));
                 missing.push(handle);
             }

@@ -5,13 +5,12 @@
 
 use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
-use veilpay_protocol::{B256, BatchId, Block, BlockId, Handle, Operation, Tier};
+use veilpay_protocol::{B256, BatchId, Block, BlockId, Handle, Tier};
 
-use super::{Engine, GAPS_AT_ONCE, follow::Origin};
+use super::{Engine, GAPS_AT_ONCE, admit::Origin};
 use crate::{
     Archive, Gap, Home, OldBlock, Record, Recording,
     history::{History, Pending},
-    policy::CostClass,
 };
 
 /// Nothing is handed out while old blocks are started, so each call starts about this many operations at most.
@@ -77,7 +76,7 @@ impl<A: Archive> Engine<A> {
             history.records.extend(old.covered_root.map(|root| (batch, Record::long_final(root))));
         }
         if is_to_hurry {
-            self.take_covered(block)?;
+            self.take_covered(block, self.plan(block)?)?;
             self.newly_promoted.extend(block.batch(Tier::Covered).map(|computation| computation.result));
             self.complete_if_done(number);
         }
@@ -158,7 +157,7 @@ impl<A: Archive> Engine<A> {
                 continue;
             }
             if !(history.may_pass(block.number, is_copied) && self.pass_if_hindered(&block)?) {
-                self.open_batch(&block, !is_copied)?;
+                self.open_batch(&block, self.plan(&block)?, !is_copied)?;
                 self.complete_if_done(block.number);
             }
         }
@@ -203,7 +202,16 @@ impl<A: Archive> Engine<A> {
         }
         left.into_iter().for_each(|handle| self.graph.unexpect_if_unused(handle));
         for &(computation, sponsor) in &doing {
-            self.admit(computation, Origin { home: block.id().into(), sponsor, tier: Tier::Covered }, None)?;
+            self.admit(
+                computation,
+                Origin {
+                    home: block.id().into(),
+                    sponsor,
+                    tier: Tier::Covered,
+                    is_beside_mark: false,
+                    entry: None,
+                },
+            )?;
         }
         let doing = doing.into_iter().map(|(computation, _)| computation.result).collect();
         self.history.as_mut().expect("it has a page").pass(doing);
@@ -229,25 +237,9 @@ impl<A: Archive> Engine<A> {
         self.graph.is_expected(handle)
     }
 
-    /// Call it before `operation` enters the graph from `home`.
-    pub(super) fn expect_operands(
-        &mut self,
-        operation: &Operation,
-        home: Home,
-        tier: Tier,
-    ) -> io::Result<()> {
-        for operand in operation.operands().filter(|_| self.history.is_some()) {
-            let is_lacking = match self.graph.get(operand) {
-                // A newer block repeats an old operation, and would take it away again if it were reverted.
-                Some(node) => node.home.number > home.number,
-                None => self.graph.is_expected(operand) || self.archive.row(operand)?.is_none(),
-            };
-            if is_lacking {
-                self.graph.expect(operand, Home::UNREAD, CostClass::Add);
-                self.lacking.push((operand, tier));
-            }
-        }
-        Ok(())
+    /// Whether this block was skipped, and is not hurried.
+    pub(super) fn is_in_page(&self, block: u64) -> bool {
+        self.history.as_ref().is_some_and(|it| it.blocks.contains(&block) && !it.hurried.contains(&block))
     }
 
     pub(super) fn was_skipped(&self, block: u64) -> bool {

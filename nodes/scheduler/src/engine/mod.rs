@@ -1,7 +1,8 @@
-//! Joins the graph, the queue, the open blocks and the backlog. [`follow`] takes in the chain, [`demand`] decides
+//! Joins the graph, the queue, the open blocks and the backlog. [`follow`] takes in the chain, [`admit`] builds the graph, [`demand`] decides
 //! what is urgent, [`best_effort`] brings deferred work into memory, [`history`] takes in the blocks that were skipped,
 //! and [`work`] hands out jobs.
 
+mod admit;
 mod best_effort;
 mod demand;
 mod follow;
@@ -16,14 +17,15 @@ use std::{
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
-use veilpay_protocol::{Address, B256, BatchId, Digest, Handle, ProgramId, Tier, Vote, wire::HandleState};
+use veilpay_protocol::{Address, B256, BatchId, Digest, Handle, ProgramId, Tier, wire::HandleState};
 
 use crate::{
-    Archive, Capacity, CompleteBatch, Gap, Home, JobId, Listing, Place, Policy,
+    Archive, Capacity, CompleteBatch, Computed, Gap, Home, JobId, Listing, Place, Policy,
     backlog::Backlog,
     blocks::Blocks,
-    graph::{Graph, Priority},
+    graph::{Graph, Node, NodeId, Priority},
     history::History,
+    plan::Steps,
     queue::Queue,
 };
 
@@ -66,7 +68,10 @@ pub struct Engine<A> {
     /// saves reading them again.
     promoted: BTreeSet<ProgramId>,
     newly_promoted: Vec<Handle>,
-    jobs: HashMap<JobId, Vec<Handle>>,
+    jobs: HashMap<JobId, Vec<Steps>>,
+    /// The steps of jobs whose nodes a reorganization has removed. It may bring them back while the jobs still run.
+    orphans: HashMap<Handle, JobId>,
+    last_job_before_revert: JobId,
     partial_sums: HashMap<Handle, Bytes>,
     /// By sponsor, the requested handles at the end of long chains that wait for slots to spare, and their serial time.
     long_chains: BTreeMap<Address, Vec<(Handle, u64)>>,
@@ -78,7 +83,7 @@ pub struct Engine<A> {
     head: u64,
     next_position: u64,
     next_job: JobId,
-    votes: Vec<Vote>,
+    results: Vec<Computed>,
     counters: Counters,
 }
 
@@ -98,6 +103,8 @@ impl<A: Archive> Engine<A> {
             promoted: BTreeSet::new(),
             newly_promoted: Vec::new(),
             jobs: HashMap::default(),
+            orphans: HashMap::default(),
+            last_job_before_revert: 0,
             partial_sums: HashMap::default(),
             long_chains: BTreeMap::new(),
             walk_limit: 0,
@@ -106,7 +113,7 @@ impl<A: Archive> Engine<A> {
             head: 0,
             next_position: 0,
             next_job: 0,
-            votes: Vec::new(),
+            results: Vec::new(),
             counters: Counters::default(),
         })
     }
@@ -120,15 +127,15 @@ impl<A: Archive> Engine<A> {
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
         if std::mem::replace(&mut self.is_catching_up, is_catching_up) && !is_catching_up {
             let recorded = self.blocks.open.values().filter(|open| open.was_recorded);
-            recorded
-                .flat_map(|open| open.handles.iter().copied())
-                .for_each(|it| self.queue.offer(&self.graph, it));
+            Vec::from_iter(recorded.map(|open| open.block.number))
+                .into_iter()
+                .for_each(|it| self.offer_batch(it));
         }
     }
 
-    /// Votes on all that was computed or adopted since the last call.
-    pub fn take_votes(&mut self) -> Vec<Vote> {
-        std::mem::take(&mut self.votes)
+    /// All that was computed or adopted since the last call.
+    pub fn take_results(&mut self) -> Vec<Computed> {
+        std::mem::take(&mut self.results)
     }
 
     /// The best-effort handles that covered work has paid for since the last call, and the covered ones of hurried
@@ -211,23 +218,23 @@ impl<A: Archive> Engine<A> {
 
     fn missing(&self, block: u64) -> Vec<Handle> {
         let handles = self.blocks.open.get(&block).into_iter().flat_map(|open| open.handles.iter().copied());
-        handles.filter(|&handle| self.graph.get(handle).is_some()).collect()
+        handles.filter(|&handle| self.graph.maker(handle).is_some()).collect()
     }
 
     /// Nothing lists a best-effort handle by name while it waits in its block or on disk. Any handle may be one of those.
     pub fn state(&self, handle: Handle) -> io::Result<HandleState> {
-        if let Some(node) = self.graph.get(handle) {
-            let block = node.home.number;
-            return Ok(match (self.graph.is_running(handle), self.graph.ready(handle)) {
-                (true, _) => HandleState::Running { block },
-                (false, Some(_)) => HandleState::Queued { block },
-                (false, None) => HandleState::Waiting { block },
-            });
-        }
         let with_block = self.archive.row(handle)?.and_then(|row| match row.place {
             Place::Loose(home) => self.is_live(home).then_some((home.number, row)),
             Place::Packed(batch) => Some((batch.block(), row)),
         });
+        if let Some((_, node)) = self.graph.maker(handle).filter(|_| with_block.is_none()) {
+            let block = node.home.number;
+            return Ok(match (node.job, node.needs.is_empty()) {
+                (Some(_), _) => HandleState::Running { block },
+                (None, true) => HandleState::Queued { block },
+                (None, false) => HandleState::Waiting { block },
+            });
+        }
         Ok(match with_block {
             Some((block, row)) => {
                 HandleState::Computed { block, digest: Digest::of(&row.ciphertext), rejected: row.rejected }
@@ -245,6 +252,14 @@ impl<A: Archive> Engine<A> {
         self.blocks.holds(home) || self.backlog.holds(home)
     }
 
+    fn offer_batch(&mut self, block: u64) {
+        for &handle in &self.blocks.open[&block].handles {
+            if let Some((id, _)) = self.graph.maker(handle).filter(|(_, node)| node.last() == handle) {
+                self.queue.offer(&self.graph, id);
+            }
+        }
+    }
+
     fn complete_if_done(&mut self, block: u64) {
         if let Some(open) = self.blocks.close(block) {
             self.discard(&open.partial_sums);
@@ -254,9 +269,19 @@ impl<A: Archive> Engine<A> {
 
     fn discard(&mut self, partial_sums: &[Handle]) {
         for &sum in partial_sums {
-            self.graph.remove(sum);
+            if let Some((id, _)) = self.graph.maker(sum) {
+                self.cancel(id);
+            }
             self.partial_sums.remove(&sum);
         }
+    }
+
+    /// Takes out a node that is not done, and not wanted any more.
+    fn cancel(&mut self, id: NodeId) -> Option<Box<Node>> {
+        let node = self.graph.remove(id)?;
+        self.orphans.extend(node.steps.iter().filter_map(|step| Some((step.result, node.job?))));
+        node.dependents.iter().for_each(|&dependent| self.queue.offer(&self.graph, dependent));
+        Some(node)
     }
 
     fn forget_promoted(&mut self, block: u64) {

@@ -2,69 +2,78 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, io};
 
-use alloy_primitives::map::HashSet;
-use bytes::Bytes;
-use veilpay_protocol::{Digest, Handle, Vote};
+use veilpay_protocol::Handle;
 
 use super::Engine;
 use crate::{
-    Archive, Computed, Job, JobId, Step,
+    Archive, Assignment, Computed, Home, JobId,
     archive::lost,
-    graph::{Entry, Node},
+    graph::{Entry, Node, NodeId},
+    plan::{LARGE_JOB_US, Steps},
     policy::CostClass,
     queue::Turn,
     shortcut::is_partial_sum,
 };
 
-/// Unrelated operations are packed together up to this much, so that a round trip to a worker is worth it.
+/// Unrelated tasks are packed together up to this much, so that a round trip to a worker is worth it.
 const SMALL_JOB_US: u64 = 40_000;
-/// A job is never interrupted, so this is also the longest that urgent work waits for a slot.
-const LARGE_JOB_US: u64 = 300_000;
 /// Best effort takes every idle slot, and must soon give it back.
 const LARGE_BEST_EFFORT_JOB_US: u64 = 100_000;
 const MAX_STEPS: usize = 256;
 
 #[derive(Default)]
 struct Draft {
-    steps: Vec<Step>,
-    results: HashSet<Handle>,
+    id: JobId,
+    tasks: Vec<Steps>,
+    steps: usize,
     work_us: u64,
 }
 
 impl Draft {
     fn has_room(&self, limit_us: u64) -> bool {
-        self.work_us < limit_us && self.steps.len() < MAX_STEPS
+        self.work_us < limit_us && self.steps < MAX_STEPS
+    }
+
+    /// Its last step may go beyond the limit.
+    fn has_room_for(&self, node: &Node, limit_us: u64) -> bool {
+        self.work_us + node.before_last_us() < limit_us
     }
 }
 
+/// Where a ciphertext came from.
+#[derive(Clone, Copy)]
+enum Source {
+    Worker,
+    Peer,
+}
+
 impl<A: Archive> Engine<A> {
-    /// The most urgent work, for a slot that is free. Every job must end in [`Self::finish`].
-    pub fn next_job(&mut self) -> io::Result<Option<Job>> {
-        let mut draft = Draft::default();
+    /// The most urgent work, for a slot that is free. Every job must end in [`Self::finish`] or [`Self::cannot_load`].
+    pub fn next_job(&mut self) -> io::Result<Option<Assignment>> {
+        let mut draft = Draft { id: self.next_job + 1, ..Draft::default() };
         if self.queue.is_best_efforts_turn() {
             self.draw(&mut draft, Turn::BEST_EFFORT)?;
         }
         // While it catches up, a turn may hold nothing but work that is left to be adopted.
-        while draft.steps.is_empty()
+        while draft.tasks.is_empty()
             && let Some(turn) = self.queue.covered_turn(&self.graph)
         {
             self.draw(&mut draft, turn)?;
         }
-        if draft.steps.is_empty() && !self.queue.is_best_efforts_turn() {
+        if draft.tasks.is_empty() && !self.queue.is_best_efforts_turn() {
             self.draw(&mut draft, Turn::BEST_EFFORT)?;
         }
-        if draft.steps.is_empty() {
+        if draft.tasks.is_empty() {
             return Ok(None);
         }
 
-        let Draft { steps, results: mut at_hand, .. } = draft;
-        let used = steps.iter().flat_map(|step| step.operation.operands());
-        let operands = used.filter(|&operand| at_hand.insert(operand));
-        let operands =
-            operands.map(|operand| Ok((operand, self.ciphertext(operand)?))).collect::<io::Result<_>>()?;
-        self.next_job += 1;
-        self.jobs.insert(self.next_job, steps.iter().map(|step| step.result).collect());
-        Ok(Some(Job { id: self.next_job, operands, steps }))
+        let Draft { id, tasks, .. } = draft;
+        // Only a task's first step can use the partial sum of another.
+        let used = tasks.iter().flat_map(|steps| steps[0].operation.operands());
+        let partial_sums = used.filter_map(|it| Some((it, self.partial_sums.get(&it)?.clone()))).collect();
+        self.next_job = id;
+        self.jobs.insert(id, tasks.clone());
+        Ok(Some(Assignment { id, tasks, partial_sums, costs: self.capacity.costs }))
     }
 
     fn draw(&mut self, draft: &mut Draft, turn: Turn) -> io::Result<()> {
@@ -83,17 +92,21 @@ impl<A: Archive> Engine<A> {
 
     /// Adds `first`, and then what it makes possible and is at least as urgent, in ledger order. A shortcut goes
     /// first, or the links that it skips would hold it up whenever a request had raised them before it was made.
-    fn extend(&mut self, draft: &mut Draft, first: Handle, limit_us: u64) {
+    fn extend(&mut self, draft: &mut Draft, first: NodeId, limit_us: u64) {
         let Some(&Node { priority, position, due_us, .. }) = self.graph.get(first) else { return };
-        let due_us = due_us.max(self.queue.now_us());
+        let (due_us, job) = (due_us.max(self.queue.now_us()), Some(draft.id));
         let mut candidates = BinaryHeap::from([Reverse((false, position, first))]);
         while draft.has_room(limit_us)
-            && let Some(Reverse((.., handle))) = candidates.pop()
+            && let Some(Reverse((.., id))) = candidates.pop()
         {
-            let Some(node) = self.graph.ready_after(handle, |operand| draft.results.contains(&operand))
-            else {
-                continue;
+            let is_in_job =
+                |need: &NodeId| self.graph.behind(std::slice::from_ref(need)).any(|(_, it)| it.job == job);
+            let can_follow = |it: &&Node| {
+                it.job.is_none()
+                    && (id == first || draft.has_room_for(it, limit_us))
+                    && it.needs.iter().all(is_in_job)
             };
+            let Some(node) = self.graph.get(id).filter(can_follow) else { continue };
             if self.is_catching_up && self.is_recorded(node) {
                 continue;
             }
@@ -102,14 +115,12 @@ impl<A: Archive> Engine<A> {
                     .graph
                     .get(dependent)
                     .filter(|next| next.priority >= priority && next.due_us <= due_us);
-                let is_serial = |next: &Node| !next.operation.operands().any(is_partial_sum);
+                let is_serial = |next: &Node| !next.steps[0].operation.operands().any(is_partial_sum);
                 candidates.extend(urgent.map(|next| Reverse((is_serial(next), next.position, dependent))));
             }
-            let pad_us = self.capacity.costs.pad_us(&node.operation);
-            draft.steps.push(Step { result: handle, operation: node.operation.clone(), pad_us });
-            draft.results.insert(handle);
-            draft.work_us += node.work_us;
-            self.graph.set_running(handle, true);
+            draft.tasks.push(node.steps.clone());
+            (draft.steps, draft.work_us) = (draft.steps + node.steps.len(), draft.work_us + node.work_us);
+            self.graph.get_mut(id).expect("it was just there").job = job;
         }
     }
 
@@ -118,73 +129,95 @@ impl<A: Archive> Engine<A> {
         node.is_listed_in(block) && self.blocks.open.get(&block).is_some_and(|open| open.was_recorded)
     }
 
-    fn ciphertext(&self, operand: Handle) -> io::Result<Bytes> {
-        let found = match self.partial_sums.get(&operand) {
-            Some(sum) => Some(sum.clone()),
-            None => self.archive.row(operand)?.map(|row| row.ciphertext),
-        };
-        found.ok_or_else(|| lost(operand))
-    }
-
     /// Ends a job. Steps that have no result are queued again, so a failed job ends with none.
     pub fn finish(&mut self, job: JobId, results: Vec<Computed>) {
-        let steps = self.jobs.remove(&job).unwrap_or_default();
+        let tasks = self.jobs.remove(&job).unwrap_or_default();
+        let handles = || tasks.iter().flat_map(|steps| steps.iter()).map(|step| step.result);
+        let is_whole = self.orphans.is_empty() && handles().eq(results.iter().map(|result| result.handle));
         self.evaluated(results);
-        for handle in steps {
-            self.graph.set_running(handle, false);
-            self.queue.offer(&self.graph, handle);
+        for handle in handles().take_while(|_| !is_whole) {
+            if self.orphans.get(&handle) == Some(&job) {
+                self.orphans.remove(&handle);
+            }
+            if let Some((id, _)) = self.graph.maker(handle).filter(|(_, node)| node.job == Some(job)) {
+                self.graph.get_mut(id).expect("it was just there").job = None;
+                self.queue.offer(&self.graph, id);
+            }
         }
+    }
+
+    /// Ends a job whose operand the archive lacks. That is an error, unless a reorganization has taken the job's work away.
+    pub fn cannot_load(&mut self, job: JobId, operand: Handle) -> io::Result<()> {
+        self.finish(job, Vec::new());
+        if job <= self.last_job_before_revert { Ok(()) } else { Err(lost(operand)) }
     }
 
     /// Takes in results of one of this operator's own workers, however late they come.
     pub fn evaluated(&mut self, results: Vec<Computed>) {
-        for result in results {
-            let extra = is_partial_sum(result.handle);
-            if let Some(pad_us) = self.resolve(result) {
-                *if extra { &mut self.counters.extra_adds } else { &mut self.counters.evaluated } += 1;
-                self.counters.owed_pad_us += pad_us;
-            }
-        }
+        self.resolve(results, Source::Worker);
     }
 
     /// Takes in ciphertexts that the caller has checked against a recorded checkpoint.
     pub fn adopt(&mut self, accepted: Vec<Computed>) {
-        for result in accepted {
-            if let Some(pad_us) = self.resolve(result) {
-                self.counters.adopted += 1;
-                self.counters.adopted_pad_us += pad_us;
+        self.resolve(accepted, Source::Peer);
+    }
+
+    /// A handle that is abandoned or already resolved is passed over.
+    fn resolve(&mut self, results: Vec<Computed>, source: Source) {
+        let mut results = results.into_iter();
+        while let Some(&Computed { handle, .. }) = results.as_slice().first() {
+            let handles = results.as_slice().iter().map(|result| result.handle);
+            let is_whole = |node: &Node| {
+                node.steps.iter().map(|it| it.result).eq(handles.clone().take(node.steps.len()))
+            };
+            let whole = self.graph.maker(handle).filter(|(_, node)| is_whole(node)).map(|(id, _)| id);
+            let Some(node) = whole.or_else(|| self.isolate(handle)).and_then(|id| self.graph.remove(id))
+            else {
+                results.next().into_iter().for_each(|result| self.keep(result, None, source));
+                continue;
+            };
+            for (step, result) in node.steps.iter().zip(&mut results) {
+                if !is_partial_sum(result.handle) {
+                    self.keep(result, Some((node.home, CostClass::of(&step.operation))), source);
+                    continue;
+                }
+                self.counters.extra_adds += 1;
+                self.counters.owed_pad_us += self.capacity.costs.pad_us(&step.operation);
+                self.partial_sums
+                    .extend((result.handle == node.last()).then_some((result.handle, result.ciphertext)));
             }
+            node.entries.iter().for_each(|&entry| self.fill(entry, node.steps.len()));
+            node.dependents.iter().for_each(|&dependent| self.queue.offer(&self.graph, dependent));
         }
     }
 
-    /// Returns the operation's pad, or `None` if the handle is abandoned or already resolved.
-    fn resolve(&mut self, Computed { handle, ciphertext }: Computed) -> Option<u64> {
-        let (node, expected) = (self.graph.remove(handle), self.graph.take_expected(handle));
-        let of_node = node.as_ref().map(|node| (node.home, CostClass::of(&node.operation)));
+    fn keep(&mut self, result: Computed, of_node: Option<(Home, CostClass)>, source: Source) {
+        let expected = self.graph.take_expected(result.handle);
         let of_expected = expected.as_ref().map(|expected| (expected.home, expected.cost));
-        let (home, cost) = of_node.into_iter().chain(of_expected).min_by_key(|&(home, _)| home)?;
-        if is_partial_sum(handle) {
-            self.partial_sums.insert(handle, ciphertext);
-        } else {
-            self.votes.push(Vote { handle, digest: Digest::of(&ciphertext) });
-            self.archive.put(home, cost.is_rejected(&ciphertext), Computed { handle, ciphertext });
-            node.iter().flat_map(|node| &node.entries).for_each(|&entry| self.fill(entry));
-        }
-        let dependents = node.iter().flat_map(|node| &node.dependents);
-        for &dependent in dependents.chain(expected.iter().flat_map(|expected| &expected.dependents)) {
-            self.queue.offer(&self.graph, dependent);
-        }
-        Some(self.capacity.costs.of_class_us(cost))
+        let Some((home, cost)) = of_node.into_iter().chain(of_expected).min_by_key(|&(home, _)| home) else {
+            return;
+        };
+        let (count, pad_us) = match source {
+            Source::Worker => (&mut self.counters.evaluated, &mut self.counters.owed_pad_us),
+            Source::Peer => (&mut self.counters.adopted, &mut self.counters.adopted_pad_us),
+        };
+        (*count, *pad_us) = (*count + 1, *pad_us + self.capacity.costs.of_class_us(cost));
+        self.archive.put(home, cost.is_rejected(&result.ciphertext), &result);
+        self.results.push(result);
+        expected
+            .iter()
+            .flat_map(|it| &it.dependents)
+            .for_each(|&dependent| self.queue.offer(&self.graph, dependent));
     }
 
-    fn fill(&mut self, entry: Entry) {
+    fn fill(&mut self, entry: Entry, steps: usize) {
         match entry {
             Entry::Covered(block) => {
                 self.blocks
                     .open
                     .get_mut(&block)
                     .expect("a batch is open while an entry is missing")
-                    .missing -= 1;
+                    .missing -= steps;
                 self.complete_if_done(block);
             }
             Entry::BestEffort(program) => self.backlog.fill(program),

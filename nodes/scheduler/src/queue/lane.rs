@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 
 use alloy_primitives::map::HashMap;
-use veilpay_protocol::{Address, Handle};
+use veilpay_protocol::Address;
 
 use super::{line::Line, loads::Loads, share::Share};
 use crate::{
     LanePolicy,
-    graph::{Graph, Node, Priority},
+    graph::{Graph, Node, NodeId, Priority},
 };
 
 /// A lane can save up what it earns in this long, to absorb a few sponsors that arrive at once.
@@ -54,21 +54,21 @@ impl Lane {
         self.loads.advance(head);
         self.limit_us = self.loads.lightest_us(self.policy.lightest_percent);
         self.sponsors = self.lines.keys().map(|&sponsor| (self.loads.load_us(sponsor), sponsor)).collect();
-        while let Some((handle, node)) = self.early.head(graph).filter(|(_, node)| self.has_waited(node)) {
+        while let Some((id, node)) = self.early.head(graph).filter(|(_, node)| self.has_waited(node)) {
             self.early.pop(graph);
-            self.offer(node, handle);
+            self.offer(node, id);
         }
     }
 
-    pub fn offer(&mut self, node: &Node, handle: Handle) {
+    pub fn offer(&mut self, node: &Node, id: NodeId) {
         if !self.has_waited(node) {
-            return self.early.push(node, handle);
+            return self.early.push(node, id);
         }
         let line = self.lines.entry(node.sponsor).or_insert_with(|| {
             self.sponsors.insert((self.loads.load_us(node.sponsor), node.sponsor));
             Line::new(self.priority)
         });
-        line.push(node, handle);
+        line.push(node, id);
     }
 
     pub fn is_open(&mut self, graph: &Graph) -> bool {

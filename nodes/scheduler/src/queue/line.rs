@@ -2,13 +2,11 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use veilpay_protocol::Handle;
-
-use crate::graph::{Graph, Node, Priority};
+use crate::graph::{Graph, Node, NodeId, Priority};
 
 pub struct Line {
     priority: Priority,
-    entries: BinaryHeap<Reverse<(u64, u64, Handle)>>,
+    entries: BinaryHeap<Reverse<(u64, u64, NodeId)>>,
 }
 
 impl Line {
@@ -20,16 +18,16 @@ impl Line {
         self.entries.len()
     }
 
-    pub fn push(&mut self, node: &Node, handle: Handle) {
-        self.entries.push(Reverse((node.due_us, node.position, handle)));
+    pub fn push(&mut self, node: &Node, id: NodeId) {
+        self.entries.push(Reverse((node.due_us, node.position, id)));
     }
 
     /// For a line in the ledger's order alone.
-    pub fn push_by_age(&mut self, node: &Node, handle: Handle) {
-        self.entries.push(Reverse((0, node.position, handle)));
+    pub fn push_by_age(&mut self, node: &Node, id: NodeId) {
+        self.entries.push(Reverse((0, node.position, id)));
     }
 
-    pub fn head<'a>(&mut self, graph: &'a Graph) -> Option<(Handle, &'a Node)> {
+    pub fn head<'a>(&mut self, graph: &'a Graph) -> Option<(NodeId, &'a Node)> {
         loop {
             let &Reverse(entry) = self.entries.peek()?;
             if let Some(node) = holder(graph, self.priority, entry) {
@@ -39,8 +37,8 @@ impl Line {
         }
     }
 
-    pub fn pop(&mut self, graph: &Graph) -> Option<Handle> {
-        self.head(graph).map(|(handle, _)| handle).inspect(|_| _ = self.entries.pop())
+    pub fn pop(&mut self, graph: &Graph) -> Option<NodeId> {
+        self.head(graph).map(|(id, _)| id).inspect(|_| _ = self.entries.pop())
     }
 
     pub fn prune(&mut self, graph: &Graph) {
@@ -49,7 +47,7 @@ impl Line {
 }
 
 /// A node that was raised, or came back after a reorganization, has another entry.
-fn holder(graph: &Graph, priority: Priority, (_, position, handle): (u64, u64, Handle)) -> Option<&Node> {
-    graph.get(handle).filter(|node| (node.priority, node.position) == (priority, position))?;
-    graph.ready(handle)
+fn holder(graph: &Graph, priority: Priority, (_, position, id): (u64, u64, NodeId)) -> Option<&Node> {
+    graph.get(id).filter(|node| (node.priority, node.position) == (priority, position))?;
+    graph.ready(id)
 }

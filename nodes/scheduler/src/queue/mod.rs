@@ -18,12 +18,11 @@ mod share;
 use std::cmp::Reverse;
 
 use smallvec::SmallVec;
-use veilpay_protocol::Handle;
 
 use self::{lane::Lane, line::Line, pace::Pace, share::Share};
 use crate::{
     Capacity, Policy,
-    graph::{Graph, Node, Priority},
+    graph::{Graph, Node, NodeId, Priority},
 };
 
 /// Best effort saves up next to nothing, or it would take its savings at the start of a rush.
@@ -113,9 +112,9 @@ impl Queue {
 
     /// Counts a node that has just been given its priority toward its sponsor's load, and toward its pace.
     /// Its operands must have been counted before it.
-    pub fn charge(&mut self, graph: &mut Graph, handle: Handle) {
-        let operands_due_us = operands_due_us(graph, handle);
-        let Some(node) = graph.get_mut(handle) else { return };
+    pub fn charge(&mut self, graph: &mut Graph, id: NodeId) {
+        let operands_due_us = operands_due_us(graph, id);
+        let Some(node) = graph.get_mut(id) else { return };
         if let Some(lane) = self.lane(node.priority) {
             lane.loads.charge(node.sponsor, node.work_us);
         }
@@ -126,14 +125,14 @@ impl Queue {
 
     /// An operation that is paid for again is not late. Otherwise a sponsor could emit another's constant first, and so
     /// put off the payslips that use it.
-    pub fn pay_again(&mut self, graph: &mut Graph, handle: Handle) {
-        let (now_us, operands_due_us) = (self.pace.now_us, operands_due_us(graph, handle));
-        let Some(node) = graph.get_mut(handle) else { return };
+    pub fn pay_again(&mut self, graph: &mut Graph, id: NodeId) {
+        let (now_us, operands_due_us) = (self.pace.now_us, operands_due_us(graph, id));
+        let Some(node) = graph.get_mut(id) else { return };
         if node.priority < Priority::Awaited {
             node.paid_us = now_us;
         } else if node.due_us > now_us && operands_due_us <= now_us {
             node.due_us = now_us;
-            self.offer(graph, handle);
+            self.offer(graph, id);
         }
     }
 
@@ -145,16 +144,16 @@ impl Queue {
     }
 
     /// Puts the node in line if it is ready.
-    pub fn offer(&mut self, graph: &Graph, handle: Handle) {
-        let Some(node) = graph.ready(handle) else { return };
+    pub fn offer(&mut self, graph: &Graph, id: NodeId) {
+        let Some(node) = graph.ready(id) else { return };
         let is_parked = node.priority > Priority::BestEffort && node.is_parked(self.long_chain_ms);
         let lines = if is_parked { &mut self.parked_lines } else { &mut self.lines };
-        lines[node.priority as usize].push(node, handle);
+        lines[node.priority as usize].push(node, id);
         if node.is_put_off() && !is_parked {
-            self.put_off.push_by_age(node, handle);
+            self.put_off.push_by_age(node, id);
         }
         if let Some(lane) = self.lane(node.priority) {
-            lane.offer(node, handle);
+            lane.offer(node, id);
         }
         self.offers += 1;
         if self.offers >= self.kept.max(LEAST_ENTRIES_TO_PRUNE) {
@@ -194,7 +193,7 @@ impl Queue {
         self.lines[Priority::BestEffort as usize].head(graph).is_some()
     }
 
-    pub fn pop(&mut self, graph: &Graph, turn: Turn) -> Option<Handle> {
+    pub fn pop(&mut self, graph: &Graph, turn: Turn) -> Option<NodeId> {
         match turn {
             Turn::Line(priority) => self.lines[priority as usize].pop(graph),
             Turn::Parked(priority) | Turn::AgedParked(priority) => {
@@ -249,42 +248,34 @@ impl Queue {
     }
 }
 
-fn operands_due_us(graph: &Graph, handle: Handle) -> u64 {
-    let operands = graph.get(handle).into_iter().flat_map(|node| node.operation.operands());
-    operands.filter_map(|it| Some(graph.get(it)?.due_us)).max().unwrap_or(0)
+fn operands_due_us(graph: &Graph, id: NodeId) -> u64 {
+    let needs = graph.get(id).into_iter().flat_map(|node| graph.behind(&node.needs));
+    needs.map(|(_, need)| need.due_us).max().unwrap_or(0)
 }
 
 #[cfg(test)]
 mod tests {
     use alloy_primitives::keccak256;
-    use veilpay_protocol::{Address, B256, BlockId, Operation};
+    use veilpay_protocol::{Address, B256, BlockId, Computation, Handle, Operation};
 
     use super::*;
-    use crate::Costs;
+    use crate::{Costs, plan::Shape};
 
-    fn add(queue: &mut Queue, graph: &mut Graph, position: u64) -> Handle {
-        let handle = Handle(keccak256(position.to_be_bytes()));
-        let node = Node {
+    fn add(queue: &mut Queue, graph: &mut Graph, position: u64) -> NodeId {
+        let step = Computation {
+            result: Handle(keccak256(position.to_be_bytes())),
             operation: Operation::Constant(position),
-            home: BlockId { number: 1, hash: B256::ZERO }.into(),
-            sponsor: Address::ZERO,
+        };
+        let home = BlockId { number: 1, hash: B256::ZERO }.into();
+        let id = graph.insert(Node {
             priority: Priority::Requested,
             position,
             // Half are old enough for the lane, and half still wait to enter it.
             covered_in: position % 2 * 100,
-            due_us: 0,
-            paid_us: 0,
-            work_us: 1,
-            depth: 1,
-            path_us: 0,
-            if_requested: Priority::Requested,
-            requested: true,
-            entries: SmallVec::new(),
-            dependents: SmallVec::new(),
-        };
-        graph.insert(handle, node);
-        queue.offer(graph, handle);
-        handle
+            ..Node::new([step].into(), Shape::Chain, home, Address::ZERO, &Costs::default())
+        });
+        queue.offer(graph, id);
+        id
     }
 
     #[test]

@@ -10,3 +10,4 @@ mod reorganizations;
 mod rig;
 mod shortcuts;
 mod subscriptions;
+mod tasks;

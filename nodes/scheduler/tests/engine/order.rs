@@ -39,7 +39,7 @@ fn a_requested_handle_passes_older_work_that_nobody_asked_for() {
     rig.request(last);
     rig.commit();
     assert!(rig.work_until(|rig| rig.has(last)) < 0.2);
-    assert!(rig.engine.take_votes().iter().any(|vote| vote.handle == last));
+    assert!(rig.engine.take_results().iter().any(|result| result.handle == last));
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn a_sponsors_place_does_not_depend_on_the_order_in_which_demand_arrives() {
         wanted.iter().for_each(|&handle| rig.engine.demand(&[handle]));
         wait_for(&mut rig, REQUESTS_WAIT_BLOCKS);
         rig.drain();
-        rig.engine.take_votes()
+        rig.engine.take_results().into_iter().map(|it| (it.handle, it.ciphertext)).collect::<Vec<_>>()
     };
     assert_eq!(votes(false), votes(true));
 }
@@ -137,7 +137,7 @@ fn a_marked_handle_passes_older_requests_once_it_is_asked_for() {
     rig.commit();
     rig.engine.demand(&[payslip]);
     assert!(rig.work_until(|rig| rig.has(payslip)) < 0.2);
-    assert!(rig.engine.take_votes().iter().any(|vote| vote.handle == payslip));
+    assert!(rig.engine.take_results().iter().any(|result| result.handle == payslip));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::{
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{B256, BatchId, Event, Handle, Network, Operation, Program, Tier, wire::HandleState};
-use veilpay_scheduler::{Job, MemoryArchive, Policy, Recording, Stage, plain};
+use veilpay_scheduler::{Archive, Job, MemoryArchive, Policy, Recording, Stage, plain};
 
 use crate::rig::Rig;
 
@@ -47,6 +47,16 @@ fn the_same_when_payslips_are_asked_for_late_paid_for_again_and_grow_old() {
     });
 }
 
+/// As in a block that is too large for its repeats to be looked up.
+#[test]
+fn the_same_when_packed_values_are_computed_again_and_power_cuts_lose_loose_ones() {
+    play_each(|seed| {
+        let policy = Policy { look_ups_per_block: 0, ..Policy::default() };
+        let history = History::new(seed, seed % 3 > 0, policy);
+        History { forgets: true, marks: seed % 2 == 0, hurries: seed % 3 == 2, ..history }
+    });
+}
+
 fn play_all(skips: bool, hurries: bool, policy: Policy) {
     play_each(|seed| History { hurries, ..History::new(seed, skips, policy) });
 }
@@ -66,6 +76,7 @@ struct History {
     hurries: bool,
     /// Programs mark results, readers ask for them between blocks too, and jobs fail.
     marks: bool,
+    forgets: bool,
     /// The skipped blocks that the engine has not read in order yet.
     unread: Range<u64>,
     now_ms: u64,
@@ -83,6 +94,7 @@ impl History {
             skips,
             hurries: false,
             marks: false,
+            forgets: false,
             unread: 0..0,
             now_ms: 0,
         }
@@ -201,7 +213,9 @@ impl History {
         let mut running: HashSet<_> =
             self.jobs.iter().flat_map(|job| &job.steps).map(|it| it.result).collect();
         for step in &job.steps {
-            assert!(running.insert(step.result) && !self.rig.has(step.result), "work was handed out twice");
+            let is_loose = self.rig.engine.archive().home(step.result).is_some();
+            let is_done = self.rig.has(step.result) && (is_loose || !self.forgets);
+            assert!((running.insert(step.result) || self.forgets) && !is_done, "work was handed out twice");
         }
         self.jobs.push(job);
     }
@@ -226,7 +240,9 @@ impl History {
         let open = batches.find(|&batch| batch.tier() == Tier::Covered && !self.is_complete(batch));
         let settled = open.map_or(self.rig.finalized, |batch| batch.block() as usize - 1);
         let read = if self.unread.is_empty() { settled } else { self.unread.start as usize - 1 };
-        self.resume(self.rig.engine.archive().clone(), settled.min(read));
+        let mut archive = self.rig.engine.archive().clone();
+        archive.lose_loose_values(|handle| self.forgets && handle.0[settled % 25] % 2 == 0);
+        self.resume(archive, settled.min(read));
     }
 
     /// It skips to any final block, as if its peers had lied about where to start.

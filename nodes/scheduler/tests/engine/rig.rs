@@ -8,8 +8,8 @@ use std::{
 
 use alloy_primitives::keccak256;
 use veilpay_protocol::{
-    Address, B256, BatchId, Block, ChainUpdate, Computation, Event, Handle, Operation, Program, ProgramId,
-    Requested, Tier,
+    Address, B256, BatchId, Block, ChainUpdate, Computation, Event, Handle, Operation, PermanentGrant,
+    Program, ProgramId, Requested, Tier,
 };
 use veilpay_scheduler::{
     Archive, Capacity, CatchUp, CompleteBatch, Computed, Costs, Engine, Job, MemoryArchive, OldBlock, Policy,
@@ -118,6 +118,11 @@ impl Rig {
     pub fn mark_in_last_program(&mut self, handle: Handle) {
         let Some(Event::Program(program)) = self.events.last_mut() else { panic!("no program came last") };
         program.awaited.push(handle);
+    }
+
+    pub fn grant(&mut self, handles: Vec<Handle>) {
+        let (reader, grantor) = Default::default();
+        self.events.push(Event::GrantedForever(PermanentGrant { reader, grantor, handles }));
     }
 
     pub fn record(&mut self, batch: BatchId, root: B256) {
@@ -265,7 +270,7 @@ impl Rig {
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
-        self.engine.next_job().unwrap()
+        self.engine.next_job().unwrap().map(|job| job.load(self.engine.archive()).unwrap().unwrap())
     }
 
     pub fn finish(&mut self, job: Job) {

@@ -117,7 +117,7 @@ fn demand_counts_if_it_comes_before_its_block_and_outlives_a_reorganization() {
             commit(&mut rig);
         }
         assert!(rig.work_until(|rig| rig.has(wanted)) < 0.2);
-        subscriptions.on_computed(&rig.engine.take_votes());
+        subscriptions.on_computed(&Vec::from_iter(rig.engine.take_results().iter().map(|it| it.vote())));
         assert_eq!(subscriptions.next_votes(streams[0]).unwrap()[0].handle, wanted);
     }
 }

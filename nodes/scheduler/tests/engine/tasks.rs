@@ -1,0 +1,80 @@
+//! Operations are scheduled in groups, and nobody may wait longer for that.
+
+use veilpay_protocol::{
+    Handle,
+    Operation::{self, Add, Constant, Mul},
+};
+use veilpay_scheduler::plain;
+
+use crate::rig::Rig;
+
+/// A marked amount, two sums to date that are granted with it, and a link of a total. Returns the sums and the total.
+fn pay(rig: &mut Rig, stored: Handle, total: Handle, worker: u64) -> ([Handle; 2], Handle) {
+    let mut steps = Vec::new();
+    let mut emit = |operation: Operation| plain::handle(steps.push_mut(operation));
+    let bonus = emit(Constant(1 << 32 | worker));
+    let net = emit(Mul(bonus, 3));
+    let (first, total, second) = (emit(Add(stored, net)), emit(Add(net, total)), emit(Add(stored, bonus)));
+    rig.run(1, steps, Default::default());
+    rig.mark_in_last_program(net);
+    rig.grant(vec![net, first, second]);
+    ([first, second], total)
+}
+
+fn with_a_stored_value(slots: u64) -> (Rig, Handle) {
+    let mut rig = Rig::new(slots);
+    let stored = rig.fresh(1);
+    rig.commit();
+    rig.drain();
+    (rig, stored)
+}
+
+#[test]
+fn a_statement_takes_only_its_own_payment_along() {
+    let (mut rig, stored) = with_a_stored_value(1);
+    let (sums, _) =
+        (0..500).fold(([stored; 2], stored), |(_, total), worker| pay(&mut rig, stored, total, worker));
+    rig.commit();
+    assert!(rig.engine.graph_bytes() < 2500 * 310, "it holds each operation apart");
+    rig.engine.demand(&sums);
+    let took_s = rig.work_until(|rig| sums.iter().all(|&sum| rig.has(sum)));
+    assert!(took_s < 0.041, "it took {took_s} s");
+}
+
+#[test]
+fn a_link_in_the_middle_of_a_total_does_not_wait_for_the_terms_after_it() {
+    let (mut rig, stored) = with_a_stored_value(1);
+    let middle = (0..3).fold(stored, |total, worker| pay(&mut rig, stored, total, worker).1);
+    (3..60).fold(middle, |total, worker| pay(&mut rig, stored, total, worker).1);
+    rig.request(middle);
+    rig.commit();
+    assert!(rig.work_until(|rig| rig.has(middle)) < 0.11);
+}
+
+#[test]
+fn the_amounts_of_a_marked_running_balance_are_computed_side_by_side() {
+    let (mut rig, mut balance) = with_a_stored_value(100);
+    for serial in 0..100 {
+        let amount = Constant(1 << 32 | serial);
+        let product = Mul(plain::handle(&amount), 3);
+        let link = Add(balance, plain::handle(&product));
+        balance = rig.run(1, vec![amount, product, link], Default::default()).computations[2].result;
+        rig.mark_in_last_program(balance);
+    }
+    rig.commit();
+    let took_s = rig.work_until(|rig| rig.has(balance));
+    assert!(took_s < 0.8, "100 additions of 5 ms took {took_s} s");
+}
+
+#[test]
+fn a_value_that_another_sponsor_bundled_with_the_end_of_its_long_chain_does_not_wait_for_that() {
+    let (mut rig, stored) = with_a_stored_value(4);
+    let end = (0..100).fold(stored, |link, _| rig.emit(2, Mul(link, 1)));
+    let (late, shared) = (Mul(end, 2), Constant(u64::MAX));
+    let marked = Add(plain::handle(&late), plain::handle(&shared));
+    let program = rig.run(2, vec![late, shared, marked], Default::default());
+    rig.mark_in_last_program(program.computations[2].result);
+    let payslip = rig.emit(1, Mul(program.computations[1].result, 5));
+    rig.commit();
+    assert!(rig.work_until(|rig| rig.has(payslip)) < 0.7);
+}
