@@ -1,6 +1,7 @@
 //! Drives the scheduler: chain updates and results in, jobs and votes out.
 
 use std::{
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -23,6 +24,8 @@ use crate::{
 };
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
+/// A standby may get a block later than the leader. What it misses beyond this it copies once that is recorded.
+const KEEP_EARLY_RESULTS: Duration = Duration::from_secs(8);
 const EVENTS_AT_ONCE: usize = 32;
 /// To wake a thread costs more than to hash a job's results.
 const VOTE_EVERY: Duration = Duration::from_millis(5);
@@ -54,6 +57,8 @@ pub struct Coordinator {
     commands: mpsc::Receiver<Command>,
     workers: Workers,
     crew: Crew,
+    /// Results that no block which has been taken in asks for, each with when it came.
+    early: VecDeque<(Instant, Vec<Computed>)>,
     /// Blocks reverted since the last commit.
     reverted: u64,
     last_block_took: Duration,
@@ -88,6 +93,7 @@ impl Coordinator {
             workers: Workers::start(&settings, operator.ctx.identity.address(), &rules, &operator.store)
                 .await?,
             crew: Crew::default(),
+            early: VecDeque::new(),
             reverted: 0,
             last_block_took: Duration::ZERO,
             started: Instant::now(),
@@ -167,7 +173,15 @@ impl Coordinator {
         let started = Instant::now();
         self.on_update(update, plan)?;
         self.last_block_took = started.elapsed();
+        std::mem::take(&mut self.early)
+            .into_iter()
+            .for_each(|(came, results)| self.take_or_keep(came, results));
         Ok(())
+    }
+
+    fn take_or_keep(&mut self, came: Instant, results: Vec<Computed>) {
+        let early = self.engine.evaluated(results);
+        self.early.extend((!early.is_empty()).then_some((came, early)));
     }
 
     fn on_update(&mut self, update: &ChainUpdate, plan: Option<Plan>) -> Result<()> {
@@ -211,7 +225,7 @@ impl Coordinator {
             }
             WorkerEvent::Late(report) => {
                 self.operator.status.lock().pad_s += report.pad.as_secs_f64();
-                self.engine.evaluated(report.results);
+                self.take_or_keep(Instant::now(), report.results);
             }
             WorkerEvent::Lost(job) => {
                 self.operator.status.lock().retried_jobs += 1;
@@ -254,6 +268,7 @@ impl Coordinator {
     /// Hands out jobs until `room` are out, or until these new ones have `pad` between them.
     fn dispatch(&mut self, room: usize, mut pad: Duration) -> Result<()> {
         while !pad.is_zero()
+            && !self.crew.is_led_by_another
             && self.catch_up.may_work(&self.engine)
             && self.engine.running_jobs() < room
             && !self.operator.store.is_congested()
@@ -265,7 +280,13 @@ impl Coordinator {
         Ok(())
     }
 
-    fn report(&self) -> Result<()> {
+    fn report(&mut self) -> Result<()> {
+        while self.early.pop_front_if(|(came, _)| came.elapsed() > KEEP_EARLY_RESULTS).is_some() {}
+        // An engine that is full falls behind the ledger, and so would a standby's.
+        let follows = self.operator.ctx.is_ready() || self.engine.is_full();
+        if follows && !self.operator.store.is_congested() {
+            self.workers.keep_the_lead();
+        }
         let (settled, outvoted) = {
             let recording = self.operator.recording.lock();
             (self.engine.resumable(&recording), recording.outvoted())
@@ -282,6 +303,7 @@ impl Coordinator {
         status.best_effort_backlog = self.engine.backlog(Tier::BestEffort);
         status.backlog = self.engine.backlog(Tier::Covered) + status.best_effort_backlog;
         status.awaited_backlog_s = self.engine.awaited_backlog().as_secs_f64();
+        status.is_standby = self.crew.is_led_by_another;
         status.running_jobs = self.engine.running_jobs();
         (status.slots, status.workers, status.cpu_s) =
             (self.crew.slots, self.crew.workers, self.crew.cpu.as_secs_f64());

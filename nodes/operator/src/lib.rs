@@ -34,6 +34,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail};
+use axum::{Router, http::StatusCode, routing::get};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
@@ -183,7 +184,7 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         move || operator.store.check_tables().map_err(|error| operator.failures.try_send(error))
     });
     let outcome = tokio::select! {
-        served = ctx.serve(api::router(operator.clone())) => served,
+        served = ctx.serve(api::router(operator.clone()).merge(leader_route(operator.clone()))) => served,
         ended = coordinate(operator.clone(), settings, inbox) => ended,
         () = integrity.damaged() => Ok(()),
         Some(error) = failure.recv() => Err(error).context("cannot read the store"),
@@ -206,6 +207,15 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         told_to_stop.run_until_cancelled(check).await;
     }
     outcome
+}
+
+/// For a load balancer. Only the leader can act on what key nodes ask to have first.
+fn leader_route(operator: Arc<Operator>) -> Router {
+    let leads = async move || match operator.ctx.is_serving() && !operator.status.lock().is_standby {
+        true => StatusCode::OK,
+        false => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    Router::new().route("/v1/leader", get(leads))
 }
 
 async fn open_store(integrity: Integrity, network: String, rpc: Rpc) -> Result<Store> {

@@ -56,6 +56,10 @@ async fn submit(operator: &Operator) -> Infallible {
     loop {
         sleep(POLL).await;
         keep_evidence(operator);
+        // The two processes have one account, and would take each other's nonces.
+        if operator.status.lock().is_standby {
+            continue;
+        }
         let checkpoints = operator.recording.lock().take_submissions(network, most);
         let mut call = Checkpoints::recordCall { checkpoints };
         while let count @ 1.. = call.checkpoints.len() {

@@ -16,6 +16,9 @@ pub struct Status {
     pub ready: bool,
     /// While it is backfilling, `recorded_through` shows how far it has come.
     pub stage: Stage,
+    /// Another process of this operator hands out the jobs, and submits the checkpoints.
+    #[serde(default)]
+    pub is_standby: bool,
     pub head: u64,
     pub finalized: u64,
     /// Its head when it first pushed a vote. Asking for `head` afterward cannot show that the push came too soon.
@@ -84,6 +87,7 @@ impl Status {
 
     pub(crate) fn export(&self) {
         gauge!("veilpay_operator_backfilling").set(f64::from(self.stage == Stage::Backfilling));
+        gauge!("veilpay_operator_standby").set(f64::from(self.is_standby));
         gauge!("veilpay_operator_head").set(self.head as f64);
         gauge!("veilpay_operator_finalized").set(self.finalized as f64);
         gauge!("veilpay_operator_recorded_through").set(self.recorded_through as f64);

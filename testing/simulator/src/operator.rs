@@ -225,7 +225,7 @@ impl World {
             let (node, results, is_lost) = (Node::Operator(index), plain::work(&job), self.strikes(0.05));
             if is_lost {
                 let (late, delay_ms) = (results.clone(), self.rng.gen_range(0..10_000));
-                self.after(delay_ms, move |world| world.operators[index].engine.evaluated(late));
+                self.after(delay_ms, move |world| _ = world.operators[index].engine.evaluated(late));
             }
             self.for_process(node, job.pad_us() / 1000, move |world| {
                 world.operators[index].engine.finish(job.id, if is_lost { Vec::new() } else { results });

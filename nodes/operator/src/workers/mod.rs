@@ -3,6 +3,7 @@
 
 mod decoded;
 mod evaluate;
+mod lead;
 mod loaders;
 mod nats;
 mod pad;
@@ -10,13 +11,13 @@ mod remote;
 mod roster;
 mod threads;
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use alloy_primitives::keccak256;
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use veilpay_protocol::{Address, Handle, Operation, wire};
 use veilpay_scheduler::{Assignment, Computed, Job, JobId};
 
@@ -82,6 +83,8 @@ pub struct Crew {
     pub reserve: usize,
     /// Used by other processes so far.
     pub cpu: Duration,
+    /// This process is a standby, and must hand out no jobs.
+    pub is_led_by_another: bool,
 }
 
 /// Each task ends in exactly one `Finished`, `Lost` or `CannotLoad`.
@@ -91,7 +94,7 @@ pub enum WorkerEvent {
     Lost(JobId),
     /// The store lacks this operand, or failed.
     CannotLoad(JobId, io::Result<Handle>),
-    /// The results of a job that was given up, perhaps by this operator's previous process.
+    /// The results of a job that was given up, or that another process of this operator handed out.
     Late(Report),
     Crew(Crew),
 }
@@ -100,6 +103,7 @@ pub enum WorkerEvent {
 pub struct Workers {
     loaders: crossbeam_channel::Sender<(Assignment, PadMode)>,
     events: mpsc::UnboundedReceiver<WorkerEvent>,
+    is_fit: Arc<Notify>,
 }
 
 impl Workers {
@@ -110,10 +114,10 @@ impl Workers {
         store: &Store,
     ) -> Result<Self> {
         let (tell, events) = mpsc::unbounded_channel();
-        let slots = settings.slots;
+        let (slots, is_fit) = (settings.slots, Arc::new(Notify::new()));
         let loaders = if let Some(server) = &settings.nats {
             let owner = keccak256(wire::encode(&(operator, rules)));
-            let tasks = nats::dispatch(server, slots, owner, rules, tell.clone()).await?;
+            let tasks = nats::dispatch(server, slots, owner, rules, tell.clone(), is_fit.clone()).await?;
             loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(task))?
         } else {
             _ = tell.send(WorkerEvent::Crew(Crew {
@@ -121,18 +125,23 @@ impl Workers {
                 slots,
                 room: slots + slots / SLOTS_PER_SPARE,
                 reserve: RESERVE_PER_SLOT * slots,
-                cpu: Duration::ZERO,
+                ..Crew::default()
             }));
             let finished = tell.clone();
             let tasks =
                 threads::spawn(slots, move |(), report| _ = finished.send(WorkerEvent::Finished(report)))?;
             loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(((), task)))?
         };
-        Ok(Self { loaders, events })
+        Ok(Self { loaders, events, is_fit })
     }
 
     pub fn send(&self, assignment: Assignment, mode: PadMode) {
         _ = self.loaders.send((assignment, mode));
+    }
+
+    /// Call it several times a second while this process can do its work. Otherwise a standby takes over.
+    pub fn keep_the_lead(&self) {
+        self.is_fit.notify_one();
     }
 
     pub fn try_next_event(&mut self) -> Option<WorkerEvent> {

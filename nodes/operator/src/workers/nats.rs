@@ -3,19 +3,26 @@
 //! The server only carries messages, and may lose them. Priorities and retries stay here, so it needs no
 //! storage, and restarting it costs only the jobs that were in the air.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context as _, Result};
 use async_nats::{Client, ConnectError, ConnectErrorKind, ConnectOptions, ServerAddr};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::sync::{
+    Notify,
+    mpsc::{self, UnboundedSender},
+};
 use veilpay_node::{BadConfig, cleartext};
 use veilpay_protocol::{B256, wire};
 use veilpay_scheduler::Job;
 
 use super::{
-    InputRules, Report, Task, WorkerEvent,
+    Crew, InputRules, Report, Task, WorkerEvent,
+    lead::{Claim, Lead},
     roster::{HEARTBEAT_EVERY, Heartbeat, PROBE, Roster, WorkerId},
 };
 use crate::{NatsSettings, PadMode};
@@ -36,9 +43,11 @@ pub struct Epoch {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum FromWorker {
+pub enum ToCoordinator {
     Heartbeat(Heartbeat),
     Report(WorkerId, Epoch, Report),
+    /// From the leading process of this owner, and not from a worker.
+    Claim(B256, Claim),
 }
 
 pub fn to_worker(worker: WorkerId) -> String {
@@ -103,6 +112,7 @@ pub async fn dispatch(
     owner: B256,
     rules: &InputRules,
     events: UnboundedSender<WorkerEvent>,
+    is_fit: Arc<Notify>,
 ) -> Result<UnboundedSender<Task>> {
     // This does not wait for the server, so only the settings can make it fail.
     let client = connect(server, true).await.context(BadConfig)?;
@@ -114,23 +124,31 @@ pub async fn dispatch(
     let mut sweeps = tokio::time::interval(HEARTBEAT_EVERY);
     let tell = move |event| _ = events.send(event);
     tokio::spawn(async move {
-        let mut told = roster.crew();
+        let (mut told, mut lead) = (roster.crew(), Lead::new(epoch.process));
         loop {
             let mut lost = Vec::new();
             tokio::select! {
                 // Heartbeats that are waiting come before the sweep that would miss them.
                 biased;
+                () = is_fit.notified() => {
+                    if let Some(claim) = lead.claim().filter(|_| told.workers > 0) {
+                        _ = client.publish(TO_COORDINATOR, wire::encode(&ToCoordinator::Claim(owner, claim)).into()).await;
+                    }
+                }
                 Some(message) = messages.next() => match wire::decode(&message.payload) {
-                    Ok(FromWorker::Heartbeat(heartbeat)) => {
+                    Ok(ToCoordinator::Heartbeat(heartbeat)) => {
+                        lead.on_worker(Instant::now());
                         if roster.heard(heartbeat, Instant::now()) {
                             _ = client.publish(to_worker(heartbeat.worker), probe.clone().into()).await;
                         }
                     }
-                    Ok(FromWorker::Report(_, of, _)) if of.owner != owner => {}
-                    Ok(FromWorker::Report(worker, of, report)) if of == epoch && roster.delivered(worker, report.job) => {
+                    Ok(ToCoordinator::Claim(of, claim)) if of == owner => lead.on_claim(claim),
+                    Ok(ToCoordinator::Claim(..)) => {}
+                    Ok(ToCoordinator::Report(_, of, _)) if of.owner != owner => {}
+                    Ok(ToCoordinator::Report(worker, of, report)) if of == epoch && roster.delivered(worker, report.job) => {
                         tell(WorkerEvent::Finished(report));
                     }
-                    Ok(FromWorker::Report(_, _, report)) => tell(WorkerEvent::Late(report)),
+                    Ok(ToCoordinator::Report(_, _, report)) => tell(WorkerEvent::Late(report)),
                     Err(error) => tracing::warn!(%error, "a malformed message from a worker"),
                 },
                 task = tasks.recv() => {
@@ -144,7 +162,9 @@ pub async fn dispatch(
                 _ = sweeps.tick() => lost = roster.sweep(Instant::now()),
             }
             // The coordinator must learn that there is less room before it is given jobs back.
-            if std::mem::replace(&mut told, roster.crew()) != told {
+            if std::mem::replace(&mut told, Crew { is_led_by_another: !lead.leads(), ..roster.crew() })
+                != told
+            {
                 tell(WorkerEvent::Crew(told));
             }
             lost.into_iter().map(WorkerEvent::Lost).for_each(&tell);

@@ -9,7 +9,7 @@ use veilpay_protocol::wire;
 
 use super::{
     Task, cpu_time,
-    nats::{self, Epoch, FromWorker, TO_COORDINATOR},
+    nats::{self, Epoch, TO_COORDINATOR, ToCoordinator},
     roster::{HEARTBEAT_EVERY, Heartbeat, WorkerId},
     threads,
 };
@@ -58,10 +58,10 @@ pub async fn run_worker(args: WorkerArgs, shutdown: CancellationToken) -> Result
             }
             _ = heartbeats.tick() => {
                 let threads = if tasks.is_some() { slots } else { 0 };
-                FromWorker::Heartbeat(Heartbeat { worker, threads, cpu: cpu_time(ClockId::ProcessCPUTime) })
+                ToCoordinator::Heartbeat(Heartbeat { worker, threads, cpu: cpu_time(ClockId::ProcessCPUTime) })
             }
             report = reports.recv() => match report {
-                Some((epoch, report)) => FromWorker::Report(worker, epoch, report),
+                Some((epoch, report)) => ToCoordinator::Report(worker, epoch, report),
                 None => break,
             },
         };

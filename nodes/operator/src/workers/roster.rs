@@ -80,6 +80,7 @@ impl Roster {
             room,
             reserve: 0,
             cpu: self.cpu,
+            is_led_by_another: false,
         }
     }
 

@@ -152,9 +152,10 @@ impl<A: Archive> Engine<A> {
         if job <= self.last_job_before_revert { Ok(()) } else { Err(lost(operand)) }
     }
 
-    /// Takes in results of one of this operator's own workers, however late they come.
-    pub fn evaluated(&mut self, results: Vec<Computed>) {
-        self.resolve(results, Source::Worker);
+    /// Takes in results of one of this operator's own workers, however late they come. Returns those for which it has no
+    /// use, which a block that it has yet to see may have.
+    pub fn evaluated(&mut self, results: Vec<Computed>) -> Vec<Computed> {
+        self.resolve(results, Source::Worker)
     }
 
     /// Takes in ciphertexts that the caller has checked against a recorded checkpoint.
@@ -162,9 +163,9 @@ impl<A: Archive> Engine<A> {
         self.resolve(accepted, Source::Peer);
     }
 
-    /// A handle that is abandoned or already resolved is passed over.
-    fn resolve(&mut self, results: Vec<Computed>, source: Source) {
-        let mut results = results.into_iter();
+    /// A handle that is abandoned or already resolved is given back.
+    fn resolve(&mut self, results: Vec<Computed>, source: Source) -> Vec<Computed> {
+        let (mut results, mut unused) = (results.into_iter(), Vec::new());
         while let Some(&Computed { handle, .. }) = results.as_slice().first() {
             let handles = results.as_slice().iter().map(|result| result.handle);
             let is_whole = |node: &Node| {
@@ -173,7 +174,10 @@ impl<A: Archive> Engine<A> {
             let whole = self.graph.maker(handle).filter(|(_, node)| is_whole(node)).map(|(id, _)| id);
             let Some(node) = whole.or_else(|| self.isolate(handle)).and_then(|id| self.graph.remove(id))
             else {
-                results.next().into_iter().for_each(|result| self.keep(result, None, source));
+                match results.next() {
+                    Some(result) if self.graph.is_expected(handle) => self.keep(result, None, source),
+                    result => unused.extend(result),
+                }
                 continue;
             };
             for (step, result) in node.steps.iter().zip(&mut results) {
@@ -189,6 +193,7 @@ impl<A: Archive> Engine<A> {
             node.entries.iter().for_each(|&entry| self.fill(entry, node.steps.len()));
             node.dependents.iter().for_each(|&dependent| self.queue.offer(&self.graph, dependent));
         }
+        unused
     }
 
     fn keep(&mut self, result: Computed, of_node: Option<(Home, CostClass)>, source: Source) {
