@@ -14,12 +14,14 @@ use crate::{
 };
 
 /// Why an operation is wanted, from the least urgent reason to the most. It only ever rises, and what an
-/// operation needs has at least its priority.
+/// operation needs has at least its priority, unless that is [`Self::Unread`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     BestEffort,
     /// A quota paid for it, and nobody waits.
     Covered,
+    /// Marked, and needed only by a total: the payslip of a worker who does not look.
+    Unread,
     /// Requested, of a program that marked another of its results: the rest of a statement.
     Secondary,
     /// The same, but a sum over many programs: a firm's totals.
@@ -31,8 +33,20 @@ pub enum Priority {
 }
 
 impl Priority {
-    pub const ALL: [Self; 6] =
-        [Self::BestEffort, Self::Covered, Self::Secondary, Self::Total, Self::Requested, Self::Awaited];
+    pub const ALL: [Self; 7] = [
+        Self::BestEffort,
+        Self::Covered,
+        Self::Unread,
+        Self::Secondary,
+        Self::Total,
+        Self::Requested,
+        Self::Awaited,
+    ];
+
+    /// What a node gets if this is the priority of one that needs it.
+    fn passed_to(self, node: &Node) -> Self {
+        if self == Self::Total && node.if_mark_requested.is_some() { Self::Unread } else { self }
+    }
 
     /// Statements and totals wait in one line. They differ only in that totals have a lane.
     pub fn rank(self) -> Self {
@@ -344,12 +358,14 @@ impl Graph {
     /// Raises a covered node and all that it needs, and returns those that were lower. A walk ends where an
     /// earlier one of this priority began, so however often a chain is requested, each link is walked once.
     pub fn raise_with_needs(&mut self, id: NodeId, priority: Priority) -> Vec<NodeId> {
-        let (mut raised, mut stack) = (Vec::new(), vec![id]);
-        while let Some(id) = stack.pop() {
+        let (mut raised, mut stack) = (Vec::new(), vec![(id, priority)]);
+        while let Some((id, priority)) = stack.pop() {
             if self.get(id).is_some_and(|node| node.priority > Priority::BestEffort)
                 && self.raise(id, priority).is_some()
             {
-                stack.extend(self.behind(&self.nodes[&id].needs).map(|(id, _)| id));
+                stack.extend(
+                    self.behind(&self.nodes[&id].needs).map(|(id, need)| (id, priority.passed_to(need))),
+                );
                 raised.push(id);
             }
         }

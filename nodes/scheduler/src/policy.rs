@@ -100,6 +100,8 @@ pub struct Policy {
     pub max_copying_bytes: u64,
     /// An awaited chain that would take longer than this is worth summing in parallel, and what waits for it is parked.
     pub long_chain_ms: u64,
+    /// The same for a firm's totals, whose extra additions would stand ahead of every newer statement.
+    pub long_total_ms: u64,
     /// So many of a block's covered results are looked for on disk. A repeat that goes unnoticed is only computed, and
     /// padded, again.
     pub look_ups_per_block: usize,
@@ -121,6 +123,7 @@ impl Default for Policy {
             max_backlog_bytes: 3_600_000_000,
             max_copying_bytes: 256 << 20,
             long_chain_ms: 3000,
+            long_total_ms: 30_000,
             look_ups_per_block: 256,
         }
     }

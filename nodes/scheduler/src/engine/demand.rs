@@ -142,15 +142,16 @@ impl<A: Archive> Engine<A> {
     fn shortcut_pays(&self, handle: Handle, serial_us: u64) -> bool {
         let if_requested = |(_, node): (_, &Node)| node.if_mark_requested.unwrap_or(node.if_requested);
         let priority = self.graph.maker(handle).map_or(Priority::Covered, if_requested);
+        let priority = if priority == Priority::Total { Priority::Unread } else { priority.rank() };
         let parallel_us = (self.graph.work_us(priority) + serial_us) / self.capacity.slots.max(1);
         parallel_us * self.policy.least_speedup < serial_us
     }
 
     fn consider_shortcut(&mut self, handle: Handle) {
-        // A large firm's totals would take every slot from newer statements. Left serial, each takes one.
-        let is_eligible = |node: &Node| node.if_mark_requested.unwrap_or(node.if_requested) > Priority::Total;
+        let is_eligible = |node: &Node| node.priority > Priority::BestEffort;
         let Some((id, node)) = self.graph.maker(handle).filter(|(_, node)| is_eligible(node)) else { return };
-        let long_us = self.policy.long_chain_ms * 1000;
+        let is_total = node.if_mark_requested.is_none() && node.if_requested.rank() == Priority::Secondary;
+        let long_us = 1000 * if is_total { self.policy.long_total_ms } else { self.policy.long_chain_ms };
         let estimate_us = u64::from(node.depth) * node.work_us / node.steps.len() as u64;
         let sponsor = node.sponsor;
         if estimate_us < long_us || self.long_chains.get(&sponsor).map_or(0, Vec::len) >= MAX_LONG_CHAINS {

@@ -182,7 +182,7 @@ impl<A: Archive> Engine<A> {
 
     /// How long all slots would take over the work that people wait for.
     pub fn awaited_backlog(&self) -> Duration {
-        Duration::from_micros(self.graph.work_us(Priority::Secondary) / self.capacity.slots.max(1))
+        Duration::from_micros(self.graph.work_us(Priority::Unread) / self.capacity.slots.max(1))
     }
 
     /// How long all slots would take over these pending handles.

@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 
 use self::{lane::Lane, line::Line, pace::Pace, share::Share};
 use crate::{
-    Capacity, Policy,
+    Capacity, LanePolicy, Policy,
     graph::{Graph, Node, NodeId, Priority},
 };
 
@@ -41,6 +41,8 @@ pub enum Turn {
     AgedParked(Priority),
     /// Late payslips of great age.
     AgedPutOff,
+    /// What only totals need, in its turn.
+    SmallestTotal,
 }
 
 impl Turn {
@@ -53,7 +55,9 @@ pub struct Queue {
     parked_lines: [Line; Priority::ALL.len()],
     /// Payslips that the pace has moved back in their line. They age from when they were covered, like all work.
     put_off: Line,
-    lanes: [Lane; 3],
+    lanes: [Lane; 4],
+    /// What only totals need, by how much of it each sponsor has. It needs no credit.
+    totals: Lane,
     pace: Pace,
     best_effort: Share,
     repeats: Share,
@@ -73,6 +77,7 @@ impl Queue {
         let lanes = [
             (Priority::Requested, policy.requested_lane),
             (Priority::Total, policy.total_lane),
+            (Priority::Unread, policy.total_lane),
             (Priority::Awaited, policy.awaited_lane),
         ];
         Self {
@@ -81,6 +86,11 @@ impl Queue {
             put_off: Line::new(Priority::Awaited),
             pace: Pace::new(policy, capacity.slots),
             lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)),
+            totals: Lane::new(
+                Priority::Unread,
+                LanePolicy { after_blocks: 0, percent: 100, lightest_percent: 100 },
+                0,
+            ),
             best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
             repeats: Share::new(policy.best_effort_percent.max(1), BEST_EFFORT_BURST_US),
             parked: Share::new(policy.parked_percent, BEST_EFFORT_BURST_US),
@@ -107,7 +117,10 @@ impl Queue {
     pub fn advance(&mut self, graph: &Graph, head: u64) {
         self.head = head;
         self.pace.advance(graph.work_us(Priority::Awaited) > 0);
-        self.lanes.iter_mut().for_each(|lane| lane.advance(graph, head, self.pace.now_us));
+        self.lanes
+            .iter_mut()
+            .chain([&mut self.totals])
+            .for_each(|lane| lane.advance(graph, head, self.pace.now_us));
     }
 
     /// Counts a node that has just been given its priority toward its sponsor's load, and toward its pace.
@@ -115,7 +128,7 @@ impl Queue {
     pub fn charge(&mut self, graph: &mut Graph, id: NodeId) {
         let operands_due_us = operands_due_us(graph, id);
         let Some(node) = graph.get_mut(id) else { return };
-        if let Some(lane) = self.lane(node.priority) {
+        for lane in self.lanes_of(node.priority) {
             lane.loads.charge(node.sponsor, node.work_us);
         }
         if node.priority == Priority::Awaited {
@@ -138,7 +151,7 @@ impl Queue {
 
     /// A reverted transaction is usually sent again, and must not count twice.
     pub fn refund(&mut self, node: &Node) {
-        if let Some(lane) = self.lane(node.priority) {
+        for lane in self.lanes_of(node.priority) {
             lane.loads.refund(node.sponsor, node.work_us);
         }
     }
@@ -152,9 +165,8 @@ impl Queue {
         if node.is_put_off() && !is_parked {
             self.put_off.push_by_age(node, id);
         }
-        if let Some(lane) = self.lane(node.priority) {
-            lane.offer(node, id);
-        }
+        let lanes = self.lanes.iter_mut().chain((!is_parked).then_some(&mut self.totals));
+        lanes.filter(|lane| lane.priority == node.priority).for_each(|lane| lane.offer(node, id));
         self.offers += 1;
         if self.offers >= self.kept.max(LEAST_ENTRIES_TO_PRUNE) {
             self.prune(graph);
@@ -168,12 +180,16 @@ impl Queue {
     /// Where the next covered job should come from.
     pub fn covered_turn(&mut self, graph: &Graph) -> Option<Turn> {
         let lines = self.lines[Priority::Covered as usize..].iter_mut().chain(&mut self.parked_lines);
-        let heads: SmallVec<[&Node; 10]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
+        let heads: SmallVec<[&Node; 12]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
         let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
         let most_urgent = heads.iter().max_by_key(|node| {
             (!is_parked(node) || self.parked.has_credit(), node.priority.rank(), Reverse(node.position))
         })?;
-        let in_turn = if is_parked(most_urgent) { Turn::Parked } else { Turn::Line }(most_urgent.priority);
+        let in_turn = match (most_urgent.priority, is_parked(most_urgent)) {
+            (priority, true) => Turn::Parked(priority),
+            (Priority::Unread, false) => Turn::SmallestTotal,
+            (priority, false) => Turn::Line(priority),
+        };
         let put_off = self.put_off.head(graph).map(|(_, node)| node);
         let aged =
             heads.iter().chain(&put_off).filter(|node| node.covered_in + self.ageing_blocks < self.head);
@@ -200,7 +216,11 @@ impl Queue {
                 self.parked_lines[priority as usize].pop(graph)
             }
             Turn::AgedPutOff => self.put_off.pop(graph),
-            Turn::Lane(priority) => self.lane(priority)?.line(graph)?.pop(graph),
+            // A lane holds back what seems to be of a later block, as after a reorganization.
+            Turn::SmallestTotal => {
+                self.totals.line(graph).unwrap_or(&mut self.lines[Priority::Unread as usize]).pop(graph)
+            }
+            Turn::Lane(priority) => self.lanes_of(priority).next()?.line(graph)?.pop(graph),
         }
     }
 
@@ -225,8 +245,8 @@ impl Queue {
         self.repeats.account(operations * REPEAT_US, true);
     }
 
-    fn lane(&mut self, priority: Priority) -> Option<&mut Lane> {
-        self.lanes.iter_mut().find(|lane| lane.priority == priority)
+    fn lanes_of(&mut self, priority: Priority) -> impl Iterator<Item = &mut Lane> {
+        self.lanes.iter_mut().chain([&mut self.totals]).filter(move |lane| lane.priority == priority)
     }
 
     fn entries(&self) -> usize {
@@ -235,7 +255,7 @@ impl Queue {
             .chain(&self.parked_lines)
             .chain([&self.put_off])
             .map(Line::len)
-            .chain(self.lanes.iter().map(Lane::len))
+            .chain(self.lanes.iter().chain([&self.totals]).map(Lane::len))
             .sum()
     }
 
@@ -243,7 +263,7 @@ impl Queue {
     fn prune(&mut self, graph: &Graph) {
         self.lines.iter_mut().chain(&mut self.parked_lines).for_each(|line| line.prune(graph));
         self.put_off.prune(graph);
-        self.lanes.iter_mut().for_each(|lane| lane.prune(graph));
+        self.lanes.iter_mut().chain([&mut self.totals]).for_each(|lane| lane.prune(graph));
         (self.offers, self.kept) = (0, self.entries());
     }
 }

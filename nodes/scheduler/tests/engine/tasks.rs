@@ -9,13 +9,13 @@ use veilpay_scheduler::plain;
 use crate::rig::Rig;
 
 /// A marked amount, two sums to date that are granted with it, and a link of a total. Returns the sums and the total.
-fn pay(rig: &mut Rig, stored: Handle, total: Handle, worker: u64) -> ([Handle; 2], Handle) {
+fn pay(rig: &mut Rig, firm: u8, stored: Handle, total: Handle, worker: u64) -> ([Handle; 2], Handle) {
     let mut steps = Vec::new();
     let mut emit = |operation: Operation| plain::handle(steps.push_mut(operation));
     let bonus = emit(Constant(1 << 32 | worker));
     let net = emit(Mul(bonus, 3));
     let (first, total, second) = (emit(Add(stored, net)), emit(Add(net, total)), emit(Add(stored, bonus)));
-    rig.run(1, steps, Default::default());
+    rig.run(firm, steps, Default::default());
     rig.mark_in_last_program(net);
     rig.grant(vec![net, first, second]);
     ([first, second], total)
@@ -33,7 +33,7 @@ fn with_a_stored_value(slots: u64) -> (Rig, Handle) {
 fn a_statement_takes_only_its_own_payment_along() {
     let (mut rig, stored) = with_a_stored_value(1);
     let (sums, _) =
-        (0..500).fold(([stored; 2], stored), |(_, total), worker| pay(&mut rig, stored, total, worker));
+        (0..500).fold(([stored; 2], stored), |(_, total), worker| pay(&mut rig, 1, stored, total, worker));
     rig.commit();
     assert!(rig.engine.graph_bytes() < 2500 * 310, "it holds each operation apart");
     rig.engine.demand(&sums);
@@ -44,8 +44,8 @@ fn a_statement_takes_only_its_own_payment_along() {
 #[test]
 fn a_link_in_the_middle_of_a_total_does_not_wait_for_the_terms_after_it() {
     let (mut rig, stored) = with_a_stored_value(1);
-    let middle = (0..3).fold(stored, |total, worker| pay(&mut rig, stored, total, worker).1);
-    (3..60).fold(middle, |total, worker| pay(&mut rig, stored, total, worker).1);
+    let middle = (0..3).fold(stored, |total, worker| pay(&mut rig, 1, stored, total, worker).1);
+    (3..60).fold(middle, |total, worker| pay(&mut rig, 1, stored, total, worker).1);
     rig.request(middle);
     rig.commit();
     assert!(rig.work_until(|rig| rig.has(middle)) < 0.11);
@@ -77,4 +77,30 @@ fn a_value_that_another_sponsor_bundled_with_the_end_of_its_long_chain_does_not_
     let payslip = rig.emit(1, Mul(program.computations[1].result, 5));
     rig.commit();
     assert!(rig.work_until(|rig| rig.has(payslip)) < 0.7);
+}
+
+#[test]
+fn payslips_that_only_totals_need_go_after_statements_and_the_smallest_firms_first() {
+    let (mut rig, stored) = with_a_stored_value(1);
+    let [large, small] = [(1, 0..500), (2, 500..530)].map(|(firm, workers)| {
+        let total = workers.fold(stored, |total, worker| pay(&mut rig, firm, stored, total, worker).1);
+        rig.request(total);
+        rig.commit();
+        total
+    });
+    let (sums, _) = pay(&mut rig, 3, stored, stored, 530);
+    rig.commit();
+    rig.engine.demand(&sums);
+    assert!(rig.work_until(|rig| rig.has(sums[0])) < 0.05);
+    assert!(rig.work_until(|rig| rig.has(small)) < 1.2 && !rig.has(large));
+}
+
+#[test]
+fn a_very_large_firms_total_is_summed_in_parallel() {
+    let (mut rig, stored) = with_a_stored_value(500);
+    let total = (0..12_000).fold(stored, |total, worker| pay(&mut rig, 1, stored, total, worker).1);
+    rig.request(total);
+    rig.commit();
+    let took_s = rig.work_until(|rig| rig.has(total));
+    assert!(took_s < 10.0, "a chain of 60 s took {took_s} s");
 }
