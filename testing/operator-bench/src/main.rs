@@ -120,7 +120,7 @@ async fn measure(args: &Args) -> Result<Value> {
             }
             Trial::Failover => {
                 let failover = trial::failover(args, args.scaled(SLOTS_TO_KEEP_UP), seconds / 3).await?;
-                report["failover_s"] = json!(failover.as_ref().map(|it| it.failover_s));
+                report["failover_s"] = json!(failover.failover_s);
                 report["failover"] = json!(failover);
             }
         }

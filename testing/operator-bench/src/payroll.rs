@@ -1,11 +1,15 @@
 //! Made-up firms, the events of their paydays, and the checkpoint that each block must get.
 //!
-//! Making a proof takes longer than checking it, so a few real inputs are used in turn, each time under a new handle.
-//! A worker's figures then depend only on its place in its firm, which makes it cheap to know every right answer.
+//! A worker's ciphertexts depend only on its place in its firm, which makes it cheap to know every right answer. Their
+//! handles and proofs are each firm's own. Making a proof takes far longer than checking it, so the amounts of the rounds
+//! before the measured one are constants.
 
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+};
 
-use alloy_primitives::{Log, keccak256};
+use alloy_primitives::Log;
 use alloy_sol_types::SolEvent;
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
@@ -21,6 +25,7 @@ use veilpay_protocol::{
 };
 
 const INPUTS: usize = 61;
+const MEASURED_ROUND: usize = 2;
 const LIMBS: u8 = 4;
 /// Two transactions of 50.
 const WORKERS_PER_FIRM_AND_BLOCK: usize = 100;
@@ -50,34 +55,29 @@ pub struct Load {
 }
 
 pub struct Payroll {
+    chain_id: u64,
     executor: Address,
+    key: InputKey,
     /// By block, the firms that pay in it and which of their workers.
     blocks: Vec<Vec<(usize, Range<usize>)>>,
-    inputs: Vec<(Input, Ciphertext)>,
-    /// By round, worker and step.
-    values: Vec<Vec<Vec<Ciphertext>>>,
+    values: Table<Ciphertext>,
+    /// By firm.
+    handles: Vec<Table<Handle>>,
 }
+
+/// By round, worker and step.
+type Table<T> = Vec<Vec<Vec<T>>>;
 
 impl Payroll {
     pub fn new(network: &Network, keys: &[u8], blocks: usize, payments: usize, seed: u64) -> Result<Self> {
-        let (rng, executor) = (&mut ChaCha8Rng::seed_from_u64(seed), network.contracts.executor);
-        let key = InputKey::new(&PublicKeys::from_bytes(keys)?).with_seed(network.contracts.input_seed().0);
-        let context = InputContext {
+        Ok(Self {
             chain_id: network.chain_id,
-            executor: executor.into(),
-            app: [0; 20],
-            sender: [0; 20],
-        };
-        let input = |_| {
-            let bytes = key.encrypt(rng.gen_range(0..900_000), LIMBS, &context, rng)?;
-            let value = key.verify(&bytes, LIMBS, &context)?;
-            Ok((
-                Input { app: Address::ZERO, sender: Address::ZERO, limbs: LIMBS, bytes: bytes.into() },
-                value,
-            ))
-        };
-        let inputs = (0..INPUTS).map(input).collect::<Result<_>>()?;
-        Ok(Self { executor, blocks: draw_firms(blocks, payments, rng), inputs, values: Vec::new() })
+            executor: network.contracts.executor,
+            key: InputKey::new(&PublicKeys::from_bytes(keys)?).with_seed(network.contracts.input_seed().0),
+            blocks: draw_firms(blocks, payments, &mut ChaCha8Rng::seed_from_u64(seed)),
+            values: Vec::new(),
+            handles: Vec::new(),
+        })
     }
 
     /// The first round hires everyone, and each later one is a payday. `keep` turns a block's load into what is kept.
@@ -87,13 +87,27 @@ impl Payroll {
         let digest = |value: &Ciphertext| Digest::of(&value.to_bytes());
         let digests: Vec<Vec<_>> =
             self.values[round].par_iter().map(|it| it.iter().map(digest).collect()).collect();
+        let sizes: BTreeMap<_, _> =
+            self.blocks.iter().flatten().map(|(firm, workers)| (*firm, workers.end)).collect();
+        let mut handles = std::mem::take(&mut self.handles);
+        handles.resize(sizes.len(), Vec::new());
+        let programs: Vec<_> = handles
+            .par_iter_mut()
+            .enumerate()
+            .map(|(firm, it)| self.programs(firm, sizes[&firm], it))
+            .collect();
+        self.handles = handles;
+
         let load = |firms: &Vec<(usize, Range<usize>)>| {
-            let (mut logs, mut manifest) = (Vec::new(), Vec::new());
+            let (mut logs, mut manifest, mut listed) = (Vec::new(), Vec::new(), HashSet::new());
             for (firm, worker) in firms.iter().flat_map(|(firm, all)| all.clone().map(|it| (*firm, it))) {
-                let program = self.program(firm, round, worker);
-                let results = program.computations.iter().zip(&digests[worker]);
-                manifest.extend(results.map(|(it, &digest)| Vote { handle: it.result, digest }));
-                logs.extend(self.logs(&program));
+                let results = programs[firm][worker].computations.iter().zip(&digests[worker]);
+                manifest.extend(
+                    results
+                        .map(|(it, &digest)| Vote { handle: it.result, digest })
+                        .filter(|it| listed.insert(it.handle)),
+                );
+                logs.extend(self.logs(&programs[firm][worker]));
             }
             keep(Load { logs, operations: manifest.len(), root: Tree::new(&manifest).root() })
         };
@@ -103,12 +117,25 @@ impl Payroll {
     /// With the cipher's plain operations, one at a time, and so by another way than an operator's.
     fn evaluate_round(&mut self) {
         let round = self.values.len();
+        let bonus = |worker| {
+            self.key.verify(
+                &self.input(Address::ZERO, worker).bytes,
+                LIMBS,
+                &self.context(Address::ZERO, worker),
+            )
+        };
+        let bonuses: Vec<_> = (0..INPUTS).map(|worker| bonus(worker).expect("it was just proved")).collect();
         self.values.push(Vec::new());
         for worker in 0..self.blocks.iter().flatten().map(|(_, workers)| workers.end).max().unwrap_or(0) {
             self.values[round].push(Vec::new());
-            for operation in self.recipe(round, worker) {
+            for operation in recipe(round, worker, || Input {
+                app: Address::ZERO,
+                sender: Address::ZERO,
+                limbs: LIMBS,
+                bytes: Default::default(),
+            }) {
                 let value = match operation.map(|at| &self.values[at.round][at.worker][at.step]) {
-                    Operation::Input(_) => self.input(round, worker).1.clone(),
+                    Operation::Input(_) => bonuses[worker % INPUTS].clone(),
                     Operation::Constant(value) => Ciphertext::constant(value),
                     Add(a, b) => a.add(b),
                     Sub(a, b) => a.sub(b),
@@ -121,52 +148,43 @@ impl Payroll {
         }
     }
 
-    fn input(&self, round: usize, worker: usize) -> &(Input, Ciphertext) {
-        &self.inputs[(worker + 7 * round) % INPUTS]
+    /// The same randomness gives the same ciphertext. The proof differs with the context.
+    fn input(&self, app: Address, worker: usize) -> Input {
+        let (rng, context) =
+            (&mut ChaCha8Rng::seed_from_u64((worker % INPUTS) as u64), self.context(app, worker));
+        let bytes =
+            self.key.encrypt(rng.gen_range(0..900_000), LIMBS, &context, rng).expect("the amount fits");
+        Input { app, sender: context.sender.into(), limbs: LIMBS, bytes: bytes.into() }
     }
 
-    /// The operations of `contracts/src/apps/payroll/Recipe.sol`.
-    fn recipe(&self, round: usize, worker: usize) -> Vec<Operation<Place>> {
-        let mut steps = vec![Operation::Input(Box::new(self.input(round, worker).0.clone()))];
-        if round == 0 {
-            steps.extend((worker == 0).then_some(Operation::Constant(0)));
-            return steps;
+    fn context(&self, app: Address, worker: usize) -> InputContext {
+        InputContext {
+            chain_id: self.chain_id,
+            executor: self.executor.into(),
+            app: app.into(),
+            sender: address(worker).into(),
         }
-        let (zero, bonus) = (Place { round: 0, worker: 0, step: ZERO }, Place { round, worker, step: 0 });
-        let mut emit = |operation| {
-            steps.push(operation);
-            Place { step: steps.len() - 1, ..bonus }
-        };
-        let pay = emit(Add(Place { round: 0, worker, step: SALARY }, bonus));
-        let [gross, federal, state, social, retirement] = RATES.map(|rate| emit(Mul(pay, rate)));
-        let tax = [state, social].into_iter().fold(federal, |tax, part| emit(Add(tax, part)));
-        let earned = [tax, retirement].into_iter().fold(gross, |rest, part| emit(Sub(rest, part)));
-        let net = emit(Sub(earned, zero));
-        for (step, amount) in SUMS.zip([net, gross, federal, state, social, retirement, net, bonus]) {
-            emit(Add(if round == 1 { zero } else { Place { round: round - 1, worker, step } }, amount));
-        }
-        for (step, amount) in TOTALS.zip([gross, federal, state, social, retirement, earned, gross]) {
-            emit(Add(if worker == 0 { zero } else { Place { round, worker: worker - 1, step } }, amount));
-        }
-        steps
     }
 
-    fn program(&self, firm: usize, round: usize, worker: usize) -> Program {
-        let handle = |Place { round, worker, step }| {
-            let mut word = keccak256([firm, round, worker, step].map(usize::to_le_bytes).as_flattened());
-            word[25] = self.values[round][worker][step].limbs();
-            Handle(word)
+    /// A firm's next round. Its handles are added to those of the rounds before.
+    fn programs(&self, firm: usize, workers: usize, handles: &mut Table<Handle>) -> Vec<Program> {
+        let (app, round) = (address(firm), handles.len());
+        let recipes: Vec<_> =
+            (0..workers).into_par_iter().map(|it| recipe(round, it, || self.input(app, it))).collect();
+        handles.push(vec![Vec::new(); workers]);
+        let program = |(worker, recipe): (usize, Vec<Operation<Place>>)| {
+            let mut computations = Vec::new();
+            for operation in recipe {
+                let operation = operation.map(|at| handles[at.round][at.worker][at.step]);
+                let result =
+                    operation.handle(self.chain_id, self.executor, app).expect("no sum is near its bound");
+                handles[round][worker].push(result);
+                computations.push(Computation { result, operation });
+            }
+            let awaited = Vec::from_iter(computations.get(NET).map(|net| net.result));
+            Program { app, sponsor: app, computations, awaited, ..Program::default() }
         };
-        let computation = |(step, operation): (usize, Operation<Place>)| Computation {
-            result: handle(Place { round, worker, step }),
-            operation: operation.map(handle),
-        };
-        Program {
-            sponsor: Address::left_padding_from(&firm.to_be_bytes()),
-            computations: self.recipe(round, worker).into_iter().enumerate().map(computation).collect(),
-            awaited: Vec::from_iter((round > 0).then(|| handle(Place { round, worker, step: NET }))),
-            ..Program::default()
-        }
+        recipes.into_iter().enumerate().map(program).collect()
     }
 
     /// The program's event, and that of the grant of its payslip.
@@ -180,6 +198,41 @@ impl Payroll {
         let events = [program.to_abi().encode_log_data()].into_iter();
         events.chain(grant.map(|it| it.encode_log_data())).map(|data| Log { address: self.executor, data })
     }
+}
+
+/// The operations of `contracts/src/apps/payroll/Recipe.sol`.
+fn recipe(round: usize, worker: usize, input: impl FnOnce() -> Input) -> Vec<Operation<Place>> {
+    let constant = Operation::Constant(((round + 1) << 24 | worker) as u64);
+    let mut steps = vec![if round < MEASURED_ROUND { constant } else { Operation::Input(input().into()) }];
+    if round == 0 {
+        steps.extend((worker == 0).then_some(Operation::Constant(0)));
+        return steps;
+    }
+    let (zero, bonus) = (Place { round: 0, worker: 0, step: ZERO }, Place { round, worker, step: 0 });
+    let mut emit = |operation| {
+        steps.push(operation);
+        Place { step: steps.len() - 1, ..bonus }
+    };
+    let salary = Place { round: 0, worker, step: SALARY };
+    let pay = emit(Add(salary, bonus));
+    let [gross, federal, state, social, retirement] = RATES.map(|rate| emit(Mul(pay, rate)));
+    let tax = [state, social].into_iter().fold(federal, |tax, part| emit(Add(tax, part)));
+    let earned = [tax, retirement].into_iter().fold(gross, |rest, part| emit(Sub(rest, part)));
+    let net = emit(Sub(earned, zero));
+    for (step, amount) in SUMS.zip([net, gross, federal, state, social, retirement, net, bonus]) {
+        // From zero, the balance would have the handle of the net pay to date.
+        let first = if step == SUMS.start { salary } else { zero };
+        emit(Add(if round == 1 { first } else { Place { round: round - 1, worker, step } }, amount));
+    }
+    for (step, amount) in TOTALS.zip([gross, federal, state, social, retirement, earned, gross]) {
+        let before = if worker == 0 { zero } else { Place { round, worker: worker - 1, step } };
+        emit(if step + 1 == TOTALS.end { Sub(before, amount) } else { Add(before, amount) });
+    }
+    steps
+}
+
+fn address(serial: usize) -> Address {
+    Address::left_padding_from(&serial.to_be_bytes())
 }
 
 /// Sizes run from 5 to 5,000, evenly in their logarithm. So most firms are small, and most workers are of large ones.

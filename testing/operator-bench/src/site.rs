@@ -8,7 +8,11 @@ use std::{
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use tempfile::TempDir;
-use tokio::{net::TcpListener, time::sleep, time::timeout};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
 use veilpay_chain::Rpc;
 use veilpay_localnet::{Localnet, NodeId, Options, Pad, PadMode, Plan, Process, ProcessGroup};
 use veilpay_node::{Peer, usage::Usage};
@@ -18,7 +22,7 @@ use crate::feed::Feed;
 pub const OPERATOR: NodeId = NodeId::operator(0);
 const SLOTS_PER_WORKER: usize = 140;
 /// Only a bound on a hang.
-const PATIENCE: Duration = Duration::from_secs(3600);
+const PATIENCE: Duration = Duration::from_secs(900);
 const POLL: Duration = Duration::from_millis(20);
 
 /// The part of `/v1/status` that every release has.
@@ -31,6 +35,7 @@ pub struct Status {
     pub slots: usize,
     pub running_jobs: usize,
     pub evaluated: u64,
+    pub pad_s: f64,
     pub owed_pad_s: f64,
 }
 
@@ -79,7 +84,6 @@ impl Site {
         config.extend([("listen".into(), listen.to_string().into()), ("data".into(), "standby".into())]);
         let settings = config["operator"].as_table_mut().context("the operator has no settings")?;
         settings.retain(|name, _| !name.ends_with("_ms"));
-        settings.insert("standby".into(), true.into());
         let path = node.dir.join("standby.toml");
         fs::write(&path, config.to_string())?;
         let mut command = Command::new(&self.net.plan().options().binary);
@@ -89,12 +93,30 @@ impl Site {
         Ok((Peer::new(format!("http://{listen}")), process))
     }
 
-    /// Restarts the operator with the real pad, and with nothing of its folder in the page cache.
-    pub async fn restart_cold(&self) -> Result<()> {
+    /// Kills the operator's first process, and does what a load balancer would. An operator calls itself too.
+    pub async fn balance_to(&self, standby: &Peer) -> Result<()> {
+        self.net.kill(OPERATOR);
+        let listener = TcpListener::bind(self.net.plan().node(OPERATOR).listen).await?;
+        let standby: SocketAddr = standby.url().trim_start_matches("http://").parse()?;
+        tokio::spawn(async move {
+            while let Ok((mut caller, _)) = listener.accept().await {
+                tokio::spawn(async move {
+                    copy_bidirectional(&mut caller, &mut TcpStream::connect(standby).await?).await
+                });
+            }
+        });
+        Ok(())
+    }
+
+    pub fn set_real_pad(&self) -> Result<()> {
         self.net.set_pad(
             0,
             Pad { mode: PadMode::Wait, slots: self.slots, add_ms: 5.0, mul_ms: 25.0, input_ms: 50.0 },
-        )?;
+        )
+    }
+
+    /// Restarts the operator with nothing of its folder in the page cache.
+    pub async fn restart_cold(&self) -> Result<()> {
         self.net.terminate(OPERATOR).await;
         for path in self.files() {
             let file = fs::File::open(path)?;

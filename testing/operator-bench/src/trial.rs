@@ -21,6 +21,7 @@ use crate::{
 
 /// The operator has this many blocks to fill its slots before rates are taken.
 const RAMP_BLOCKS: u64 = 3;
+const TIME_TO_CLAIM_THE_LEAD: Duration = Duration::from_secs(2);
 const SAMPLE_EVERY: Duration = Duration::from_millis(37);
 
 /// The figures of a second payday.
@@ -57,6 +58,7 @@ struct Trial {
 pub async fn payday(args: &Args, slots: usize, seconds: usize) -> Result<Payday> {
     let mut trial = Trial::start(args, slots, seconds).await?;
     trial.prepare(&[]).await?;
+    trial.site.restart_cold().await?;
     let round = trial.begin_round().await?;
     let (site, cpu_before) = (&trial.site, trial.site.cpu_s());
     let (mut samples, start) = (Vec::new(), Instant::now());
@@ -102,20 +104,18 @@ pub async fn payday(args: &Args, slots: usize, seconds: usize) -> Result<Payday>
 pub struct Failover {
     /// From the coordinator's death until the standby has a result of a job that it handed out itself.
     pub failover_s: f64,
-    /// How far the standby's count of results was behind the dead coordinator's last, once it had taken over.
-    lost_results: u64,
+    /// The pad that the workers paid, over the pad that the payday's operations owe.
+    pad_paid_over_owed: f64,
 }
 
-/// `None` if this release has no standby.
-pub async fn failover(args: &Args, slots: usize, seconds: usize) -> Result<Option<Failover>> {
+pub async fn failover(args: &Args, slots: usize, seconds: usize) -> Result<Failover> {
     let mut trial = Trial::start(args, slots, seconds).await?;
-    let (standby, mut process) = trial.site.start_standby()?;
-    while tokio::time::timeout(Duration::from_secs(1), status_when(&standby, |it| it.ready)).await.is_err() {
-        if process.exit_status().is_some() {
-            return Ok(None);
-        }
-    }
+    status_when(&trial.site.operator, |it| it.ready).await?;
+    sleep(TIME_TO_CLAIM_THE_LEAD).await;
+    let (standby, _process) = trial.site.start_standby()?;
+    status_when(&standby, |it| it.ready).await?;
     trial.prepare(std::slice::from_ref(&standby)).await?;
+    let before = status_when(&standby, |_| true).await?;
     let (round, site) = (trial.begin_round().await?, &trial.site);
     let last = status_when(&site.operator, |it| it.head >= round.blocks.start + seconds as u64 / 2).await?;
     ensure!(last.running_jobs > 0, "the standby was at work before the coordinator died");
@@ -125,9 +125,12 @@ pub async fn failover(args: &Args, slots: usize, seconds: usize) -> Result<Optio
     let taken_over = status_when(&standby, |it| it.running_jobs > 0).await?;
     status_when(&standby, |it| it.evaluated > taken_over.evaluated).await?;
     let failover_s = died.elapsed().as_secs_f64();
-    site.net.kill(OPERATOR);
-    round.check(&standby).await?;
-    Ok(Some(Failover { failover_s, lost_results: last.evaluated.saturating_sub(taken_over.evaluated) }))
+    site.balance_to(&standby).await?;
+    let after = round.check(&standby).await?;
+    Ok(Failover {
+        failover_s,
+        pad_paid_over_owed: (after.pad_s - before.pad_s) / (after.owed_pad_s - before.owed_pad_s),
+    })
 }
 
 impl Trial {
@@ -149,7 +152,7 @@ impl Trial {
             }
         }
         eprintln!("  the second payday");
-        self.site.restart_cold().await
+        self.site.set_real_pad()
     }
 
     async fn begin_round(&mut self) -> Result<Round> {
