@@ -49,6 +49,7 @@ a repair is the copying that existed already, and reorganizations never touch an
 ## Tests that were replaced
 
 The store's unit tests about rows have counterparts on packs, and one more damages every file in four ways. The campaign on real processes now draws from the new kinds of file.
+Its tables are now too small to be flushed, so damage to flushed ones is left to the unit tests, and to the case with 24 MB of waiting programs. An independent review found the rest as strict.
 The test of a lone operator with a damaged page demanded that it compute everything again. It now demands all but the packs before the damage, and also asks for an eighth of all values.
 
 ## What is left

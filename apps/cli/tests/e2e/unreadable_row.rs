@@ -89,7 +89,7 @@ async fn an_operator_that_cannot_read_its_store_does_not_report_success() {
     let sample: Vec<_> = (0..PROGRAMS * 256).step_by(8).map(handle).collect();
     for handles in sample.chunks(MAX_ASK) {
         let values = stranger.call(&AskCiphertexts(handles.to_vec()), PATIENCE).await.unwrap();
-        assert!(values.iter().all(Option::is_some));
+        assert_eq!(values.iter().flatten().count(), handles.len());
     }
     assert_eq!(calculator.read(&last).await, [7]);
 }

@@ -73,7 +73,7 @@ async fn no_damage_to_its_files_makes_an_operator_answer_wrongly_or_lack_a_value
         let weight =
             |files: &Vec<PathBuf>| if is_journal(&files[0]) || is_of_values(&&files[0]) { 6 } else { 1 };
         let (file, damage) = match trial {
-            // The database loses the rest of that journal, unless it was flushed, and keeps what came later.
+            // The tables lose the rest of that journal.
             0 => (kinds.iter().flatten().find(|file| is_journal(file)).unwrap(), Damage::ZeroedPage),
             // The store opens, and finds out only when it looks for a value.
             _ if trial == trials => (kinds.iter().flatten().find(is_of_values).unwrap(), Damage::LostFolder),
