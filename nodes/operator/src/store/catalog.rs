@@ -1,6 +1,6 @@
 //! The list of packs, in the order in which they were written. A pack exists once its entry is in this file.
 //!
-//! Entries have one length, so a start reads only the first and the last.
+//! Entries have one length, so a start reads only the first and the newest.
 
 use std::{
     fs::{self, File},
@@ -23,6 +23,8 @@ use super::{
 };
 
 const ENTRY_BYTES: usize = 128;
+/// A power cut can tear only what one write holds.
+const ENTRIES_PER_WRITE: u32 = if cfg!(test) { 16 } else { 1024 };
 /// Raise it with any change to the files of values.
 const FORMAT: u8 = 1;
 const CATALOG: &str = "catalog";
@@ -104,6 +106,10 @@ impl Catalog {
         let cut = fs::read_to_string(self.folder.join(CUT)).ok().and_then(|text| text.parse().ok());
         let mut saved =
             (self.file.metadata()?.len() / ENTRY_BYTES as u64 - 1).min(cut.unwrap_or(u64::MAX)) as u32;
+        let is_torn = |&place: &u32| read::<Pack>(&self.file, place, self.seed).is_err_and(|it| is_lost(&it));
+        if let Some(torn) = (saved.saturating_sub(ENTRIES_PER_WRITE) + 1..=saved).find(is_torn) {
+            saved = torn - 1;
+        }
         let mut last = None;
         while saved > 0 && last.is_none() {
             match read(&self.file, saved, self.seed) {
@@ -151,15 +157,15 @@ impl Catalog {
             let end = self.end.lock();
             (end.saved, end.unsaved.clone())
         };
-        if unsaved.is_empty() {
-            return Ok(());
+        let step = ENTRIES_PER_WRITE as usize;
+        for (packs, first) in unsaved.chunks(step).zip((saved + 1..).step_by(step)) {
+            let entries = packs
+                .iter()
+                .zip(first..)
+                .flat_map(|(pack, place)| encode(pack, self.seed ^ u64::from(place)));
+            self.file.write_all_at(&Vec::from_iter(entries), offset_of(first))?;
+            self.file.sync_data()?;
         }
-        let entries = unsaved
-            .iter()
-            .zip(saved + 1..)
-            .flat_map(|(pack, place)| encode(pack, self.seed ^ u64::from(place)));
-        self.file.write_all_at(&Vec::from_iter(entries), offset_of(saved + 1))?;
-        self.file.sync_data()?;
         let mut end = self.end.lock();
         end.saved += std::mem::take(&mut end.unsaved).len() as u32;
         Ok(())

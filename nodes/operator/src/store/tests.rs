@@ -247,6 +247,27 @@ fn a_crash_at_any_step_loses_nothing_and_a_power_cut_nothing_that_the_tables_rel
     }
 }
 
+/// The disk wrote the last sectors of a write, and not the first.
+#[test]
+fn a_power_cut_that_leaves_a_hole_among_the_catalogs_new_entries_costs_only_their_packs() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path());
+    fill(&store, 0..4);
+    for number in 4..14 {
+        put(&store, number, of_block(number));
+        pack(&store, number, of_block(number));
+    }
+    store.0.packed.catalog.sync().unwrap();
+    drop(store);
+    let catalog = record::open_to_write(&folder.path().join("values/catalog")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&catalog, &[0; 512], 1024).unwrap();
+
+    let store = open(folder.path());
+    store.save_all().unwrap();
+    assert_eq!(SETTLED.get(&store, ()).unwrap(), Some(block(3)));
+    (0..7).for_each(|number| assert_packed(&store, number, of_block(number)));
+}
+
 #[test]
 fn a_damaged_page_is_found_unasked_and_only_its_values_are_fetched() {
     let folder = tempfile::tempdir().unwrap();
