@@ -209,9 +209,11 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
     outcome
 }
 
-/// For a load balancer. Only the leader can act on what key nodes ask to have first.
+/// For a load balancer. Only the leader can act on what key nodes ask to have first. One that is cut off from NATS
+/// cannot hear that it has been replaced, so it also needs workers.
 fn leader_route(operator: Arc<Operator>) -> Router {
-    let leads = async move || match operator.ctx.is_serving() && !operator.status.lock().is_standby {
+    let is_at_work = |status: &Status| !status.is_standby && status.workers > 0;
+    let leads = async move || match operator.ctx.is_serving() && is_at_work(&operator.status.lock()) {
         true => StatusCode::OK,
         false => StatusCode::SERVICE_UNAVAILABLE,
     };

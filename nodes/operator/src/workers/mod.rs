@@ -18,7 +18,7 @@ use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
-use veilpay_protocol::{Address, Handle, Operation, wire};
+use veilpay_protocol::{Address, B256, Handle, Operation, wire};
 use veilpay_scheduler::{Assignment, Computed, Job, JobId};
 
 pub use self::{
@@ -39,6 +39,15 @@ pub struct InputRules {
     pub executor: Address,
     pub public_keys: Bytes,
     pub seed: [u8; 32],
+}
+
+impl InputRules {
+    /// Names the operator whose processes may use each other's results. The network key comes first among the keys. The
+    /// others are the key nodes', which no verdict depends on, and which may have changed between two starts.
+    fn owner(&self, operator: Address) -> B256 {
+        let network_key = self.public_keys.first_chunk::<32>();
+        keccak256(wire::encode(&(operator, self.chain_id, self.executor, network_key, self.seed)))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,7 +125,7 @@ impl Workers {
         let (tell, events) = mpsc::unbounded_channel();
         let (slots, is_fit) = (settings.slots, Arc::new(Notify::new()));
         let loaders = if let Some(server) = &settings.nats {
-            let owner = keccak256(wire::encode(&(operator, rules)));
+            let owner = rules.owner(operator);
             let tasks = nats::dispatch(server, slots, owner, rules, tell.clone(), is_fit.clone()).await?;
             loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(task))?
         } else {
@@ -150,5 +159,21 @@ impl Workers {
 
     pub async fn next_event(&mut self) -> Result<WorkerEvent> {
         self.events.recv().await.context("the workers have stopped")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standby_that_starts_after_key_nodes_have_changed_is_of_the_same_owner() {
+        let owner = |keys: [[u8; 32]; 2]| {
+            let public_keys = keys.concat().into();
+            InputRules { chain_id: 1, executor: Address::ZERO, public_keys, seed: [0; 32] }
+                .owner(Address::ZERO)
+        };
+        assert_eq!(owner([[1; 32], [2; 32]]), owner([[1; 32], [3; 32]]));
+        assert_ne!(owner([[1; 32], [2; 32]]), owner([[4; 32], [2; 32]]));
     }
 }
