@@ -10,16 +10,16 @@ use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
-use veilpay_chain::Tx;
+use veilpay_chain::{Tag, Tx};
 use veilpay_checker::Recorder;
-use veilpay_localnet::{Localnet, NodeId, Options, Plan, Registrar};
+use veilpay_localnet::{Localnet, NodeId, Options, Pad, PadMode, Plan, Registrar, rewrite_pad};
 use veilpay_node::Peer;
 use veilpay_operator::Stage;
 use veilpay_protocol::checkpoint::ManifestPage;
 use veilpay_protocol::wire::{AskEndorsements, AskManifest, AskVotes, Call};
 use veilpay_protocol::{Address, B256, BatchId, Tier};
 
-use crate::folders::{OPERATOR, runCall, status};
+use crate::folders::{OPERATOR, runCall, send_large_programs, status};
 use crate::scene::{PATIENCE, User, eventually};
 
 const PAGE: usize = 4096;
@@ -65,10 +65,6 @@ async fn no_damage_to_its_files_makes_an_operator_answer_wrongly_or_lack_a_value
 
     let (mut rng, mut failures) = (StdRng::seed_from_u64(seed), Vec::new());
     for trial in 0..=trials {
-        for file in kinds.iter().flatten() {
-            fs::create_dir_all(data.join(file).parent().unwrap()).unwrap();
-            fs::copy(pristine.join(file), data.join(file)).unwrap();
-        }
         let is_of_values = |file: &&PathBuf| file.parent().unwrap().ends_with("segments");
         let weight =
             |files: &Vec<PathBuf>| if is_journal(&files[0]) || is_of_values(&&files[0]) { 6 } else { 1 };
@@ -83,18 +79,89 @@ async fn no_damage_to_its_files_makes_an_operator_answer_wrongly_or_lack_a_value
                     [rng.gen_range(0..4)],
             ),
         };
-        let at = inflict(&data.join(file), damage, &mut rng);
-        fs::write(net.plan().node(OPERATOR).log_file(), "").unwrap();
-        net.start(OPERATOR).unwrap();
-        let outcome = timeout(PATIENCE, watch(&net, &truth, trial % REBUILD_EVERY == 0)).await;
-        let outcome = outcome.unwrap_or_else(|_| bail!("it hangs"));
-        let line = format!("trial {trial}: {damage:?} in {} at {at}: {outcome:?}", file.display());
-        eprintln!("{line}");
-        failures.extend(outcome.is_err().then(|| format!("{line}\n{}", log(&net))));
-        net.kill(OPERATOR);
-        fs::remove_dir_all(&data).unwrap();
+        let at = damage_a_copy(&pristine, &data, file, damage, &mut rng);
+        let name = format!("trial {trial}: {damage:?} in {} at {at}", file.display());
+        failures.extend(try_start(&net, &truth, &name, trial % REBUILD_EVERY == 0).await);
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The tables hold only programs that wait, so in the test above they never leave their journal.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_damage_to_its_flushed_tables_makes_an_operator_lose_a_program_that_waits() {
+    let seed = std::env::var("DAMAGE_SEED").map_or(0, |it| it.parse().unwrap());
+    let dir = tempfile::tempdir().unwrap();
+    let registrar = Registrar::Account(Address::repeat_byte(1));
+    let pad = Pad { mode: PadMode::Wait, slots: 1, add_ms: 0.0, mul_ms: 0.0, input_ms: 60_000.0 };
+    let options = Options { key_nodes: 1, key_threshold: 1, gateways: 1, registrar, pad, ..Options::small() };
+    let net = Plan::new(dir.path().join("net"), options).unwrap().start().await.unwrap();
+    let user = User::join(&net, Recorder::create(&dir.path().join("history"), "test").unwrap()).await;
+    let (data, pristine) = (net.plan().node(OPERATOR).data_dir(), dir.path().join("pristine"));
+    let blocks = send_large_programs(&net, &user).await;
+    let last = blocks[blocks.len() - 1];
+    eventually("the programs wait in flushed tables", async || {
+        let has = |folder| by_kind(&data).keys().any(|kind| kind.ends_with(folder));
+        status(&net).await.is_some_and(|it| it.recorded_through > last) && has("tables") && has("blobs")
+    })
+    .await;
+    net.terminate(OPERATOR).await;
+    fs::rename(&data, &pristine).unwrap();
+
+    let mut truth = Vec::new();
+    for peer in (0..4).map(NodeId::operator) {
+        net.kill(peer);
+        rewrite_pad(&net.plan().node(peer).config_file(), Options::default().pad).unwrap();
+    }
+    (1..4).for_each(|peer| net.start(NodeId::operator(peer)).unwrap());
+    for id in blocks.into_iter().map(|block| BatchId::new(block, Tier::BestEffort)) {
+        let root = async || net.rpc().root_of(net.network().contracts.checkpoints, id, Tag::Finalized).await;
+        eventually("the peers have recorded it", async || root().await.is_ok_and(|it| !it.is_zero())).await;
+        truth.push(batch_at(&callers(&net, NodeId::operator(1))[0], id).await);
+    }
+
+    let (mut rng, mut failures) = (StdRng::seed_from_u64(seed), Vec::new());
+    let is_flushed = |kind: &Path| kind.starts_with("store/keyspaces/1");
+    for (_, files) in by_kind(&pristine).into_iter().filter(|(kind, _)| is_flushed(kind)) {
+        for damage in [Damage::ZeroedPage, Damage::FlippedBit, Damage::LostTail, Damage::LostFile] {
+            let file = files.choose(&mut rng).unwrap();
+            let at = damage_a_copy(&pristine, &data, file, damage, &mut rng);
+            let name = format!("{damage:?} in {} at {at}", file.display());
+            failures.extend(try_start(&net, &truth, &name, true).await);
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// Returns the offset.
+fn damage_a_copy(pristine: &Path, data: &Path, file: &Path, damage: Damage, rng: &mut StdRng) -> usize {
+    for file in by_kind(pristine).into_values().flatten() {
+        fs::create_dir_all(data.join(&file).parent().unwrap()).unwrap();
+        fs::copy(pristine.join(&file), data.join(&file)).unwrap();
+    }
+    inflict(&data.join(file), damage, rng)
+}
+
+/// Starts the operator on its folder, and deletes that afterward. Returns what went wrong.
+async fn try_start(net: &Localnet, truth: &[Batch], name: &str, awaits_rebuilding: bool) -> Option<String> {
+    fs::write(net.plan().node(OPERATOR).log_file(), "").unwrap();
+    net.start(OPERATOR).unwrap();
+    let outcome = timeout(PATIENCE, watch(net, truth, awaits_rebuilding)).await;
+    let outcome = outcome.unwrap_or_else(|_| bail!("it hangs"));
+    let line = format!("{name}: {outcome:?}");
+    eprintln!("{line}");
+    let failure = outcome.is_err().then(|| format!("{line}\n{}", log(net)));
+    net.kill(OPERATOR);
+    fs::remove_dir_all(net.plan().node(OPERATOR).data_dir()).unwrap();
+    failure
+}
+
+async fn batch_at(peer: &Peer, id: BatchId) -> Batch {
+    eventually("a peer has the batch", async || !ask(peer, AskEndorsements(vec![id])).await.is_empty()).await;
+    let (root, mut pages) = (ask(peer, AskEndorsements(vec![id])).await[0].root, Vec::new());
+    while let Some(page) = ask(peer, AskManifest { batch: id, page: pages.len() as u32 }).await {
+        pages.push(page);
+    }
+    Batch { id, root, pages }
 }
 
 /// Emits constants until the store has written a part of its index, and stops the operator.
@@ -124,14 +191,7 @@ async fn fill_store(net: &Localnet, user: &User, tier: Tier) -> Vec<Batch> {
             async || status(net).await.is_some_and(|it| it.recorded_through > last && it.backlog == 0);
         eventually("the operator has computed it all", has_all).await;
         for id in blocks.into_iter().map(|block| BatchId::new(block, tier)) {
-            let has_batch = async || !ask(&peer[0], AskEndorsements(vec![id])).await.is_empty();
-            eventually("a peer has the batch", has_batch).await;
-            let root = ask(&peer[0], AskEndorsements(vec![id])).await[0].root;
-            let mut pages = Vec::new();
-            while let Some(page) = ask(&peer[0], AskManifest { batch: id, page: pages.len() as u32 }).await {
-                pages.push(page);
-            }
-            truth.push(Batch { id, root, pages });
+            truth.push(batch_at(&peer[0], id).await);
         }
         let is_large = || by_kind(&data).into_keys().any(|kind| kind.starts_with("values/index"));
         if is_large() {

@@ -30,6 +30,25 @@ pub async fn status(net: &Localnet) -> Option<Status> {
     serde_json::from_slice(&operator(net).get("/v1/status", Duration::from_secs(5)).await.ok()?).ok()
 }
 
+/// Sends 24 MB of inputs, and returns their final blocks.
+pub async fn send_large_programs(net: &Localnet, user: &User) -> Vec<u64> {
+    let mut sent = Vec::new();
+    for program in 0..60 {
+        let input = |serial| [[0, 1, program, serial].as_slice(), &[0; 18]].concat();
+        let code = [1].into_iter().chain((0..=255).flat_map(input)).collect();
+        let inputs = vec![vec![0; 1536].into(); 256];
+        let call = runCall { code, operands: Default::default(), inputs, isSponsored: false };
+        let tx = Tx::call(net.network().contracts.executor, &call).gas(30_000_000);
+        sent.push(user.sender.send(tx).await.unwrap());
+    }
+    let mut blocks = Vec::new();
+    for pending in &sent {
+        blocks.push(pending.finalized().await.unwrap().block.number);
+    }
+    blocks.dedup();
+    blocks
+}
+
 /// `docs/operating.md` says to deploy a new network and move to it before too many seats are lost.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_that_moves_to_a_new_network_with_its_old_folder_refuses_it_or_catches_up() {
@@ -133,16 +152,7 @@ async fn an_operator_with_a_page_of_zeros_in_its_store_refuses_it_or_gets_back_w
     pass(sum.block + 40).await;
 
     // 24 MB of programs that wait on disk. So the store flushes its tables, while its few rows are only in the journal.
-    let mut sent = Vec::new();
-    for program in 0..60 {
-        let input = |serial| [[0, 1, program, serial].as_slice(), &[0; 18]].concat();
-        let code = [1].into_iter().chain((0..=255).flat_map(input)).collect();
-        let inputs = vec![vec![0; 1536].into(); 256];
-        let call = runCall { code, operands: Default::default(), inputs, isSponsored: false };
-        let tx = Tx::call(net.network().contracts.executor, &call).gas(30_000_000);
-        sent.push(user.sender.send(tx).await.unwrap());
-    }
-    pass(sent[sent.len() - 1].finalized().await.unwrap().block.number + 10).await;
+    pass(send_large_programs(&net, &user).await.pop().unwrap() + 10).await;
     (0..4).for_each(|operator| net.set_pad(operator, Options::default().pad).unwrap());
     net.terminate(OPERATOR).await;
 
