@@ -16,3 +16,4 @@ mod shares;
 mod stale;
 mod stale_payroll;
 mod standalone;
+mod standby;
