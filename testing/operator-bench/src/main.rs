@@ -101,6 +101,7 @@ async fn measure(args: &Args) -> Result<Value> {
     let (seconds, cores) = (usize::from(args.seconds), std::thread::available_parallelism()?);
     let mut report =
         json!({ "pad": "wait", "scale": args.scale, "seconds": seconds, "seed": args.seed, "cores": cores });
+    report["lanes"] = json!(veilpay_cipher::lanes());
     let mut peaks_mb = Vec::new();
     for trial in &args.trials {
         eprintln!("{trial:?}");

@@ -24,11 +24,7 @@ impl Evaluator {
         Self { key: None, decoded }
     }
 
-    pub fn run(&mut self, job: &Job, rules: &InputRules) -> Result<Vec<Computed>, Error> {
-        self.run_all(&[job], rules).remove(0)
-    }
-
-    /// What [`Self::run`] gives for each. Their inputs are checked as one batch, which halves the cost of each.
+    /// Each job's results. Their inputs are checked as one batch, which halves the cost of each.
     pub fn run_all(&mut self, jobs: &[&Job], rules: &InputRules) -> Vec<Result<Vec<Computed>, Error>> {
         let inputs = self.admit(jobs, rules);
         jobs.iter().map(|job| self.evaluate(job, inputs.as_ref().map_err(Error::clone)?)).collect()

@@ -1,9 +1,9 @@
 //! One thread for each slot, which pays the pad.
 //!
-//! Proofs are much cheaper to check together. So while a slot pays a long pad, a few other threads do the arithmetic of
-//! many jobs at once.
+//! Meanwhile a few other threads do the arithmetic. Proofs are much cheaper to check together, so if the pad is long, they
+//! take many jobs at once.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{cell::Cell, io, sync::Arc, time::Duration};
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use veilpay_node::process::give_way;
 use veilpay_scheduler::Computed;
 
 use super::{Report, Task, cpu_time, decoded::Decoded, evaluate::Evaluator, pad};
-use crate::PadMode;
+use crate::{PadMode, settings::cores};
 
 /// Workers yield to everything else on their machine, since a late block or vote delays more than a late job. A
 /// slot whose pad only waits does not: it stands for a core elsewhere, and waking late would lengthen its pad.
@@ -35,17 +35,12 @@ pub fn spawn<Label: Send + 'static>(
     on_report: impl Fn(Label, Report) + Clone + Send + 'static,
 ) -> io::Result<Sender<(Label, Task)>> {
     let (sender, tasks) = crossbeam_channel::unbounded::<(Label, Task)>();
-    let (batchers, requests) = crossbeam_channel::unbounded();
-    let (decoded, requests) = (Decoded::default(), Arc::new(Mutex::new(requests)));
-    for _ in 0..slots.div_ceil(SLOTS_PER_BATCHER) {
-        let (evaluator, requests) = (Evaluator::new(decoded.clone()), requests.clone());
-        std::thread::Builder::new()
-            .name("batcher".into())
-            .spawn(move || run_batches(evaluator, &requests))?;
-    }
+    let decoded = Decoded::default();
+    let batchers = spawn_pool("batcher", slots.div_ceil(SLOTS_PER_BATCHER), &decoded, gather)?;
+    let soloists = spawn_pool("soloist", slots.min(cores()), &decoded, |it| Some(vec![it.recv().ok()?]))?;
     for _ in 0..slots {
-        let (evaluator, batchers) = (Evaluator::new(decoded.clone()), batchers.clone());
-        let mut slot = Slot { evaluator, batchers, gives_way: false, borrowed: Duration::ZERO };
+        let mut slot =
+            Slot { batchers: batchers.clone(), soloists: soloists.clone(), borrowed: Duration::ZERO };
         let (tasks, on_report) = (tasks.clone(), on_report.clone());
         let work = move || tasks.into_iter().for_each(|(label, task)| on_report(label, slot.run(task)));
         std::thread::Builder::new().name("slot".into()).spawn(work)?;
@@ -54,9 +49,9 @@ pub fn spawn<Label: Send + 'static>(
 }
 
 struct Slot {
-    evaluator: Evaluator,
     batchers: Sender<Request>,
-    gives_way: bool,
+    /// For jobs that cannot wait for a batch.
+    soloists: Sender<Request>,
     /// What its last job's arithmetic took on another thread.
     borrowed: Duration,
 }
@@ -64,20 +59,15 @@ struct Slot {
 impl Slot {
     fn run(&mut self, task: Task) -> Report {
         let (job, mode, cost) = (task.job.id, task.mode, Duration::from_micros(task.job.pad_us()));
-        if mode == PadMode::Cpu && !std::mem::replace(&mut self.gives_way, true) {
-            give_way(NICENESS);
-        }
+        give_way_in(mode);
         let (reply, outcome) = crossbeam_channel::bounded(1);
-        if cost >= LEAST_PAD_TO_BATCH.max(LEAST_PAD_PER_STEP * task.job.steps.len() as u32) {
-            _ = self.batchers.send((task, reply));
-        } else {
-            _ = reply.send((self.evaluator.run(&task.job, &task.rules), Duration::ZERO));
-        }
+        let is_long = cost >= LEAST_PAD_TO_BATCH.max(LEAST_PAD_PER_STEP * task.job.steps.len() as u32);
+        _ = if is_long { &self.batchers } else { &self.soloists }.send((task, reply));
         // The core that a waiting slot stands for would have had to do the arithmetic too.
         let borrowed = if mode == PadMode::Wait { self.borrowed } else { Duration::ZERO };
         let pad = pad::pay(mode, cost + borrowed) - borrowed;
         let results;
-        (results, self.borrowed) = outcome.recv().expect("batchers outlive the slots");
+        (results, self.borrowed) = outcome.recv().expect("the pools outlive the slots");
         let results = results.unwrap_or_else(|error| {
             tracing::error!(job, %error, "cannot evaluate a job");
             std::thread::sleep(AFTER_FAILURE);
@@ -87,23 +77,47 @@ impl Slot {
     }
 }
 
-fn run_batches(mut evaluator: Evaluator, requests: &Mutex<Receiver<Request>>) {
-    let gather = || {
-        let requests = requests.lock();
-        let first = requests.recv().ok()?;
-        if requests.len() < MAX_BATCH_JOBS {
-            std::thread::sleep(GATHER_FOR);
-        }
-        Some(Vec::from_iter([first].into_iter().chain(requests.try_iter()).take(MAX_BATCH_JOBS)))
-    };
-    while let Some(batch) = gather() {
-        // A worker may serve the operators of several networks.
-        for batch in batch.chunk_by(|(a, _), (b, _)| a.rules == b.rules) {
-            let (jobs, start) =
-                (Vec::from_iter(batch.iter().map(|(task, _)| &task.job)), cpu_time(ClockId::ThreadCPUTime));
-            let outcomes = evaluator.run_all(&jobs, &batch[0].0.rules);
-            let share = (cpu_time(ClockId::ThreadCPUTime) - start) / batch.len() as u32;
-            batch.iter().zip(outcomes).for_each(|((_, reply), results)| _ = reply.send((results, share)));
-        }
+/// Each thread keeps a heap of its own, so a thousand slots that did their own arithmetic would hold a gigabyte.
+fn spawn_pool(
+    name: &str,
+    threads: usize,
+    decoded: &Decoded,
+    take: fn(&Receiver<Request>) -> Option<Vec<Request>>,
+) -> io::Result<Sender<Request>> {
+    let (sender, requests) = crossbeam_channel::unbounded();
+    let requests = Arc::new(Mutex::new(requests));
+    for _ in 0..threads {
+        let (mut evaluator, requests) = (Evaluator::new(decoded.clone()), requests.clone());
+        let batches = std::iter::from_fn(move || take(&requests.lock()));
+        let work = move || batches.for_each(|batch| run_batch(&mut evaluator, &batch));
+        std::thread::Builder::new().name(name.into()).spawn(work)?;
+    }
+    Ok(sender)
+}
+
+fn gather(requests: &Receiver<Request>) -> Option<Vec<Request>> {
+    let first = requests.recv().ok()?;
+    if requests.len() < MAX_BATCH_JOBS {
+        std::thread::sleep(GATHER_FOR);
+    }
+    Some([first].into_iter().chain(requests.try_iter()).take(MAX_BATCH_JOBS).collect())
+}
+
+fn run_batch(evaluator: &mut Evaluator, batch: &[Request]) {
+    give_way_in(batch[0].0.mode);
+    // A worker may serve the operators of several networks.
+    for batch in batch.chunk_by(|(a, _), (b, _)| a.rules == b.rules) {
+        let jobs = Vec::from_iter(batch.iter().map(|(task, _)| &task.job));
+        let start = cpu_time(ClockId::ThreadCPUTime);
+        let outcomes = evaluator.run_all(&jobs, &batch[0].0.rules);
+        let share = (cpu_time(ClockId::ThreadCPUTime) - start) / batch.len() as u32;
+        batch.iter().zip(outcomes).for_each(|((_, reply), results)| _ = reply.send((results, share)));
+    }
+}
+
+fn give_way_in(mode: PadMode) {
+    thread_local!(static GIVES_WAY: Cell<bool> = const { Cell::new(false) });
+    if mode == PadMode::Cpu && !GIVES_WAY.replace(true) {
+        give_way(NICENESS);
     }
 }
