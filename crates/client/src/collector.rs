@@ -6,8 +6,8 @@
 use alloy_primitives::Bytes;
 use veilpay_cipher::{Combiner, Error, Plaintext, SealingKey, Share, Subject, value_of};
 use veilpay_protocol::gateway::{AnswerGroup, SealedShares};
-use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Digest, Fold, Handle, Network, Request, RequestId};
+use veilpay_protocol::wire::{Answer, MAX_BYTES_PER_LIMB};
+use veilpay_protocol::{Digest, Fold, Handle, Network, Request, RequestId, cost_of_reading};
 
 use crate::Opened;
 
@@ -22,7 +22,7 @@ pub(crate) struct Collector {
     key: SealingKey,
     /// Of the key nodes whose answers it holds.
     epoch: Option<u32>,
-    /// Between replies, only each key node's latest signed answers.
+    /// Between replies, only each key node's latest signed answers, or one small one that has not been checked.
     groups: Vec<Group>,
     replies: u64,
     /// The key nodes whose shares are checked alone before they may join a batch, since one wrong share spoils it.
@@ -102,7 +102,7 @@ impl Collector {
             }));
         }
         let mut groups = std::mem::take(&mut self.groups);
-        let mut judge = Judge { id: self.id, network, findings: Findings::default() };
+        let mut judge = Judge { id: self.id, network, reply: self.replies, findings: Findings::default() };
         let found = groups
             .iter_mut()
             .enumerate()
@@ -113,12 +113,21 @@ impl Collector {
             groups.iter_mut().for_each(|group| judge.convict(group, |_| true));
             judge.findings.verified = Some(verified);
         } else {
-            groups.iter_mut().for_each(|group| judge.drop_unsigned(group));
+            let contested = contested(&groups);
+            for group in &mut groups {
+                let is_large = group.size_bytes() > self.most_bytes(group.held.len());
+                judge.drop_unsigned(group, |key_node| is_large || contested.contains(&key_node));
+            }
             (0..network.key_nodes.len()).for_each(|key_node| keep_latest(&mut groups, key_node as u8));
             groups.retain(|group| !group.held.is_empty());
             self.groups = groups;
         }
         judge.findings
+    }
+
+    /// More than so many honest answers take.
+    fn most_bytes(&self, answers: usize) -> usize {
+        answers * (MAX_BYTES_PER_LIMB * cost_of_reading(&self.handles)) as usize
     }
 
     /// Tries a threshold of the group's answers, and again without the wrong ones, while enough are left.
@@ -213,6 +222,11 @@ impl Verified {
 }
 
 impl Group {
+    fn size_bytes(&self) -> usize {
+        let answers = self.held.iter().flat_map(|held| [&held.answer.sealed, &held.answer.path]);
+        answers.chain(&self.ciphertexts).map(|bytes| bytes.len()).sum()
+    }
+
     /// Moves the first answers of `threshold` different key nodes to the front, if there are so many.
     fn choose(&mut self, threshold: usize) -> Option<()> {
         for at in 0..threshold {
@@ -224,6 +238,13 @@ impl Group {
         }
         Some(())
     }
+}
+
+/// The key nodes in whose name there are several answers.
+fn contested(groups: &[Group]) -> Vec<u8> {
+    let mut named: Vec<u8> = groups.iter().flat_map(|it| &it.held).map(|it| it.answer.key_node).collect();
+    named.sort_unstable();
+    named.chunk_by(u8::eq).filter(|same| same.len() > 1).map(|same| same[0]).collect()
 }
 
 fn keep_latest(groups: &mut [Group], key_node: u8) {
@@ -239,28 +260,38 @@ fn keep_latest(groups: &mut [Group], key_node: u8) {
 struct Judge<'a> {
     id: RequestId,
     network: &'a Network,
+    /// The number of the reply that is being judged.
+    reply: u64,
     findings: Findings,
 }
 
 impl Judge<'_> {
     /// Removes the answers that are wrong, and blames each on its key node or its carrier.
     fn convict(&mut self, group: &mut Group, mut is_wrong: impl FnMut(u8) -> bool) {
-        for Held { answer, .. } in group.held.extract_if(.., |held| is_wrong(held.answer.key_node)) {
-            match self.signed(&group.ciphertexts, &answer) {
-                Some(evidence) => self.findings.lies.push((answer.key_node, evidence)),
-                None => self.findings.spoiled.push(answer.key_node),
+        for held in group.held.extract_if(.., |held| is_wrong(held.answer.key_node)) {
+            match self.signed(&group.ciphertexts, &held.answer) {
+                Some(evidence) => self.findings.lies.push((held.answer.key_node, evidence)),
+                None => self.note_spoiled(&held),
             }
         }
     }
 
-    /// Whoever carries answers can make up any number, so those that no key node signed are not kept.
-    fn drop_unsigned(&mut self, group: &mut Group) {
+    /// Whoever carries answers can make up any number, so those in doubt are kept only if their key node signed them.
+    /// The others are not checked, or a slow network, whose answers come in parts, would cost its readers more.
+    fn drop_unsigned(&mut self, group: &mut Group, is_in_doubt: impl Fn(u8) -> bool) {
         let unsigned = group.held.extract_if(.., |held| {
-            held.is_signed = held.is_signed || self.signed(&group.ciphertexts, &held.answer).is_some();
+            if held.is_signed || !is_in_doubt(held.answer.key_node) {
+                return false;
+            }
+            held.is_signed = self.signed(&group.ciphertexts, &held.answer).is_some();
             !held.is_signed
         });
-        let unsigned: Vec<u8> = unsigned.map(|held| held.answer.key_node).collect();
-        self.findings.spoiled.extend(unsigned);
+        unsigned.collect::<Vec<_>>().iter().for_each(|held| self.note_spoiled(held));
+    }
+
+    /// An earlier reply may have been another gateway's.
+    fn note_spoiled(&mut self, held: &Held) {
+        self.findings.spoiled.extend((held.reply == self.reply).then_some(held.answer.key_node));
     }
 
     fn signed(&self, ciphertexts: &[Bytes], shares: &SealedShares) -> Option<Answer> {

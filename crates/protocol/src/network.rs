@@ -1,5 +1,6 @@
 //! The network file: all that a node or a client must know beforehand.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
@@ -275,14 +276,26 @@ impl Network {
     }
 
     pub(crate) fn signing_hash_of(&self, contract: Address, struct_hash: B256) -> B256 {
-        let domain: Eip712Domain = eip712_domain! {
-            name: "Veilpay",
-            version: "1",
-            chain_id: self.chain_id,
-            verifying_contract: contract,
-        };
-        keccak256([&[0x19, 0x01], domain.separator().as_slice(), struct_hash.as_slice()].concat())
+        let domain = domain_separator(self.chain_id, contract);
+        keccak256([&[0x19, 0x01], domain.as_slice(), struct_hash.as_slice()].concat())
     }
+}
+
+/// It costs more to hash than most messages do, and a thread nearly always needs the same one again.
+fn domain_separator(chain_id: u64, contract: Address) -> B256 {
+    thread_local!(static LAST: Cell<Option<((u64, Address), B256)>> = const { Cell::new(None) });
+    if let Some((_, separator)) = LAST.get().filter(|(of, _)| *of == (chain_id, contract)) {
+        return separator;
+    }
+    let domain: Eip712Domain = eip712_domain! {
+        name: "Veilpay",
+        version: "1",
+        chain_id: chain_id,
+        verifying_contract: contract,
+    };
+    let separator = domain.separator();
+    LAST.set(Some(((chain_id, contract), separator)));
+    separator
 }
 
 #[cfg(test)]

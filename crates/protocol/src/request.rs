@@ -146,14 +146,19 @@ impl SignedRequest {
     /// Checks all that needs neither the ledger nor a clock.
     pub fn verify(&self, network: &Network) -> Result<RequestId, RequestError> {
         self.check_sizes()?;
-        let (approval, hash) = (&self.signature, self.request.struct_hash());
-        if approval.signature.signer(digest(network, approval.signed_struct(hash)))
-            == Some(self.request.reader)
-        {
-            Ok(digest(network, hash))
-        } else {
-            Err(RequestError::Forged)
-        }
+        let id = self.request.id(network);
+        self.verify_as(id, network).map(|()| id)
+    }
+
+    /// [`Self::verify`], for a caller that has hashed the request already. `id` must be [its own](Request::id).
+    pub fn verify_as(&self, id: RequestId, network: &Network) -> Result<(), RequestError> {
+        self.check_sizes()?;
+        let Self { request, signature: approval } = self;
+        let signed = match approval.partner {
+            None => id,
+            Some(_) => digest(network, approval.signed_struct(request.struct_hash())),
+        };
+        (approval.signature.signer(signed) == Some(request.reader)).then_some(()).ok_or(RequestError::Forged)
     }
 
     pub fn check_sizes(&self) -> Result<(), RequestError> {

@@ -3,6 +3,8 @@
 //! A subscriber says once what it wants, and its peer pushes that whenever it exists. Nothing is repeated unless the
 //! stream breaks, so traffic grows with arrivals and never with the backlog. A stream's end cancels all that it asked.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -60,7 +62,7 @@ pub struct WantShares {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Want {
     /// The reader has permanent grants on all its handles by `block`.
-    Direct { signed: Box<SignedRequest>, block: u64, delivery: Delivery },
+    Direct { signed: Arc<SignedRequest>, block: u64, delivery: Delivery },
     /// The request is in `block`.
     OnLedger { id: RequestId, block: u64 },
     /// The [shared request](crate::Request::is_shared) for this public handle is in `block`. The ledger's state can show
@@ -80,7 +82,7 @@ pub struct Delivery {
 
 impl Want {
     /// A direct request that comes with nothing, and gets a whole answer.
-    pub fn direct(signed: impl Into<Box<SignedRequest>>, block: u64) -> Self {
+    pub fn direct(signed: impl Into<Arc<SignedRequest>>, block: u64) -> Self {
         Self::Direct { signed: signed.into(), block, delivery: Delivery::default() }
     }
 

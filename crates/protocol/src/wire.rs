@@ -23,6 +23,8 @@ pub const MAX_ASK: usize = 4096;
 pub const MAX_OPERANDS: usize = 1024;
 /// The most handles in one [`AskValues`].
 pub const MAX_VALUES: usize = 512;
+/// More than an honest [`Answer`] takes for each limb of its request's cost.
+pub const MAX_BYTES_PER_LIMB: u64 = 192;
 
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const PATH: &'static str;

@@ -162,7 +162,7 @@ impl World {
             return Want::OnLedger { id, block };
         }
         // A copy without its lists, or with another signature, is forged, and must not spoil the original.
-        let mut signed = Box::new(self.bad_gateway.signed[&id].0.clone());
+        let mut signed = self.bad_gateway.signed[&id].0.clone();
         if self.strikes(0.05) {
             signed.request.grants.clear();
         } else if self.strikes(0.05) {
@@ -171,7 +171,7 @@ impl World {
         let (operator, lies) = (self.rng.gen_range(0..self.operators.len()), self.strikes(0.5));
         let brought = signed.request.handles.iter().take(self.rng.gen_range(0..3));
         let values = brought.map_while(|&handle| self.proved_value(operator, handle, lies)).collect();
-        Want::Direct { signed, block, delivery: Delivery { values, omits_ciphertexts: false } }
+        Want::Direct { signed: signed.into(), block, delivery: Delivery { values, omits_ciphertexts: false } }
     }
 
     /// Notes what a key node would have leaked just now, had it bent the rule.

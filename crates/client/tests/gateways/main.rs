@@ -138,6 +138,17 @@ async fn a_gateway_that_tampers_is_left_and_frames_no_key_node() {
 }
 
 #[tokio::test]
+async fn forged_answers_that_are_too_few_to_try_keep_out_no_right_ones_and_frame_nobody() {
+    let world = World::new();
+    let forger = world.gateway(|world, call| {
+        let mut reply = world.reply(&call, |node| if node < 8 { Conduct::Honest } else { Conduct::Down });
+        reply.answers.iter_mut().for_each(|group| group.shares[0].sealed = vec![7; 272].into());
+        Ok(reply)
+    });
+    assert!(survives(&world, forger).await.lying_key_nodes().is_empty());
+}
+
+#[tokio::test]
 async fn a_gateway_that_is_silent_or_talks_nonsense_is_left() {
     let world = World::new();
     survives(&world, Router::new().fallback(any(std::future::pending::<()>))).await;

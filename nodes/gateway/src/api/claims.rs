@@ -18,6 +18,7 @@ use veilpay_cipher::{Combiner, Error, Plaintext, PublicKeys, SealingKey, Share, 
 use veilpay_node::{KeyedSemaphore, Threads};
 use veilpay_protocol::abi::Committees::ceremonyOfCall;
 use veilpay_protocol::gateway::{AnswerGroup, ClaimCall, ClaimReply, Problem, ProblemKind, Stage};
+use veilpay_protocol::wire::MAX_BYTES_PER_LIMB;
 use veilpay_protocol::wire::{Claim, ClaimRefusal};
 use veilpay_protocol::{
     Address, B256, Handle, Identity, Request, RequestId, Signature, cost_of_reading, plaintext_hash,
@@ -27,7 +28,7 @@ use veilpay_reads::Flow;
 use super::malformed;
 use crate::Gateway;
 use crate::gateway::Subscription;
-use crate::pool::{MAX_BYTES_PER_LIMB, rate_limited};
+use crate::pool::rate_limited;
 
 /// Long, because a very slow key node may still be the ninth.
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);

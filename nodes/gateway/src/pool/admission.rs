@@ -52,7 +52,7 @@ impl Call {
     }
 
     pub fn verify(&self, network: &Network) -> Result<(), Problem> {
-        self.signed.verify(network).map(drop).map_err(|error| Problem::new(ProblemKind::Forged, error))
+        self.signed.verify_as(self.id, network).map_err(|error| Problem::new(ProblemKind::Forged, error))
     }
 }
 

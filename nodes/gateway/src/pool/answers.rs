@@ -6,14 +6,11 @@ use axum::body::Bytes;
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{AnswerGroup, DecryptUpdate, SealedShares, Stage};
 use veilpay_protocol::stream::Refused;
-use veilpay_protocol::wire::Answer;
+use veilpay_protocol::wire::{Answer, MAX_BYTES_PER_LIMB};
 use veilpay_protocol::{Digest, Request, RequestId, cost_of_reading};
 use veilpay_reads::NodeSet;
 
 use super::{Entry, Phase, RequestPool};
-
-/// More than an honest answer takes for each limb of its request's cost.
-pub const MAX_BYTES_PER_LIMB: u64 = 192;
 
 /// Answers are sealed, so a gateway cannot tell right from wrong. It keeps each key node's latest, and the reader judges.
 #[derive(Debug, Default)]

@@ -18,6 +18,7 @@ mod screening;
 mod seen;
 mod stats;
 mod subscriptions;
+mod unanswered;
 mod unscreened;
 mod values;
 
@@ -35,12 +36,13 @@ use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 use admission::Admission;
 pub use admission::{Call, Signature, too_many};
 use answers::Answers;
-pub use answers::{Cursor, MAX_BYTES_PER_LIMB};
+pub use answers::Cursor;
 use screening::Screener;
 pub use screening::{Screening, Verdict, Verdicts};
 use stats::Stats;
 pub use stats::Status;
 use subscriptions::{Asked, Link};
+use unanswered::Unanswered;
 use values::ValueFetcher;
 pub use values::{FETCH_TIMEOUT_MS, Fetch};
 
@@ -114,7 +116,7 @@ enum Phase {
     Screening,
     /// For a block to hold it.
     Relaying,
-    /// For finality, and then for the head start of the gateways that were asked first.
+    /// For finality, and then for the head start of the gateways that were asked first, which grows with its flow's waits.
     Hedging,
     /// For an operator to send its values.
     Fetching,
@@ -163,6 +165,7 @@ impl Entry {
 enum Timer {
     Review,
     HeadStartEnds,
+    MayBeItsTurn,
     FetchEnds,
     AskTheRest,
     Lingers,
@@ -191,6 +194,7 @@ pub struct RequestPool {
     fetcher: ValueFetcher,
     /// Subscribed requests that are in no key node's queue yet.
     backlogs: PerClass<FairQueue<Flow, (u64, Serial)>>,
+    unanswered: Unanswered,
     /// By key node.
     links: PerClass<Vec<Link>>,
     /// Requests that have a threshold of answers, and got one since the last poll.
@@ -219,6 +223,7 @@ impl RequestPool {
             relayer: Relayer::new(settings),
             fetcher: ValueFetcher::new(network.operators.len()),
             backlogs: PerClass::default(),
+            unanswered: Unanswered::default(),
             links: PerClass::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
             answered: Vec::new(),
             stats: Stats::default(),
@@ -291,6 +296,7 @@ impl RequestPool {
             match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
                 (Timer::Review, Some(_)) => self.review(serial, now_ms),
                 (Timer::HeadStartEnds, Some(Phase::Hedging)) => self.subscribe(serial),
+                (Timer::MayBeItsTurn, Some(Phase::Hedging)) => self.subscribe_in_turn(serial, now_ms),
                 (Timer::FetchEnds, Some(Phase::Fetching)) => self.join_backlog(serial),
                 (Timer::AskTheRest, Some(_)) => self.ask_the_rest(serial),
                 (Timer::Lingers, Some(_)) => self.on_lingering(serial),
@@ -321,9 +327,22 @@ impl RequestPool {
         if unsettled.is_some() && entry.hedge > 0 {
             entry.phase = Phase::Hedging;
         } else {
-            self.subscribe(serial);
+            self.subscribe_in_turn(serial, now_ms);
         }
         self.review_soon(serial, now_ms);
+    }
+
+    /// If its own flow takes longer here than a head start, the gateway that was called first may be honest, and just as
+    /// slow. A hedged call then waits until all that came before it are answered.
+    fn subscribe_in_turn(&mut self, serial: Serial, now_ms: u64) {
+        let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
+        let latest_ms = queued_ms(entry.opened_ms, entry.hedge);
+        let by_ms = if entry.phase == Phase::Hedging { 0 } else { HEDGE_STEP_MS };
+        if now_ms >= latest_ms || !self.unanswered.has_older_than(entry, by_ms) {
+            return self.subscribe(serial);
+        }
+        entry.phase = Phase::Hedging;
+        self.timers.insert((latest_ms.min(now_ms + HEDGE_STEP_MS), serial, Timer::MayBeItsTurn));
     }
 
     fn review_soon(&mut self, serial: Serial, now_ms: u64) {

@@ -4,8 +4,8 @@
 //! the backlog waits here, where it costs them nothing. It waits in one queue, and only its head is in one for each
 //! key node, so it costs the gateway little too.
 //!
-//! Asking every key node is quickest, but a threshold of answers is enough. So in a backlog the others are asked only
-//! if the reader is not soon satisfied, and spend their time on other requests. Payslips always go to all.
+//! Asking every key node is quickest, but a threshold of answers is enough. So in a backlog, and for old values
+//! whenever many are under way, the others are asked only if the reader is not soon satisfied. Payslips always go to all.
 
 use veilpay_fair::FairQueue;
 use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
@@ -13,7 +13,7 @@ use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{Class, RequestId};
 use veilpay_reads::{Flow, NodeSet};
 
-use super::{Basis, Entry, Phase, RequestPool, Route, Serial, Timer};
+use super::{Basis, Entry, POLL_MS, Phase, RequestPool, Route, Serial, Timer};
 
 /// Keeps a message well within its bound in bytes, however its requests are padded.
 const LIMBS_PER_MESSAGE: u64 = 4_096;
@@ -26,6 +26,9 @@ const GRACE_MS: u64 = 5_000;
 const LEAD_LIMBS: u64 = 1 << 15;
 /// What it costs a request in a backlog if one of the key nodes that were asked first is bad.
 const ASK_THE_REST_MS: u64 = 1_000;
+/// An old value waits for no operator. So once honest key nodes have answered, the rest are asked this much later, or
+/// after as long again as it has taken. That is less than a reader waits before it calls another gateway.
+const STRAGGLERS_MS: u64 = 150;
 
 /// One class's stream to one key node. Its queue outlives the stream.
 #[derive(Debug, Default)]
@@ -133,6 +136,11 @@ impl RequestPool {
                         (asked.refused.with(key_node), asked.doubting.with(key_node));
                 }
             }
+            if !entry.values.is_empty() && answers_before <= tolerated && entry.answers.len() > tolerated {
+                let due_ms = now_ms + (now_ms - entry.opened_ms).clamp(STRAGGLERS_MS, ASK_THE_REST_MS);
+                let has_rest = asked.sent.len() < self.key_nodes;
+                self.timers.extend(has_rest.then_some((due_ms, serial, Timer::AskTheRest)));
+            }
             if entry.answers.len() < self.threshold || !asked.answered.contains(key_node) {
                 let doublings = if asked.doubting.len() > tolerated { entry.denials } else { entry.reviews };
                 self.review_within(serial, doublings, now_ms);
@@ -140,8 +148,9 @@ impl RequestPool {
             }
             if answers_before < self.threshold {
                 self.stats.served(now_ms - entry.opened_ms, now_ms);
+                self.unanswered.remove(entry, serial);
             }
-            if answers_before < self.threshold || asked.answered.len() == self.threshold {
+            if answers_before < self.threshold || entry.asked.answered.len() == self.threshold {
                 self.timers.insert((now_ms + GRACE_MS, serial, Timer::Lingers));
             }
             self.answered.push(id);
@@ -153,6 +162,9 @@ impl RequestPool {
         let route = entry.route.expect("only an admitted entry subscribes");
         entry.phase = Phase::Subscribed;
         self.fetcher.queues[route.class].remove(route.flow, entry.place_in_backlog(serial));
+        if entry.answers.len() < self.threshold {
+            self.unanswered.insert(entry, serial);
+        }
         self.backlogs[route.class].push(
             route.flow,
             entry.place_in_backlog(serial),
@@ -161,6 +173,7 @@ impl RequestPool {
     }
 
     pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
+        self.unanswered.remove(entry, serial);
         let queues = [&mut self.fetcher.queues[route.class], &mut self.backlogs[route.class]];
         if queues.into_iter().any(|queue| queue.remove(route.flow, entry.place_in_backlog(serial))) {
             return;
@@ -204,12 +217,19 @@ impl RequestPool {
         if link.credit <= 0 || !link.cancel.is_empty() {
             return None;
         }
-        if link.queue.is_empty() {
-            let key_nodes = self.first_asked(class, key_node)?;
+        while self.links[class][key_node].queue.is_empty() && !self.backlogs[class].is_empty() {
+            let mut key_nodes = self.first_asked(class, key_node)?;
             let ((_, serial), _) = self.backlogs[class].pop_sharing(Flow::siblings)?;
+            let entry = &self.entries[&serial];
+            let may_spare = !entry.values.is_empty() && entry.hedge == 0 && self.unanswered.are_many(class);
+            if may_spare && key_nodes.len() == self.key_nodes {
+                key_nodes = self.on_duty(class).unwrap_or(key_nodes);
+            }
+            // Until more than may be bad have answered an old value, the rest could not make up a threshold.
+            let wait_ms = if entry.values.is_empty() { ASK_THE_REST_MS } else { GRACE_MS };
             self.queue_for(key_nodes, serial);
             if key_nodes.len() < self.key_nodes {
-                self.timers.insert((self.polled_ms + ASK_THE_REST_MS, serial, Timer::AskTheRest));
+                self.timers.insert((self.polled_ms + wait_ms, serial, Timer::AskTheRest));
             }
         }
         self.links[class][key_node].queue.pop_sharing(Flow::siblings)
@@ -237,6 +257,17 @@ impl RequestPool {
         }
     }
 
+    /// A threshold of the key nodes that have credit. All requests of one poll go to the same, which fills their batches.
+    fn on_duty(&self, class: Class) -> Option<NodeSet> {
+        let first = (self.polled_ms / POLL_MS) as usize % self.key_nodes;
+        let has_room = |&at: &usize| {
+            let link = &self.links[class][at];
+            link.credit.saturating_sub_unsigned(link.queue.total()) > 0
+        };
+        let chosen = (first..self.key_nodes).chain(0..first).filter(has_room).take(self.threshold);
+        Some(chosen.fold(NodeSet::default(), NodeSet::with)).filter(|chosen| chosen.len() == self.threshold)
+    }
+
     pub(super) fn ask_the_rest(&mut self, serial: Serial) {
         self.queue_for(NodeSet::all(self.key_nodes).except(self.entries[&serial].asked.sent), serial);
     }
@@ -257,7 +288,7 @@ impl Entry {
             Some(Basis::Grant(block) | Basis::OldGrant(block)) => {
                 let omits_ciphertexts = !self.asked.carriers.contains(key_node);
                 let delivery = Delivery { values: self.values.clone(), omits_ciphertexts };
-                Want::Direct { signed: Box::new((*self.signed).clone()), block, delivery }
+                Want::Direct { signed: self.signed.clone(), block, delivery }
             }
             Some(Basis::Ledger(Some(block))) if self.signed.request.is_shared() => {
                 Want::Shared { handle: self.signed.request.handles[0], block }

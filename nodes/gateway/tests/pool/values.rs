@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use veilpay_gateway::Settings;
 use veilpay_protocol::checkpoint::ProvedValue;
+use veilpay_protocol::gateway::DecryptCall;
 use veilpay_protocol::stream::Want;
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{BatchId, Event, Handle, Identity, PermanentGrant, RequestId, Tier};
 
-use crate::world::{FIRM, World, answer_of, handle, reader};
+use crate::world::{FIRM, OTHER_FIRM, World, answer_of, handle, reader};
 
 const BATCH: BatchId = BatchId::new(1, Tier::Covered);
 
@@ -138,4 +139,77 @@ fn five_key_nodes_send_a_new_value_and_one_honest_one_among_them_is_enough() {
     let groups = world.pool.next_update(id, &mut Default::default()).unwrap().answers;
     assert!(world.is_served(id));
     assert_eq!((&groups[0].ciphertexts[0].0, groups[0].shares.len()), (&value(0).ciphertext, 9));
+}
+
+/// Thirty old values are under way at once. Gives one of them, and the key nodes that hold it.
+fn under_load() -> (World, Identity, RequestId, Vec<usize>) {
+    let (mut world, reader) = world();
+    let ids: Vec<_> = (0..30).map(|_| ask(&mut world, &reader, &[handle(1)])).collect();
+    serve(&mut world, |_| Some(value(0)));
+    world.pass(10);
+    let asked = (0..13).filter(|&key_node| world.asked_of(key_node).contains(&ids[0])).collect();
+    (world, reader, ids[0], asked)
+}
+
+#[test]
+fn under_load_an_old_value_goes_to_nine_key_nodes_and_no_further_if_its_reader_is_satisfied() {
+    let (mut world, _, id, asked) = under_load();
+    assert_eq!(asked.len(), 9);
+    world.conclude(asked, &Ok(bare_answer()));
+    world.pass(100);
+    assert!(world.is_served(id));
+    world.pool.close(id);
+    world.pass(2_000);
+    assert!(brought(&world, id).is_empty());
+}
+
+#[test]
+fn key_nodes_that_are_all_slow_are_not_given_more_work() {
+    let (mut world, _, id, _) = under_load();
+    world.pass(4_000);
+    assert_eq!(brought(&world, id).len(), 9);
+    world.pass(1_000);
+    assert_eq!(brought(&world, id).len(), 13);
+}
+
+#[test]
+fn key_nodes_that_lie_or_withhold_cost_an_old_value_less_than_a_head_start() {
+    for answering in [5, 9] {
+        let (mut world, _, id, asked) = under_load();
+        world.conclude(asked.iter().copied().take(answering), &Ok(bare_answer()));
+        world.pass(160);
+        let mut rest = (0..13).filter(|key_node| !asked.contains(key_node));
+        assert!(rest.all(|key_node| world.asked_of(key_node).contains(&id)));
+    }
+}
+
+#[test]
+fn a_hedged_call_waits_for_its_own_flows_older_requests_but_five_seconds_at_most() {
+    for (are_answered, wait_ms) in [(true, 320), (false, 4_020)] {
+        let (mut world, reader, ..) = under_load();
+        world.pass(400);
+        let call = DecryptCall { hedge: 1, ..world.request_of(&reader, &[handle(1)]) };
+        let id = world.call(&call);
+        world.pass(1_000);
+        assert!(world.fetches.is_empty() && brought(&world, id).is_empty());
+        if are_answered {
+            world.conclude(0..13, &Ok(bare_answer()));
+        }
+        world.pass(wait_ms);
+        serve(&mut world, |_| Some(value(0)));
+        assert_eq!(brought(&world, id).len(), 13);
+    }
+}
+
+#[test]
+fn a_hedged_call_does_not_wait_for_another_tenants_requests() {
+    let (mut world, reader, ..) = under_load();
+    let grant = PermanentGrant { reader: reader.address(), grantor: OTHER_FIRM, handles: vec![handle(2)] };
+    world.commit(vec![Event::GrantedForever(grant)]);
+    world.finalize(3);
+    world.pass(400);
+    let call = DecryptCall { hedge: 2, ..world.request_of(&reader, &[handle(2)]) };
+    let id = world.call(&call);
+    world.pass(10);
+    assert_eq!(brought(&world, id).len(), 13);
 }

@@ -111,7 +111,7 @@ impl WantChecker {
                     ..CheckedWant::on_ledger(id, block)
                 };
             }
-            Want::Direct { signed, block, delivery } => (Arc::<SignedRequest>::from(signed), block, delivery),
+            Want::Direct { signed, block, delivery } => (signed, block, delivery),
         };
         let id = signed.request.id(&self.network);
         let values = signed.request.handles.iter().zip(delivery.values);
@@ -129,7 +129,7 @@ impl WantChecker {
         if self.verified.lock().contains(&(id, signed.signature)) {
             return true;
         }
-        let is_signed = signed.verify(&self.network).is_ok();
+        let is_signed = signed.verify_as(id, &self.network).is_ok();
         if is_signed {
             self.verified.lock().put((id, signed.signature), ());
         }

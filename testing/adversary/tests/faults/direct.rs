@@ -352,7 +352,7 @@ async fn no_brought_value_takes_the_place_of_the_readers_own(bench: &Bench, own:
     let (truth, secret) = (&values[0], &values[1]);
     let bring = async |value: &ProvedValue| {
         let delivery = Delivery { values: vec![value.clone()], omits_ciphertexts: true };
-        let signed = Box::new(bench.own(&[own]));
+        let signed = Arc::new(bench.own(&[own]));
         let opens_the_truth = async |key_node| {
             let (signed, delivery, block) =
                 (signed.clone(), delivery.clone(), bench.finalized_at(key_node).await);
