@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-ledger bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-networks test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
+.PHONY: build dist demo bench bench-ledger conformance bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-networks test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -33,6 +33,11 @@ bench: programs
 # Five minutes of a national payday's peak on three replicas of the ledger alone. See docs/ledger.md.
 bench-ledger: programs
 	target/release/veilpay-ledger-bench --report $(REPORT) $(FLAGS)
+
+# Plays a payday on ethrex through a reorganization, and compares its receipts with the bundled ledger's. See docs/chain.md.
+conformance: programs tools
+	testing/conformance/build.sh
+	testing/conformance/main.py $(FLAGS)
 
 # Measures one operator at ten times payday's rush. See docs/operators.md.
 bench-operator: programs tools
