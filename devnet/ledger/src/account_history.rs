@@ -9,7 +9,7 @@ use std::sync::Arc;
 use alloy_primitives::Address;
 use alloy_primitives::map::AddressMap;
 
-use crate::state::Account;
+use crate::state_diff::Account;
 
 const MAX_BLOCKS: usize = 1_024;
 /// About 100 MB.

@@ -11,13 +11,11 @@ use alloy_primitives::{Address, B256, Bloom, Bytes, keccak256};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::evm::BASE_FEE_WEI;
 use crate::json::Json;
-use crate::limits::BLOCK_GAS;
-use crate::record;
-use crate::state::StateDiff;
+use crate::limits::{BASE_FEE_WEI, BLOCK_GAS};
+use crate::state_diff::StateDiff;
 use crate::store::{Location, StoreError};
-use crate::thread_pool::{NEW_BLOCKS, SERVING};
+use crate::thread_pool::SERVING;
 use crate::transaction::Transaction;
 
 /// One thread encodes the receipts of so much of a block.
@@ -108,7 +106,8 @@ pub struct Block {
     pub location: OnceLock<Location>,
     positions: B256Map<usize>,
     raw_receipts: Mutex<Option<Vec<Arc<Json>>>>,
-    record: OnceLock<bytes::Bytes>,
+    /// As it is stored, once that is known.
+    pub record: OnceLock<bytes::Bytes>,
 }
 
 impl Block {
@@ -181,23 +180,6 @@ impl Block {
     /// so it says this in the header's `nonce`, which has no other use.
     pub fn suggested_tip_wei(&self) -> u128 {
         u64::from(self.header.nonce).into()
-    }
-
-    /// The block's [`record`], which is made once for the log, the other replicas and every mirror.
-    pub fn encode(&self) -> Result<bytes::Bytes, StoreError> {
-        if let Some(record) = self.record.get() {
-            return Ok(record.clone());
-        }
-        let record = record::encode(self)?.into_boxed_slice();
-        Ok(self.record.get_or_init(|| record.into()).clone())
-    }
-
-    /// For new blocks.
-    pub fn decode_all(records: &[bytes::Bytes]) -> Result<Vec<Arc<Self>>, StoreError> {
-        let decode = |bytes: &bytes::Bytes| {
-            Ok(Arc::new(Self { record: bytes.clone().into(), ..record::decode(bytes, &NEW_BLOCKS)? }))
-        };
-        records.iter().map(decode).collect()
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Args;
 use crate::block::{Block, Stamp};
 use crate::limits::GENESIS_GAS;
-use crate::state::{Account, StateDiff};
+use crate::state_diff::{Account, StateDiff};
 
 const FUNDING_WEI: u128 = 10u128.pow(27);
 

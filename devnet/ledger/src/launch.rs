@@ -21,6 +21,7 @@ use crate::chain::Chain;
 use crate::finality::Rules;
 use crate::mirror::Mirror;
 use crate::node::Node;
+use crate::parts::Parts;
 use crate::producer::{self, Fate, Reorg};
 use crate::replica::{self, Replica};
 use crate::{Args, genesis, lanes, rpc, store};
@@ -102,8 +103,8 @@ pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
     let (view, disk, index) =
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
     let chain = Chain::new(view);
-    let (mut node, mut tasks) =
-        (Node { mirror, ..Node::new(chain.clone(), args.execution_thread_count()) }, JoinSet::new());
+    let parts = Arc::new(Parts::new(chain.clone(), args.execution_thread_count()));
+    let (mut node, mut tasks) = (Node { parts, replica: None, mirror }, JoinSet::new());
     tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if let Some((seat, secret)) = membership {
         let (replica, log_writer) = Replica::open(&args, seat, secret, &node)?;
@@ -133,8 +134,8 @@ pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
     }
     let interval = Duration::from_millis(args.block_ms);
     match (node.replica.clone(), node.mirror.clone()) {
-        (Some(replica), _) => tasks.spawn(replica.run(node.clone(), interval)),
-        (_, Some(mirror)) => tasks.spawn(mirror.follow(node.clone())),
+        (Some(replica), _) => tasks.spawn(replica.run(node.parts.clone(), interval)),
+        (_, Some(mirror)) => tasks.spawn(mirror.follow(node.parts.clone())),
         _ => tasks.spawn(run_alone(node.clone(), interval)),
     };
 
@@ -209,7 +210,14 @@ async fn run_alone(node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
     let restart_height = node.chain.view().head().number();
     let shared = node.clone();
     let producer = spawn_blocking(move || {
-        producer::produce(&shared, interval, &shared.shutdown, &|blocks| Ok(shared.inbox.adopt(blocks)?))
+        producer::produce(
+            &shared.inbox,
+            &shared.metrics,
+            &shared.execution_threads,
+            interval,
+            &shared.shutdown,
+            &|blocks| Ok(shared.inbox.adopt(blocks)?),
+        )
     });
     let become_ready = async {
         node.chain.when(|view| view.progress().written > restart_height).await;

@@ -3,6 +3,11 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
+use revm::primitives::hardfork::SpecId;
+
+pub const SPEC: SpecId = SpecId::OSAKA;
+pub const BASE_FEE_WEI: u64 = 1_000;
+
 pub const BLOCK_GAS: u64 = 8_000_000_000;
 /// It is hashed into block 0, so a folder with another would be another chain's.
 pub const GENESIS_GAS: u64 = 2_000_000_000;
@@ -13,6 +18,8 @@ const THREAD_GAS: u64 = 2_000_000_000;
 const THREAD_BYTES: usize = 32 << 20;
 
 pub const MAX_TRANSACTION_GAS: u64 = 1_000_000_000;
+/// A precompile cannot be interrupted. This much pays for 28 pairings, or a few dozen milliseconds.
+pub const MAX_PRECOMPILE_GAS: u64 = 1_000_000;
 pub const MAX_LOG_BYTES: usize = 8 << 20;
 /// The longest that any transaction or call may run.
 pub const MAX_RUN_TIME: Duration = Duration::from_millis(500);

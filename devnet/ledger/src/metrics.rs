@@ -4,8 +4,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::block::Block;
-use crate::node::Node;
-use crate::replica::Replica;
+
+/// A name, what it means, and its value.
+pub type Row = (&'static str, &'static str, f64);
 
 #[derive(Default)]
 pub struct Metrics {
@@ -53,43 +54,10 @@ impl Metrics {
         self.sent_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
-    pub fn render(&self, node: &Node) -> String {
-        let (view, pooled, replica) =
-            (node.chain.view(), node.inbox.pending_count(), node.replica.as_deref());
+    /// With these rows before its own.
+    pub fn render(&self, gauges: &[Row]) -> String {
         let count = |counter: &AtomicU64| counter.load(Relaxed) as f64;
-        let progress = view.progress();
         let rows = [
-            ("head", "Height of the newest block", view.head().number() as f64),
-            ("finalized", "Height of the newest final block", progress.finalized as f64),
-            ("written", "Height synced to this node's log", progress.written as f64),
-            ("indexed", "Height merged into the index", view.indexed() as f64),
-            (
-                "log_damaged",
-                "Whether a read has met damage in the block log",
-                u8::from(view.log().is_damaged()).into(),
-            ),
-            (
-                "index_unchecked_ranges",
-                "Parts of the index that are not checked yet",
-                view.index().checker().unchecked() as f64,
-            ),
-            ("pool_transactions", "Transactions in no sealed block", pooled as f64),
-            ("leading", "Whether this node produces the blocks", u8::from(node.inbox.is_producing()).into()),
-            (
-                "term",
-                "The replicas' term, which rises with each election",
-                replica.map_or(0, Replica::term) as f64,
-            ),
-            (
-                "consensus_log_entries",
-                "Entries in the engine's log",
-                replica.map_or(0, Replica::log_entries) as f64,
-            ),
-            (
-                "out_of_touch_seconds",
-                "Time since this node had all that was committed",
-                node.out_of_touch_for().as_secs_f64(),
-            ),
             ("blocks_total", "Blocks sealed on a tick", count(&self.blocks)),
             ("transactions_total", "Transactions in those blocks", count(&self.transactions)),
             ("gas_total", "Gas used in those blocks", count(&self.gas)),
@@ -101,10 +69,10 @@ impl Metrics {
             ("rpc_calls_total", "JSON-RPC calls", count(&self.calls)),
             ("rpc_sent_bytes_total", "Bytes of HTTP replies, after compression", count(&self.sent_bytes)),
         ];
-        let lines = rows.map(|(name, help, value)| {
+        let lines = gauges.iter().chain(&rows).map(|(name, help, value)| {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
             format!("# HELP ledger_{name} {help}\n# TYPE ledger_{name} {kind}\nledger_{name} {value}\n")
         });
-        lines.concat()
+        lines.collect()
     }
 }

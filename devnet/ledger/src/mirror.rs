@@ -22,7 +22,7 @@ use veilpay_node::{Alarm, cleartext};
 use crate::Args;
 use crate::block::Block;
 use crate::finality::Rules;
-use crate::node::Node;
+use crate::parts::Parts;
 use crate::store::LogEndFile;
 use crate::view::View;
 
@@ -141,7 +141,7 @@ impl Mirror {
     }
 
     /// Ends only if the source has other final blocks.
-    pub async fn follow(self: Arc<Self>, node: Arc<Node>) -> anyhow::Result<()> {
+    pub async fn follow(self: Arc<Self>, node: Arc<Parts>) -> anyhow::Result<()> {
         loop {
             match self.fetch_blocks(&node).await {
                 Ok(()) => self.failures_in_a_row.store(0, Relaxed),
@@ -151,7 +151,7 @@ impl Mirror {
         }
     }
 
-    async fn fetch_blocks(&self, node: &Node) -> anyhow::Result<()> {
+    async fn fetch_blocks(&self, node: &Parts) -> anyhow::Result<()> {
         let view = node.chain.when(View::has_room).await;
         let request = FeedRequest { sequence: view.head().stamp.sequence, locator: view.locator() };
         let (genesis, finalized, asked_at) = (view.hash_of(0)?, view.finalized(), Instant::now());

@@ -1,60 +1,70 @@
-//! What the tasks of a running node share.
+//! A running node, as its callers see it.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
-
-use crate::chain::Chain;
-use crate::lanes::Lanes;
-use crate::metrics::Metrics;
 use crate::mirror::Mirror;
-use crate::producer::Inbox;
+use crate::parts::Parts;
 use crate::replica::Replica;
-use crate::thread_pool::ThreadPool;
 
 pub struct Node {
-    pub chain: Chain,
-    pub inbox: Arc<Inbox>,
+    pub parts: Arc<Parts>,
     /// A lone node is neither of these.
     pub replica: Option<Arc<Replica>>,
     pub mirror: Option<Arc<Mirror>>,
-    pub execution_threads: Arc<ThreadPool>,
-    /// Until this is set the node answers no client: it might show them less than it once did.
-    pub ready: watch::Sender<bool>,
-    pub metrics: Metrics,
-    pub lanes: Arc<Lanes>,
-    pub shutdown: CancellationToken,
+}
+
+impl Deref for Node {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.parts
+    }
 }
 
 impl Node {
-    pub fn new(chain: Chain, execution_threads: usize) -> Self {
-        Self {
-            inbox: Arc::new(Inbox::new(chain.clone())),
-            chain,
-            replica: None,
-            mirror: None,
-            execution_threads: Arc::new(ThreadPool::new("execution", execution_threads)),
-            ready: watch::Sender::new(false),
-            metrics: Metrics::default(),
-            lanes: Arc::new(Lanes::new()),
-            shutdown: CancellationToken::new(),
-        }
-    }
-
-    pub fn is_ready(&self) -> bool {
-        *self.ready.borrow()
-    }
-
-    pub fn mark_ready(&self) {
-        if !self.ready.send_replace(true) {
-            tracing::info!(finalized = self.chain.view().finalized(), "ledger ready");
-        }
-    }
-
     pub fn out_of_touch_for(&self) -> Duration {
         let of_mirror = self.mirror.as_deref().map(Mirror::out_of_touch_for);
         self.replica.as_deref().map(Replica::out_of_touch_for).or(of_mirror).unwrap_or_default()
+    }
+
+    pub fn render_metrics(&self) -> String {
+        let (view, pooled, replica) =
+            (self.chain.view(), self.inbox.pending_count(), self.replica.as_deref());
+        let progress = view.progress();
+        self.metrics.render(&[
+            ("head", "Height of the newest block", view.head().number() as f64),
+            ("finalized", "Height of the newest final block", progress.finalized as f64),
+            ("written", "Height synced to this node's log", progress.written as f64),
+            ("indexed", "Height merged into the index", view.indexed() as f64),
+            (
+                "log_damaged",
+                "Whether a read has met damage in the block log",
+                u8::from(view.log().is_damaged()).into(),
+            ),
+            (
+                "index_unchecked_ranges",
+                "Parts of the index that are not checked yet",
+                view.index().checker().unchecked() as f64,
+            ),
+            ("pool_transactions", "Transactions in no sealed block", pooled as f64),
+            ("leading", "Whether this node produces the blocks", u8::from(self.inbox.is_producing()).into()),
+            (
+                "term",
+                "The replicas' term, which rises with each election",
+                replica.map_or(0, Replica::term) as f64,
+            ),
+            (
+                "consensus_log_entries",
+                "Entries in the engine's log",
+                replica.map_or(0, Replica::log_entries) as f64,
+            ),
+            (
+                "out_of_touch_seconds",
+                "Time since this node had all that was committed",
+                self.out_of_touch_for().as_secs_f64(),
+            ),
+        ])
     }
 }

@@ -8,6 +8,7 @@
 //! ```
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use alloy_consensus::Header;
 use alloy_primitives::B256;
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::block::{Block, Executed, chunks_of};
-use crate::state::StateDiff;
+use crate::state_diff::StateDiff;
 use crate::store::StoreError;
 use crate::thread_pool::{NEW_BLOCKS, ThreadPool};
 
@@ -81,7 +82,28 @@ impl Directory {
     }
 }
 
-pub fn encode(block: &Block) -> Result<Vec<u8>, StoreError> {
+impl Block {
+    /// The record is made once for the log, the other replicas and every mirror.
+    pub fn encode(&self) -> Result<Bytes, StoreError> {
+        if let Some(record) = self.record.get() {
+            return Ok(record.clone());
+        }
+        let record = encode(self)?.into_boxed_slice();
+        Ok(self.record.get_or_init(|| record.into()).clone())
+    }
+
+    /// For new blocks.
+    pub fn decode_all(records: &[Bytes]) -> Result<Vec<Arc<Self>>, StoreError> {
+        let keep = |bytes: &Bytes| {
+            let block = decode(bytes, &NEW_BLOCKS)?;
+            block.record.get_or_init(|| bytes.clone());
+            Ok(Arc::new(block))
+        };
+        records.iter().map(keep).collect()
+    }
+}
+
+fn encode(block: &Block) -> Result<Vec<u8>, StoreError> {
     let (header, ranges) =
         (Bytes::from(alloy_rlp::encode(&block.header)), chunks_of(&block.body, CHUNK_BYTES));
     if ranges.len() <= 1 {

@@ -7,8 +7,9 @@ use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use revm::context::TxEnv;
 use revm::interpreter::gas::calculate_initial_tx_gas_for_tx;
 
-use crate::evm::{BASE_FEE_WEI, MAX_PRECOMPILE_GAS, SPEC};
-use crate::limits::{MAX_LOG_BYTES, MAX_RUN_TIME, MAX_TRANSACTION_GAS};
+use crate::limits::{
+    BASE_FEE_WEI, MAX_LOG_BYTES, MAX_PRECOMPILE_GAS, MAX_RUN_TIME, MAX_TRANSACTION_GAS, SPEC,
+};
 
 const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 

@@ -15,7 +15,7 @@ use crate::block::Block;
 use crate::block_reader::BlockReader;
 use crate::finality::{Progress, Rules};
 use crate::record;
-use crate::state::Account;
+use crate::state_diff::Account;
 use crate::store::{IndexSnapshot, LogReader, StoreError};
 use crate::thread_pool::SERVING;
 

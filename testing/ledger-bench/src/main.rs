@@ -104,6 +104,7 @@ async fn run(args: Args) -> Result<()> {
     eprintln!("paying");
     let followers = Followers::start(funder.rpc(), nodes.urls_to_follow(), args.followers).await?;
     let before = nodes.usage().await;
+    nodes.reset_peak_memory();
     let pace = (!args.flat_out).then_some(args.rate as f64);
     let outcome = load::pay(batches, pace, args.tip_wei, &followers).await?;
     let (after, payments) = (nodes.usage().await, outcome.payments as f64);
@@ -113,7 +114,8 @@ async fn run(args: Args) -> Result<()> {
         "inclusion_p50_s": percentile(&outcome.waits_s, 0.5),
         "inclusion_p99_s": percentile(&outcome.waits_s, 0.99),
         "inclusion_max_s": percentile(&outcome.waits_s, 1.0),
-        "peak_rss_mb": after.iter().map(|usage| usage.peak_rss_mb).max(),
+        "peak_rss_mb": before.iter().chain(&after).map(|usage| usage.peak_rss_mb).max(),
+        "peak_rss_while_paying_mb": after.iter().map(|usage| usage.peak_rss_mb).max(),
         "longest_block_gap_s": percentile(&followers.block_gaps_s(), 1.0),
         "follower_lag_p99_s": percentile(&followers.lags_s(), 0.99),
         "cpu_us_per_payment": used().map(|(old, new)| ((new.cpu_s - old.cpu_s) * 1e6 / payments).round()).collect::<Vec<_>>(),

@@ -20,7 +20,7 @@ pub struct Nodes {
     dir: TempDir,
 }
 
-/// Since the process began.
+/// Since the process began, or its peak was reset.
 pub struct Usage {
     pub cpu_s: f64,
     pub peak_rss_mb: u64,
@@ -72,6 +72,12 @@ impl Nodes {
 
     pub fn urls_to_follow(&self) -> &[String] {
         if self.mirror_urls.is_empty() { &self.urls } else { &self.mirror_urls }
+    }
+
+    pub fn reset_peak_memory(&self) {
+        for process in &self.processes {
+            fs::write(format!("/proc/{}/clear_refs", process.pid()), "5").ok();
+        }
     }
 
     /// Of each process that was started here, mirrors last. It needs Linux.

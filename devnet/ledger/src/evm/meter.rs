@@ -16,14 +16,12 @@ use revm::interpreter::{FrameInput, InstructionResult, InterpreterAction};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Mode;
-use crate::limits::MAX_CALL_MEMORY_BYTES;
+use crate::limits::{MAX_CALL_MEMORY_BYTES, MAX_PRECOMPILE_GAS};
 use crate::state::State;
 use crate::store::StoreError;
 
 /// About a millisecond of the slowest instructions.
 const GAS_BETWEEN_CHECKS: u64 = 50_000;
-/// A precompile cannot be interrupted. This much pays for 28 pairings, or a few dozen milliseconds.
-pub const MAX_PRECOMPILE_GAS: u64 = 1_000_000;
 /// What a log, or a change that may have to be undone, takes in tables that double.
 const ENTRY_BYTES: usize = 256;
 

@@ -10,20 +10,17 @@ use revm::context::result::{EVMError, ExecutionResult, InvalidTransaction};
 use revm::context::{BlockEnv, CfgEnv, TxEnv};
 use revm::database_interface::WrapDatabaseRef;
 use revm::handler::Handler;
-use revm::primitives::hardfork::SpecId;
 use revm::state::EvmState;
 use revm::{Context, ExecuteEvm, MainBuilder, MainContext};
 
-pub use meter::{MAX_PRECOMPILE_GAS, Stopwatch};
+pub use meter::Stopwatch;
 
-use crate::limits::{MAX_LOG_BYTES, MAX_TRANSACTION_GAS};
+use crate::limits::{BASE_FEE_WEI, MAX_LOG_BYTES, MAX_TRANSACTION_GAS, SPEC};
 use crate::state::State;
 use crate::store::StoreError;
 use crate::transaction::Rejection;
 use meter::Meter;
 
-pub const SPEC: SpecId = SpecId::OSAKA;
-pub const BASE_FEE_WEI: u64 = 1_000;
 /// What a receipt needs for a log besides its topics and data.
 const LOG_OVERHEAD_BYTES: usize = 32;
 

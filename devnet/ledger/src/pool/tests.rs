@@ -3,8 +3,7 @@ use std::convert::Infallible;
 use alloy_consensus::TxEnvelope;
 
 use super::*;
-use crate::evm::BASE_FEE_WEI;
-use crate::limits::MAX_TRANSACTION_GAS;
+use crate::limits::{BASE_FEE_WEI, MAX_TRANSACTION_GAS};
 use crate::transaction::unsigned;
 
 const GAS: u64 = 1_000_000;

@@ -24,7 +24,6 @@ use crate::block::{Block, Stamp};
 use crate::evm::{Failure, Mode};
 use crate::limits::Cost;
 use crate::metrics::Metrics;
-use crate::node::Node;
 use crate::pool::{Attempt, Outcome, Pool};
 use crate::state::State;
 use crate::thread_pool::ThreadPool;
@@ -74,7 +73,9 @@ struct Producer<'a> {
 
 /// Seals a block at once, and then one each `interval`, until it is stopped or `publish` says [`Deposed`].
 pub fn produce(
-    Node { inbox, metrics, execution_threads: threads, .. }: &Node,
+    inbox: &Inbox,
+    metrics: &Metrics,
+    threads: &Arc<ThreadPool>,
     interval: Duration,
     stop: &CancellationToken,
     publish: Publish<'_>,

@@ -14,7 +14,7 @@ use super::Replica;
 use super::peer::BULKY;
 use super::types::{Proposal, Vote};
 use crate::block::Block;
-use crate::node::Node;
+use crate::parts::Parts;
 use crate::producer::{self, Deposed};
 
 /// A leader that has heard from no follower for this long gives up on the block that it proposed.
@@ -22,7 +22,7 @@ const CUT_OFF_AFTER: Duration = Duration::from_millis(10_000);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 impl Replica {
-    pub(super) async fn lead(self: &Arc<Self>, node: &Arc<Node>, interval: Duration) -> anyhow::Result<()> {
+    pub(super) async fn lead(self: &Arc<Self>, node: &Arc<Parts>, interval: Duration) -> anyhow::Result<()> {
         let raft = self.engine()?;
         loop {
             let vote = raft.metrics().wait_until(|now| now.state == ServerState::Leader).await?.vote;
@@ -38,7 +38,7 @@ impl Replica {
     async fn produce_in_term(
         self: &Arc<Self>,
         vote: Vote,
-        node: &Arc<Node>,
+        node: &Arc<Parts>,
         interval: Duration,
     ) -> anyhow::Result<()> {
         if self.confirm_leadership().await.is_err() {
@@ -51,7 +51,9 @@ impl Replica {
         let (this, node, over) = (self.clone(), node.clone(), term_over.clone());
         let publish = move |blocks| this.commit(blocks, &over);
         let over = term_over.clone();
-        let mut producer = spawn_blocking(move || producer::produce(&node, interval, &over, &publish));
+        let mut producer = spawn_blocking(move || {
+            producer::produce(&node.inbox, &node.metrics, &node.execution_threads, interval, &over, &publish)
+        });
         let mut metrics = self.engine()?.metrics();
         let deposed = metrics.wait_until(|now| {
             now.vote != vote || now.last_quorum_acked.is_some_and(|at| at.elapsed() > CUT_OFF_AFTER)

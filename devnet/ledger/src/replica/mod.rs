@@ -40,7 +40,7 @@ pub use transfer::{common_ancestor, records};
 
 use crate::Args;
 use crate::lanes::Lanes;
-use crate::node::Node;
+use crate::parts::Parts;
 use crate::producer::Inbox;
 use crate::store::LOG_FILE;
 use crate::view::View;
@@ -49,8 +49,8 @@ use log_store::LogStore;
 use peer::{Peer, Peers, Request};
 use reach::Reach;
 use rejoin::Logs;
-use state_machine::{Proposed, StateMachine};
-use types::{Raft, Types};
+use state_machine::{Proposed, Raft, StateMachine};
+use types::Types;
 
 /// The engine's folder within the data folder.
 const FOLDER: &str = "raft";
@@ -126,7 +126,12 @@ pub fn check_options(args: &Args) -> anyhow::Result<Option<(u64, B256)>> {
 }
 
 impl Replica {
-    pub fn open(args: &Args, seat: u64, secret: B256, node: &Node) -> anyhow::Result<(Arc<Self>, LogWriter)> {
+    pub fn open(
+        args: &Args,
+        seat: u64,
+        secret: B256,
+        node: &Parts,
+    ) -> anyhow::Result<(Arc<Self>, LogWriter)> {
         let (inbox, lanes, shutdown) = (node.inbox.clone(), node.lanes.clone(), node.shutdown.clone());
         let genesis = inbox.chain().view().hash_of(0)?.context("the chain has no block 0")?;
         let (store, writer) =
@@ -159,7 +164,7 @@ impl Replica {
         Ok((Arc::new(replica), writer))
     }
 
-    pub async fn run(self: Arc<Self>, node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
+    pub async fn run(self: Arc<Self>, node: Arc<Parts>, interval: Duration) -> anyhow::Result<()> {
         let logs = self.rejoin().await?;
         *self.heard_of.lock() = Some(logs);
         for peer in self.peers.0.clone() {
@@ -225,7 +230,7 @@ impl Replica {
     }
 
     /// Opens the node to clients once it shows all that any replica showed before, and keeps checking.
-    async fn keep_level(&self, node: &Node) -> anyhow::Result<()> {
+    async fn keep_level(&self, node: &Parts) -> anyhow::Result<()> {
         loop {
             let asked_at = Instant::now();
             if let Ok(((sequence, number), _)) = self.ask_leader(Request::Head, || self.head_here()).await

@@ -23,7 +23,8 @@ use veilpay_node::{Alarm, BadConfig};
 
 use super::Replica;
 use super::peer::{Peer, QUICK, Request};
-use super::types::{LogId, Mark, Raft, Snapshot, Vote};
+use super::state_machine::Raft;
+use super::types::{LogId, Mark, Snapshot, Vote};
 use crate::store::StoreError;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Replica;
 use super::peer::{Peer, QUICK, Request};
-use super::types::Raft;
+use super::state_machine::Raft;
 
 /// Lateness is counted in checks, so that time in which the whole process stood still is not held against it.
 const CHECK_EVERY: Duration = Duration::from_millis(100);

@@ -21,6 +21,8 @@ use super::types::{LogId, Proposal, Snapshot, Types, members};
 use crate::block::Block;
 use crate::producer::Inbox;
 
+pub type Raft = openraft::Raft<Types, StateMachine>;
+
 /// The blocks that this replica has proposed, which it need not decode when they are committed.
 pub type Proposed = Arc<Mutex<Vec<Arc<Block>>>>;
 

@@ -21,7 +21,6 @@ const MAX_ELECTIONS_AND_ENTRIES_PER_BLOCK: u64 = 1_000;
 
 openraft::declare_raft_types!(pub Types: D = Proposal, R = (), Node = EmptyNode);
 
-pub type Raft = openraft::Raft<Types, super::state_machine::StateMachine>;
 pub type Entry = EntryOf<Types>;
 pub type LogId = LogIdOf<Types>;
 pub type Vote = VoteOf<Types>;

@@ -157,7 +157,7 @@ async fn leader(State(node): State<Arc<Node>>) -> (StatusCode, &'static str) {
 }
 
 async fn metrics(State(node): State<Arc<Node>>) -> String {
-    node.metrics.render(&node)
+    node.render_metrics()
 }
 
 async fn control(

@@ -8,7 +8,7 @@ use alloy_rpc_types_eth::{self as eth, BlockTransactions};
 
 use crate::block::Executed;
 use crate::block_reader::BlockReader;
-use crate::evm::BASE_FEE_WEI;
+use crate::limits::BASE_FEE_WEI;
 use crate::record::Chunk;
 use crate::store::StoreError;
 use crate::transaction::Transaction;

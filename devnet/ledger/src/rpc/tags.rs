@@ -8,7 +8,8 @@ use alloy_primitives::Address;
 use super::error::RpcError;
 use crate::block::Block;
 use crate::block_reader::BlockReader;
-use crate::state::{Account, State};
+use crate::state::State;
+use crate::state_diff::Account;
 use crate::view::View;
 
 /// The open block is private to the producer, so `pending` is `latest`.

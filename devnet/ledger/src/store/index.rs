@@ -26,13 +26,13 @@ use veilpay_node::folder::create_whole;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::known_slots::KnownSlots;
-use super::log::Salt;
+use super::log_end::Salt;
 use super::ranges::{Checker, Digest, RANGE_ROWS, Ranges};
 use super::{Location, StoreError};
 use crate::account_history::Overwritten;
 use crate::block::Block;
 use crate::nonce_floor;
-use crate::state::Account;
+use crate::state_diff::Account;
 
 const CACHE_BYTES: u64 = 1 << 30;
 /// Every read searches the memtable, which has no filter, so a small one is faster.

@@ -21,6 +21,8 @@ use crate::chain::Chain;
 use crate::lanes::cores;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// For so many of the newest blocks. A follower that is later has them encoded again.
+const RAW_RECEIPTS_KEPT: usize = 3;
 const TRIAL_BYTES: usize = 1 << 20;
 
 /// Since a snapshot has been saved, or the index takes no more writes after one that failed.
@@ -109,7 +111,8 @@ pub async fn keep_indexed(chain: Chain, index: Index, args: Args) -> anyhow::Res
         let apply = move || {
             let Some(block) = block else { return Ok(()) };
             let view = chain.view();
-            view.recent_block(view.finalized()).inspect(|block| block.forget_raw_receipts());
+            let unsettled = view.recent().rev().take_while(|block| block.number() >= view.finalized());
+            unsettled.skip(RAW_RECEIPTS_KEPT).for_each(|block| block.forget_raw_receipts());
             drop(view);
             let applied =
                 index.apply(&block).map(|old| chain.update(|view| view.mark_indexed(index.snapshot(), old)));

@@ -19,7 +19,7 @@ use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
 use super::StoreError;
-use super::log_end::LogEnd;
+use super::log_end::{LogEnd, Salt};
 use super::segments::Segments;
 
 /// Length (4), payload checksum (4), header checksum (8). Records start at multiples of this, so that a
@@ -29,10 +29,8 @@ const HEADER_BYTES: u64 = 16;
 const SHORTEST_RECORD_BYTES: u64 = 2 * HEADER_BYTES;
 /// The file begins with its format's name and version, and then its salt.
 const FORMAT: &[u8; 8] = b"vpblog\0\x01";
-const PREAMBLE_BYTES: usize = 32;
+const PREAMBLE_BYTES: usize = size_of::<Salt>();
 
-/// The whole preamble, which no two logs share.
-pub type Salt = [u8; PREAMBLE_BYTES];
 type RecordHeader = [u8; HEADER_BYTES as usize];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

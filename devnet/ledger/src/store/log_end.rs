@@ -6,9 +6,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use super::log::Salt;
-
 const NAME: &str = "blocks.end";
+
+/// A log's whole preamble, which no two share.
+pub type Salt = [u8; 32];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct LogEnd {

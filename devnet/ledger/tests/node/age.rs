@@ -6,7 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{U64, U256};
+use alloy_primitives::{B256, U64, U256, b256};
+use alloy_rpc_types_eth::Log;
 use rand::RngCore;
 use serde_json::{Value, json};
 use veilpay_ledger::{Args, BackupArgs, RestoreArgs, back_up, restore};
@@ -161,4 +162,23 @@ async fn an_empty_replica_takes_a_snapshot_unless_both_others_are_damaged_and_th
     network.start(2);
     assert_has_all(&network.clients[2]).await;
     assert!(!took_a_snapshot(&network, 2) && !network.site.path("2/snapshot.unfinished").exists());
+}
+
+/// The file must never be made anew: it stands for what nodes have stored. Block 2 has three creations, in two chunks.
+#[tokio::test]
+async fn a_stored_log_with_a_block_in_chunks_stays_readable() {
+    let (site, sender) = (Site::new(), Wallet(0).address());
+    let from = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/frozen").into();
+    restore(RestoreArgs { from, data: site.path("ledger"), block_ms: None, reached: Some(40) }).unwrap();
+    let (_ledger, client) =
+        start(Args { genesis: None, fund: vec![sender], ..site.args("ledger", 20) }).await;
+    for nonce in 0..3 {
+        let filter = json!({"fromBlock": "0x0", "topics": [B256::with_last_byte(0xa0 + nonce)]});
+        let [log]: [Log; 1] = client.call("eth_getLogs", json!([filter])).await;
+        let hash = b256!("05e5729ca1f9248ecee213ad1c1b8e1e005ef3642dbc69d4e49fbb873e49cfc8");
+        assert_eq!((log.block_hash, log.address()), (Some(hash), sender.create(nonce.into())));
+        let stored: U256 = client.call("eth_getStorageAt", json!([log.address(), "0x0"])).await;
+        assert_eq!(stored, U256::from(nonce));
+        assert!(client.included(log.transaction_hash.unwrap()).await.status());
+    }
 }

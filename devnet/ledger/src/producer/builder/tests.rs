@@ -81,8 +81,8 @@ fn waves_of_conflicting_transactions_give_exactly_what_running_them_one_by_one_d
 
         let context = Context::mainnet()
             .with_db(CacheDB::new(State::latest(&view)))
-            .with_cfg(CfgEnv::new_with_spec(evm::SPEC).with_chain_id(args.chain_id))
-            .with_block(BlockEnv { number: U256::ONE, basefee: evm::BASE_FEE_WEI, ..BlockEnv::default() });
+            .with_cfg(CfgEnv::new_with_spec(crate::limits::SPEC).with_chain_id(args.chain_id))
+            .with_block(BlockEnv { number: U256::ONE, basefee: crate::BASE_FEE_WEI, ..BlockEnv::default() });
         let (mut serial, mut body, mut gas) = (context.build_mainnet(), open.body.iter(), 0);
         for tx in conflicting_transactions(seed) {
             let Ok(result) = serial.transact_commit(tx.env()) else {
