@@ -36,7 +36,6 @@ The first test compared only figures, and the operators' counters. An independen
 
 ## What is left
 
-- An operator whose store read past the upgrade must be wiped by hand. The store's migration should notice that itself.
 - Clients verify the first code, and trust whatever nine key nodes release later. A client that sends inputs to a proxy should also check `codeOf` its name.
 - The next release must keep this one's first code as data, as `contracts/released` does, and compare storage layouts with it.
 - `network upgrade` has not been killed at each step under reorganizations.

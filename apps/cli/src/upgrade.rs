@@ -82,7 +82,7 @@ pub async fn run(Command::Upgrade(args): Command, output: Output) -> Result<()> 
                 upgrade::check(payer.rpc(), &old).await.map_err(|error| Exit::Refused.because(error))?;
             if !running.is_empty() {
                 output.progress(format!(
-                    "Operators {running:?} still run, so they must come back on empty data folders"
+                    "Operators {running:?} still run, so they may have to copy their stores again"
                 ));
             }
             output.progress("Deploying, and waiting for finality");

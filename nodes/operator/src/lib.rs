@@ -43,7 +43,7 @@ use tokio::{
 };
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
 use veilpay_node::{BadConfig, Context, Peer, process::start_again};
-use veilpay_protocol::{Digest, Handle, PerClass, abi::Committees};
+use veilpay_protocol::{Digest, Handle, Network, PerClass, abi::Committees};
 pub use veilpay_scheduler::Stage;
 use veilpay_scheduler::{Recording, Subscriptions};
 
@@ -150,7 +150,7 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         .with_context(|| format!("{address} is not an operator"))
         .context(BadConfig)?;
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
-    let opening = open_store(integrity.clone(), ctx.network.label(), rpc.clone());
+    let opening = open_store(integrity.clone(), &ctx.network, rpc.clone());
     let Some(store) = told_to_stop.run_until_cancelled(opening).await else { return Ok(()) };
     let store = store.context("cannot open the store")?;
     let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
@@ -220,11 +220,12 @@ fn leader_route(operator: Arc<Operator>) -> Router {
     Router::new().route("/v1/leader", get(leads))
 }
 
-async fn open_store(integrity: Integrity, network: String, rpc: Rpc) -> Result<Store> {
+async fn open_store(integrity: Integrity, network: &Network, rpc: Rpc) -> Result<Store> {
+    let (since, network) = (network.contracts.founding.unwrap_or_default().since, network.label());
     let runtime = tokio::runtime::Handle::current();
     let hash_of = move |block| runtime.block_on(catch_up::until_answered(|| rpc.final_header(block))).hash;
     let open = move || {
-        store::migrate(&integrity, &network, hash_of).and_then(|()| Store::open(&integrity, &network))
+        store::migrate(&integrity, &network, since, hash_of).and_then(|()| Store::open(&integrity, &network))
     };
     tokio::task::spawn_blocking(open).await?
 }

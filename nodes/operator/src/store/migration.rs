@@ -43,7 +43,13 @@ struct OldStore {
 }
 
 /// Does nothing unless there is such a store. That kept no hashes of blocks, so `hash_of` must give those of final ones.
-pub fn migrate(integrity: &Integrity, network: &str, hash_of: impl Fn(u64) -> B256) -> Result<()> {
+/// `since` is the block of the network's upgrade.
+pub fn migrate(
+    integrity: &Integrity,
+    network: &str,
+    since: u64,
+    hash_of: impl Fn(u64) -> B256,
+) -> Result<()> {
     let (aside, spent) =
         (integrity.folder().with_file_name("old-store"), integrity.folder().with_file_name("spent-store"));
     if !aside.try_exists()?
@@ -57,7 +63,7 @@ pub fn migrate(integrity: &Integrity, network: &str, hash_of: impl Fn(u64) -> B2
         let (store, old) = (Store::open(integrity, network)?, Integrity::new(&aside));
         old.condemn_on_panic(|| ());
         if !old.is_marked() {
-            let moved = OldStore::open(&old, network).and_then(|old| old.move_to(&store, hash_of));
+            let moved = OldStore::open(&old, network).and_then(|old| old.move_to(&store, since, hash_of));
             moved.or_else(|error| if old.is_marked() { Ok(()) } else { Err(error) })?;
         }
         store.save_all()?;
@@ -77,7 +83,13 @@ impl OldStore {
         Ok(Self { tables, rows, integrity: integrity.clone() })
     }
 
-    fn move_to(&self, store: &Store, hash_of: impl Fn(u64) -> B256) -> Result<()> {
+    fn move_to(&self, store: &Store, since: u64, hash_of: impl Fn(u64) -> B256) -> Result<()> {
+        if self.has_work_from(since)? {
+            tracing::warn!(
+                "the old store went on after the upgrade, and may have rejected valid inputs; copying from peers"
+            );
+            return Ok(());
+        }
         let mut batches: Vec<BatchId> = self
             .tables
             .keys(&[ROOTS])?
@@ -112,6 +124,18 @@ impl OldStore {
             }
         }
         Ok(())
+    }
+
+    fn has_work_from(&self, block: u64) -> io::Result<bool> {
+        for entry in self.rows.iter() {
+            let OldRow { home, .. } =
+                self.decode(&entry.value().map_err(|error| self.integrity.judge(error))?)?;
+            // An operand that was fetched with its proof has no block yet.
+            if (block..u64::MAX).contains(&home.number) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn records_of(&self, batch: BatchId) -> io::Result<Vec<Record>> {
@@ -169,5 +193,34 @@ impl Store {
 
     fn save_if_full(&self) -> io::Result<()> {
         if self.is_congested() { self.save_all() } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use veilpay_node::network_file;
+    use veilpay_protocol::Tier;
+
+    use super::*;
+
+    #[test]
+    fn nothing_is_taken_from_a_store_that_went_on_after_the_upgrade() {
+        let batches_moved = |since| {
+            let dir = tempfile::tempdir().unwrap();
+            let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/frozen/b170554/anvil.tar.xz");
+            assert!(Command::new("tar").args(["-xf", archive]).current_dir(&dir).status().unwrap().success());
+            let label =
+                network_file::read_of_any_release(&dir.path().join(".veilpay/network.toml")).unwrap().label();
+            let integrity = Integrity::new(&dir.path().join(".veilpay/operator-00/data/store"));
+            migrate(&integrity, &label, since, |_| B256::ZERO).unwrap();
+            let store = Store::open(&integrity, &label).unwrap();
+            (0..2_000)
+                .filter_map(|block| store.packs().complete(BatchId::new(block, Tier::Covered)).unwrap())
+                .count()
+        };
+        assert!(batches_moved(2_000) > 20);
+        assert_eq!(batches_moved(200), 0);
     }
 }
