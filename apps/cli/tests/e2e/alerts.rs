@@ -9,10 +9,11 @@ use veilpay_node::http;
 use crate::support::network::{PATIENCE, TestNet};
 
 const RULES: &str = include_str!("../../../../deploy/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 
-/// Each metric that the rules name, with its label selector if it has one.
+/// Each metric that the rules or the dashboard name, with its label selector if it has one.
 fn series_in_rules() -> BTreeSet<&'static str> {
-    let words = RULES.split([' ', '\n', '(', ')', '[']);
+    let words = RULES.split([' ', '\n', '(', ')', '[']).chain(DASHBOARD.split([' ', '"', '(', ')', '[']));
     words.filter(|word| word.starts_with("veilpay_")).collect()
 }
 
