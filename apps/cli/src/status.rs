@@ -2,10 +2,10 @@
 
 mod ledger;
 
-use std::{fmt, time::Duration};
+use std::{collections::BTreeSet, fmt, time::Duration};
 
 use anyhow::Result;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use serde::Serialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
@@ -18,6 +18,7 @@ use ledger::{Heights, heights, highest, verify};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long a node is given to take in a block that was sealed while we watched, and to reach its peers.
 const CATCH_UP: Duration = Duration::from_secs(10);
+const MAX_VERSION_CHARS: usize = 40;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -60,6 +61,8 @@ struct Node {
     state: State,
     /// What the node says of itself.
     status: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<String>,
     /// The name of the node that answered, if that is not the one that the network file lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     found: Option<String>,
@@ -195,7 +198,7 @@ impl Group {
 
 impl Node {
     fn new(url: &str, state: State) -> Self {
-        Self { url: url.into(), state, status: None, found: None, unreached: Vec::new() }
+        Self { url: url.into(), state, status: None, version: None, found: None, unreached: Vec::new() }
     }
 
     fn finalized(&self) -> Option<u64> {
@@ -221,7 +224,12 @@ impl Node {
             let may_mend = matches!(state, State::Behind | State::CutOff | State::Silent)
                 || (state == State::Ready && !unreached.is_empty());
             if !may_mend || Instant::now() >= deadline {
-                return Self { status, unreached, ..Self::new(url, state) };
+                let version =
+                    OptionFuture::from(status.is_some().then(|| peer.get("/version", PATIENCE))).await;
+                let version = version
+                    .and_then(Result::ok)
+                    .map(|text| text.escape_ascii().take(MAX_VERSION_CHARS).map(char::from).collect());
+                return Self { status, version, unreached, ..Self::new(url, state) };
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -290,6 +298,10 @@ impl fmt::Display for Group {
         let backlogs = self.nodes.iter().filter_map(|node| node.status.as_ref()?["backlog"].as_u64());
         if let Some(backlog) = backlogs.max() {
             write!(f, "; longest backlog {backlog} operations")?;
+        }
+        let versions: BTreeSet<_> = self.nodes.iter().filter_map(|node| node.version.as_deref()).collect();
+        if !versions.is_empty() {
+            write!(f, "; version {}", Vec::from_iter(versions).join(" or "))?;
         }
         writeln!(f)?;
         write_those_that_stand_out(f, &self.nodes)

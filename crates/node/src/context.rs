@@ -211,7 +211,7 @@ impl Context {
         self.shared.alarm.get().cloned()
     }
 
-    /// Serves `router` to other nodes, with `/healthz`, `/readyz` and `/metrics`, until shutdown.
+    /// Serves `router` to other nodes, with `/healthz`, `/readyz`, `/version` and `/metrics`, until shutdown.
     pub async fn serve(&self, router: Router) -> Result<()> {
         let server = Server::bind(self.config().listen).await?.with_limits(self.config().limits);
         let address = self.identity.address();
@@ -231,6 +231,7 @@ impl Context {
         let node = self.clone();
         router
             .route("/healthz", get(async || "alive\n"))
+            .route("/version", get(async || env!("CARGO_PKG_VERSION")))
             .route("/readyz", get(async move |uri: Uri| node.answer_readyz(&uri)))
             .merge(telemetry::metrics_routes())
     }
