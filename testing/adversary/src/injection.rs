@@ -17,8 +17,20 @@ const FILE_ENDING: &str = ".faults.json";
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
 pub enum Injected {
-    Fault { kind: FaultKind, role: Role, node: usize },
-    Reorg { depth: u64, fate: Fate },
+    Fault {
+        kind: FaultKind,
+        role: Role,
+        node: usize,
+    },
+    Reorg {
+        depth: u64,
+        fate: Fate,
+    },
+    /// It counts as healed once the new committee sits.
+    Replace {
+        role: Role,
+        seats: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +50,13 @@ impl Injected {
     }
 }
 
+impl Injection {
+    /// Whether it is a change of a committee that has taken effect.
+    pub fn is_committee_change(&self) -> bool {
+        matches!(self.what, Injected::Replace { .. }) && self.healed_unix_s.is_some()
+    }
+}
+
 fn now_unix_s() -> f64 {
     now_ms() as f64 / 1e3
 }
@@ -53,6 +72,11 @@ impl InjectionLog {
         if let Some(open) = all.iter_mut().find(|each| each.what == what && each.healed_unix_s.is_none()) {
             open.healed_unix_s = Some(now_unix_s());
         }
+    }
+
+    /// How many changes of a committee have taken effect.
+    pub fn committee_changes(&self) -> usize {
+        self.0.lock().iter().filter(|each| each.is_committee_change()).count()
     }
 
     pub fn save(&self, history: &Path, writer: &str) -> Result<()> {

@@ -30,6 +30,7 @@ mod rig;
 mod saboteur;
 mod schedule;
 mod standalone;
+mod succession;
 mod supervisor;
 mod testbed;
 mod witness;

@@ -1,6 +1,6 @@
 //! Inflicts and heals faults on a running network.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -38,13 +38,14 @@ pub struct Saboteur {
     leader: LeaderFinder,
     /// The replicas that faults on the ledger's nodes really hit, oldest first.
     victims: parking_lot::Mutex<BTreeMap<(NodeId, FaultKind), VecDeque<NodeId>>>,
+    pub(crate) retired: parking_lot::Mutex<BTreeSet<NodeId>>,
 }
 
 impl Saboteur {
     pub(crate) fn new(net: Localnet, rig: Rig, exposure: Exposure, pad: Pad, recorder: Recorder) -> Self {
         let ailments = net.plan().nodes().map(|node| (node.id, Mutex::default())).collect();
-        let (injections, leader, victims) = Default::default();
-        Self { net, rig, exposure, pad, recorder, injections, ailments, leader, victims }
+        let (injections, leader, victims, retired) = Default::default();
+        Self { net, rig, exposure, pad, recorder, injections, ailments, leader, victims, retired }
     }
 
     /// Begins a fault. The network must have been started ready for it. The ledger's node 0 is its leader.
@@ -76,6 +77,20 @@ impl Saboteur {
         self.recorder.record(Record::Note { text: format!("{node}: {} ends", kind.name()) });
         self.change(node, &mut *self.ailments[&node].lock().await, |ailments| ailments.end(kind))?;
         self.injections.heal(Injected::fault(named, kind));
+        Ok(())
+    }
+
+    /// See [`Localnet::replace`]. No fault touches those who have left.
+    pub(crate) async fn replace(&self, pairs: &[(NodeId, NodeId)]) -> Result<()> {
+        for &(_, newcomer) in pairs.iter().filter(|(_, newcomer)| newcomer.role == Role::Operator) {
+            self.net.set_pad(newcomer.index, self.pad)?;
+        }
+        self.net.replace(pairs).await?;
+        for &(old, _) in pairs {
+            self.retired.lock().insert(old);
+            self.net.kill(old);
+            self.rig.switches[&old].change(|conduct| Ailments::default().shape(conduct));
+        }
         Ok(())
     }
 
@@ -127,6 +142,9 @@ impl Saboteur {
 
     /// Brings the node's proxies, pad and process in line with its new ailments.
     fn change(&self, node: NodeId, now: &mut Ailments, change: impl FnOnce(&mut Ailments)) -> Result<()> {
+        if self.retired.lock().contains(&node) {
+            return Ok(());
+        }
         let before = now.clone();
         change(now);
         self.rig.switches[&node].change(|conduct| now.shape(conduct));

@@ -14,6 +14,7 @@ use veilpay_scenario::{Pad, Role, Scenario};
 
 use crate::behaviour::{Signer, prowl};
 use crate::rig::{Exposure, Rig};
+use crate::succession::{self, Handover};
 use crate::{DirectProbe, InjectionLog, RigAsks, Saboteur, Witness, schedule};
 
 /// Dropping it kills every node. The folder stays.
@@ -22,6 +23,7 @@ pub struct Testbed {
     recorder: Recorder,
     witness: Mutex<Option<Witness>>,
     schedule: Mutex<JoinSet<Result<()>>>,
+    handovers: Vec<Handover>,
 }
 
 impl Testbed {
@@ -46,7 +48,9 @@ impl Testbed {
                 exposure.entry(NodeId { role: fault.role, index }).or_default().push(fault.kind);
             }
         }
-        Self::launch(Plan::new(dir, options)?, exposure, scenario.pad, recorder).await
+        let mut plan = Plan::new(dir, options)?;
+        let handovers = succession::plan(scenario, &mut plan)?;
+        Ok(Self { handovers, ..Self::launch(plan, exposure, scenario.pad, recorder).await? })
     }
 
     /// Starts any planned network, for faults that are inflicted by hand through the [`Saboteur`].
@@ -62,7 +66,13 @@ impl Testbed {
         rig.start_pesterers(&net, &exposure)?;
         let witness = Witness::start(net.network().clone(), net.rpc().clone(), recorder.clone());
         let saboteur = Arc::new(Saboteur::new(net, rig, exposure, pad, recorder.clone()));
-        Ok(Self { saboteur, recorder, witness: Mutex::new(Some(witness)), schedule: Mutex::default() })
+        Ok(Self {
+            saboteur,
+            recorder,
+            witness: Mutex::new(Some(witness)),
+            schedule: Mutex::default(),
+            handovers: Vec::new(),
+        })
     }
 
     pub fn net(&self) -> &Localnet {
@@ -96,7 +106,9 @@ impl Testbed {
     /// Meanwhile a stranger asks the key nodes for shares that they must not give.
     pub fn play(&self, scenario: &Scenario, clock_start: impl Into<Instant>) {
         let mut tasks = self.schedule.lock();
-        schedule::play(&self.saboteur, scenario, clock_start.into(), &mut tasks);
+        let clock_start = clock_start.into();
+        schedule::play(&self.saboteur, scenario, clock_start, &mut tasks);
+        tasks.spawn(succession::play(self.saboteur.clone(), self.handovers.clone(), clock_start));
         tasks.spawn(
             prowl::run(self.net().network().clone(), self.net().rpc().clone(), self.asks().clone()).map(Ok),
         );
@@ -131,8 +143,13 @@ impl Testbed {
             self.saboteur.heal_all(replica.id).await?;
         }
         let witness = self.witness.lock().take().context("the history is finished already")?;
-        let operators = self.net().plan().nodes_of(Role::Operator).map(|node| node.direct_url());
-        witness.finish_asking(operators.collect()).await?;
+        let operators = self
+            .net()
+            .plan()
+            .nodes_of(Role::Operator)
+            .filter(|node| !self.saboteur.retired.lock().contains(&node.id));
+        let operators = operators.map(|node| node.direct_url()).collect();
+        witness.finish_asking(operators).await?;
         self.saboteur.rig.notebook.shares.flush().await;
         self.recorder.flush().context("cannot write the history")?;
         Ok(mishaps)

@@ -56,6 +56,7 @@ impl Witness {
             chain_id: network.chain_id,
             executor: network.contracts.executor,
             decryption: network.contracts.decryption,
+            committees: network.contracts.committees,
             checkpoints: network.contracts.checkpoints,
             operators: network.operators.iter().map(|operator| operator.address).collect(),
             operator_quorum: network.operators.threshold as u8,

@@ -3,8 +3,8 @@
 use alloy_primitives::{B256, keccak256};
 use sha2::{Digest, Sha256};
 
-use crate::Setup;
 use crate::events::Abi;
+use crate::replay::Replay;
 use crate::signature::{Domain, signer, word};
 
 /// The root over a batch's (handle, digest) pairs, in order of first emission.
@@ -27,15 +27,15 @@ pub fn checkpoint_root(pairs: impl IntoIterator<Item = (B256, B256)>) -> Option<
 pub struct Certificate {
     pub batch: u64,
     pub root: B256,
-    /// Distinct members of the committee whose signatures on it are valid.
+    /// Distinct members of the committee that sat at its record, whose signatures on it are valid.
     pub signers: usize,
 }
 
 /// `None` unless this is a direct call of `record`.
-pub fn certificates(calldata: &[u8], setup: &Setup) -> Option<Vec<Certificate>> {
+pub fn certificates(calldata: &[u8], ledger: &Replay) -> Option<Vec<Certificate>> {
     let arguments = calldata.strip_prefix(&keccak256("record((uint64,bytes32,bytes32,bytes)[])")[..4])?;
     let (length, items) = Abi(arguments).array(0)?;
-    let domain = Domain::new(setup.chain_id, setup.checkpoints);
+    let domain = Domain::new(ledger.setup.chain_id, ledger.setup.checkpoints);
     let certificate = |index| {
         let item = items.nested(index)?;
         let (batch, block_hash, root) = (item.number(0)?, item.word(1)?, item.word(2)?);
@@ -46,7 +46,8 @@ pub fn certificates(calldata: &[u8], setup: &Setup) -> Option<Vec<Certificate>> 
             root,
         ]);
         let signers: Vec<_> = item.bytes(3)?.as_chunks().0.iter().filter_map(|s| signer(hash, s)).collect();
-        let signers = setup.operators.iter().filter(|operator| signers.contains(operator)).count();
+        let signers =
+            ledger.operators_at(batch).0.iter().filter(|operator| signers.contains(operator)).count();
         Some(Certificate { batch, root, signers })
     };
     (0..length).map(certificate).collect()

@@ -16,9 +16,10 @@ pub enum Event<'a> {
     Requested { id: B256, reader: Address, is_public: bool, handles: Vec<B256> },
     Denied { id: B256, reason: u8 },
     Recorded { batch: u64, root: B256, block_hash: B256 },
+    Seated { is_operators: bool, threshold: u8, members: Vec<Address> },
 }
 
-static TOPICS: LazyLock<[B256; 8]> = LazyLock::new(|| {
+static TOPICS: LazyLock<[B256; 9]> = LazyLock::new(|| {
     [
         "ProgramRan(address,address,uint64,uint64[],bytes,bytes,bytes[],bytes)",
         "GrantedForever(address,address,(address,bool),bytes32[])",
@@ -28,6 +29,7 @@ static TOPICS: LazyLock<[B256; 8]> = LazyLock::new(|| {
         "Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[],bool)",
         "Denied(bytes32,address,uint8)",
         "Recorded(uint64,bytes32,bytes32)",
+        "Seated(uint8,uint32,uint8,address[])",
     ]
     .map(keccak256)
 });
@@ -40,7 +42,8 @@ impl<'a> Event<'a> {
         let emitter = match kind {
             0..=4 => setup.executor,
             5 | 6 => setup.decryption,
-            _ => setup.checkpoints,
+            7 => setup.checkpoints,
+            _ => setup.committees,
         };
         if log.address != emitter {
             return None;
@@ -75,10 +78,15 @@ impl<'a> Event<'a> {
                 handles: data.words(3)?,
             },
             6 => Self::Denied { id: indexed?, reason: data.byte(1)? },
-            _ => Self::Recorded {
+            7 => Self::Recorded {
                 batch: Abi(indexed?.as_slice()).number(0)?,
                 root: data.word(0)?,
                 block_hash: data.word(1)?,
+            },
+            _ => Self::Seated {
+                is_operators: indexed? == B256::with_last_byte(1),
+                threshold: data.byte(0)?,
+                members: data.words(1)?.into_iter().map(Address::from_word).collect(),
             },
         })
     }

@@ -142,7 +142,9 @@ pub struct Setup {
     pub chain_id: u64,
     pub executor: Address,
     pub decryption: Address,
+    pub committees: Address,
     pub checkpoints: Address,
+    /// The first ones. Records number later members on from these, in the order in which they were seated.
     pub operators: Vec<Address>,
     pub operator_quorum: u8,
     pub key_nodes: Vec<Address>,

@@ -61,6 +61,10 @@ pub struct Replay {
     /// Requests that the contract turned down for want of access.
     pub denied: B256Set,
     pub roots: BTreeMap<u64, B256>,
+    /// Each committee of operators that the ledger has seated, with its quorum.
+    operators: Vec<(Vec<Address>, u8)>,
+    /// For each recorded batch, how many of those there were by then.
+    recorded_under: BTreeMap<u64, usize>,
     /// What is wrong with the ledger in itself.
     pub verdict: Verdict,
     pub access: AccessList,
@@ -127,6 +131,9 @@ impl Replay {
                     self.verdict.found(Violation::Lost, text);
                 }
                 Event::Recorded { .. } => {}
+                Event::Seated { is_operators, threshold, members } => {
+                    self.seat(is_operators, threshold, members)
+                }
             }
         }
         self.emit(2 * number, covered);
@@ -205,7 +212,25 @@ impl Replay {
         self.requests.insert(id, Request { block, reader, handles: handles.to_vec(), is_public, allowed });
     }
 
+    /// The operators who sat when this batch was recorded, and their quorum.
+    pub fn operators_at(&self, batch: u64) -> (&[Address], usize) {
+        match self.recorded_under.get(&batch).and_then(|&count| self.operators[..count].last()) {
+            Some((members, quorum)) => (members, usize::from(*quorum)),
+            None => (&self.setup.operators, self.setup.operator_quorum.into()),
+        }
+    }
+
+    fn seat(&mut self, is_operators: bool, threshold: u8, members: Vec<Address>) {
+        let known = if is_operators { &mut self.setup.operators } else { &mut self.setup.key_nodes };
+        let newcomers: Vec<_> = members.iter().filter(|member| !known.contains(member)).collect();
+        known.extend(newcomers);
+        if is_operators {
+            self.operators.push((members, threshold));
+        }
+    }
+
     fn record(&mut self, batch: u64, root: B256) {
+        self.recorded_under.insert(batch, self.operators.len());
         if let Some(before) = self.roots.insert(batch, root)
             && self.part.is_first()
         {

@@ -11,7 +11,6 @@ use veilpay_scenario::Scenario;
 
 use crate::{
     costs::CostsArgs,
-    playable,
     soak::{SoakArgs, wipe::WipeArgs},
     spread,
     start::StartArgs,
@@ -135,7 +134,6 @@ impl ScenarioArgs {
         let name = self.file.display();
         let text = fs::read_to_string(&self.file).with_context(|| format!("cannot read {name}"))?;
         let scenario: Scenario = text.parse().with_context(|| format!("{name} is not a valid scenario"))?;
-        playable::check(&scenario).with_context(|| format!("{name} is refused"))?;
         Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
     }
 }

@@ -234,7 +234,9 @@ fn note_work(
     for ((Probe { index, .. }, (start, end)), for_attackers) in
         probes.iter().zip(before.into_iter().zip(after)).zip(for_attackers)
     {
-        let work = start.zip(end).and_then(|(start, end)| end.since(&start));
+        // A change of members restarts each operator within its process, which its CPU time does not show.
+        let has_restarted = measured.scenario.replaces.iter().any(|replace| !replace.nodes.is_empty());
+        let work = start.zip(end).filter(|_| !has_restarted).and_then(|(start, end)| end.since(&start));
         match start.map(|start| start.pad()) {
             Some(pad) if pad != measured.scenario.pad => {
                 measured.notes.push(format!("operator {index} started with {pad:?}"))
@@ -303,7 +305,7 @@ async fn drained(ctx: &LoadContext, generator: &LoadGenerator, indexer: &ChainIn
     ctx.clock().until((last_change_s + 2.0).max(scenario.last_due_s())).await;
     generator.answered().await;
     indexer.finalized_through(target.played_elsewhere().await).await;
-    while !indexer.counter.lock().is_drained() {
+    while !indexer.counter.lock().is_drained() || !target.has_changed_committees(scenario) {
         sleep(POLL).await;
     }
 }

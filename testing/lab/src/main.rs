@@ -19,7 +19,6 @@ mod indexer;
 mod load;
 mod measure;
 mod model;
-mod playable;
 mod population;
 mod progress;
 mod prover;

@@ -193,6 +193,12 @@ impl Target {
         }
     }
 
+    /// Whether every `[[replace]]` has taken effect.
+    pub fn has_changed_committees(&self, scenario: &Scenario) -> bool {
+        self.testbed()
+            .is_none_or(|testbed| testbed.injections().committee_changes() == scenario.replaces.len())
+    }
+
     /// What the probes and pesterers on this machine have asked of key nodes.
     pub fn rig_asks(&self) -> u64 {
         self.testbed().map_or(0, |testbed| testbed.asks().count())
@@ -245,6 +251,10 @@ impl Target {
                 }
             }
             Kind::Elsewhere { control, reorgs } => {
+                ensure!(
+                    scenario.replaces.is_empty(),
+                    "`[[replace]]` needs a network that the benchmark starts"
+                );
                 match control {
                     Some(control) => ctx.spawn(reorganize(ctx.clone(), control.clone(), reorgs.clone())),
                     None if scenario.reorgs.is_empty() => {}

@@ -24,8 +24,8 @@ pub struct Scenario {
     // Turn one on to test what it plays. They gain coverage, which was not measured. See
     // journal/deep-chains.md for `chain` and `hot`, journal/benchmark.md for `flood`, journal/lanes.md for
     // the advances of `credit`, journal/attacks.md for `attack`, journal/many-machines.md for `reorg`, and
-    // journal/faults.md for `fault`. No entry covers `revoke` or `bad_input`. The benchmark refuses
-    // `replace` so far.
+    // journal/faults.md for `fault`. No entry covers `revoke` or `bad_input`.
+    // journal/changing-committees.md covers `replace`.
     #[serde(default, rename = "chain")]
     pub chains: Vec<Chain>,
     /// Additions into one shared account, which its owner reads once a second.

@@ -25,16 +25,17 @@ fn signers(history: &History, verdict: &mut Verdict) {
     let (setup, roots) = (&history.ledger.setup, &history.ledger.roots);
     let quorum = usize::from(setup.operator_quorum);
     let mut most = HashMap::<_, usize>::default();
-    for one in history.certificates.iter().filter_map(|call| certificates(call, setup)).flatten() {
+    for one in history.certificates.iter().filter_map(|call| certificates(call, &history.ledger)).flatten() {
         let signers = most.entry((one.batch, one.root)).or_default();
         *signers = one.signers.max(*signers);
     }
     let mut unseen = 0;
     for (&batch, &root) in roots {
         match most.get(&(batch, root)) {
-            Some(&signers) if signers < quorum => verdict.found(Violation::UnderQuorum, || {
-                format!("batch {batch}'s checkpoint was recorded on {signers} operators' signatures")
-            }),
+            Some(&signers) if signers < history.ledger.operators_at(batch).1 => verdict
+                .found(Violation::UnderQuorum, || {
+                    format!("batch {batch}'s checkpoint was recorded on {signers} operators' signatures")
+                }),
             Some(_) => {}
             None => unseen += 1,
         }

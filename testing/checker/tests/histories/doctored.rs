@@ -292,6 +292,21 @@ fn a_checkpoint_needs_distinct_members_signatures() {
 }
 
 #[test]
+fn a_checkpoint_needs_the_signatures_of_those_who_sat_when_it_was_recorded() {
+    alloy_sol_types::sol! {
+        event Seated(uint8 indexed role, uint32 indexed epoch, uint8 threshold, address[] members);
+    }
+    for (signers, violations) in [([0, 1, 9], &[][..]), ([0, 1, 2], &[("under_quorum", 1)])] {
+        let (mut story, members) =
+            (Story::honest(), [0, 1, 9, 3].map(|index| operator(index).address()).into());
+        story.logs(2).push(log(COMMITTEES, &Seated { role: 1, epoch: 1, threshold: 3, members }));
+        remove!(story, Record::Certificate { .. });
+        story.add(0, certificate(story.root, &signers));
+        assert_eq!(story.violations(), violations, "{signers:?}");
+    }
+}
+
+#[test]
 fn plaintext_from_too_few_key_nodes_is_under_quorum_whatever_the_client_says() {
     let (mut admitted, mut denied) = (Story::honest(), Story::honest());
     edit!(admitted, Record::Answered { opened, .. } => opened[0].key_nodes = vec![0, 1, 1]);

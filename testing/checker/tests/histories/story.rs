@@ -20,6 +20,7 @@ pub const APP: Address = Address::repeat_byte(0xa0);
 pub const WORKER: Address = Address::repeat_byte(0xb0);
 pub const EXECUTOR: Address = Address::repeat_byte(0xe0);
 pub const DECRYPTION: Address = Address::repeat_byte(0xd0);
+pub const COMMITTEES: Address = Address::repeat_byte(0xc0);
 pub const CHECKPOINTS: Address = Address::repeat_byte(0xc0);
 pub const REQUEST: B256 = B256::repeat_byte(0x11);
 pub const NET_PAY: i128 = (5000 + 300) * 7;
@@ -79,6 +80,7 @@ pub fn setup() -> Setup {
         chain_id: 9,
         executor: EXECUTOR,
         decryption: DECRYPTION,
+        committees: COMMITTEES,
         checkpoints: CHECKPOINTS,
         operators: (0..4).map(|index| operator(index).address()).collect(),
         operator_quorum: 3,

@@ -195,7 +195,11 @@ fn missing_faults(
     let faults = scenario.faults.iter().flat_map(|fault| fault.nodes.iter().map(|_| fault.at_s));
     let reorgs = scenario.reorg_schedule().into_iter().filter(|_| scenario.has_quorum_at_end(Role::Ledger));
     let (planned, done) = (
-        faults.chain(reorgs.map(|reorg| reorg.at_s)).filter(|at_s| at_s + 1.0 < *ended_s).count(),
+        faults
+            .chain(reorgs.map(|reorg| reorg.at_s))
+            .chain(scenario.replaces.iter().map(|it| it.at_s))
+            .filter(|at_s| at_s + 1.0 < *ended_s)
+            .count(),
         injections.len(),
     );
     (*plays_faults && done < planned)
@@ -271,7 +275,7 @@ impl Report {
             asks_per_request: rounded(asks_per_request(measured)),
             gas_per_payment: offered.gas.per_payment().round(),
             // No committee can change yet, so a scenario with `[[replace]]` is refused.
-            committee_changes: 0,
+            committee_changes: measured.injections.iter().filter(|it| it.is_committee_change()).count(),
             faults: faults.collect(),
             attack: attacks::total(measured),
             attacks: attacks::each(measured),

@@ -189,6 +189,7 @@ impl Plan {
         for service in [Service::Operator, Service::Key, Service::Gateway] {
             ensure!(self.all(service).count() > 0, "the network has no `{}` without a fault", service.role());
         }
+        ensure!(self.scenario.replaces.is_empty(), "`[[replace]]` can be played only on one machine");
         for fault in &self.scenario.faults {
             let (kind, role) = (fault.kind.name(), fault.role.name());
             ensure!(
