@@ -37,5 +37,5 @@ A client that cannot reach the ledger keeps its last view, since an old payslip 
 ## What is left
 
 - A newcomer among the operators starts copying only once it sits. It should follow from its approval on.
-- The checker, the simulator and the audit know only epoch 0.
-- The dealing's proofs and the ceremony have had no independent review. No test reorganizes each step of a change, or restores the ledger to before one.
+- The simulator and the audit know only epoch 0. The checker holds checkpoints against those who sat, but counts a vote of anyone who ever did.
+- The dealing's proofs and the ceremony have had no independent review.

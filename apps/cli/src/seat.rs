@@ -9,8 +9,12 @@ use anyhow::{Context as _, Result, anyhow};
 use axum::Router;
 use tokio::time::sleep;
 use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
-use veilpay_localnet::{Role, changes::role_of};
-use veilpay_node::{BadConfig, Context, cleartext::is_safe_for_credentials, process::start_again_with};
+use veilpay_localnet::{
+    Role,
+    changes::{role_of, same_roster},
+};
+use veilpay_node::{BadConfig, Context, Peer, cleartext::is_safe_for_credentials, process::start_again_with};
+use veilpay_protocol::Network;
 use veilpay_protocol::abi::Committees::{cardOfCall, registerCall};
 
 /// Set for a process that knows the network file's view to be outdated. Any other starts without waiting for the ledger.
@@ -53,7 +57,7 @@ pub async fn follow(
     let watch = async {
         let change = async {
             tokio::select! {
-                () = await_change(&ctx, &rpc) => ctx.shutdown.cancel(),
+                () = await_change(&ctx, role, &rpc) => ctx.shutdown.cancel(),
                 never = register_operator(&ctx, &rpc), if role == Role::Operator => match never {},
             }
         };
@@ -79,8 +83,22 @@ async fn read_view(ctx: &mut Context, rpc: &Rpc) {
 }
 
 /// The role reports a ledger that is down.
-async fn await_change(ctx: &Context, rpc: &Rpc) {
-    while !rpc.is_outdated(&ctx.network).await.unwrap_or(false) {
+async fn await_change(ctx: &Context, role: Role, rpc: &Rpc) {
+    let rosters = |view: &Network| [Role::Operator, Role::Key].map(|role| same_roster(view, role));
+    let urls =
+        |view: &Network| Vec::from_iter(Peer::operators(view).iter().map(|peer| peer.url().to_owned()));
+    let mut known = Network::clone(&ctx.network);
+    loop {
+        if rpc.is_outdated(&known).await.unwrap_or(false)
+            && let Ok(next) = rpc.sitting_with_urls(&known, is_safe_for_credentials).await
+        {
+            // Fresh shares mean nothing to an operator that is at work.
+            let is_alike = rosters(&next) == rosters(&known) && urls(&next) == urls(&known);
+            if !(role == Role::Operator && ctx.is_serving() && is_alike) {
+                return;
+            }
+            known = next;
+        }
         sleep(POLL).await;
     }
 }

@@ -192,6 +192,7 @@ impl Localnet {
             .plan()
             .nodes_of(Role::Key)
             .filter(|node| role_of(&sitting, node.identity.address()).is_some());
+        let key_nodes = key_nodes.filter(|node| self.pid(node.id).is_some());
         let key_nodes: Vec<_> =
             key_nodes.map(|node| Sender::new(&self.watcher, Arc::new(node.identity.clone()))).collect();
         let seated = async {

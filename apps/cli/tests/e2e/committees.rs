@@ -3,9 +3,9 @@
 use std::{fs, path::Path};
 
 use futures::future::join_all;
-use serde_json::Value;
-use veilpay_chain::{Tag, Tx};
-use veilpay_localnet::{NodeId, Options, Role};
+use serde_json::{Value, json};
+use veilpay_chain::{Rpc, Tag, Tx};
+use veilpay_localnet::{Ledger, NodeId, Options, Role};
 use veilpay_node::NodeConfig;
 use veilpay_protocol::abi::Committees::{cardOfCall, registerCall};
 use veilpay_protocol::{B256, Operation};
@@ -159,4 +159,47 @@ async fn a_newcomer_is_found_at_its_registered_url_and_a_lost_dealing_key_comes_
     net.replace(&[]).await.unwrap();
     net.kill(NodeId::key(0));
     assert_eq!(calculator.read(&handles).await, [7]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_outlasts_reorganizations_of_its_steps_and_the_key_a_restore_to_before_it() {
+    let options =
+        Options { ledger: Ledger::Bundled { nodes: 1, control: true }, gateways: 1, ..Options::small() };
+    let net = TestNet::start_with(options, |plan| _ = plan.add_newcomer(Role::Key).unwrap()).await;
+    let (calculator, data) = (Calculator::deploy(&net).await, net.plan().node(NodeId::LEDGER).data_dir());
+    let (_, handles) = calculator.run(&[Operation::Constant(7)]).await.unwrap();
+    assert_eq!(calculator.read(&handles).await, [7]);
+    net.terminate(NodeId::LEDGER).await.unwrap();
+    let backup = data.with_file_name("backup");
+    assert!(std::process::Command::new("cp").arg("-r").args([&data, &backup]).status().unwrap().success());
+    net.start(NodeId::LEDGER).unwrap();
+    net.wait_ready(NodeId::LEDGER).await.unwrap();
+
+    // Each transaction is dropped once, a few blocks after it landed, when the nodes have seen it.
+    let reorganize = async {
+        let (control, mut dropped) = (Rpc::new(net.plan().control_url().unwrap()).unwrap(), Vec::new());
+        loop {
+            let block = eventually("there is a new transaction", async || {
+                let head = net.rpc().header(Tag::Latest).await.ok()?;
+                let block = net.rpc().ancestor(&head, head.number - 3).await.ok()?;
+                block.transactions.iter().any(|hash| !dropped.contains(hash)).then_some(block)
+            });
+            let block = block.await;
+            dropped.extend(block.transactions);
+            _ = control.request_optional::<Value>("ledger_reorg", json!([6, "drop", 0])).await.unwrap();
+        }
+    };
+    let pair = [(NodeId::key(3), NodeId::key(4))];
+    tokio::select! { replaced = net.replace(&pair) => replaced.unwrap(), () = reorganize => {} }
+    net.kill(NodeId::key(0));
+    assert_eq!(calculator.read(&handles).await, [7]);
+
+    let nodes: Vec<_> = net.plan().nodes().map(|node| node.id).collect();
+    nodes.iter().for_each(|&id| net.wipe(id).unwrap());
+    fs::rename(backup, data).unwrap();
+    nodes.iter().filter(|&&id| id != NodeId::key(0)).for_each(|&id| net.start(id).unwrap());
+    net.wait_ready(NodeId::gateway(0)).await.unwrap();
+    let client = veilpay_client::Client::connect(net.network().clone()).await.unwrap();
+    let opened = client.decrypt(&calculator.owner, &handles).timeout(crate::support::network::PATIENCE).await;
+    assert_eq!(opened.unwrap().values[0].value, 7);
 }
