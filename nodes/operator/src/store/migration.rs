@@ -216,6 +216,8 @@ mod tests {
             let integrity = Integrity::new(&dir.path().join(".veilpay/operator-00/data/store"));
             migrate(&integrity, &label, since, |_| B256::ZERO).unwrap();
             let store = Store::open(&integrity, &label).unwrap();
+            // This loads the index.
+            store.save_all().unwrap();
             (0..2_000)
                 .filter_map(|block| store.packs().complete(BatchId::new(block, Tier::Covered)).unwrap())
                 .count()
