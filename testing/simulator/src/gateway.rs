@@ -77,12 +77,7 @@ impl World {
         if self.strikes(0.01) && !self.is_away(node) {
             let away_until_ms = self.now_ms + self.rng.gen_range(0..10_000);
             if self.rng.gen_bool(0.5) {
-                self.counts.add(Counted::Crashes, 1);
-                let restarts = self.view(node).restarts + 1;
-                let start =
-                    self.ledger.chain[self.ledger.finalized.saturating_sub(self.rng.gen_range(0..8))].id();
-                self.gateways[index] = SimGateway::new(&self.network, start, &mut self.rng, self.now_ms);
-                self.view(node).restarts = restarts;
+                self.crash_gateway(index);
             }
             self.view(node).away_until_ms = away_until_ms;
         }
@@ -90,6 +85,15 @@ impl World {
             self.poll_ledger(node);
             self.gateways[index].is_ready |= self.view(node).follower.is_at_head();
         }
+    }
+
+    pub fn crash_gateway(&mut self, index: usize) {
+        let node = Node::Gateway(index);
+        self.counts.add(Counted::Crashes, 1);
+        let restarts = self.view(node).restarts + 1;
+        let start = self.ledger.chain[self.ledger.finalized.saturating_sub(self.rng.gen_range(0..8))].id();
+        self.gateways[index] = SimGateway::new(&self.network, start, &mut self.rng, self.now_ms);
+        self.view(node).restarts = restarts;
     }
 
     pub fn gateway_tick(&mut self, index: usize) {

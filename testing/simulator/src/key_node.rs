@@ -84,13 +84,7 @@ impl World {
         if self.strikes(0.01) {
             self.view(node).away_until_ms = self.now_ms + self.rng.gen_range(0..10_000);
             if self.rng.gen_bool(0.5) {
-                self.counts.add(Counted::Crashes, 1);
-                let (key_node, finalized) = (&mut self.key_nodes[index], self.ledger.tips().finalized);
-                let timestamp = self.ledger.chain[self.ledger.finalized].timestamp;
-                key_node.view.restart(finalized);
-                key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized, timestamp);
-                key_node.subscribers.clear();
-                key_node.operators.iter_mut().flatten().for_each(|link| *link = None);
+                self.crash_key_node(index);
             }
         }
         if self.is_away(node) {
@@ -116,6 +110,16 @@ impl World {
         for class in Class::ALL {
             (0..self.operators.len()).for_each(|operator| self.follow_operator(index, operator, class));
         }
+    }
+
+    pub fn crash_key_node(&mut self, index: usize) {
+        self.counts.add(Counted::Crashes, 1);
+        let (key_node, finalized) = (&mut self.key_nodes[index], self.ledger.tips().finalized);
+        let timestamp = self.ledger.chain[self.ledger.finalized].timestamp;
+        key_node.view.restart(finalized);
+        key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized, timestamp);
+        key_node.subscribers.clear();
+        key_node.operators.iter_mut().flatten().for_each(|link| *link = None);
     }
 
     /// Opens a stream to a key node, unless it is away.
@@ -216,7 +220,7 @@ impl World {
                 let answer = Answer {
                     omitted: Vec::new(),
                     path: Default::default(),
-                    epoch: 0,
+                    epoch: self.network.key_nodes.epoch,
                     block: job.block,
                     ciphertexts: job.ciphertexts,
                     sealed: Bytes::new(),

@@ -25,9 +25,11 @@ mod readers;
 mod session;
 mod straggler;
 mod stream;
+mod succession;
 mod view;
 mod votes;
 mod world;
 
 pub use straggler::{Mishap, served_payslips_ahead_of_a_new_one, work_ahead_of_a_straggler};
+pub use succession::run_with_changes;
 pub use world::{Counted, Counts, run};

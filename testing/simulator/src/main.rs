@@ -10,13 +10,17 @@ struct Args {
     seed: u64,
     #[arg(long, default_value_t = 10_000)]
     count: u64,
+    /// Change the committees during each storm
+    #[arg(long)]
+    changes: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count } = Args::parse();
+    let Args { seed, count, changes } = Args::parse();
+    let play = if changes { veilpay_simulator::run_with_changes } else { veilpay_simulator::run };
     let run = |seed| {
         let named = std::thread::Builder::new().name(format!("seed {seed}"));
-        named.spawn(move || veilpay_simulator::run(seed)).ok()?.join().ok()
+        named.spawn(move || play(seed)).ok()?.join().ok()
     };
     let passed: Vec<_> = (seed..seed + count).into_par_iter().filter_map(run).collect();
     let failed = count - passed.len() as u64;

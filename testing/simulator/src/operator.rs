@@ -68,6 +68,11 @@ impl SimOperator {
             disks: vec![Disk::default()],
         }
     }
+
+    /// It takes effect at the next start.
+    pub fn hand_seat_to(&mut self, newcomer: Identity) {
+        (self.identity, self.disks) = (newcomer, vec![Disk::default()]);
+    }
 }
 
 fn boot(

@@ -36,6 +36,8 @@ pub const GATEWAYS: usize = 2;
 pub enum Counted {
     Messages,
     Reorganizations,
+    OperatorsReplaced,
+    KeyEpochs,
     Crashes,
     /// Of operators that had not caught up from the last one, by how far they had come.
     CrashesBeforeStarting,
@@ -130,7 +132,10 @@ pub struct World {
 }
 
 pub fn run(seed: u64) -> Counts {
-    let mut world = World::new(seed);
+    play(World::new(seed))
+}
+
+pub fn play(mut world: World) -> Counts {
     world.start();
     if world.rng.gen_bool(0.3) {
         // The first gateway never answers, so the second has to do it all.

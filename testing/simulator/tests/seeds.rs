@@ -1,7 +1,8 @@
 use rayon::prelude::*;
 use veilpay_protocol::Class;
 use veilpay_simulator::{
-    Counted, Counts, Mishap, run, served_payslips_ahead_of_a_new_one, work_ahead_of_a_straggler,
+    Counted, Counts, Mishap, run, run_with_changes, served_payslips_ahead_of_a_new_one,
+    work_ahead_of_a_straggler,
 };
 
 #[test]
@@ -43,6 +44,17 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::RefusedAsRevokedSince,
     ] {
         assert!(counts.0[&hazard] > 300, "too few of {hazard:?}: {counts:?}");
+    }
+}
+
+#[test]
+fn every_invariant_holds_while_the_committees_change() {
+    let named = |seed| {
+        std::panic::catch_unwind(|| run_with_changes(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
+    };
+    let counts: Counts = (0..60).into_par_iter().map(named).sum();
+    for hazard in [Counted::OperatorsReplaced, Counted::KeyEpochs] {
+        assert!(counts.0[&hazard] > 20, "too few of {hazard:?}: {counts:?}");
     }
 }
 
