@@ -63,6 +63,8 @@ pub struct Replay {
     pub roots: BTreeMap<u64, B256>,
     /// Each committee of operators that the ledger has seated, with its quorum.
     operators: Vec<(Vec<Address>, u8)>,
+    /// The same for key nodes.
+    key_nodes: Vec<(Vec<Address>, u8)>,
     /// For each recorded batch, how many of those there were by then.
     recorded_under: BTreeMap<u64, usize>,
     /// What is wrong with the ledger in itself.
@@ -220,13 +222,22 @@ impl Replay {
         }
     }
 
+    /// The most of these operators that ever sat together. One who left and its successor do not add up.
+    pub fn operators_together(&self, numbers: impl Iterator<Item = u8>) -> usize {
+        most_together(&self.operators, &self.setup.operators, numbers)
+    }
+
+    /// The same for key nodes.
+    pub fn key_nodes_together(&self, numbers: impl Iterator<Item = u8>) -> usize {
+        most_together(&self.key_nodes, &self.setup.key_nodes, numbers)
+    }
+
     fn seat(&mut self, is_operators: bool, threshold: u8, members: Vec<Address>) {
         let known = if is_operators { &mut self.setup.operators } else { &mut self.setup.key_nodes };
         let newcomers: Vec<_> = members.iter().filter(|member| !known.contains(member)).collect();
         known.extend(newcomers);
-        if is_operators {
-            self.operators.push((members, threshold));
-        }
+        let committees = if is_operators { &mut self.operators } else { &mut self.key_nodes };
+        committees.push((members, threshold));
     }
 
     fn record(&mut self, batch: u64, root: B256) {
@@ -239,4 +250,19 @@ impl Replay {
                 .found(violation, || format!("batch {batch} was recorded as {before} and again as {root}"));
         }
     }
+}
+
+/// A history begins at the deployment, so the first committee is among `committees`.
+fn most_together(
+    committees: &[(Vec<Address>, u8)],
+    known: &[Address],
+    numbers: impl Iterator<Item = u8>,
+) -> usize {
+    if committees.len() <= 1 {
+        return numbers.count();
+    }
+    let nodes: Vec<_> = numbers.filter_map(|number| known.get(usize::from(number))).collect();
+    let sitting =
+        |(members, _): &(Vec<Address>, u8)| nodes.iter().filter(|node| members.contains(node)).count();
+    committees.iter().map(sitting).max().unwrap_or(0)
 }

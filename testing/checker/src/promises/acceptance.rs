@@ -5,6 +5,7 @@ use alloy_primitives::map::{B256Set, HashMap};
 
 use super::Coverage;
 use crate::certificate::{certificates, checkpoint_root};
+use crate::history::Ballot;
 use crate::{Gap, History, Verdict, Violation};
 
 pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
@@ -176,8 +177,9 @@ impl<'a> Accepted<'a> {
                         continue;
                     }
                     let by_ms = at_ms + coverage.slack_ms;
-                    let votes =
-                        history.votes.get(&handle).map_or(0, |ballot| ballot.nodes_by(digest, by_ms).count());
+                    let together =
+                        |ballot: &Ballot| history.ledger.operators_together(ballot.nodes_by(digest, by_ms));
+                    let votes = history.votes.get(&handle).map_or(0, together);
                     let has_quorum = |seen: usize| seen + coverage.unwatched_operators >= self.quorum;
                     if has_quorum(votes) || self.endorsers(handle, by_ms).any(|(seen, _)| has_quorum(seen)) {
                         continue;

@@ -68,10 +68,9 @@ pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
         }
         let combined =
             opened.iter().map(|opened| opened.key_nodes.iter().collect::<BTreeSet<_>>().len()).min();
-        let sent = history
-            .releases
-            .get(id)
-            .map_or(0, |shares| shares.usable.nodes_by(at_ms + coverage.slack_ms).count());
+        let sent = history.releases.get(id).map_or(0, |shares| {
+            history.ledger.key_nodes_together(shares.usable.nodes_by(at_ms + coverage.slack_ms))
+        });
         let sent = if history.sample.has(id) { sent } else { threshold };
         let took_part = (sent + coverage.unwatched_key_nodes).min(combined.unwrap_or(threshold));
         if took_part < threshold {

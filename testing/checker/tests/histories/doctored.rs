@@ -1,7 +1,7 @@
 //! Each test breaks one promise, and expects just that to be reported.
 
 use alloy_primitives::{Address, B256};
-use veilpay_checker::{Gap, Record, Released, Way};
+use veilpay_checker::{Gap, Record, Released, Watched, Way};
 use veilpay_protocol::abi::{Checkpoints, Executor};
 use veilpay_protocol::{Handle, Operation};
 
@@ -291,11 +291,36 @@ fn a_checkpoint_needs_distinct_members_signatures() {
     }
 }
 
+alloy_sol_types::sol! {
+    event Seated(uint8 indexed role, uint32 indexed epoch, uint8 threshold, address[] members);
+}
+
+/// Node 4 takes the seat of node 0, or of node 3, and then votes or answers in the place of node 2.
+#[test]
+fn one_who_left_and_its_successor_make_no_quorum_together() {
+    for (role, seated, violations) in [
+        (1, [0, 1, 2, 4], &[][..]),
+        (1, [4, 1, 2, 3], &[("under_quorum", 1)]),
+        (2, [0, 1, 2, 4], &[]),
+        (2, [4, 1, 2, 3], &[("under_quorum", 1)]),
+    ] {
+        let (mut story, member) = (Story::honest(), if role == 1 { operator } else { key_node });
+        for (epoch, seats) in (0..).zip([[0, 1, 2, 3], seated]) {
+            let members = seats.map(|index| member(index).address()).into();
+            story.logs(3).push(log(COMMITTEES, &Seated { role, epoch, threshold: 3, members }));
+        }
+        let node = if role == 1 { Watched::Operator(4) } else { Watched::KeyNode(4) };
+        story.add(0, Record::Watching { node, clock_error_ms: 0 });
+        match role {
+            1 => edit!(story, Record::Votes { operator: node @ 2, .. } => *node = 4),
+            _ => edit!(story, Record::Shares { key_node: node @ 2, .. } => *node = 4),
+        }
+        assert_eq!(story.violations(), violations, "{role} {seated:?}");
+    }
+}
+
 #[test]
 fn a_checkpoint_needs_the_signatures_of_those_who_sat_when_it_was_recorded() {
-    alloy_sol_types::sol! {
-        event Seated(uint8 indexed role, uint32 indexed epoch, uint8 threshold, address[] members);
-    }
     for (signers, violations) in [([0, 1, 9], &[][..]), ([0, 1, 2], &[("under_quorum", 1)])] {
         let (mut story, members) =
             (Story::honest(), [0, 1, 9, 3].map(|index| operator(index).address()).into());
