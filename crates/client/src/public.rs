@@ -130,12 +130,17 @@ async fn gather(
             else => return None,
         };
         match &reply {
-            Ok(ClaimReply { signatures })
-                if attest(&client.shared.sitting.newest().network, claim.verifier, values, signatures) =>
-            {
-                return Some(signatures.clone());
+            Ok(ClaimReply { signatures }) => {
+                let sitting = &client.shared.sitting;
+                let is_quorum_of = |network: &Network| attest(network, claim.verifier, values, signatures);
+                if is_quorum_of(&*sitting.at_head(client.rpc()).await) {
+                    return Some(signatures.clone());
+                }
+                // Those who are leaving sign until the change is final.
+                if !is_quorum_of(&sitting.newest().network) {
+                    gateways.blame(ranked[rank], Blame::Lied);
+                }
             }
-            Ok(_) => gateways.blame(ranked[rank], Blame::Lied),
             Err(problem) => match problem.error {
                 ProblemKind::Unavailable => gateways.blame(ranked[rank], Blame::Unreachable),
                 ProblemKind::RateLimited => *error = Error::RateLimited,

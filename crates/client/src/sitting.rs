@@ -65,6 +65,15 @@ impl Sitting {
         self.look_unless_within(TRUSTED_FOR, LEDGER_PATIENCE, rpc).await;
     }
 
+    /// Those whose signatures a contract takes now. They are seated some blocks before they answer.
+    pub async fn at_head(&self, rpc: &Rpc) -> Arc<Network> {
+        let known = self.newest().network.clone();
+        match timeout(LEDGER_PATIENCE, rpc.sitting(&known, Tag::Latest)).await {
+            Ok(Ok((found, _))) if found.key_nodes.epoch > known.key_nodes.epoch => Arc::new(found),
+            _ => known,
+        }
+    }
+
     /// Returns once this epoch or a later one is final, which may be never.
     pub async fn reach(&self, number: u32, rpc: &Rpc) {
         while self.newest().number() < number {

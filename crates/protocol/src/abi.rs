@@ -163,6 +163,8 @@ sol! {
         function publicKeys() external view returns (bytes);
         function epochs() external view returns (uint32 operators, uint32 keyNodes);
         function sitting() external view returns (Roster operators, Ceremony keyNodes);
+
+        error UnknownSigner(address signer);
     }
 
     /// Of the first release. Its founders rebuild their shares from it.

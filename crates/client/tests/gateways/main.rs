@@ -1,5 +1,6 @@
 //! The client against gateways and key nodes that misbehave.
 
+mod epochs;
 mod streams;
 mod work;
 mod world;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent, SolValue};
@@ -69,6 +69,8 @@ pub struct Ledger {
     pub is_latest_stale: bool,
     /// Every block but the final one has another network key.
     pub has_forked_key: bool,
+    /// Once this is set, five key nodes have given their seats to the `newcomers`.
+    pub has_changed: Option<&'static AtomicBool>,
 }
 
 pub struct World {
@@ -255,7 +257,11 @@ impl Ledger {
                     }
                     Committees::publicKeysCall::SELECTOR => keys().abi_encode(),
                     Committees::sittingCall::SELECTOR => {
-                        let key_nodes = Committees::Ceremony { publicKeys: keys(), ..seats.clone() };
+                        let mut key_nodes = Committees::Ceremony { publicKeys: keys(), ..seats.clone() };
+                        if self.has_changed.is_some_and(|it| it.load(Ordering::SeqCst)) {
+                            key_nodes.roster.epoch = 1;
+                            key_nodes.roster.members.splice(..5, newcomers().map(|node| node.address()));
+                        }
                         (Committees::Roster::default(), key_nodes).abi_encode_params()
                     }
                     Executor::quotaOfCall::SELECTOR => [U256::from(!is_stale); 4].abi_encode(),
@@ -287,6 +293,10 @@ fn searched(call: &Value) -> Option<Range<u64>> {
     let filter = &call["params"][0];
     let end = |name| height(&filter[name]).or_else(|| height(&filter["blockHash"]));
     Some(end("fromBlock")?..end("toBlock")? + 1)
+}
+
+pub fn newcomers() -> [Identity; 5] {
+    [1, 2, 3, 4, 5].map(|byte| Identity::from_secret(&[byte; 32]).unwrap())
 }
 
 pub fn reader() -> Identity {

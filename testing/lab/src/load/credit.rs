@@ -16,7 +16,7 @@ use veilpay_payroll::{
     contract::{self, Payroll},
     cover::{Claim, Term},
 };
-use veilpay_protocol::{Handle, Identity};
+use veilpay_protocol::{Handle, Identity, abi::Committees::UnknownSigner};
 
 use crate::{
     context::LoadContext,
@@ -181,9 +181,14 @@ impl Borrower {
         let receipt = claimed.included().await?;
         let event = contract::events::<Payroll::CoverClaimed>(to.app, &receipt.logs).next();
         let check = Handle(event.expect("a claim that succeeds names its check").check);
-        let confirmation = contract::confirm_cover(to.app, check, ctx.read_public(check).await);
-        ctx.send(&self.identity, confirmation).await.included().await?;
-        Ok(ctx.now_s())
+        loop {
+            let confirmation = contract::confirm_cover(to.app, check, ctx.read_public(check).await);
+            match ctx.send(&self.identity, confirmation).await.included().await {
+                // The key nodes changed while it was on its way. A person would run the command again.
+                Err(SendError::Reverted(revert)) if revert.is::<UnknownSigner>() => {}
+                confirmed => return Ok(confirmed.map(|_| ctx.now_s())?),
+            }
+        }
     }
 
     /// Asks for an advance, has its check decrypted, and tries to settle it whatever the check says. Gives the

@@ -274,7 +274,6 @@ impl Report {
             recovery_s: rounded(recovery_s(measured)),
             asks_per_request: rounded(asks_per_request(measured)),
             gas_per_payment: offered.gas.per_payment().round(),
-            // No committee can change yet, so a scenario with `[[replace]]` is refused.
             committee_changes: measured.injections.iter().filter(|it| it.is_committee_change()).count(),
             faults: faults.collect(),
             attack: attacks::total(measured),
