@@ -1,5 +1,6 @@
 //! What the first release stored opens whole, and goes on working. See testing/frozen.
 
+mod anvil;
 mod stores;
 
 use std::{fs, path::Path, process::Command, sync::Arc};
@@ -9,16 +10,16 @@ use alloy_sol_types::sol;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Map, Value};
-use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
-use veilpay_localnet::{NodeId, Options, Plan, Ports, ProcessGroup, Registrar, Role};
-use veilpay_node::{CancellationToken, Server, identity_file, network_file};
+use veilpay_localnet::{NodeId, Options, Plan, Registrar, Role};
+use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, Handle, Identity};
 
 use crate::{
     support::{
         command::{BINARY, command, veilpay},
-        network::{PATIENCE, checkout, eventually, tool},
+        network::{PATIENCE, checkout},
     },
     tally::Tally,
 };
@@ -201,42 +202,6 @@ async fn a_released_network_with_three_ledger_nodes_opens_whole_and_only_a_lost_
     let folder = thawed.dir().join(".veilpay");
     fs::remove_dir_all(folder.join("operator-02/data/store")).unwrap();
     assert_opens_whole(&thawed, "", &[2]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_released_network_on_anvil_is_upgraded_by_a_stranger_and_opens_whole() {
-    let (thawed, group, mut ports) =
-        (Thawed::unpack("anvil"), ProcessGroup::new().unwrap(), Ports::new("anvil"));
-    let (address, mut anvil) = (ports.take().unwrap(), tool("anvil"));
-    anvil.args(["--block-time", "0.25", "--slots-in-an-epoch", "3", "--gas-limit", "2000000000", "--quiet"]);
-    anvil.args(["--port", &address.port().to_string(), "--load-state"]).arg(thawed.dir().join("anvil.json"));
-    let _anvil = group.spawn(&mut anvil, &thawed.dir().join("anvil.log")).unwrap();
-    let url = format!("http://{address}");
-    eventually("anvil has the state of a final block", async || {
-        Rpc::new(&url).unwrap().balance(Address::ZERO, Tag::Finalized).await.ok()
-    })
-    .await;
-
-    let file = thawed.dir().join(".veilpay/network.toml");
-    let mut old: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
-    let operator = Server::bind(ports.take().unwrap()).await.unwrap();
-    for listed in old["operators"].as_array_mut().unwrap() {
-        listed["url"] = format!("http://{}", operator.address()).into();
-    }
-    old["ledger"] = url.clone().into();
-    fs::write(&file, old.to_string()).unwrap();
-    veilpay(thawed.dir(), "status").await.failed(3, "veilpay network upgrade");
-    let upgrade = "network upgrade --network .veilpay/network.toml --out new.toml --key ed.key --json";
-    let stop = CancellationToken::new();
-    let refused = async {
-        veilpay(thawed.dir(), upgrade).await.failed(4, "still run");
-        stop.cancel();
-    };
-    tokio::join!(operator.run(axum::Router::new().fallback(async || "alive"), stop.clone()), refused);
-    let first = veilpay(thawed.dir(), upgrade).await.json();
-    assert_eq!(veilpay(thawed.dir(), upgrade).await.json(), first);
-    fs::rename(thawed.dir().join("new.toml"), file).unwrap();
-    assert_opens_whole(&thawed, &format!("--ledger {url} --funder .veilpay/funder.key"), &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
