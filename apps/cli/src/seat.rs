@@ -1,25 +1,30 @@
 //! Keeps a running node in step with the committees.
 //!
-//! A role works with one view of who sits. When a change is final, the process starts again with the next view, under
-//! the same process id. So no role has a second way to start, and a change needs nothing from whoever runs the node.
+//! A role works with one view of who sits. At a change, the process starts again with the next view, under the same
+//! process id. So no role has a second way to start, and a change needs nothing from whoever runs the node.
+//!
+//! Key nodes and gateways wait until the change is final. Operators, whose view releases nothing, go by the head. Their
+//! start is the slowest, and is then over before anybody waits for it.
 
-use std::{convert::Infallible, env, sync::Arc, time::Duration};
+use std::{cmp::Ordering, convert::Infallible, env, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow};
 use axum::Router;
 use tokio::time::sleep;
-use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Rpc, RpcError, Sender, Tag, Tx, Watcher};
 use veilpay_localnet::{
     Role,
     changes::{role_of, same_roster},
 };
 use veilpay_node::{BadConfig, Context, Peer, cleartext::is_safe_for_credentials, process::start_again_with};
 use veilpay_protocol::Network;
-use veilpay_protocol::abi::Committees::{cardOfCall, registerCall};
+use veilpay_protocol::abi::Committees::{cardOfCall, epochsCall, registerCall};
 
 /// Set for a process that knows the network file's view to be outdated. Any other starts without waiting for the ledger.
 const HAS_CHANGED: &str = "VEILPAY_COMMITTEES_HAVE_CHANGED";
 const POLL: Duration = Duration::from_millis(500);
+/// While a change waits for finality. Reads wait from the first nodes' restart to the last ones'.
+const CLOSE_POLL: Duration = Duration::from_millis(50);
 const REGISTER_PAUSE: Duration = Duration::from_secs(5);
 
 /// Runs an operator, key node or gateway until it is shut down.
@@ -30,7 +35,9 @@ pub async fn follow(
 ) -> Result<()> {
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
     let (address, is_outdated) = (ctx.identity.address(), env::var_os(HAS_CHANGED).is_some());
-    if is_outdated && ctx.shutdown.clone().run_until_cancelled(read_view(&mut ctx, &rpc)).await.is_none() {
+    if is_outdated
+        && ctx.shutdown.clone().run_until_cancelled(read_view(&mut ctx, role, &rpc)).await.is_none()
+    {
         return Ok(());
     }
     let has_seat = role == Role::Gateway || role_of(&ctx.network, address) == Some(role);
@@ -57,24 +64,35 @@ pub async fn follow(
     let watch = async {
         let change = async {
             tokio::select! {
-                () = await_change(&ctx, role, &rpc) => ctx.shutdown.cancel(),
+                () = await_change(&ctx, role, &rpc) => {}
                 never = register_operator(&ctx, &rpc), if role == Role::Operator => match never {},
             }
         };
         ctx.shutdown.run_until_cancelled(change).await.is_some()
     };
-    match tokio::join!(work, watch) {
-        (_, true) if ctx.alarm().is_none() => {
-            tracing::info!("the committees have changed; starting again");
-            Err(start_again_with(&[(HAS_CHANGED, "1")])).context("cannot start again")
+    let mut work = pin!(work);
+    let has_changed = tokio::select! {
+        ended = &mut work => return ended,
+        has_changed = watch => has_changed,
+    };
+    // Only an operator has anything to save.
+    if !has_changed || role == Role::Operator {
+        ctx.shutdown.cancel();
+        let ended = work.await;
+        if !has_changed {
+            return ended;
         }
-        (ended, _) => ended,
     }
+    if let Some(alarm) = ctx.alarm() {
+        return Err(alarm.into());
+    }
+    tracing::info!("the committees have changed; starting again");
+    Err(start_again_with(&[(HAS_CHANGED, "1")])).context("cannot start again")
 }
 
-async fn read_view(ctx: &mut Context, rpc: &Rpc) {
+async fn read_view(ctx: &mut Context, role: Role, rpc: &Rpc) {
     loop {
-        match rpc.sitting_with_urls(&ctx.network, is_safe_for_credentials).await {
+        match view_for(ctx, role, rpc).await {
             Ok(view) => return ctx.network = Arc::new(view),
             Err(error) => tracing::warn!(%error, "cannot read who sits"),
         }
@@ -82,15 +100,36 @@ async fn read_view(ctx: &mut Context, rpc: &Rpc) {
     }
 }
 
+async fn view_for(ctx: &Context, role: Role, rpc: &Rpc) -> Result<Network, RpcError> {
+    let view_at = |tag| rpc.sitting_with_urls(&ctx.network, tag, is_safe_for_credentials);
+    if role == Role::Operator {
+        let view = view_at(Tag::Head).await?;
+        // Key nodes count on one who leaves until that is final.
+        if view.operator_index(ctx.identity.address()).is_some() {
+            return Ok(view);
+        }
+    }
+    view_at(Tag::Finalized).await
+}
+
 /// The role reports a ledger that is down.
 async fn await_change(ctx: &Context, role: Role, rpc: &Rpc) {
+    let epochs = |view: &Network| (view.operators.epoch, view.key_nodes.epoch);
     let rosters = |view: &Network| [Role::Operator, Role::Key].map(|role| same_roster(view, role));
     let urls =
         |view: &Network| Vec::from_iter(Peer::operators(view).iter().map(|peer| peer.url().to_owned()));
     let mut known = Network::clone(&ctx.network);
     loop {
-        if rpc.is_outdated(&known).await.unwrap_or(false)
-            && let Ok(next) = rpc.sitting_with_urls(&known, is_safe_for_credentials).await
+        let newest = rpc.call(known.contracts.committees, &epochsCall, Tag::Latest).await;
+        let order = newest.map_or(Ordering::Equal, |it| (it.operators, it.keyNodes).cmp(&epochs(&known)));
+        let is_due = match role {
+            // A reorganization may take a change back.
+            Role::Operator => order.is_ne(),
+            _ => order.is_gt() && rpc.is_outdated(&known).await.unwrap_or(false),
+        };
+        if is_due
+            && let Ok(next) = view_for(ctx, role, rpc).await
+            && epochs(&next) != epochs(&known)
         {
             // Fresh shares mean nothing to an operator that is at work.
             let is_alike = rosters(&next) == rosters(&known) && urls(&next) == urls(&known);
@@ -99,7 +138,7 @@ async fn await_change(ctx: &Context, role: Role, rpc: &Rpc) {
             }
             known = next;
         }
-        sleep(POLL).await;
+        sleep(if order.is_gt() && role != Role::Operator { CLOSE_POLL } else { POLL }).await;
     }
 }
 

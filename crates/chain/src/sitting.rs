@@ -17,19 +17,19 @@ impl Rpc {
         Ok((network.seated(&operators, &key_nodes, &BTreeMap::new()), key_nodes.publicKeys))
     }
 
-    /// The view of `network` at the finalized block, for whoever calls its members. They may register anything as
+    /// The view of `network` at a block, for whoever calls its members. They may register anything as
     /// their URL, so only what `is_safe` is taken.
     pub async fn sitting_with_urls(
         &self,
         network: &Network,
+        tag: Tag,
         is_safe: fn(&str) -> bool,
     ) -> Result<Network, RpcError> {
         let contract = network.contracts.committees;
-        let sittingReturn { operators, keyNodes: key_nodes } =
-            self.call(contract, &sittingCall, Tag::Finalized).await?;
+        let sittingReturn { operators, keyNodes: key_nodes } = self.call(contract, &sittingCall, tag).await?;
         let members = operators.members.iter().chain(&key_nodes.roster.members);
         let calls: Vec<_> = members.map(|&account| cardOfCall { account }).collect();
-        let cards = self.call_each(contract, &calls, Tag::Finalized).await?;
+        let cards = self.call_each(contract, &calls, tag).await?;
         let urls = calls.iter().zip(cards).map(|(call, card)| (call.account, card.url));
         Ok(network.seated(&operators, &key_nodes, &urls.filter(|(_, url)| is_safe(url)).collect()))
     }

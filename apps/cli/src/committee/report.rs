@@ -16,7 +16,7 @@ use veilpay_protocol::{Address, Committee, KeyNodeInfo, Network, OperatorInfo};
 /// The view of the final block, with the URLs at which nodes look for each other.
 pub async fn sitting(rpc: &Rpc, file: &Network) -> Result<Network, RpcError> {
     match rpc.is_outdated(file).await? {
-        true => rpc.sitting_with_urls(file, is_safe_for_credentials).await,
+        true => rpc.sitting_with_urls(file, Tag::Finalized, is_safe_for_credentials).await,
         false => Ok(file.clone()),
     }
 }

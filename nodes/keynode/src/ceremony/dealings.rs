@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use tokio::task::spawn_blocking;
 use veilpay_chain::{Rpc, Tag};
 use veilpay_cipher::{Error, PreviousCommittee, PublicKeys, Sharing, VerifiedDealing};
@@ -42,23 +43,33 @@ impl Dealings {
 
     /// The dealings that count, once these `dealers` have made enough valid ones. Each is verified only once.
     pub async fn chosen(&mut self, rpc: &Rpc, dealers: &[u8]) -> Result<Option<Vec<VerifiedDealing>>> {
-        while self.valid.len() < self.sharing.dealings_needed() {
-            let Some(&dealer) = dealers.get(self.judged) else { return Ok(None) };
-            let (sharing, serial) = (self.sharing.clone(), self.sharing.serial);
-            let bytes =
-                rpc.call(sharing.contract.into(), &dealingOfCall { serial, dealer }, Tag::Finalized).await?;
-            ensure!(
-                bytes.len() == sharing.dealing_len(),
-                "the ledger lacks the dealing of key node {dealer}"
-            );
-            match spawn_blocking(move || sharing.verify(dealer, &bytes)).await? {
-                Err(Error::BadDealing { .. }) => {
-                    tracing::warn!(serial, dealer, "passing over a dealing that is wrong")
-                }
-                verdict => self.valid.push(verdict?),
+        loop {
+            let missing = self.sharing.dealings_needed() - self.valid.len();
+            if missing == 0 {
+                return Ok(Some(self.valid.clone()));
             }
-            self.judged += 1;
+            let next = dealers.iter().skip(self.judged).take(missing);
+            let verdicts = try_join_all(next.map(|&dealer| self.verify(rpc, dealer))).await?;
+            if verdicts.is_empty() {
+                return Ok(None);
+            }
+            self.judged += verdicts.len();
+            self.valid.extend(verdicts.into_iter().flatten());
         }
-        Ok(Some(self.valid.clone()))
+    }
+
+    /// `None` for a dealing that is wrong.
+    async fn verify(&self, rpc: &Rpc, dealer: u8) -> Result<Option<VerifiedDealing>> {
+        let (sharing, serial) = (self.sharing.clone(), self.sharing.serial);
+        let bytes =
+            rpc.call(sharing.contract.into(), &dealingOfCall { serial, dealer }, Tag::Finalized).await?;
+        ensure!(bytes.len() == sharing.dealing_len(), "the ledger lacks the dealing of key node {dealer}");
+        match spawn_blocking(move || sharing.verify(dealer, &bytes)).await? {
+            Err(Error::BadDealing { .. }) => {
+                tracing::warn!(serial, dealer, "passing over a dealing that is wrong");
+                Ok(None)
+            }
+            verdict => Ok(Some(verdict?)),
+        }
     }
 }
