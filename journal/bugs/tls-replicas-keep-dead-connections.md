@@ -11,7 +11,7 @@
 
 The first case now gives 68 blocks in 70 s, with a longest gap of 3.0 s. With 120 ms each way on every link the gap is 3.3 s.
 
-**Cost.** Over TLS, calls to the ledger that are open at once each need a connection, with its handshake and its [128 KiB](../../docs/operating.md#what-callers-can-make-a-node-hold) at the ledger. This was not measured under load. A proxy before the ledger must take HTTP/1.1.
+**Cost.** Over TLS, calls to the ledger that are open at once each need a connection, with its handshake and its [128 KiB](../../docs/capacity.md#what-callers-can-make-a-node-hold) at the ledger. This was not measured under load. A proxy before the ledger must take HTTP/1.1.
 
 **Test.** `an_ordinary_client_leaves_a_silent_connection` in `crates/node/tests/silent_connections.rs`, which was seen to fail before. Its twin for the client with pings passed before and after.
 

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 ADDRESS = "127.0.0.9"
-# Far below what docs/operating.md allows callers to add, and far above what any node needs here.
+# Far below what docs/capacity.md allows callers to add, and far above what any node needs here.
 MOST_BYTES = 2 << 30
 UPGRADE = "connection: upgrade\r\nupgrade: websocket\r\nsec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
 POSTS = {"ledger": "/", "gateway": "/v1/decrypt", "operator": "/v1/votes", "keynode": "/v1/claims"}

@@ -1,4 +1,4 @@
-/** Sets up the full network by hand, in the steps of docs/operating.md. */
+/** Sets up the full network by hand, in the steps of docs/deploying.md. */
 
 import { execFile } from 'node:child_process'
 import { randomInt, randomUUID } from 'node:crypto'
