@@ -45,6 +45,7 @@ stamp() {
             echo tools/wasm.sh
             for folder in $(sed -n 's|.*(\./\([^)]*\)).*|\1|p' <<<"$crates"); do
                 find "$folder/Cargo.toml" "$folder/src" -type f ! -name '.*' ! -name tests.rs
+                grep -rhoE 'contracts/artifacts/[A-Za-z0-9.]+' "$folder/src" || true
             done
             [[ ! -d $out ]] || find "$out" -type f -name 'module*'
         } | LC_ALL=C sort -u | git hash-object --stdin-paths

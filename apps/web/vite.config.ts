@@ -7,10 +7,10 @@ import { BUILT_IN_POLICY } from './src/policy.ts'
 // Off by default. Gain: pages under development use a real network. Not measured. Why off: only
 // `veilpay up` knows its address. Turn on: for `npm run dev`. No journal entry covers it.
 const pages = process.env.VEILPAY_PAGES
-const payroll = readFileSync(
-  new URL('../../contracts/artifacts/Payroll.bin', import.meta.url),
-  'utf8',
-)
+const codeHashOf = (name: string) => {
+  const file = new URL(`../../contracts/artifacts/${name}.bin`, import.meta.url)
+  return JSON.stringify(keccak256(`0x${readFileSync(file, 'utf8')}`))
+}
 
 // Not in development, where styles are injected inline.
 const contentSecurityPolicy: Plugin = {
@@ -26,7 +26,7 @@ const contentSecurityPolicy: Plugin = {
 export default defineConfig({
   // The policy allows no `data:` URLs.
   build: { target: 'es2022', chunkSizeWarningLimit: 600, assetsInlineLimit: 0 },
-  define: { PAYROLL_CODE_HASH: JSON.stringify(keccak256(`0x${payroll}`)) },
+  define: { PAYROLL_CODE_HASH: codeHashOf('Payroll'), PROXY_CODE_HASH: codeHashOf('Proxy') },
   plugins: [contentSecurityPolicy],
   worker: { format: 'es' },
   server: { proxy: pages ? { '/network.json': pages, '/sample.json': pages } : {} },

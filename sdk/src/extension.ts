@@ -8,7 +8,12 @@ import {
   verifyApp,
   verifyHolding,
 } from './actions/apps.ts'
-import { type DecryptParameters, decrypt, prepareToDecrypt } from './actions/decrypt.ts'
+import {
+  type DecryptParameters,
+  decrypt,
+  decryptLimbs,
+  prepareToDecrypt,
+} from './actions/decrypt.ts'
 import {
   type DecryptPublicParameters,
   decryptPublic,
@@ -76,6 +81,8 @@ export type VeilActions = {
   judgeInputs: (parameters: JudgeInputsParameters) => Promise<InputVerdict[]>
   /** Reads values that the account may read, in order. It signs once for every 64, and needs no gas. */
   decrypt: (parameters: DecryptParameters) => Promise<bigint[]>
+  /** Like `decrypt`, but gives each value's limbs, lowest first, as `carryInputs` takes them. */
+  decryptLimbs: (parameters: DecryptParameters) => Promise<bigint[][]>
   /** Reads the keys and starts the engine's threads, so that the first `decrypt` is as quick as the next. */
   prepareToDecrypt: () => Promise<void>
   /** Reads a publicly decryptable value, with signatures that a contract can check. */
@@ -132,6 +139,9 @@ export function veilActions(config: VeilConfig) {
       checkInputs: onceVerified(checkInputs),
       judgeInputs: onceVerified(judgeInputs),
       decrypt: waiting(decrypt),
+      decryptLimbs: waiting((context, parameters: DecryptParameters, wait) =>
+        decryptLimbs(context, parameters, wait, 'none'),
+      ),
       prepareToDecrypt: () => onceVerified(prepareToDecrypt)(undefined),
       decryptPublic: waiting(decryptPublic),
       waitForHandle: waiting(waitForHandle),

@@ -1,7 +1,13 @@
-//! Payroll's rules for the employer's page. `tools/wasm.sh` builds this into `apps/web/wasm`.
+//! Payroll's rules and client for the pages. `tools/wasm.sh` builds this into `apps/web/wasm`.
 //!
-//! Each function only passes JSON to and from its namesake in [`veilpay_payroll_rules`].
-//! `apps/web/src/payroll/rules.ts` has the types of that JSON.
+//! It only passes JSON to and from [`veilpay_payroll_rules`] and [`veilpay_payroll_client`].
+//! `apps/web/src/payroll/rules.ts` and `apps/web/src/firm/types.ts` have the types of that JSON.
+
+mod employer;
+mod firm;
+mod host;
+mod plan;
+mod worker;
 
 use serde::Serialize;
 use serde_json::from_str;

@@ -1,5 +1,6 @@
-import type { ComponentChildren } from 'preact'
+import type { ComponentChildren, ComponentType } from 'preact'
 import { useEffect, useState } from 'preact/hooks'
+import type { CreateProps } from './firm/office/CreateCard.tsx'
 import { parseAddress, shortHex } from './format.ts'
 import { recall, remember } from './reload.ts'
 import { type Session, sampleSession, walletSession } from './session.ts'
@@ -14,11 +15,13 @@ type Props = {
   site: Site
   title: string
   accounts: SampleAccount[]
+  /** A way to create a firm, which is then signed in to. */
+  Create?: ComponentType<CreateProps>
   children: (session: Session) => ComponentChildren
 }
 
 /** Shows `children` once somebody has signed in. Signing out drops all that was decrypted. */
-export function SignIn({ site, title, accounts, children }: Props) {
+export function SignIn({ site, title, accounts, Create, children }: Props) {
   const signIn = useTask<{ session: Session; wallet?: Wallet } | undefined>()
   const { session, wallet } = signIn.result ?? {}
   const [wallets, setWallets] = useState<Wallet[]>([])
@@ -91,9 +94,11 @@ export function SignIn({ site, title, accounts, children }: Props) {
           </div>
         </header>
         {/* Anyone can create a genuine payroll, and hire anyone. */}
-        <p class="muted">
-          This is the payroll of the employer <code>{session.payroll.creator}</code>
-        </p>
+        {session.payroll.isOfFirstRelease && (
+          <p class="muted">
+            This is the payroll of the employer <code>{session.payroll.creator}</code>
+          </p>
+        )}
         {children(session)}
       </>
     )
@@ -136,6 +141,16 @@ export function SignIn({ site, title, accounts, children }: Props) {
         ))}
         <Failure error={signIn.error} />
       </Card>
+      {Create && (
+        <Create
+          site={site}
+          wallets={wallets}
+          onCreated={(firm, wallet) => {
+            setFirm(firm)
+            enter(() => walletSession(site, firm, wallet), wallet)
+          }}
+        />
+      )}
       {sample && (
         <Card title="Or try a sample account">
           <ul class="list">

@@ -1,6 +1,6 @@
 /** Amounts and addresses, as people write and read them. No amount is ever a floating-point number. */
 
-import { type Address, getAddress, isAddress } from 'viem'
+import { type Address, getAddress, isAddress, parseUnits } from 'viem'
 
 export const MICROS_PER_CENT = 10_000n
 
@@ -50,4 +50,24 @@ export function parseAddress(text: string, what: string): Address {
       `The capitals of this address do not fit it, so it was probably mistyped. Copy ${what} again.`,
     )
   return getAddress(text)
+}
+
+export const microsOf = (dollars: string): bigint => parseUnits(dollars, 6)
+
+/** What somebody typed, as the plain dollars that the rules take. It must be above zero. */
+export function parseDollars(text: string): string {
+  const cents = parseCents(text)
+  if (!cents) throw new Error('Enter an amount in dollars, such as 150 or 99.50.')
+  return exactDollars(cents * MICROS_PER_CENT)
+}
+
+export function parseYear(text: string): number {
+  if (!/^\d{4}$/.test(text.trim())) throw new Error('Enter a year, such as 2027.')
+  return Number(text)
+}
+
+export function formatDuration(seconds: number): string {
+  if (seconds < 120) return plural(seconds, 'second')
+  if (seconds < 7200) return plural(Math.ceil(seconds / 60), 'minute')
+  return plural(Math.ceil(seconds / 3600), 'hour')
 }

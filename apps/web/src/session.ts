@@ -16,10 +16,16 @@ import { type GenuinePayroll, verifyPayroll } from './payroll/genuine.ts'
 import type { SampleAccount, Site } from './site.ts'
 import { connect, type Wallet } from './wallets.ts'
 
-export type Session = ReturnType<typeof createSession>
+/** Somebody with a wallet, at no firm yet. */
+export type Visitor = ReturnType<typeof createVisitor>
+
+/** `firm` is the address of `payroll`. */
+export type Session = Visitor & { payroll: GenuinePayroll; firm: Address }
 
 const engine = workerEngine(
   () => new Worker(new URL('./cipher-thread.ts', import.meta.url), { type: 'module' }),
+  // Threads start only as work asks for them, and a pay run can use all cores.
+  Math.min(navigator.hardwareConcurrency, 16),
 )
 
 /** Ethereum's cap on one transaction. */
@@ -34,18 +40,10 @@ export const withGasMargin = (client: Client) => ({
   },
 })
 
-function createSession(
-  site: Site,
-  payroll: GenuinePayroll,
-  account: Account,
-  transport: Transport,
-) {
+function createVisitor(site: Site, account: Account, transport: Transport) {
   const { network, ledger } = site
   return {
     ...site,
-    payroll,
-    /** The address of `payroll`. */
-    firm: payroll.address,
     address: account.address,
     wallet: createWalletClient({ account, chain: ledger.chain, transport, ccipRead: false })
       .extend(withGasMargin)
@@ -53,17 +51,28 @@ function createSession(
   }
 }
 
-export const sampleSession = async (site: Site, firm: Address, { key }: SampleAccount) =>
-  createSession(
-    site,
-    await verifyPayroll(site, firm),
-    privateKeyToAccount(key),
-    ledgerTransport(site.network),
-  )
+export async function sampleSession(
+  site: Site,
+  firm: Address,
+  { key }: SampleAccount,
+): Promise<Session> {
+  const payroll = await verifyPayroll(site, firm)
+  const visitor = createVisitor(site, privateKeyToAccount(key), ledgerTransport(site.network))
+  return { ...visitor, payroll, firm: payroll.address }
+}
 
 /** With an `address` that the wallet offers already, its user is asked nothing. */
-export async function walletSession(site: Site, firm: Address, wallet: Wallet, address?: Address) {
-  const payroll = await verifyPayroll(site, firm)
+export async function visitWith(site: Site, wallet: Wallet, address?: Address): Promise<Visitor> {
   address ??= await connect(wallet, site.ledger.chain)
-  return createSession(site, payroll, { type: 'json-rpc', address }, custom(wallet.provider))
+  return createVisitor(site, { type: 'json-rpc', address }, custom(wallet.provider))
+}
+
+export async function walletSession(
+  site: Site,
+  firm: Address,
+  wallet: Wallet,
+  address?: Address,
+): Promise<Session> {
+  const payroll = await verifyPayroll(site, firm)
+  return { ...(await visitWith(site, wallet, address)), payroll, firm: payroll.address }
 }

@@ -34,6 +34,7 @@ function createSite(network: Network, sample?: Sample) {
       // Or any contract could have the browser call a web server of its choice.
       ccipRead: false,
     }).extend(veilActions({ network })),
+    isSample: (address: Address) => names.has(address.toLowerCase()),
     /** The ledger holds no names, so only sample accounts have one. */
     nameOf: (address: Address) => names.get(address.toLowerCase()) ?? shortHex(address),
   }

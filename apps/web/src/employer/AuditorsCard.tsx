@@ -1,10 +1,10 @@
 import { type Progress, readNewest, shapeOf } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { type Address, isAddressEqual, parseAbi, parseEventLogs } from 'viem'
+import { type Address, isAddressEqual } from 'viem'
 import { parseAddress } from '../format.ts'
-import { payrollAbi } from '../payroll/abi.ts'
 import { AMOUNT_NAMES, finalized, included, payrollOf } from '../payroll/contract.ts'
 import type { Firm } from '../payroll/firm.ts'
+import { revokeAll } from '../payroll/revoke.ts'
 import type { Session } from '../session.ts'
 import { Account } from '../ui/Account.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
@@ -19,8 +19,6 @@ const SPOILED =
 const PUBLIC_KEY =
   "That is a sample account, and anyone can get its key. Your firm's totals would be public."
 
-const revokedAbi = parseAbi(['event Revoked(bytes32 handle, address account, address grantor)'])
-
 type Revocation = { reader: Address; heldAny: boolean }
 
 export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Props) {
@@ -34,15 +32,10 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
   const { read, write } = payrollOf(session)
   const run = chosenRun ?? runs[0]?.run
 
-  // One transaction revokes only so many grants. A stale backend could say that there are none.
-  const revokeAll = async (auditor: Address): Promise<Revocation> => {
-    const receipt = await included(session, () => write.revokeAccess([auditor]))
-    onChange()
-    const { logs } = await finalized(session, receipt)
-    const [revoked] = parseEventLogs({ abi: payrollAbi, eventName: 'AccessRevoked', logs })
-    if (revoked?.args.remaining) await revokeAll(auditor)
-    return { reader: auditor, heldAny: parseEventLogs({ abi: revokedAbi, logs }).length > 0 }
-  }
+  const takeBack = async (reader: Address): Promise<Revocation> => ({
+    reader,
+    heldAny: await revokeAll(session, reader, onChange),
+  })
   const grant = (event: Event) => {
     event.preventDefault()
     change.start(async (onProgress, signal) => {
@@ -74,7 +67,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
       )
       onChange()
       if ((await session.wallet.judgeInputs(receipt)).some(({ rejected }) => rejected)) {
-        await revokeAll(address).catch((cause: unknown) => {
+        await takeBack(address).catch((cause: unknown) => {
           throw new Error(`${SPOILED} Revoke this auditor at once.`, { cause })
         })
         throw new Error(`${SPOILED} So all of this auditor's grants were revoked.`)
@@ -84,7 +77,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
     })
   }
   const revoke = (auditor: string) =>
-    change.start(async () => revokeAll(parseAddress(auditor, "the auditor's address")))
+    change.start(async () => takeBack(parseAddress(auditor, "the auditor's address")))
 
   return (
     <Card title="Auditors">

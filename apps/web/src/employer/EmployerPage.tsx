@@ -1,5 +1,7 @@
 import { useMemo } from 'preact/hooks'
 import { getAddress, isAddressEqual } from 'viem'
+import { CreateCard } from '../firm/office/CreateCard.tsx'
+import { OfficePage } from '../firm/office/OfficePage.tsx'
 import { followFirm } from '../payroll/firm.ts'
 import { SignIn } from '../SignIn.tsx'
 import type { Session } from '../session.ts'
@@ -18,8 +20,14 @@ import { TreasuryCard } from './TreasuryCard.tsx'
 export function EmployerPage({ site }: { site: Site }) {
   const accounts = site.sample ? [site.sample.employer, site.sample.auditor] : []
   return (
-    <SignIn site={site} title="Payroll" accounts={accounts}>
-      {(session) => <Books session={session} />}
+    <SignIn site={site} title="Payroll" accounts={accounts} Create={CreateCard}>
+      {(session) =>
+        session.payroll.isOfFirstRelease ? (
+          <Books session={session} />
+        ) : (
+          <OfficePage session={session} />
+        )
+      }
     </SignIn>
   )
 }

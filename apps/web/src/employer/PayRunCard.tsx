@@ -5,7 +5,7 @@ import { plural } from '../format.ts'
 import { abandonRun, completeRun, judgeAbandoned } from '../payroll/batches.ts'
 import type { Firm } from '../payroll/firm.ts'
 import { type Choice, type PayPlan, planPay } from '../payroll/plan.ts'
-import { type PayReview, readBonuses } from '../payroll/rules.ts'
+import { readBonuses } from '../payroll/rules.ts'
 import { isUnfinished, recentRuns } from '../payroll/runs.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
@@ -16,7 +16,7 @@ import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { BatchProgress, Outcome, Problems, useSending } from './batch.tsx'
 import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { payments, QuotaWarning } from './QuotaCard.tsx'
-import { Approval, Figures, microsOf } from './Review.tsx'
+import { Approval, Summary } from './Review.tsx'
 
 type Props = { session: Session; firm: Firm; quota?: Quota }
 type Reviewed = PayPlan & { fileName: string }
@@ -203,7 +203,7 @@ function PlanReview({ plan, quota, onPay, onCancel }: ReviewProps) {
           </span>
         </label>
       ))}
-      {shown?.review && <Summary {...shown.review.summary} />}
+      {shown?.review && <Summary summary={shown.review.summary} />}
       <QuotaWarning quota={quota} work={payments(unpaid)} />
       <Approval
         review={shown?.review}
@@ -213,25 +213,6 @@ function PlanReview({ plan, quota, onPay, onCancel }: ReviewProps) {
         onSend={chosen && (() => onPay(chosen))}
         onCancel={onCancel}
       />
-    </>
-  )
-}
-
-function Summary({ period, year, salaries, bonuses, total, treasury }: PayReview['summary']) {
-  const days = period?.dates ? `${period.dates.first} to ${period.dates.last}` : period?.name
-  const lines = {
-    Salaries: microsOf(salaries),
-    Bonuses: microsOf(bonuses),
-    'Gross pay': microsOf(total),
-    'Treasury now': microsOf(treasury),
-    'Treasury afterwards': microsOf(treasury) - microsOf(total),
-  }
-  return (
-    <>
-      <p>
-        It is for <strong>{days ?? 'a period with no name'}</strong>, in tax year {year}.
-      </p>
-      <Figures lines={lines} total="Gross pay" />
     </>
   )
 }

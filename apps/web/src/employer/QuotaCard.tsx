@@ -1,7 +1,7 @@
 /** The firm's quota, and the warning before a file that it would not cover. */
 
 import { type Quota, shortfallOf, type Work } from '@veilpay/sdk'
-import { formatCount, plural } from '../format.ts'
+import { formatCount, formatDuration, plural } from '../format.ts'
 import { Card, Meter, Notice } from '../ui/parts.tsx'
 
 /** Payroll's recipe, for so many workers. */
@@ -12,12 +12,6 @@ export const payments = (count: number): Work => ({
 })
 
 const seconds = (ms: number) => (ms / 1000).toLocaleString('en-US')
-
-function duration(waitSeconds: number): string {
-  if (waitSeconds < 120) return plural(waitSeconds, 'second')
-  if (waitSeconds < 7200) return plural(Math.ceil(waitSeconds / 60), 'minute')
-  return plural(Math.ceil(waitSeconds / 3600), 'hour')
-}
 
 /** A network without a registrar has no quotas, and nothing is shown. */
 export function QuotaCard({ quota }: { quota?: Quota }) {
@@ -57,7 +51,7 @@ export function QuotaWarning({ quota, work }: { quota?: Quota; work: Work }) {
       behind all covered work, which on a busy network can take long.{' '}
       {shortfall.fitsInSeconds === undefined
         ? 'Waiting will not make it fit: ask the registrar for more.'
-        : `All of it would fit in ${duration(shortfall.fitsInSeconds)}.`}
+        : `All of it would fit in ${formatDuration(shortfall.fitsInSeconds)}.`}
     </Notice>
   )
 }

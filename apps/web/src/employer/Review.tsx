@@ -1,8 +1,7 @@
 /** Shows what the rules made of a file, and lets it be sent only if they allow that. */
 
 import { useState } from 'preact/hooks'
-import { parseUnits } from 'viem'
-import { formatCount } from '../format.ts'
+import { formatCount, microsOf } from '../format.ts'
 import type { Finding, Review } from '../payroll/rules.ts'
 import { Amount } from '../ui/Amount.tsx'
 import { Notice } from '../ui/parts.tsx'
@@ -14,9 +13,46 @@ const SEVERITIES = {
   refusal: { tone: 'bad', word: 'Wrong' },
 } as const
 
-export const microsOf = (dollars: string): bigint => parseUnits(dollars, 6)
+export function Summary({ summary }: Pick<Review, 'summary'>) {
+  if (summary.kind === 'raises')
+    return (
+      <Figures
+        lines={{
+          'Their salaries now': microsOf(summary.before),
+          Afterwards: microsOf(summary.after),
+        }}
+      />
+    )
+  if (summary.kind === 'hire') {
+    return (
+      <Figures
+        lines={{
+          'Salaries for each period': microsOf(summary.salaries),
+          'Credit limits': microsOf(summary.limits),
+        }}
+      />
+    )
+  }
+  const { period, year, salaries, bonuses, total, treasury } = summary
+  const days = period?.dates ? `${period.dates.first} to ${period.dates.last}` : period?.name
+  const lines = {
+    // Itemised and off-cycle pay have no salary to set the rest apart from.
+    ...(microsOf(salaries) > 0n && { Salaries: microsOf(salaries), Bonuses: microsOf(bonuses) }),
+    'Gross pay': microsOf(total),
+    'Treasury now': microsOf(treasury),
+    'Treasury afterwards': microsOf(treasury) - microsOf(total),
+  }
+  return (
+    <>
+      <p>
+        It is for <strong>{days ?? 'a period with no name'}</strong>, in tax year {year}.
+      </p>
+      <Figures lines={lines} total="Gross pay" />
+    </>
+  )
+}
 
-export function Figures({ lines, total }: { lines: Record<string, bigint>; total?: string }) {
+function Figures({ lines, total }: { lines: Record<string, bigint>; total?: string }) {
   return (
     <table>
       <tbody>

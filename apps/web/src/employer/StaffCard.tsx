@@ -13,7 +13,7 @@ import type { Vault } from '../ui/vault.ts'
 import { BatchProgress, Outcome, Problems, useSending } from './batch.tsx'
 import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { QuotaWarning } from './QuotaCard.tsx'
-import { Approval, Figures, microsOf } from './Review.tsx'
+import { Approval, Summary } from './Review.tsx'
 import { StaffList } from './StaffList.tsx'
 
 type Props = { session: Session; firm: Firm; vault: Vault; quota?: Quota }
@@ -73,14 +73,7 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
         <p>
           <strong>{plan.fileName}</strong> has {plural(plan.newcomers.length, 'new worker')}.
         </p>
-        {plan.newcomers.length > 0 && (
-          <Figures
-            lines={{
-              'Salaries for each period': microsOf(summary.salaries),
-              'Credit limits': microsOf(summary.limits),
-            }}
-          />
-        )}
+        {plan.newcomers.length > 0 && <Summary summary={summary} />}
         {plan.dismissed.length > 0 && (
           <Notice tone="warn">
             This takes back workers who were dismissed:{' '}

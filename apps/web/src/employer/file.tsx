@@ -3,6 +3,7 @@
 import type { Progress, WaitOptions } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import {
+  FIELD_LABELS,
   type Field,
   type Layout,
   loadRules,
@@ -12,12 +13,7 @@ import {
 } from '../payroll/rules.ts'
 import { useTask } from '../ui/hooks.ts'
 
-const LABELS: Record<Field, string> = {
-  address: 'Address',
-  salary: 'Salary',
-  limit: 'Credit limit',
-  bonus: 'Bonus',
-}
+const REQUIRED: Field[] = ['address', 'salary', 'bonus']
 
 type Chosen = { fileName: string; bytes: Uint8Array; layout: Layout; outline: Outline }
 
@@ -122,13 +118,13 @@ export function Mapping({ chosen, fields, isOpen, onChange }: MappingProps) {
         {header.length > 0 &&
           fields.map((field) => (
             <label key={field} class="stack tight muted">
-              {LABELS[field]} is in
+              {FIELD_LABELS[field]} is in
               <select
                 value={columns[field] === undefined ? '' : `#${columns[field] + 1}`}
                 onChange={(event) => choose(field, event.currentTarget.value)}
               >
-                <option value="" disabled={field !== 'limit'}>
-                  {field === 'limit' ? 'No column' : 'Choose…'}
+                <option value="" disabled={REQUIRED.includes(field)}>
+                  {REQUIRED.includes(field) ? 'Choose…' : 'No column'}
                 </option>
                 {[...header.entries()].map(([i, name]) => (
                   <option key={i} value={`#${i + 1}`}>

@@ -22,7 +22,7 @@ import {
   UserRejectedRequestError,
   zeroHash,
 } from 'viem'
-import type { Session } from '../session.ts'
+import type { Session, Visitor } from '../session.ts'
 import { POLL_MS } from '../site.ts'
 import { payrollAbi } from './abi.ts'
 
@@ -135,8 +135,8 @@ function revertOf(error: unknown) {
  * Returns once the final state refuses the call for the same reason. The wallet's estimate may come
  * from a stale backend, or rest on a block that a reorganization then drops.
  */
-async function confirmRefusal({ ledger, firm }: Session, refused: ContractFunctionExecutionError) {
-  const { abi, functionName, args, sender: account } = refused
+async function confirmRefusal({ ledger }: Visitor, refused: ContractFunctionExecutionError) {
+  const { abi, functionName, args, sender: account, contractAddress: firm = '0x' } = refused
   const isRefusedAt = (tag: NewestTag) =>
     readNewest(ledger, tag, (at) =>
       ledger.readContract({ address: firm, abi, functionName, args, account, ...at }),
@@ -151,7 +151,7 @@ async function confirmRefusal({ ledger, firm }: Session, refused: ContractFuncti
 }
 
 /** Only what stops a transaction before it is sent is a refusal. Any other error may hide a success. */
-async function explainUnsent(session: Session, error: unknown): Promise<never> {
+async function explainUnsent(session: Visitor, error: unknown): Promise<never> {
   if (!(error instanceof BaseError)) return unknown(error)
   const name = refusalOf(error)
   if (name && error instanceof ContractFunctionExecutionError) {
@@ -172,6 +172,9 @@ async function explainUnsent(session: Session, error: unknown): Promise<never> {
   return unknown(error)
 }
 
+export const sent = (session: Visitor, send: () => Promise<Hash>): Promise<Hash> =>
+  send().catch((error) => explainUnsent(session, error))
+
 async function patienceMs(ledger: Session['ledger']): Promise<number> {
   const blockS = await ledger
     .getBlock()
@@ -184,10 +187,10 @@ async function patienceMs(ledger: Session['ledger']): Promise<number> {
 
 /** Waits until a transaction is in a block, and puts a refusal by the contract into words. */
 export async function included(
-  session: Session,
+  session: Visitor,
   send: () => Promise<Hash>,
 ): Promise<TransactionReceipt> {
-  const hash = await send().catch((error) => explainUnsent(session, error))
+  const hash = await sent(session, send)
   const receipt = await waitForReceipt(
     session.ledger,
     hash,
@@ -212,20 +215,24 @@ export function pausesWhileMoving(ledger: Session['ledger']) {
 }
 
 /** Waits until a transaction's block is final, wherever a reorganization moves it. */
-export async function finalized(
-  { ledger }: Session,
-  { transactionHash: hash }: TransactionReceipt,
-) {
+export async function finalReceipt({ ledger }: Visitor, hash: Hash): Promise<TransactionReceipt> {
   const pause = pausesWhileMoving(ledger)
   const timeoutMs = await patienceMs(ledger)
   for (; ; await pause().catch(unknown)) {
     const receipt = await waitForReceipt(ledger, hash, timeoutMs).catch(unknown)
+    // A batch's receipt is large, so it is fetched again only if its block did not last.
+    const finalHash = () => getFinalHash(ledger, receipt.blockNumber).catch(unknown)
+    let final = await finalHash()
+    while (!final) final = await pause().catch(unknown).then(finalHash)
     // A stale backend may give the receipt of an abandoned fork, at a height that is final.
-    if (receipt.blockHash === (await getFinalHash(ledger, receipt.blockNumber).catch(unknown))) {
-      if (receipt.status === 'success') return receipt
-      throw new Error(
-        "The firm's contract refused this, most likely because something changed while it was on its way. It changed nothing, so try again.",
-      )
-    }
+    if (receipt.blockHash === final) return receipt
   }
+}
+
+export async function finalized(session: Visitor, { transactionHash }: TransactionReceipt) {
+  const receipt = await finalReceipt(session, transactionHash)
+  if (receipt.status === 'success') return receipt
+  throw new Error(
+    "The firm's contract refused this, most likely because something changed while it was on its way. It changed nothing, so try again.",
+  )
 }

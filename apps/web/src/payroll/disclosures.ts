@@ -25,12 +25,22 @@ type Audit = Position & {
   args: { auditor: Address; run: number; workersPaid: number; figures: readonly Handle[] }
 }
 
-const LOST_LOGS = "This ledger no longer has all of the firm's events, so it cannot say who asked."
+type Logged = { blockHash: Hash }
+type At = { blockHash: Hash }
 
-const auditEvents = [
-  getAbiItem({ abi: payrollAbi, name: 'AuditorGranted' }),
-  getAbiItem({ abi: payrollAbi, name: 'AccessRevoked' }),
-] as const
+/** One worker's part of a firm's history, which each kind of firm writes in events of its own. */
+export type History = {
+  /** The address that was hired. */
+  account: Address
+  lastPaidAt: (at: At) => Promise<bigint>
+  postings: (at: At) => Promise<(Payment & { args: { previousPaidAt: bigint | number } })[]>
+  taxGrants: (at: At) => Promise<(Logged & Position & { args: TaxGrant })[]>
+  /** Revocations are among them, and have no figures. */
+  auditChanges: (at: At) => Promise<(Logged & (Audit | { args: { remaining: bigint } }))[]>
+}
+type TaxGrant = { authority: Address; year: number; figures: readonly Handle[] }
+
+const LOST_LOGS = "This ledger no longer has all of the firm's events, so it cannot say who asked."
 
 const isBefore = (a: Position, b: Position) =>
   a.blockNumber === b.blockNumber ? a.logIndex < b.logIndex : a.blockNumber < b.blockNumber
@@ -59,25 +69,38 @@ export function auditsOf(audits: Audit[], payments: Payment[]): Disclosure[] {
 }
 
 /** The worker's payments in run `first` and later. Each names the block of the one before. */
-async function readPayments(session: Session, head: BlockId, paidAt: bigint, first: number) {
+async function readPayments(session: Session, history: History, head: BlockId, first: number) {
   const payments: Payment[] = []
-  for (let height = paidAt; height > 0n && first <= (payments[0]?.args.run ?? first); ) {
-    const logs = await logsIn(session, head, [height], (at) =>
-      session.ledger.getContractEvents({ ...ofWorker(session), eventName: 'Paid', ...at }),
-    )
+  let height = await untilFound(() => history.lastPaidAt({ blockHash: head.hash }))
+  while (height > 0n && first <= (payments[0]?.args.run ?? first)) {
+    const logs = await logsIn(session, head, [height], history.postings)
     if (!logs[0]) throw new Error(LOST_LOGS)
     payments.unshift(...logs)
-    height = logs[0].args.previousPaidAt
+    height = BigInt(logs[0].args.previousPaidAt)
   }
   return payments
 }
 
-const ofWorker = ({ firm, address }: Session) =>
-  ({ address: firm, abi: payrollAbi, args: { worker: address }, strict: true }) as const
+export function historyOf(session: Session): History {
+  const { ledger, firm: address, address: account } = session
+  const ofWorker = { address, abi: payrollAbi, args: { worker: account }, strict: true } as const
+  const events = [
+    getAbiItem({ abi: payrollAbi, name: 'AuditorGranted' }),
+    getAbiItem({ abi: payrollAbi, name: 'AccessRevoked' }),
+  ] as const
+  return {
+    account,
+    lastPaidAt: async (at) => (await payrollOf(session).read.workerOf([account], at)).paidAt,
+    postings: (at) => ledger.getContractEvents({ ...ofWorker, eventName: 'Paid', ...at }),
+    taxGrants: (at) =>
+      ledger.getContractEvents({ ...ofWorker, eventName: 'TaxAuthorityGranted', ...at }),
+    auditChanges: (at) => ledger.getLogs({ address, events, strict: true, ...at }),
+  }
+}
 
 /** Returns a function that lists the disclosures. It gives the same array until they change. */
-export function followDisclosures(session: Session): () => Promise<Disclosure[]> {
-  const { ledger, firm, address } = session
+export function followDisclosures(session: Session, history: History): () => Promise<Disclosure[]> {
+  const { ledger, firm } = session
   const { read } = payrollOf(session)
   let known = { blocks: '', disclosures: [] as Disclosure[] }
 
@@ -85,7 +108,7 @@ export function followDisclosures(session: Session): () => Promise<Disclosure[]>
   async function readGrants<Log>(
     head: BlockId,
     subject: Address,
-    query: (at: { blockHash: Hash }) => Promise<Log[]>,
+    query: (at: At) => Promise<Log[]>,
   ) {
     const at = { blockHash: head.hash }
     const heights = await untilFound(() => read.disclosureBlocks([subject], at))
@@ -96,21 +119,16 @@ export function followDisclosures(session: Session): () => Promise<Disclosure[]>
 
   return async () => {
     const head = await getNewestBlock(ledger, 'latest')
-    const [taxes, changes, { paidAt }] = await Promise.all([
-      readGrants(head, address, (at) =>
-        ledger.getContractEvents({ ...ofWorker(session), eventName: 'TaxAuthorityGranted', ...at }),
-      ),
-      readGrants(head, firm, (at) =>
-        ledger.getLogs({ address: firm, events: auditEvents, strict: true, ...at }),
-      ),
-      untilFound(() => read.workerOf([address], { blockHash: head.hash })),
+    const [taxes, changes] = await Promise.all([
+      readGrants(head, history.account, history.taxGrants),
+      readGrants(head, firm, history.auditChanges),
     ])
-    const audits = changes.filter((log) => log.eventName === 'AuditorGranted')
+    const audits = changes.filter((log): log is Logged & Audit => 'figures' in log.args)
     const blocks = [...taxes, ...audits].map(({ blockHash }) => blockHash).join()
     if (blocks === known.blocks) return known.disclosures
 
     const firstRun = Math.min(...audits.map(({ args }) => args.run))
-    const payments = audits.length > 0 ? await readPayments(session, head, paidAt, firstRun) : []
+    const payments = audits.length > 0 ? await readPayments(session, history, head, firstRun) : []
     const ofTaxes = taxes.map(({ args: { authority, year, figures }, blockNumber }) => ({
       reader: authority,
       block: blockNumber,

@@ -1,22 +1,46 @@
 /** The check that stands between a firm's address, which may come from any link, and the pages. */
 
-import { type App, UnverifiedAppError } from '@veilpay/sdk'
-import type { Address, Hex } from 'viem'
+import { type App, readNewest, UnverifiedAppError } from '@veilpay/sdk'
+import { type Address, type Hex, pad, stringToHex } from 'viem'
 import type { Site } from '../site.ts'
 
 /** Filled in by vite.config.ts, from the compiled contract. */
 declare const PAYROLL_CODE_HASH: Hex
+declare const PROXY_CODE_HASH: Hex
 declare const isPayroll: unique symbol
 
-/** A payroll of this network. Its creator is its employer. */
-export type GenuinePayroll = App & { readonly [isPayroll]: true }
+/** A payroll of this network. In one of the first release, the creator is the employer. */
+export type GenuinePayroll = App & { isOfFirstRelease: boolean; readonly [isPayroll]: true }
 
-export async function verifyPayroll({ ledger }: Site, address: Address): Promise<GenuinePayroll> {
-  try {
-    return (await ledger.verifyApp({ address, codeHash: PAYROLL_CODE_HASH })) as GenuinePayroll
-  } catch (cause) {
-    if (!(cause instanceof UnverifiedAppError)) throw cause
-    const advice = 'Nothing was sent to it. Ask your employer for the right address.'
-    throw new Error(`This address is not a genuine payroll of this network. ${advice}`, { cause })
-  }
+const createdFrom = ({ ledger }: Site, address: Address, codeHash: Hex) =>
+  ledger.verifyApp({ address, codeHash }).catch((error: unknown) => {
+    if (!(error instanceof UnverifiedAppError)) throw error
+  })
+
+/** Nothing can change what an address was created from. */
+const proxies = new Map<string, App>()
+
+/** A proxy's code has its two constants: the table of released code that it obeys, and its name there. */
+async function proxyOfPayroll(site: Site, address: Address) {
+  const key = address.toLowerCase()
+  if (proxies.has(key)) return proxies.get(key)
+  const app = await createdFrom(site, address, PROXY_CODE_HASH)
+  const code =
+    app &&
+    (await readNewest(site.ledger, 'latest', (at) => site.ledger.getCode({ address, ...at })))
+  const constants = [pad(site.network.contracts.releases), stringToHex('payroll', { size: 32 })]
+  if (app && code && constants.every((it) => code.includes(`7f${it.slice(2).toLowerCase()}`)))
+    proxies.set(key, app)
+  return proxies.get(key)
+}
+
+export const isFirm = async (site: Site, address: Address): Promise<boolean> =>
+  Boolean(await proxyOfPayroll(site, address))
+
+export async function verifyPayroll(site: Site, address: Address): Promise<GenuinePayroll> {
+  const first = await createdFrom(site, address, PAYROLL_CODE_HASH)
+  const app = first || (await proxyOfPayroll(site, address))
+  if (app) return { ...app, isOfFirstRelease: Boolean(first) } as GenuinePayroll
+  const advice = 'Nothing was sent to it. Ask your employer for the right address.'
+  throw new Error(`This address is not a genuine payroll of this network. ${advice}`)
 }

@@ -3,20 +3,20 @@
 import { getNewestBlock, type Handle, readNewest, type WaitOptions } from '@veilpay/sdk'
 import { MICROS_PER_CENT } from '../format.ts'
 import type { Session } from '../session.ts'
-import { AMOUNT_LABELS, type AmountName, payrollOf, WITHHOLDINGS } from './contract.ts'
+import { AMOUNT_LABELS, type Amounts, payrollOf, WITHHOLDINGS } from './contract.ts'
 import { grantOf, type Payslip, withEarlier } from './payslips.ts'
 import { periodNameOf } from './periods.ts'
+import type { Line } from './statement.ts'
 import type { WorkerRecord } from './worker.ts'
 
 /** A worker may have been away for years. */
 const YEARS_SEARCHED = 50
 
-type Pair = [thisPay: bigint, yearToDate: bigint]
-
 export type Paper = {
   period: string | null
   year: number
-  lines: { label: string; isSum?: boolean; micros: Pair }[]
+  /** This pay, and the year to date. */
+  columns: Line[][]
 }
 
 /** The years before `latest`, each by the gross to date of its last payslip, which the contract keeps. */
@@ -66,25 +66,31 @@ export async function readPaper(
   const grants = [payslip, ...before].map(grantOf)
   const values = await session.wallet.decrypt({ handles, grants, ...options })
   const open = (handle?: Handle) => (handle && values[handles.indexOf(handle)]) ?? 0n
-  const pair = (name: AmountName): Pair => [
-    open(payslip.amounts[name]),
-    open(payslip.yearToDate[name]),
-  ]
-  const less = (a: Pair, b: Pair): Pair => [a[0] - b[0], a[1] - b[1]]
-  const bonuses = open(payslip.bonusToDate) * MICROS_PER_CENT
-  const bonus: Pair = [bonuses - open(before[0]?.bonusToDate) * MICROS_PER_CENT, bonuses]
+  const column = (amounts: Amounts, bonusCents: bigint): Line[] => {
+    const [gross, bonus] = [open(amounts.gross), bonusCents * MICROS_PER_CENT]
+    const line = (name: string, label: string, micros: bigint, isDeduction = false) => ({
+      name,
+      label,
+      micros,
+      isDeduction,
+    })
+    const withheld = WITHHOLDINGS.map((it) => line(it, AMOUNT_LABELS[it], open(amounts[it]), true))
+    const net = withheld.reduce((rest, { micros }) => rest - micros, gross)
+    return [
+      line('salary', 'Salary', gross - bonus),
+      line('bonus', 'Bonus', bonus),
+      line('gross', AMOUNT_LABELS.gross, gross),
+      ...withheld,
+      line('net', AMOUNT_LABELS.net, net),
+    ]
+  }
+  const bonuses = open(payslip.bonusToDate)
   return {
     period,
     year: years[index] ?? worker.year,
-    lines: [
-      { label: 'Salary', micros: less(pair('gross'), bonus) },
-      { label: 'Bonus', micros: bonus },
-      { label: AMOUNT_LABELS.gross, isSum: true, micros: pair('gross') },
-      ...WITHHOLDINGS.map((name) => ({
-        label: AMOUNT_LABELS[name],
-        micros: less([0n, 0n], pair(name)),
-      })),
-      { label: AMOUNT_LABELS.net, isSum: true, micros: names.map(pair).reduce(less) },
+    columns: [
+      column(payslip.amounts, bonuses - open(before[0]?.bonusToDate)),
+      column(payslip.yearToDate, bonuses),
     ],
   }
 }

@@ -16,7 +16,27 @@ export type Problem = { line: number; message: string }
 /** A file that was read. One with problems has no rows. `json` is for handing it back to the rules. */
 export type Sheet = { rows: Row[]; problems: Problem[]; json: string }
 
-export type Field = 'address' | 'salary' | 'limit' | 'bonus'
+export const FIELD_LABELS = {
+  address: 'Address',
+  name: 'Name',
+  salary: 'Salary',
+  limit: 'Credit limit',
+  bonus: 'Bonus',
+  note: 'Payslip note',
+  hours: 'Hours',
+  rate: 'Hourly rate',
+  gross: 'Gross pay',
+  net: 'Net pay',
+  federal: 'Federal tax',
+  state: 'State tax',
+  social: 'Social security',
+  medicare: 'Medicare',
+  retirement: 'Retirement',
+  garnishment: 'Garnishment',
+  deductions: 'Other deductions',
+  reimbursement: 'Reimbursement',
+}
+export type Field = keyof typeof FIELD_LABELS
 export type Layout = { columns?: Partial<Record<Field, string>>; sheet?: string; add_up?: boolean }
 export type Outline = {
   sheets: string[]
@@ -50,18 +70,21 @@ export type Finding = {
   message: string
   details: string[]
 }
-export type Review<Summary = unknown> = {
+type PaySummary = {
+  kind: 'pay'
+  period: ChosenPeriod | null
+  year: number
+  workers: number
+} & Record<'salaries' | 'bonuses' | 'total' | 'treasury', string>
+type HireSummary = { kind: 'hire'; workers: number; salaries: string; limits: string }
+type RaisesSummary = { kind: 'raises'; workers: number; before: string; after: string }
+export type Review<Summary = PaySummary | HireSummary | RaisesSummary> = {
   verdict: 'clean' | 'needs_yes' | 'refused'
   summary: Summary
   findings: Finding[]
 }
-export type PayReview = Review<
-  { period: ChosenPeriod | null; year: number; workers: number } & Record<
-    'salaries' | 'bonuses' | 'total' | 'treasury',
-    string
-  >
->
-export type HireReview = Review<{ workers: number; salaries: string; limits: string }>
+export type PayReview = Review<PaySummary>
+export type HireReview = Review<HireSummary>
 
 let loading: Promise<unknown> | undefined
 
@@ -79,6 +102,13 @@ export function loadRules(): Promise<unknown> {
 const { parse, stringify } = JSON
 const cents = (dollars: string) => parseUnits(dollars, 2)
 
+/** Rust's messages begin with a small letter, and have no full stop. */
+export const sentence = (text: string): string =>
+  `${text.replace(/^[a-z]/, (first) => first.toUpperCase())}.`
+
+export const problemsOf = (problems: { line: number; reason: string }[]): Problem[] =>
+  problems.map(({ line, reason }) => ({ line, message: sentence(reason) }))
+
 function sheetOf<Value>(json: string, centsOf: (value: Value) => Row['cents']): Sheet {
   const { Ok: sheet, Err: problems = [] } = parse(json) as {
     Ok?: { rows: { line: number; worker: Address; value: Value }[] }
@@ -90,10 +120,7 @@ function sheetOf<Value>(json: string, centsOf: (value: Value) => Row['cents']): 
       worker: getAddress(worker),
       cents: centsOf(value),
     })),
-    problems: problems.map(({ line, reason }) => ({
-      line,
-      message: `${reason.replace(/^[a-z]/, (first) => first.toUpperCase())}.`,
-    })),
+    problems: problemsOf(problems),
     json: stringify(sheet ?? null),
   }
 }

@@ -4,6 +4,15 @@ export function download(fileName: string, text: string, type: string) {
   URL.revokeObjectURL(href)
 }
 
-/** No cell may hold a comma or a quotation mark. */
-export const downloadCsv = (fileName: string, rows: (string | number)[][]) =>
-  download(fileName, rows.map((row) => `${row.join(',')}\n`).join(''), 'text/csv')
+/** A name must stay text in a spreadsheet, so one that could be a formula gets an apostrophe. */
+function csvCell(cell: string | number): string {
+  const isFormula = /^[=+\-@\t\r]/.test(`${cell}`) && !/^-[\d.]+$/.test(`${cell}`)
+  const text = isFormula ? `'${cell}` : `${cell}`
+  return /[",;\t\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text
+}
+
+export function downloadCsv(fileName: string, rows: (string | number)[][]) {
+  const text = rows.map((row) => `${row.map(csvCell).join(',')}\n`).join('')
+  // Excel takes a file for UTF-8 only by this mark.
+  download(fileName, /\P{ASCII}/u.test(text) ? `\uFEFF${text}` : text, 'text/csv')
+}

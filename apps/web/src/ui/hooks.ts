@@ -1,6 +1,8 @@
-/** The two kinds of asynchronous work on a page: what it keeps reading, and what the user starts. */
+/** Asynchronous work on a page: what it keeps reading, and what the user starts. */
 
 import { useEffect, useRef, useState } from 'preact/hooks'
+
+const RETRY_MS = 5000
 
 export type Polled<T> = { data?: T; error?: unknown; refresh: () => void }
 
@@ -67,4 +69,33 @@ export function useTask<Result, Status = never>() {
   }
 
   return { ...state, start, reset }
+}
+
+/**
+ * Reads again when `inputs` change, but never twice at once, since a long job changes them every
+ * second. The last result stays while `busy`, and a failure drops it and is tried again.
+ */
+export function useLoad<T>(
+  read: (signal: AbortSignal) => Promise<T>,
+  inputs: (string | number | undefined)[],
+) {
+  const wanted = inputs.join()
+  const [state, setState] = useState<{ of?: string; result?: T; error?: unknown }>({})
+  const [life] = useState(() => ({ ended: new AbortController(), isReading: false }))
+  useEffect(() => () => life.ended.abort(), [])
+  useEffect(() => {
+    if (life.isReading || (state.of === wanted && !state.error)) return
+    const load = async () => {
+      life.isReading = true
+      const outcome = await read(life.ended.signal).then(
+        (result) => ({ result }),
+        (error: unknown) => ({ error }),
+      )
+      life.isReading = false
+      setState({ of: wanted, ...outcome })
+    }
+    const timer = setTimeout(load, state.of === wanted ? RETRY_MS : 0)
+    return () => clearTimeout(timer)
+  }, [wanted, state])
+  return { result: state.result, error: state.error, busy: state.of !== wanted }
 }

@@ -6,7 +6,7 @@ import type { Session } from '../session.ts'
 import { useTask } from './hooks.ts'
 
 /** An outsider's copy has a byte in each limb but the last, whatever its bound. This allows for $288 billion in a run. */
-const COPY_LIMB = 1n << 26n
+export const COPY_LIMB = 1n << 26n
 
 export type Vault = {
   get: (handle: Handle) => bigint | undefined

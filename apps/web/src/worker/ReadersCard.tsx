@@ -1,5 +1,5 @@
 import { useMemo, useState } from 'preact/hooks'
-import { type Disclosure, followDisclosures } from '../payroll/disclosures.ts'
+import { type Disclosure, followDisclosures, type History } from '../payroll/disclosures.ts'
 import { followReadings } from '../payroll/readings.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
@@ -7,9 +7,9 @@ import { Account } from '../ui/Account.tsx'
 import { usePoll } from '../ui/hooks.ts'
 import { Avatar, Card, Failure } from '../ui/parts.tsx'
 
-type Props = { session: Session }
+type Props = { session: Session; history: History }
 
-export function ReadersCard({ session }: Props) {
+export function ReadersCard({ session, history }: Props) {
   const [isOpen, setOpen] = useState(false)
   const button = !isOpen && (
     <button type="button" onClick={() => setOpen(true)}>
@@ -18,19 +18,19 @@ export function ReadersCard({ session }: Props) {
   )
   return (
     <Card title="Who has asked to read my data" aside={button}>
-      {isOpen && <Disclosures session={session} />}
+      {isOpen && <Disclosures session={session} history={history} />}
       <p class="muted">
         Your own reads are not recorded here, so neither are those of anyone who has your key. Nor
-        are your employer's reads of what it holds for good: your salary, your limit, any debt, and
-        the taxes that it reports. Anyone else must make a request on the ledger, and is listed here
-        if it is allowed.
+        are your employer's reads of what it holds for good: your salary, your limit, any debt, what
+        it paid you, and the taxes that it reports. Anyone else must make a request on the ledger,
+        and is listed here if it is allowed.
       </p>
     </Card>
   )
 }
 
-function Disclosures({ session }: Props) {
-  const read = useMemo(() => followDisclosures(session), [session])
+function Disclosures({ session, history }: Props) {
+  const read = useMemo(() => followDisclosures(session, history), [session])
   const { data, error } = usePoll(read, 2 * POLL_MS, [read])
   return (
     <>
@@ -41,7 +41,7 @@ function Disclosures({ session }: Props) {
   )
 }
 
-function Readings(props: Props & { disclosures: Disclosure[]; areCurrent: boolean }) {
+function Readings(props: { session: Session; disclosures: Disclosure[]; areCurrent: boolean }) {
   const { session, disclosures, areCurrent } = props
   const read = useMemo(() => followReadings(session, disclosures), [session, disclosures])
   const search = async () => ({ disclosures, readings: await read() })

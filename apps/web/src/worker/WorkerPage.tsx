@@ -1,5 +1,7 @@
 import { useMemo, useState } from 'preact/hooks'
+import { PayPage } from '../firm/worker/PayPage.tsx'
 import { isSet } from '../payroll/contract.ts'
+import { historyOf } from '../payroll/disclosures.ts'
 import { followWorker } from '../payroll/worker.ts'
 import { SignIn } from '../SignIn.tsx'
 import type { Session } from '../session.ts'
@@ -16,7 +18,9 @@ const PAYSLIPS_PER_STEP = 12
 export function WorkerPage({ site }: { site: Site }) {
   return (
     <SignIn site={site} title="Your pay" accounts={site.sample?.workers ?? []}>
-      {(session) => <Pay session={session} />}
+      {(session) =>
+        session.payroll.isOfFirstRelease ? <Pay session={session} /> : <PayPage session={session} />
+      }
     </SignIn>
   )
 }
@@ -49,7 +53,7 @@ function Pay({ session }: { session: Session }) {
         />
         <div class="stack">
           <CreditCard session={session} worker={worker} vault={vault} onChange={refresh} />
-          <ReadersCard session={session} />
+          <ReadersCard session={session} history={historyOf(session)} />
         </div>
       </div>
     </>

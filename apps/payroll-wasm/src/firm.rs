@@ -1,0 +1,79 @@
+//! What an auditor, a tax authority or anybody can ask of a firm.
+
+use alloy_primitives::{Address, Bytes, aliases::U24};
+use futures::future::try_join_all;
+use serde::Deserialize;
+use serde_json::{from_str, json};
+use veilpay_payroll_client::{Error, Firm, Host, Message, PayPeriod, abi::Contract, reader_secret};
+use veilpay_payroll_rules::Rate;
+use wasm_bindgen::prelude::*;
+
+use crate::{Json, host::Page, json};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Request {
+    Summary(()),
+    Runs(()),
+    Unpaid(PayPeriod),
+    /// Each run that the sender may audit, with the block of its latest grant.
+    Granted(()),
+    Audit(u32),
+    Taxes(Address, u16),
+}
+
+/// Answers one request of the page's sender.
+#[wasm_bindgen]
+pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
+    let (sender, firm) = (page.sender(), Firm::open(page, firm.parse()?).await?);
+    match from_str(&request)? {
+        Request::Summary(()) => {
+            let it = firm.summary().await?;
+            let rates = [it.rates.federal, it.rates.state, it.rates.social, it.rates.retirement];
+            json(json!({
+                "employer": it.officers.employer,
+                "approver": given(it.officers.approver),
+                "reader": it.officers.reader,
+                "year": it.year,
+                "rates": rates.map(|points| Rate(points).to_string()),
+                "terms_version": it.termsVersion,
+                "runs": it.runs.to::<u32>(),
+                "funded_runs": it.fundedRuns.to::<u32>(),
+                "treasury": it.treasury,
+                "predecessor": given(it.predecessor),
+                "is_moving": it.isMoving,
+                "first_day": it.firstDay,
+            }))
+        }
+        Request::Runs(()) => json(Vec::from_iter(firm.runs().await?.iter().map(|(run, it)| {
+            json!({ "run": run, "period": PayPeriod::of(it), "year": it.year, "is_itemised": it.isItemised })
+        }))),
+        Request::Unpaid(period) => json(firm.unpaid(&period).await?),
+        Request::Granted(()) => json(granted(&firm, sender).await?),
+        Request::Audit(run) => json(firm.audit(sender, run).await?),
+        Request::Taxes(worker, year) => json(firm.taxes(sender, worker, year).await?),
+    }
+}
+
+async fn granted(firm: &Firm<Page>, outsider: Address) -> Result<Vec<(u32, u64)>, Error> {
+    if firm.view(Contract::disclosedToCall { outsider }).await?.is_zero() {
+        return Ok(Vec::new());
+    }
+    let runs = 1..=firm.summary().await?.runs.to::<u32>();
+    let when =
+        |run| Contract::disclosedAtCall { outsider, subject: firm.address(), yearOrRun: U24::from(run) };
+    let blocks = try_join_all(runs.clone().map(|run| firm.view(when(run)))).await?;
+    Ok(runs.zip(blocks.iter().map(|block| block.to())).filter(|&(_, block)| block != 0).collect())
+}
+
+/// The contract has the zero address for nobody.
+pub(crate) fn given(address: Address) -> Option<Address> {
+    (!address.is_zero()).then_some(address)
+}
+
+/// Has the page's sender sign in, and gives the secret key of its reader.
+#[wasm_bindgen]
+pub async fn sign_in(page: Page) -> Json {
+    let signature: Bytes = page.sign(page.sender(), &Message::sign_in(&page.network())).await?;
+    json(reader_secret(&signature))
+}

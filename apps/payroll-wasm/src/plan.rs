@@ -1,0 +1,79 @@
+//! From a file to a job and its review.
+
+use serde::Deserialize;
+use serde_json::{Value, from_str, json};
+use veilpay_payroll_client::{Employer, Error, Firm, Job, PayPeriod, Payday};
+use veilpay_payroll_rules::{
+    Review, is_contract,
+    sheet::{Layout, Sheet},
+};
+use wasm_bindgen::prelude::*;
+
+use crate::{Json, host::Page, json};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Purpose {
+    Hire { takes_back: bool },
+    Terms(()),
+    Dismiss(()),
+    Pay { period: String, off_cycle: String },
+}
+
+/// Makes a job of a file, with its review. A file with bad lines gives those as `Err`.
+#[wasm_bindgen]
+pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layout: String) -> Json {
+    let employer = Employer::new(Firm::open(page.clone(), firm.parse()?).await?);
+    let (layout, version): (Layout, _) = (from_str(&layout)?, employer.firm().summary().await?.termsVersion);
+    let planned = match from_str(&purpose)? {
+        Purpose::Terms(()) => terms(&employer, &layout, &file).await,
+        Purpose::Hire { takes_back } => hire(&page, &employer, takes_back, &layout, &file).await,
+        Purpose::Dismiss(()) => {
+            layout.workers(&file).map(|workers| json!({ "job": Job::Dismiss(workers) })).map_err(Error::Lines)
+        }
+        Purpose::Pay { period, off_cycle } => {
+            let off_cycle =
+                (!off_cycle.is_empty()).then(|| off_cycle.parse()).transpose().map_err(JsError::new)?;
+            pay(&employer, PayPeriod { dates: period.parse()?, off_cycle }, &layout, &file).await
+        }
+    };
+    match planned {
+        Err(Error::Lines(problems)) => json(json!({ "Err": problems })),
+        planned => json(json!({ "Ok": planned?, "version": version })),
+    }
+}
+
+type Planned = Result<Value, Error>;
+
+async fn pay(employer: &Employer<Page>, period: PayPeriod, layout: &Layout, file: &[u8]) -> Planned {
+    let Sheet { rows, unused, skipped } = layout.payments(file)?;
+    let payday = Payday { period, label: 0, rows };
+    Ok(json!({ "review": employer.review(&payday, unused, skipped).await?, "job": Job::Pay(payday) }))
+}
+
+async fn hire(
+    page: &Page,
+    employer: &Employer<Page>,
+    takes_back: bool,
+    layout: &Layout,
+    file: &[u8],
+) -> Planned {
+    let sheet = layout.newcomers(file)?;
+    let mut review = employer.review_hire(&sheet).await?;
+    let codes = page.codes_of(sheet.rows.iter().map(|row| row.worker).collect()).await?;
+    let contracts =
+        sheet.rows.iter().zip(codes).filter(|(_, code)| is_contract(code)).map(|(row, _)| row.worker);
+    review.doubt_contracts(&sheet.rows, &Vec::from_iter(contracts));
+    checked(employer, Job::Hire { rows: sheet.rows, takes_back }, review).await
+}
+
+async fn terms(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Planned {
+    let sheet = layout.new_terms(file)?;
+    let review = employer.review_terms(&sheet).await?;
+    checked(employer, Job::SetTerms(sheet.rows), review).await
+}
+
+async fn checked(employer: &Employer<Page>, job: Job, review: Review) -> Planned {
+    employer.check(&job).await?;
+    Ok(json!({ "review": review, "job": job }))
+}

@@ -1,0 +1,94 @@
+//! What the worker's page can ask of a firm.
+
+use alloy_primitives::{Address, B256};
+use futures::future::try_join_all;
+use serde::Deserialize;
+use serde_json::{from_str, json};
+use veilpay_payroll_client::{Error, Firm, Host, PayPeriod, Worker, abi::Contract};
+use veilpay_payroll_rules::Cents;
+use wasm_bindgen::prelude::*;
+
+use crate::{Json, firm::given, host::Page, json};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Request {
+    /// Nothing, if the sender was never hired.
+    Record(()),
+    Postings(usize),
+    /// `place` counts from the newest posting that the page has seen, and `net` tells this one from any newer.
+    Payslip {
+        place: usize,
+        net: B256,
+        is_reversal: bool,
+    },
+    Headroom(()),
+    Owed(()),
+    Advance(Cents, String),
+    SetKeys {
+        reader: Address,
+        recovery: Option<Address>,
+    },
+    /// Takes over from the worker whose key is lost.
+    Recover(Address),
+}
+
+/// More than can be posted to one worker between two looks of the page.
+const NEWER_POSTINGS: usize = 8;
+
+/// Answers one request of the page's sender.
+#[wasm_bindgen]
+pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
+    let (sender, firm) = (page.sender(), Firm::open(page, firm.parse()?).await?);
+    let (request, address) = match from_str(&request)? {
+        Request::Recover(lost) => (Request::Recover(lost), lost),
+        other => (other, sender),
+    };
+    let worker = match Worker::open(firm.clone(), address).await {
+        Err(Error::NotAWorker(_)) if matches!(request, Request::Record(())) => return json(()),
+        worker => worker?,
+    };
+    match request {
+        Request::Record(()) => {
+            let it = worker.record().await?;
+            json(json!({
+                "account": worker.account(),
+                "owner": it.owner,
+                "reader": it.reader,
+                "recovery": given(it.recovery),
+                "is_employed": it.isEmployed,
+                "has_limit": !it.limit.is_zero(),
+                "has_debt": it.advances != 0,
+                "share_owed": it.shareOwed,
+                "credit_version": it.creditVersion.to::<u64>(),
+                "paid_at": it.paidAt.to::<u64>(),
+            }))
+        }
+        Request::Postings(count) => {
+            let postings = worker.postings(count).await?;
+            let runs = try_join_all(postings.iter().map(|it| firm.run(it.run))).await?;
+            json(Vec::from_iter(postings.iter().zip(runs).map(|(it, run)| {
+                json!({ "run": it.run, "is_reversal": it.is_reversal, "net": it.net(), "period": PayPeriod::of(&run) })
+            })))
+        }
+        Request::Payslip { place, net, is_reversal } => {
+            for count in [place + 1, place + 1 + NEWER_POSTINGS] {
+                let postings = worker.postings(count).await?;
+                if let Some(it) = postings.iter().find(|it| (it.net(), it.is_reversal) == (net, is_reversal))
+                {
+                    return json(worker.payslip(it).await?);
+                }
+            }
+            Err(JsError::new("new payslips have come, so choose this one again"))
+        }
+        Request::Headroom(()) => {
+            // Read first, so that it is never newer than the headroom that the worker is shown.
+            let credit = firm.view(Contract::creditOfCall { account: worker.account() }).await?;
+            json(json!({ "dollars": worker.headroom().await?, "version": credit.creditVersion }))
+        }
+        Request::Owed(()) => json(worker.owed().await?),
+        Request::Advance(cents, reference) => json(worker.advance(cents, &reference).await?),
+        Request::SetKeys { reader, recovery } => worker.set_keys(reader, recovery).await.map(json)?,
+        Request::Recover(_) => worker.recover(sender).await.map(json)?,
+    }
+}

@@ -1,0 +1,111 @@
+/** Payroll's Rust client, as the pages call it. */
+
+import { type Address, type Hex, isAddressEqual, type LocalAccount } from 'viem'
+import { privateKeyToAccount } from 'viem/accounts'
+import * as wasm from '../../wasm/module.js'
+import { type Layout, loadRules, problemsOf, sentence } from '../payroll/rules.ts'
+import type { Session, Visitor } from '../session.ts'
+import { hostOf, type Keys, type Watch } from './host.ts'
+import { Opener } from './opener.ts'
+import { Sender } from './sender.ts'
+import type { OfAnyone, OfEmployer, OfWorker, Plan, Purpose } from './types.ts'
+
+async function answer<T>(call: () => Promise<string> | string): Promise<T> {
+  await loadRules()
+  try {
+    return JSON.parse(await call())
+  } catch (cause) {
+    throw new Error(sentence((cause as Error).message), { cause })
+  }
+}
+
+const keysOf = (visitor: Visitor, reader?: LocalAccount): Keys => ({
+  visitor,
+  reader,
+  opener: new Opener(visitor),
+})
+
+const asking =
+  <Requests extends Record<string, [unknown, unknown]>>(
+    call: typeof wasm.as_anyone,
+    keys: Keys,
+    firm: Address,
+  ) =>
+  <Name extends keyof Requests>(name: Name, argument: Requests[Name][0], watch?: Watch) =>
+    answer<Requests[Name][1]>(() =>
+      call(hostOf(keys, watch), firm, JSON.stringify({ [name]: argument })),
+    )
+
+export type AskAnyone = ReturnType<typeof asAnyone>
+export type AskWorker = ReturnType<typeof asWorker>
+export type Office = ReturnType<typeof officeOf>
+
+export const asAnyone = (session: Session) =>
+  asking<OfAnyone>(wasm.as_anyone, keysOf(session), session.firm)
+
+/** A contract wallet cannot sign a read, and so has a `reader`. */
+export const asWorker = (session: Session, reader?: LocalAccount) =>
+  asking<OfWorker>(wasm.as_worker, keysOf(session, reader), session.firm)
+
+/** For an officer who reads nothing, and only signs. */
+export const asSigner = (session: Session) =>
+  asking<Pick<OfEmployer, 'countersign' | 'consent'>>(
+    wasm.as_employer,
+    keysOf(session),
+    session.firm,
+  )
+
+/** One signature gives the key that reads for a wallet. It is kept in memory only. */
+export const deriveReader = async (visitor: Visitor): Promise<LocalAccount> =>
+  privateKeyToAccount(await answer<Hex>(() => wasm.sign_in(hostOf(keysOf(visitor)))))
+
+/** Before a firm grants that key anything, since one that cannot be derived again is lost with all that it reads. */
+export async function deriveReaderTwice(visitor: Visitor): Promise<LocalAccount> {
+  const [first, second] = [await deriveReader(visitor), await deriveReader(visitor)]
+  if (isAddressEqual(first.address, second.address)) return first
+  throw new Error(
+    'This wallet signs differently each time, so it could never open the figures again. Nothing was sent. Use another wallet.',
+  )
+}
+
+/** The reader also sends, so that a job of any size takes one approval. */
+export function officeOf(session: Session, reader: LocalAccount) {
+  const sender = new Sender(session, reader)
+  const keys = { ...keysOf(session, reader), sender }
+  return {
+    session,
+    sender,
+    ask: asking<OfEmployer>(wasm.as_employer, keys, session.firm),
+    async plan(purpose: Purpose, file: Uint8Array, layout: Layout, watch: Watch): Promise<Plan> {
+      await sender.untilEarlierIsFinal(watch.signal)
+      const [what, how] = [JSON.stringify(purpose), JSON.stringify(layout)]
+      const {
+        Ok,
+        Err = [],
+        version,
+      } = await answer<{ Ok?: Plan; Err?: []; version?: number }>(() =>
+        wasm.plan(hostOf(keys, watch), session.firm, what, file, how),
+      )
+      return { ...Ok, version, problems: problemsOf(Err) }
+    },
+  }
+}
+
+/** The rates are in percent. Asking twice for the same firm gives the same address. */
+export async function createFirm(
+  visitor: Visitor,
+  terms: { name: string; year: number; rates: string[] },
+): Promise<Address> {
+  const host = hostOf(keysOf(visitor))
+  const firmWith = (reader: Address) => JSON.stringify({ ...terms, reader })
+  // A mistyped rate is refused before the wallet is asked anything.
+  await answer(() => wasm.address_of(host, firmWith(visitor.address)))
+  const firm = firmWith((await deriveReaderTwice(visitor)).address)
+  const address = await answer<Address>(() => wasm.address_of(host, firm))
+  if (await visitor.wallet.getQuota({ address: visitor.address })) {
+    // Without a quota the firm still works, and its page says whom to ask.
+    await visitor.wallet.requestQuota({ address: visitor.address }).catch(() => {})
+    await visitor.wallet.sponsorApp({ address })
+  }
+  return answer(() => wasm.create(host, firm))
+}

@@ -1,0 +1,50 @@
+import { getAddress } from 'viem'
+import { microsOf } from '../format.ts'
+import type { Line } from '../payroll/statement.ts'
+import { LINE_LABELS, type Lines, type PayPeriod, type Summary, type WorkerLines } from './types.ts'
+
+const ADDED = ['gross', 'reimbursement', 'net']
+const RARE = ['garnishment', 'deductions', 'reimbursement', 'repaid']
+const NAMES = Object.keys(LINE_LABELS) as (keyof Lines)[]
+const DAY_MS = 86_400_000
+
+export const describePeriod = ({ dates, off_cycle }: PayPeriod): string =>
+  `${dates.first} to ${dates.last}${off_cycle ? `, off-cycle pay "${off_cycle}"` : ''}`
+
+/** Columns for a `Statement`. A line that most payments lack is left out if it is zero in all. */
+export function columnsOf(...columns: Partial<Lines>[]): Line[][] {
+  const isShown = (name: keyof Lines) =>
+    columns.some(({ [name]: it }) => it && (!RARE.includes(name) || microsOf(it) !== 0n))
+  return columns.map((lines) =>
+    NAMES.filter(isShown).map((name) => ({
+      name,
+      label: LINE_LABELS[name],
+      isDeduction: !ADDED.includes(name),
+      micros: microsOf(lines[name] ?? '0'),
+    })),
+  )
+}
+
+/** The columns of an export. No employer sees what was repaid. */
+export const EXPORTED = NAMES.filter((name) => name !== 'repaid')
+
+/** A table with a line for each worker, which has the columns of `more` before its figures. */
+export const tableOf = <Each extends WorkerLines>(
+  lines: Each[],
+  more: Record<string, (each: Each) => string | number>,
+): (string | number)[][] => [
+  ['name', 'address', ...Object.keys(more), ...EXPORTED],
+  ...lines.map((each) => [
+    each.name,
+    getAddress(each.worker),
+    ...Object.values(more).map((cellOf) => cellOf(each)),
+    ...EXPORTED.map((name) => each.lines[name]),
+  ]),
+]
+
+/** What a year's sums lack, if the firm moved during that year. */
+export function beforeTheMove({ predecessor, first_day }: Summary, year: number) {
+  const first = new Date(first_day * DAY_MS)
+  if (!predecessor || year > new Date((first_day - 1) * DAY_MS).getUTCFullYear()) return undefined
+  return `The year's sums begin on ${first.toISOString().slice(0, 10)}, when this firm moved. Add those of the old firm, ${getAddress(predecessor)}.`
+}

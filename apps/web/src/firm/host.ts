@@ -1,0 +1,180 @@
+/** What payroll's Rust client needs from a page. `apps/payroll-client/src/host.rs` says what each method must do. */
+
+import { carryInputs, getNewestBlock, type Handle, uniqueSuffix, untilFound } from '@veilpay/sdk'
+import {
+  type Address,
+  BlockNotFoundError,
+  type Hash,
+  type Hex,
+  isAddressEqual,
+  type LocalAccount,
+  type TypedDataDefinition,
+  toHex,
+} from 'viem'
+import { explain } from '../explain.ts'
+import { finalReceipt, reasonOf, sent, UnknownOutcomeError } from '../payroll/contract.ts'
+import { isFirm } from '../payroll/genuine.ts'
+import { isLost, logsIn } from '../payroll/logs.ts'
+import type { Visitor } from '../session.ts'
+import { COPY_LIMB } from '../ui/vault.ts'
+import type { Opener, OpenWatch } from './opener.ts'
+import { callAt, estimate, Reverted, revertDataOf } from './refusals.ts'
+import type { Errand, Sender, Transaction } from './sender.ts'
+
+export type Steps = { done: number; total: number }
+export type Watch = OpenWatch & {
+  /** Nothing more is encrypted, signed or sent after it, but what was sent is awaited. */
+  stop?: AbortSignal
+  /** Called with the width of each list of values that was encrypted. */
+  onEncrypted?: (limbs: number) => void
+  onOpened?: (count: number) => void
+  onSigned?: () => void
+  /** Called with each call that has succeeded, once it is final. */
+  onSent?: (data: Hex) => void
+  onSteps?: (steps: Steps) => void
+}
+
+/** Without a `sender` the wallet sends, and without a `reader` it reads. */
+export type Keys = { visitor: Visitor; opener: Opener; reader?: LocalAccount; sender?: Sender }
+
+const CODES_AT_ONCE = 500
+
+function replyTo(error: unknown) {
+  if (error instanceof UnknownOutcomeError) return { unknown: reasonOf(error.cause) }
+  const reverted = revertDataOf(error)
+  return reverted ? { reverted } : { other: explain(error).replace(/\.$/, '') }
+}
+
+const toJson = (value: unknown) =>
+  JSON.stringify(value ?? null, (_, it) => (typeof it === 'bigint' ? `${it}` : it))
+
+export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch = {}) {
+  const { stop, signal, onProgress } = watch
+  const { ledger, wallet, network } = visitor
+  const { executor, decryption, appRegistry, releases } = network.contracts
+  const from = sender?.account.address ?? visitor.address
+  const errand: Errand = { stop: AbortSignal.any([stop ?? [], signal ?? []].flat()), stepsLeft: 0 }
+
+  function accountOf(address: Address) {
+    const account = [reader, wallet.account].find((it) => it && isAddressEqual(it.address, address))
+    if (!account) throw new Error(`This needs the key of ${address}.`)
+    return account
+  }
+  async function sendByWallet({ to, data, gas }: Transaction) {
+    errand.stop.throwIfAborted()
+    // A wallet would not pass on the contract's reason.
+    await estimate(ledger, { from, to, data })
+    const send = () => wallet.sendTransaction({ to, data, gas, dataSuffix: uniqueSuffix() })
+    return finalReceipt(visitor, await sent(visitor, send))
+  }
+  const view = (to: Address, calls: Hex[], from?: Address) =>
+    callAt(
+      ledger,
+      'finalized',
+      calls.map((data) => ({ from, to, data })),
+    )
+
+  const atOnce = {
+    network: () => ({
+      chain_id: network.chainId,
+      executor,
+      decryption,
+      app_registry: appRegistry,
+      releases,
+    }),
+    sender: () => from,
+    now: () => Math.floor(Date.now() / 1000),
+    random: () => toHex(crypto.getRandomValues(new Uint8Array(32))),
+    carries: (limbs: string[], bound: string) => carryInputs(limbs.map(BigInt), BigInt(bound)),
+    report(steps: Steps) {
+      errand.stepsLeft = steps.total - steps.done
+      watch.onSteps?.(steps)
+    },
+  }
+  const later = {
+    isFirm: (address: Address) => isFirm(visitor, address),
+    async codesOf(accounts: Address[]) {
+      const codes: Hex[] = []
+      for (let i = 0; i < accounts.length; i += CODES_AT_ONCE) {
+        const read = async (address: Address) => (await ledger.getCode({ address })) ?? '0x'
+        codes.push(...(await Promise.all(accounts.slice(i, i + CODES_AT_ONCE).map(read))))
+      }
+      return codes
+    },
+    view,
+    logs: async (block: number, address: Address, topics: (Hex | null)[]) =>
+      logsIn(visitor, await getNewestBlock(ledger, 'finalized'), [BigInt(block)], (at) =>
+        ledger.request({ method: 'eth_getLogs', params: [{ address, topics, ...at }] }),
+      ),
+    receipt: (hash: Hash) =>
+      untilFound(async () => {
+        const receipt = await ledger.request({
+          method: 'eth_getTransactionReceipt',
+          params: [hash],
+        })
+        if (!receipt) throw new BlockNotFoundError({})
+        return receipt.logs
+      }),
+    async send(to: Address, data: Hex, gas: number | null) {
+      const transaction = { to, data, gas: gas === null ? undefined : BigInt(gas) }
+      const receipt = await (sender?.send(transaction, errand) ?? sendByWallet(transaction))
+      if (receipt.status === 'success') {
+        watch.onSent?.(data)
+        return receipt.logs
+      }
+      // A receipt gives no reason. If the call is not refused now, it lacked gas.
+      await view(to, [data], from)
+      throw new Reverted('0x')
+    },
+    async sign(signer: Address, message: TypedDataDefinition) {
+      errand.stop.throwIfAborted()
+      const signature = await wallet.signTypedData({ ...message, account: accountOf(signer) })
+      watch.onSigned?.()
+      return signature
+    },
+    async encrypt(app: Address, values: [string, number, Address, Hex][]) {
+      errand.stop.throwIfAborted()
+      const inputs = await Promise.all(
+        values.map(([value, limbs, sender, seed]) =>
+          wallet.encryptInput({ app, value: BigInt(value), limbs, sender, seed }),
+        ),
+      )
+      if (values[0]) watch.onEncrypted?.(values[0][1])
+      return inputs.map(({ input }) => input)
+    },
+    async open(reader: Address, handles: Handle[], how: 'values' | 'limbs' | 'copies') {
+      const request = { account: accountOf(reader), handles, signal, onProgress }
+      if (how === 'limbs') {
+        const values = await wallet.decryptLimbs({ ...request, grants: [handles] })
+        return values.map((limbs) => [
+          limbs.reduceRight((high, limb) => high * 256n + limb, 0n),
+          limbs,
+        ])
+      }
+      // An outsider's right may have ended, and each of its reads belongs on the ledger.
+      const values = await (how === 'copies'
+        ? wallet.decrypt({ ...request, grants: [], expected: COPY_LIMB })
+        : opener.open(request.account, handles, watch))
+      watch.onOpened?.(values.length)
+      return values.map((value) => [value, []])
+    },
+    async attest(handle: Handle) {
+      const { value, signatures } = await wallet.decryptPublic({ handle, signal })
+      return [value, signatures]
+    },
+  }
+
+  type Method = (...args: unknown[]) => unknown
+  return {
+    tell: (method: keyof typeof atOnce, args: string) =>
+      toJson((atOnce[method] as Method)(...JSON.parse(args))),
+    async ask(method: keyof typeof later, args: string) {
+      try {
+        return toJson({ value: await (later[method] as Method)(...JSON.parse(args)) })
+      } catch (error) {
+        const isHistory = method === 'logs' || method === 'receipt'
+        return toJson(isHistory && isLost(error) ? { pruned: null } : replyTo(error))
+      }
+    },
+  }
+}

@@ -1,0 +1,141 @@
+/**
+ * A second approval travels as a file, which has the order in the clear. The client makes the
+ * ciphertexts again from that order, so what is shown here is all that a signature can allow.
+ */
+
+import { getAddress } from 'viem'
+import { download, downloadCsv } from '../../ui/download.ts'
+import { useTask } from '../../ui/hooks.ts'
+import { Paged } from '../../ui/Paged.tsx'
+import { Card, Failure } from '../../ui/parts.tsx'
+import { asSigner } from '../client.ts'
+import type { Watch } from '../host.ts'
+import type { Order, Proposal } from '../types.ts'
+import { type Description, describe } from './describe.ts'
+import { JobState, type Outcome, useJob } from './job.tsx'
+import type { Books } from './OfficePage.tsx'
+import type { Visit } from './OutsiderView.tsx'
+
+type Request = Description & { order: Order; proposal: Proposal }
+
+/** Room for a file of the largest size, as JSON. */
+const MAX_BYTES = 128 << 20
+
+async function readRequest(file: File): Promise<Request> {
+  try {
+    if (file.size > MAX_BYTES) throw new Error('It is too large.')
+    const { order, ...proposal } = JSON.parse(await file.text())
+    if (typeof proposal.expires_at !== 'number') throw new Error('It has no proposal.')
+    return { order, proposal, ...describe(order) }
+  } catch (cause) {
+    throw new Error(`${file.name} is not a request that this page has saved.`, { cause })
+  }
+}
+
+type Props = {
+  title: string
+  label: string
+  action: string
+  act: (request: Request, watch: Watch) => Promise<Outcome>
+}
+
+function RequestCard({ title, label, action, act }: Props) {
+  const reading = useTask<Request>()
+  const job = useJob()
+  const request = reading.result
+  const pick = ({ currentTarget: input }: { currentTarget: HTMLInputElement }) => {
+    const [file] = input.files ?? []
+    job.reset()
+    if (file) reading.start(() => readRequest(file))
+    input.value = ''
+  }
+  const go = (request: Request) => {
+    reading.reset()
+    job.start((watch) => act(request, watch), request.rows?.length)
+  }
+  return (
+    <Card title={title}>
+      <JobState job={job} />
+      <Failure error={reading.error} />
+      {request && (
+        <>
+          <p>
+            <strong>{request.words}</strong>
+          </p>
+          {request.rows && <Rows rows={request.rows} />}
+          <p class="muted">
+            It expires on {new Date(request.proposal.expires_at * 1000).toLocaleString()}, or when
+            the staff or the terms change.
+          </p>
+          <div class="row">
+            <button type="button" class="primary" onClick={() => go(request)}>
+              {action}
+            </button>
+            <button type="button" onClick={reading.reset}>
+              Cancel
+            </button>
+          </div>
+        </>
+      )}
+      {!request && !job.busy && (
+        <label class="drop">
+          <strong>{label}</strong>
+          <span class="muted">The file stays on this device.</span>
+          <input type="file" accept=".json" onChange={pick} />
+        </label>
+      )}
+    </Card>
+  )
+}
+
+function Rows({ rows }: Required<Pick<Description, 'rows'>>) {
+  const columns = [...new Set(rows.flatMap(Object.keys))].filter((it) => it !== 'worker')
+  const save = () =>
+    downloadCsv('request.csv', [
+      ['address', ...columns],
+      ...rows.map((row) => [getAddress(row.worker), ...columns.map((it) => row[it] ?? '')]),
+    ])
+  const isGiven = (cell: unknown) => Boolean(cell) && Number(cell) !== 0
+  return (
+    <>
+      <Paged items={rows} textOf={(row) => Object.values(row).join(' ')} label="Search its lines">
+        {(row) => (
+          <li key={row.worker}>
+            <span class="grow">
+              <code>{getAddress(row.worker)}</code>
+              <div class="muted">
+                {columns.flatMap((it) => (isGiven(row[it]) ? `${it} ${row[it]}` : [])).join(', ')}
+              </div>
+            </span>
+          </li>
+        )}
+      </Paged>
+      <div class="row">
+        <button type="button" class="quiet" onClick={save}>
+          Export its lines, to compare them with your own
+        </button>
+      </div>
+    </>
+  )
+}
+
+export function CountersignCard({ session }: Visit) {
+  const act: Props['act'] = async ({ order, proposal }, watch) => {
+    const signed = await asSigner(session)('countersign', [order, proposal], watch)
+    download('approved.json', JSON.stringify({ ...signed, order }), 'application/json')
+    return 'You have approved it. Give approved.json to the employer, who sends it.'
+  }
+  const label = "Choose the employer's request.json"
+  return <RequestCard title="Second approval" label={label} action="Check and approve" act={act} />
+}
+
+export function FinishCard({ office }: Books) {
+  const act: Props['act'] = async ({ order, proposal }, watch) => {
+    if (proposal.countersignature === '0x')
+      throw new Error('The second approver has not signed this one. Choose approved.json.')
+    await office.ask('finish', [order, proposal], watch)
+    return 'It is done, and final.'
+  }
+  const label = "Choose the approver's approved.json"
+  return <RequestCard title="Second approval" label={label} action="Approve and send" act={act} />
+}

@@ -1,0 +1,51 @@
+import { useState } from 'preact/hooks'
+import { type Address, getAddress } from 'viem'
+import { parseYear } from '../../format.ts'
+import { visitWith } from '../../session.ts'
+import type { Site } from '../../site.ts'
+import { useTask } from '../../ui/hooks.ts'
+import { Failure } from '../../ui/parts.tsx'
+import { TextField } from '../../ui/TextField.tsx'
+import type { Wallet } from '../../wallets.ts'
+import { createFirm } from '../client.ts'
+import { percentsOf, RateFields } from './RateFields.tsx'
+
+export type CreateProps = {
+  site: Site
+  wallets: Wallet[]
+  onCreated: (firm: Address, wallet: Wallet) => void
+}
+
+export function CreateCard({ site, wallets, onCreated }: CreateProps) {
+  const [name, setName] = useState('')
+  const [year, setYear] = useState(`${new Date().getFullYear()}`)
+  const [rates, setRates] = useState(['', '', '', ''])
+  const task = useTask<void>()
+  const create = (wallet: Wallet) =>
+    task.start(async () => {
+      if (!name.trim()) throw new Error("Enter the firm's name.")
+      const firm = { name: name.trim(), year: parseYear(year), rates: percentsOf(rates) }
+      onCreated(getAddress(await createFirm(await visitWith(site, wallet), firm)), wallet)
+    })
+  if (wallets.length === 0) return null
+  return (
+    <details class="card">
+      <summary>Create a firm (preview)</summary>
+      <div class="stack">
+        <div class="fields">
+          <TextField label="The firm's name" value={name} onInput={setName} />
+          <TextField label="Its first tax year" value={year} onInput={setYear} />
+        </div>
+        <p class="muted">These rates are public, and apply to all pay that is not itemised.</p>
+        <RateFields rates={rates} onInput={setRates} />
+        {wallets.map((wallet) => (
+          <button key={wallet.id} type="button" disabled={task.busy} onClick={() => create(wallet)}>
+            Create with {wallet.name}
+          </button>
+        ))}
+        {task.busy && <p class="muted">Confirm each step in your wallet. This takes a minute…</p>}
+        <Failure error={task.error} />
+      </div>
+    </details>
+  )
+}

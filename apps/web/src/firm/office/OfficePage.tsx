@@ -1,0 +1,123 @@
+/** The employer's page for a firm that runs on payroll's Rust client. */
+
+import type { ComponentChildren } from 'preact'
+import { useEffect } from 'preact/hooks'
+import { isAddressEqual } from 'viem'
+import { QuotaCard } from '../../employer/QuotaCard.tsx'
+import type { Session } from '../../session.ts'
+import { POLL_MS } from '../../site.ts'
+import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
+import { Card, Failure } from '../../ui/parts.tsx'
+import { Tabs } from '../../ui/Tabs.tsx'
+import { type AskAnyone, deriveReader, type Office, officeOf } from '../client.ts'
+import { Origin } from '../Origin.tsx'
+import type { Run, StaffMember, Summary } from '../types.ts'
+import { useSummary } from '../useSummary.ts'
+import { FinishCard } from './ApprovalCards.tsx'
+import { OfficersCard } from './KeyCards.tsx'
+import { MoneyCard } from './MoneyCard.tsx'
+import { OutsidersCard } from './OutsidersCard.tsx'
+import { OutsiderView } from './OutsiderView.tsx'
+import { PayCard } from './PayCard.tsx'
+import { RunsCard } from './RunsCard.tsx'
+import { FirmCard, GasCard } from './SettingsCards.tsx'
+import { StaffCard, StaffFileCards } from './StaffCards.tsx'
+import { YearCard } from './YearCard.tsx'
+
+/** What most cards need. A list is missing until it is read. */
+export type Books = {
+  office: Office
+  ask: AskAnyone
+  summary: Summary
+  name?: string
+  staff?: StaffMember[]
+  runs?: Run[]
+}
+
+export function OfficePage({ session }: { session: Session }) {
+  const { ask, summary, error } = useSummary(session, POLL_MS)
+  if (!summary) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
+  const View = isAddressEqual(summary.employer, session.address) ? Unlocking : OutsiderView
+  return (
+    <>
+      <Origin summary={summary} />
+      <Failure error={error} />
+      <View key={summary.reader} session={session} ask={ask} summary={summary} />
+    </>
+  )
+}
+
+function Unlocking({ session, ...firm }: { session: Session } & Pick<Books, 'ask' | 'summary'>) {
+  const unlocking = useTask<Office>()
+  const open = () =>
+    unlocking.start(async () => {
+      const reader = await deriveReader(session)
+      if (isAddressEqual(reader.address, firm.summary.reader)) return officeOf(session, reader)
+      throw new Error(
+        "This wallet's signature does not give the key that reads for this firm. Use the wallet that it was set up with.",
+      )
+    })
+  useEffect(open, [session])
+  if (unlocking.result) return <OpenBooks {...firm} office={unlocking.result} />
+  return (
+    <div class="narrow">
+      <Card title="Open the books">
+        <p>One signature gives this tab the key that reads the firm's figures.</p>
+        <Failure error={unlocking.error} />
+        <button type="button" class="primary" disabled={unlocking.busy} onClick={open}>
+          Sign
+        </button>
+      </Card>
+    </div>
+  )
+}
+
+function OpenBooks({ office, ask, summary }: Books) {
+  const { session } = office
+  const readQuota = () => session.wallet.getQuota({ address: session.firm })
+  const quota = usePoll(readQuota, POLL_MS, [session]).data
+  const people = useLoad(
+    (signal) =>
+      Promise.all([office.ask('name', null, { signal }), office.ask('staff', null, { signal })]),
+    [summary.terms_version],
+  )
+  const runs = useLoad(() => ask('runs', null), [summary.runs])
+  const [name, staff] = people.result ?? []
+  const books = { office, ask, summary, name, staff, runs: runs.result }
+  const columns = (left: ComponentChildren, right: ComponentChildren) => (
+    <div class="columns">
+      <div class="stack">{left}</div>
+      <div class="stack">{right}</div>
+    </div>
+  )
+  return (
+    <>
+      {name && <h2>{name}</h2>}
+      <Failure error={people.error ?? runs.error} />
+      <Tabs
+        tabs={{
+          Pay: columns(
+            <>
+              <PayCard {...books} quota={quota} />
+              <RunsCard {...books} />
+            </>,
+            <>
+              <MoneyCard {...books} />
+              {summary.approver && <FinishCard {...books} />}
+              <QuotaCard quota={quota} />
+            </>,
+          ),
+          Staff: columns(<StaffCard {...books} />, <StaffFileCards {...books} />),
+          Reports: columns(<YearCard {...books} />, <OutsidersCard {...books} />),
+          Settings: columns(
+            <FirmCard {...books} />,
+            <>
+              <OfficersCard {...books} />
+              <GasCard {...books} />
+            </>,
+          ),
+        }}
+      />
+    </>
+  )
+}

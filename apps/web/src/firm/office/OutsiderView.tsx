@@ -1,0 +1,126 @@
+/** The employer's page for everybody else: a second approver, an auditor or a tax authority. */
+
+import type { Progress } from '@veilpay/sdk'
+import { useState } from 'preact/hooks'
+import { isAddressEqual } from 'viem'
+import { parseAddress, parseYear } from '../../format.ts'
+import type { Session } from '../../session.ts'
+import { POLL_MS } from '../../site.ts'
+import { DecryptionSteps } from '../../ui/DecryptionSteps.tsx'
+import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
+import { Card, Failure, Notice } from '../../ui/parts.tsx'
+import { Statement } from '../../ui/Statement.tsx'
+import { TextField } from '../../ui/TextField.tsx'
+import { beforeTheMove, columnsOf } from '../figures.ts'
+import type { Taxes, Totals } from '../types.ts'
+import { CountersignCard } from './ApprovalCards.tsx'
+import { ConsentCard } from './KeyCards.tsx'
+import type { Books } from './OfficePage.tsx'
+import { RunChooser, RunFigures } from './RunFigures.tsx'
+
+export type Visit = { session: Session } & Pick<Books, 'ask' | 'summary'>
+
+export function OutsiderView(visit: Visit) {
+  const { approver } = visit.summary
+  const isApprover = approver !== null && isAddressEqual(approver, visit.session.address)
+  return (
+    <div class="columns">
+      <div class="stack">
+        {isApprover ? (
+          <CountersignCard {...visit} />
+        ) : (
+          <>
+            <AuditCard {...visit} />
+            <TaxCard {...visit} />
+          </>
+        )}
+      </div>
+      <ConsentCard {...visit} />
+    </div>
+  )
+}
+
+function AuditCard({ ask, summary }: Visit) {
+  const granted = usePoll(() => ask('granted', null), 2 * POLL_MS, [ask])
+  const all = useLoad(() => ask('runs', null), [summary.runs])
+  const [chosen, setChosen] = useState<number>()
+  const blocks = new Map(granted.data)
+  const runs = all.result?.filter(({ run }) => blocks.has(run)) ?? []
+  const run = chosen && blocks.has(chosen) ? chosen : runs.at(-1)?.run
+  return (
+    <Card title="Totals" aside={run && <RunChooser runs={runs} run={run} onChoose={setChosen} />}>
+      <Failure error={granted.error ?? all.error} />
+      {run ? (
+        <Audit key={`${run} ${blocks.get(run)}`} run={run} ask={ask} />
+      ) : (
+        <p class="muted">
+          {granted.data && all.result
+            ? "You are not this firm's employer, and it has granted you no run as an auditor."
+            : 'Reading the ledger…'}
+        </p>
+      )}
+    </Card>
+  )
+}
+
+/** Each read is a request on the ledger, so none is made unasked. */
+function Audit({ ask, run }: Pick<Visit, 'ask'> & { run: number }) {
+  const { result, error, busy, status, start } = useTask<Totals, Progress>()
+  if (result) return <RunFigures run={run} totals={result} />
+  if (busy) return <DecryptionSteps progress={status} />
+  const open = () => start((onProgress, signal) => ask('audit', run, { onProgress, signal }))
+  return (
+    <>
+      <Failure error={error} />
+      <div class="row">
+        <button type="button" class="primary" onClick={open}>
+          Open totals
+        </button>
+      </div>
+    </>
+  )
+}
+
+function TaxCard({ ask, summary }: Visit) {
+  const [worker, setWorker] = useState('')
+  const [year, setYear] = useState(`${summary.year}`)
+  const task = useTask<Taxes & { heading: string; gap?: string }, Progress>()
+  const open = () =>
+    task.start(async (onProgress, signal) => {
+      const [whose, when] = [parseAddress(worker.trim(), "the worker's address"), parseYear(year)]
+      const taxes = await ask('taxes', [whose, when], { onProgress, signal })
+      return { ...taxes, heading: `${whose} in ${when}`, gap: beforeTheMove(summary, when) }
+    })
+  const { result } = task
+  return (
+    <Card title="A worker's taxes">
+      <p class="muted">For a tax authority that the employer has granted them.</p>
+      <div class="fields">
+        <TextField
+          label="The worker's address"
+          placeholder="0x…"
+          value={worker}
+          onInput={setWorker}
+        />
+        <TextField label="Tax year" value={year} onInput={setYear} />
+      </div>
+      <div class="row">
+        <button type="button" disabled={task.busy} onClick={open}>
+          Open taxes
+        </button>
+      </div>
+      {task.busy && <DecryptionSteps progress={task.status} />}
+      <Failure error={task.error} />
+      {result && (
+        <>
+          <code>{result.heading}</code>
+          {result.is_outdated && (
+            <Notice tone="warn">This worker's year has changed since this copy was granted.</Notice>
+          )}
+          {result.gap && <Notice tone="warn">{result.gap}</Notice>}
+          <Statement columns={columnsOf(result)} />
+        </>
+      )}
+    </Card>
+  )
+}

@@ -1,0 +1,91 @@
+import type { Quota, Work } from '@veilpay/sdk'
+import { useState } from 'preact/hooks'
+import { getAddress } from 'viem'
+import { payments, QuotaWarning } from '../../employer/QuotaCard.tsx'
+import type { Field, Outline } from '../../payroll/rules.ts'
+import { downloadCsv } from '../../ui/download.ts'
+import { Card } from '../../ui/parts.tsx'
+import { TextField } from '../../ui/TextField.tsx'
+import type { Job } from '../types.ts'
+import { FileJob } from './FileJob.tsx'
+import type { Books } from './OfficePage.tsx'
+
+const ITEMS: Field[] = [
+  'gross',
+  'federal',
+  'state',
+  'social',
+  'medicare',
+  'retirement',
+  'garnishment',
+  'deductions',
+  'reimbursement',
+  'hours',
+  'rate',
+]
+
+const fields = (outline?: Outline): Field[] => [
+  'address',
+  'bonus',
+  'net',
+  ...(outline?.columns.net === undefined ? [] : ITEMS),
+  'note',
+]
+
+const WORDS = {
+  label: 'Choose or drop a pay file',
+  columns: 'the columns address and bonus, or address, net and each withholding',
+  action: 'Approve and pay',
+  done: 'The payments are final and due. You can correct them until you release them.',
+}
+
+/** The operations of `Recipe.sol`. A file has only one kind of payment. */
+const workOf = (job: Job, count: number): Work =>
+  'pay' in job && job.pay.rows.some((row) => 'items' in row.value.amounts)
+    ? { adds: 31 * count, muls: 8 * count, inputs: 9 * count }
+    : payments(count)
+
+export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quota }) {
+  const [period, setPeriod] = useState('')
+  const [reference, setReference] = useState('')
+  const example = `${summary.year}-01`
+  const saveTemplate = () =>
+    downloadCsv('pay.csv', [
+      ['name', 'address', 'bonus'],
+      ...(staff ?? [])
+        .filter((it) => it.is_employed)
+        .map((it) => [it.name, getAddress(it.worker), '0.00']),
+    ])
+  const template = (
+    <button type="button" class="quiet" disabled={!staff} onClick={saveTemplate}>
+      Download a file to fill in
+    </button>
+  )
+  return (
+    <Card title="Pay run" aside={template}>
+      <FileJob
+        office={office}
+        purpose={{ pay: { period, off_cycle: reference.trim() } }}
+        lacks={period.trim() ? undefined : `Enter the period first, such as ${example}.`}
+        fields={fields}
+        words={WORDS}
+        remarks={(job, workers) => <QuotaWarning quota={quota} work={workOf(job, workers)} />}
+      >
+        <div class="fields">
+          <TextField
+            label="Period: a month, a week or two dates"
+            placeholder={`Such as ${example}`}
+            value={period}
+            onInput={setPeriod}
+          />
+          <TextField
+            label="Reference, only for off-cycle pay"
+            placeholder="Public, such as winter-bonus"
+            value={reference}
+            onInput={setReference}
+          />
+        </div>
+      </FileJob>
+    </Card>
+  )
+}

@@ -1,0 +1,136 @@
+import { useMemo, useState } from 'preact/hooks'
+import { formatMicros, microsOf, plural } from '../../format.ts'
+import { Amount } from '../../ui/Amount.tsx'
+import { downloadCsv } from '../../ui/download.ts'
+import { useLoad } from '../../ui/hooks.ts'
+import { Card, Failure, Notice } from '../../ui/parts.tsx'
+import { tableOf } from '../figures.ts'
+import type { PayPeriod, RegisterLine } from '../types.ts'
+import { carryOut, JobState, useJob } from './job.tsx'
+import type { Books } from './OfficePage.tsx'
+import { Action, nameOf, People } from './People.tsx'
+import { RunChooser, RunFigures } from './RunFigures.tsx'
+
+export function RunsCard(books: Books) {
+  const { runs } = books
+  const [chosen, setChosen] = useState<number>()
+  const [hasRegister, setHasRegister] = useState(false)
+  const run = chosen ?? runs?.length
+  if (!runs || !run) {
+    return (
+      <Card title="Totals">
+        <p class="muted">{runs ? 'Nobody has been paid yet.' : 'Reading the ledger…'}</p>
+      </Card>
+    )
+  }
+  // The latest run is followed, until an earlier one is chosen.
+  const choose = (run: number) => setChosen(run === runs.length ? undefined : run)
+  return (
+    <Card title="Totals" aside={<RunChooser runs={runs} run={run} onChoose={choose} />}>
+      <Run
+        key={run}
+        run={run}
+        {...books}
+        hasRegister={hasRegister}
+        onRegister={() => setHasRegister(true)}
+      />
+    </Card>
+  )
+}
+
+type RunProps = Books & { run: number; hasRegister: boolean; onRegister: () => void }
+
+function Run({ run, hasRegister, onRegister, ...books }: RunProps) {
+  const totals = useLoad(
+    (signal) => books.office.ask('totals', run, { signal }),
+    [books.summary.treasury, books.summary.funded_runs],
+  )
+  if (!totals.result)
+    return totals.error ? <Failure error={totals.error} /> : <p class="muted">Opening…</p>
+  const { period } = totals.result
+  return (
+    <>
+      <RunFigures run={run} totals={totals.result} isUpdating={totals.busy} />
+      {run === books.runs?.length && !totals.busy && <Unpaid {...books} period={period} />}
+      {hasRegister ? (
+        <Register {...books} period={period} />
+      ) : (
+        <div class="row">
+          <button type="button" onClick={onRegister}>
+            Open the period's register
+          </button>
+        </div>
+      )}
+    </>
+  )
+}
+
+/** So that whoever comes back to a run that was interrupted is told so. */
+function Unpaid({ ask, staff, summary, period }: Books & { period: PayPeriod }) {
+  const { result, error } = useLoad(() => ask('unpaid', period), [summary.terms_version])
+  const unpaid = useMemo(() => {
+    const workers = new Set(result)
+    return staff?.filter(({ worker }) => workers.has(worker)) ?? []
+  }, [result, staff])
+  if (unpaid.length === 0) return <Failure error={error} />
+  return (
+    <Notice tone="warn">
+      <details>
+        <summary>
+          No pay for these days yet: {plural(unpaid.length, 'worker')}. If a run was interrupted,
+          choose its file again.
+        </summary>
+        <People people={unpaid} label="Search those who are unpaid" />
+      </details>
+    </Notice>
+  )
+}
+
+function Register({ office, summary, period }: Books & { period: PayPeriod }) {
+  const { result, error, busy } = useLoad(
+    (signal) => office.ask('register', period, { signal }),
+    [summary.treasury],
+  )
+  const job = useJob()
+  const reverse = (line: RegisterLine) => {
+    const gross = formatMicros(microsOf(line.lines.gross))
+    const note = prompt(`Take back ${gross} from ${nameOf(line)}? Tell them why:`)
+    if (note === null) return
+    const done = `The payment to ${nameOf(line)} is reversed.`
+    const order = { job: { reverse: { period, worker: line.worker, note } } }
+    job.start((watch) => carryOut(office, order, watch, done))
+  }
+  const { first, last } = period.dates
+  const save = () =>
+    downloadCsv(
+      `register-${period.off_cycle ?? first}.csv`,
+      tableOf(result ?? [], { first_day: () => first, last_day: () => last, run: (it) => it.run }),
+    )
+  return (
+    <>
+      <div class="row apart">
+        <h3>{busy ? 'Opening the register…' : 'Register: gross pay'}</h3>
+        <button type="button" disabled={busy || !result} onClick={save}>
+          Export the register
+        </button>
+      </div>
+      <Failure error={error} />
+      <People people={result ?? []} label="Search the register">
+        {(line) => (
+          <>
+            <Amount micros={microsOf(line.lines.gross)} />
+            {line.run > summary.funded_runs && (
+              <Action
+                verb="Reverse"
+                of={line}
+                disabled={busy || job.busy}
+                onClick={() => reverse(line)}
+              />
+            )}
+          </>
+        )}
+      </People>
+      <JobState job={job} />
+    </>
+  )
+}

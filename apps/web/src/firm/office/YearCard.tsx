@@ -1,0 +1,110 @@
+import { useState } from 'preact/hooks'
+import { getAddress } from 'viem'
+import { microsOf, plural } from '../../format.ts'
+import { Amount } from '../../ui/Amount.tsx'
+import { downloadCsv } from '../../ui/download.ts'
+import { Card, Notice } from '../../ui/parts.tsx'
+import { Printable } from '../../worker/Printable.tsx'
+import { beforeTheMove, columnsOf, tableOf } from '../figures.ts'
+import type { WorkerLines } from '../types.ts'
+import { carryOut, JobState, useJob } from './job.tsx'
+import type { Books } from './OfficePage.tsx'
+import { Action, People } from './People.tsx'
+
+type ChooserProps = Pick<Books, 'summary' | 'runs'> & {
+  year: number
+  onChoose: (year: number) => void
+}
+
+export function YearChooser({ summary, runs = [], year, onChoose }: ChooserProps) {
+  const years = new Set([summary.year, ...runs.toReversed().map((it) => it.year)])
+  return (
+    <select
+      aria-label="Tax year"
+      value={year}
+      onChange={(event) => onChoose(Number(event.currentTarget.value))}
+    >
+      {[...years].map((year) => (
+        <option key={year}>{year}</option>
+      ))}
+    </select>
+  )
+}
+
+export function YearCard(books: Books) {
+  const { office, summary } = books
+  const [year, setYear] = useState(summary.year)
+  // Any change of the treasury may be a payment that they lack.
+  const [opened, setOpened] = useState<{ of: string; lines: WorkerLines[] }>()
+  const [shown, setShown] = useState<WorkerLines>()
+  const job = useJob()
+  const isRunning = year === summary.year
+  const of = `${year} ${isRunning && summary.treasury}`
+  const lines = opened?.of === of ? opened.lines : undefined
+  const next = summary.year + 1
+  const isDue = isRunning && summary.funded_runs < summary.runs
+  const gap = [
+    beforeTheMove(summary, year),
+    isDue && 'The sums include payments that are due, and not yet paid.',
+  ]
+    .filter(Boolean)
+    .join(' ')
+
+  const open = () =>
+    job.start(async (watch) => {
+      setShown(undefined)
+      const lines = await office.ask('years', year, watch)
+      setOpened({ of, lines })
+      return { tone: 'idle', words: `${plural(lines.length, 'worker')} had pay in ${year}.` }
+    })
+  const startYear = () =>
+    confirm(`Book all further pay in ${next}? There is no way back to ${summary.year}.`) &&
+    job.start((watch) => carryOut(office, { year: next }, watch, `The tax year is ${next}.`))
+  const save = () =>
+    downloadCsv(
+      `year-${year}.csv`,
+      tableOf(lines ?? [], { year: () => year, ...(gap && { note: () => gap }) }),
+    )
+
+  return (
+    <Card
+      title="Year-end statements"
+      aside={<YearChooser {...books} year={year} onChoose={setYear} />}
+    >
+      {gap && <Notice tone="warn">{gap}</Notice>}
+      <JobState job={job} />
+      {lines && shown ? (
+        <Printable
+          title="Year-end statement"
+          name={`statement-${year}-${shown.worker}`}
+          facts={{
+            Employer: `${books.name ?? ''}\n${getAddress(summary.employer)}`.trim(),
+            Employee: `${shown.name}\n${getAddress(shown.worker)}`.trim(),
+            'Tax year': `${year}${isRunning ? ', which has not ended' : ''}`,
+            ...(gap && { Note: gap }),
+          }}
+          headings={[`${year}`]}
+          columns={columnsOf(shown.lines)}
+          onClose={() => setShown(undefined)}
+        />
+      ) : (
+        <People people={lines ?? []} label="Search the statements">
+          {(it) => (
+            <>
+              <Amount micros={microsOf(it.lines.gross)} />
+              <Action verb="Statement" of={it} onClick={() => setShown(it)} />
+            </>
+          )}
+        </People>
+      )}
+      <div class="row apart">
+        <button type="button" disabled={job.busy} onClick={lines ? save : open}>
+          {lines ? 'Export the statements' : 'Open the statements'}
+        </button>
+        <button type="button" class="quiet" disabled={job.busy} onClick={startYear}>
+          Start tax year {next}
+        </button>
+      </div>
+    </Card>
+  )
+}

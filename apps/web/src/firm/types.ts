@@ -1,0 +1,153 @@
+/** The JSON of `apps/payroll-wasm`. Amounts are dollars, as text. Addresses are in small letters. */
+
+import type { Handle } from '@veilpay/sdk'
+import type { Address, Hex } from 'viem'
+import type { Dates, Problem, Review } from '../payroll/rules.ts'
+
+export const LINE_LABELS = {
+  gross: 'Gross pay',
+  federal: 'Federal tax',
+  state: 'State tax',
+  social: 'Social security',
+  retirement: 'Retirement',
+  garnishment: 'Garnishment',
+  deductions: 'Other deductions',
+  reimbursement: 'Reimbursement',
+  repaid: 'Advances repaid',
+  net: 'Net pay',
+}
+export type Lines = Record<keyof typeof LINE_LABELS, string>
+
+export type PayPeriod = { dates: Dates; off_cycle: string | null }
+export type Summary = {
+  employer: Address
+  approver: Address | null
+  reader: Address
+  year: number
+  /** In percent: federal, state, social security and retirement. */
+  rates: string[]
+  terms_version: number
+  runs: number
+  funded_runs: number
+  /** It changes with every deposit, payment and reversal. */
+  treasury: Handle
+  /** The firm of the first release that this one took over from. */
+  predecessor: Address | null
+  is_moving: boolean
+  /** The first day after that move, counted from 1970. */
+  first_day: number
+}
+export type Run = { run: number; period: PayPeriod; year: number; is_itemised: boolean }
+export type StaffMember = { worker: Address; name: string; is_employed: boolean; owes: boolean }
+export type Totals = {
+  period: PayPeriod
+  payments: number
+  is_outdated: boolean
+  is_due: boolean
+  lines: Lines
+  treasury: string
+}
+export type WorkerLines = { worker: Address; name: string; lines: Lines }
+export type RegisterLine = WorkerLines & { run: number }
+export type Taxes = Pick<Lines, 'gross' | 'federal' | 'state' | 'social'> & { is_outdated: boolean }
+
+export type WorkerRecord = {
+  /** The address that was hired. */
+  account: Address
+  owner: Address
+  reader: Address
+  recovery: Address | null
+  is_employed: boolean
+  has_limit: boolean
+  has_debt: boolean
+  /** What no pay has withheld, in basis points of the debt. */
+  share_owed: number
+  credit_version: number
+  paid_at: number
+}
+export type Posting = { run: number; is_reversal: boolean; net: Handle; period: PayPeriod }
+export type Payslip = {
+  names: { firm: string; worker: string }
+  period: PayPeriod
+  year: number
+  lines: Lines
+  bonus: string
+  to_date: Lines | null
+  note: string
+}
+
+export type Row<Value> = { line: number; worker: Address; value: Value }
+export type Items = Omit<Lines, 'gross' | 'repaid'> & { bonus_cents: number }
+export type Pay = { amounts: { bonus: string } | { items: Items }; note: string }
+type Newcomer = { name: string; terms: { salary: string; limit: string | null } }
+type NewTerms = Record<'salary' | 'limit' | 'name', string | null>
+
+export type Job =
+  | { name: string }
+  | { deposit: { cents: string; reference: string; is_whole: boolean } }
+  | { hire: { rows: Row<Newcomer>[]; takes_back: boolean } }
+  | { set_terms: Row<NewTerms>[] }
+  | { dismiss: Address[] }
+  | { pay: { period: PayPeriod; rows: Row<Pay>[] } }
+  | { reverse: { period: PayPeriod; worker: Address; note: string } }
+  | { grant_auditor: { auditor: Address; runs: number[] } }
+  | { grant_taxes: { authority: Address; year: number; workers: Address[] } }
+  | {
+      officers: Pick<Summary, 'employer' | 'approver' | 'reader'> & {
+        consents: Record<Address, Hex>
+      }
+    }
+export type Order = { job: Job } | { rates: string[] } | { year: number } | { close_debt: Address }
+
+/** It has more fields, which only the client reads. */
+export type Proposal = { expires_at: number; countersignature: Hex }
+
+export type Purpose =
+  | { hire: { takes_back: boolean } }
+  | { terms: null }
+  | { dismiss: null }
+  | { pay: { period: string; off_cycle: string } }
+/** `version` is that of the terms from before the review. */
+export type Plan = { job?: Job; review?: Review; version?: number; problems: Problem[] }
+
+/** With no steps, all of it had been done before. With a proposal, nothing was sent yet. */
+type Applied = { steps: number; proposal?: Proposal }
+
+/** Each request's argument and answer. */
+export type OfEmployer = {
+  name: [null, string]
+  staff: [null, StaffMember[]]
+  terms: [Address[], [salary: string, limit: string | null][]]
+  debt: [Address, string | null]
+  treasury: [null, string]
+  totals: [number, Totals]
+  register: [PayPeriod, RegisterLine[]]
+  years: [number, WorkerLines[]]
+  outsiders: [null, Address[]]
+  fund: [null, null]
+  /** Says whether the outsider held anything. */
+  revoke: [Address, boolean]
+  apply: [[Order, reviewed: number | null], Applied]
+  countersign: [[Order, Proposal], Proposal]
+  finish: [[Order, Proposal], Applied]
+  consent: [[employer: Address, approver: Address | null], Hex]
+}
+export type OfAnyone = {
+  summary: [null, Summary]
+  runs: [null, Run[]]
+  unpaid: [PayPeriod, Address[]]
+  granted: [null, [run: number, block: number][]]
+  audit: [number, Totals]
+  taxes: [[worker: Address, year: number], Taxes]
+}
+export type OfWorker = {
+  record: [null, WorkerRecord | null]
+  postings: [number, Posting[]]
+  payslip: [{ place: number; net: Handle; is_reversal: boolean }, Payslip]
+  headroom: [null, { dollars: string; version: number }]
+  owed: [null, string | null]
+  /** Says whether this request drew it. */
+  advance: [[dollars: string, reference: string], boolean]
+  set_keys: [{ reader: Address; recovery: Address | null }, null]
+  recover: [Address, null]
+}

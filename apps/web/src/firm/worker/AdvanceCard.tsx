@@ -1,0 +1,127 @@
+import { useState } from 'preact/hooks'
+import { type Hex, toFunctionSelector } from 'viem'
+import { explain } from '../../explain.ts'
+import { formatMicros, microsOf, parseDollars } from '../../format.ts'
+import { Amount } from '../../ui/Amount.tsx'
+import { useTask } from '../../ui/hooks.ts'
+import { Card, Failure, Notice } from '../../ui/parts.tsx'
+import { TextField } from '../../ui/TextField.tsx'
+import type { Account } from './PayPage.tsx'
+
+const WHOLE = 10_000n
+const REQUEST = toFunctionSelector('requestAdvance((address,bytes32,uint48,bytes32,bytes,bytes))')
+
+export function AdvanceCard(account: Account) {
+  const { record } = account
+  const hasCredit = record.is_employed && record.has_limit
+  return (
+    <Card title="Advance">
+      {hasCredit ? (
+        <Drawing {...account} />
+      ) : (
+        <p class="muted">
+          {record.is_employed
+            ? 'Your employer has not given you a credit limit.'
+            : 'You no longer work for this firm. Your payslips stay here.'}
+        </p>
+      )}
+      {record.has_debt && (
+        <Debt key={`${record.credit_version} ${record.share_owed}`} {...account} />
+      )}
+    </Card>
+  )
+}
+
+async function draw(ask: Account['ask'], dollars: string, reference: string, signal: AbortSignal) {
+  let isRequested = false
+  const onSent = (data: Hex) => {
+    isRequested ||= data.startsWith(REQUEST)
+  }
+  return ask('advance', [dollars, reference], { signal, onSent }).catch((cause: unknown) => {
+    if (!isRequested) throw cause
+    const words =
+      'Your request is on the ledger, and anyone can still settle it within an hour. Press again to finish: it is drawn only once.'
+    throw new Error(`${explain(cause)} ${words}`, { cause })
+  })
+}
+
+function Drawing({ ask, record }: Account) {
+  const credit = useTask<{ dollars: string; version: number }>()
+  const advance = useTask<string>()
+  const [text, setText] = useState('')
+  const seen = credit.result
+  const show = () => {
+    setText('')
+    advance.reset()
+    credit.start((_, signal) => ask('headroom', null, { signal }))
+  }
+  const take = () =>
+    advance.start(async (_, signal) => {
+      const dollars = parseDollars(text)
+      const amount = formatMicros(microsOf(dollars))
+      // Whoever is unsure of an earlier advance must not take a second by mistake.
+      if (
+        record.has_debt &&
+        !confirm(`An earlier advance is not repaid yet. Take another ${amount}?`)
+      )
+        throw new Error('Nothing more was drawn.')
+      // Pressing again repeats the reference, until the worker has been shown the credit after it.
+      const isNew = await draw(ask, dollars, `page-${seen?.version}`, signal)
+      setText('')
+      credit.reset()
+      return isNew
+        ? `${amount} advanced. It will be repaid from your next pay.`
+        : `${amount} had been advanced already, and nothing more was drawn.`
+    })
+  const isCurrent = seen !== undefined && seen.version >= record.credit_version
+  return (
+    <>
+      <div class="row apart">
+        <div>
+          <div class="figure">
+            <Amount micros={isCurrent ? microsOf(seen.dollars) : undefined} />
+          </div>
+          <div class="muted">available</div>
+        </div>
+        <button type="button" disabled={credit.busy || advance.busy} onClick={show}>
+          Show headroom
+        </button>
+      </div>
+      <p class="muted">Anyone can see that you took an advance, but not how much.</p>
+      {advance.busy && (
+        <p class="muted">Confirm each step in your wallet. This takes up to a minute…</p>
+      )}
+      {seen && !advance.busy && (
+        <>
+          <TextField label="Amount of the advance" value={text} onInput={setText} />
+          <button type="button" class="primary" onClick={take}>
+            Take advance
+          </button>
+        </>
+      )}
+      {advance.result && <Notice tone="good">{advance.result}</Notice>}
+      <Failure error={credit.error ?? advance.error} />
+    </>
+  )
+}
+
+function Debt({ ask, record }: Account) {
+  const { result, error, busy, start } = useTask<bigint>()
+  const show = () =>
+    start(async (_, signal) => {
+      const drawn = microsOf((await ask('owed', null, { signal })) ?? '0')
+      // A dismissal hands back any instalments.
+      return record.is_employed ? (drawn * BigInt(record.share_owed)) / WHOLE : drawn
+    })
+  if (result !== undefined) return <p>You owe {formatMicros(result)}.</p>
+  return (
+    <>
+      <Failure error={error} />
+      <div class="row">
+        <button type="button" class="quiet" disabled={busy} onClick={show}>
+          Show what I owe
+        </button>
+      </div>
+    </>
+  )
+}

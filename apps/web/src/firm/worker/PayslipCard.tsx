@@ -1,0 +1,195 @@
+import type { Progress } from '@veilpay/sdk'
+import { useState } from 'preact/hooks'
+import { getAddress, isAddressEqual } from 'viem'
+import { exactDollars, formatMicros, microsOf } from '../../format.ts'
+import { Amount } from '../../ui/Amount.tsx'
+import { DecryptionSteps } from '../../ui/DecryptionSteps.tsx'
+import { useLoad, useTask } from '../../ui/hooks.ts'
+import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
+import { Statement } from '../../ui/Statement.tsx'
+import { Printable } from '../../worker/Printable.tsx'
+import { beforeTheMove, columnsOf, describePeriod } from '../figures.ts'
+import { withPayBeforeMove } from '../predecessor.ts'
+import type { Lines, Payslip, Posting } from '../types.ts'
+import type { Account } from './PayPage.tsx'
+
+const PAYSLIPS_PER_STEP = 12
+
+const idOf = ({ net, is_reversal }: Posting) => `${net} ${is_reversal}`
+
+export function PayslipCard(account: Account) {
+  const { ask, record } = account
+  const [count, setCount] = useState(1)
+  const [chosen, setChosen] = useState<string>()
+  const { result: postings, error } = useLoad(() => ask('postings', count), [count, record.paid_at])
+  const place = Math.max(postings?.findIndex((it) => idOf(it) === chosen) ?? 0, 0)
+  const posting = postings?.[place]
+  if (!postings || !posting) {
+    return (
+      <Card title="Payslip">
+        <Failure error={error} />
+        <p class="muted">
+          {postings
+            ? 'Your first payslip will appear here once you are paid.'
+            : 'Reading the ledger…'}
+        </p>
+      </Card>
+    )
+  }
+  const chooser = (
+    <div class="row">
+      {postings.length > 1 && (
+        <select
+          aria-label="Pay run"
+          value={idOf(posting)}
+          onChange={({ currentTarget: it }) => setChosen(it.selectedIndex ? it.value : undefined)}
+        >
+          {postings.map((it) => (
+            <option key={idOf(it)} value={idOf(it)}>
+              {it.period.off_cycle ?? it.period.dates.first} · run {it.run}
+              {it.is_reversal && ' · reversal'}
+            </option>
+          ))}
+        </select>
+      )}
+      {postings.length === count && (
+        <button type="button" class="quiet" onClick={() => setCount(count + PAYSLIPS_PER_STEP)}>
+          List earlier payslips
+        </button>
+      )}
+    </div>
+  )
+  const since = postings.slice(0, place + 1)
+  return (
+    <Card title="Payslip" aside={chooser}>
+      <Slip
+        key={idOf(posting)}
+        {...account}
+        posting={posting}
+        place={place}
+        isTakenBack={since.some((it) => it.is_reversal && it.run === posting.run)}
+      />
+    </Card>
+  )
+}
+
+/** `gap` says what the year to date lacks. */
+type Opened = Payslip & { gap?: string }
+
+type SlipProps = Account & { posting: Posting; place: number; isTakenBack: boolean }
+
+function Slip(props: SlipProps) {
+  const { session, ask, summary, record, posting, place, isTakenBack } = props
+  const task = useTask<Opened, Progress>()
+  const [netAlone, setNetAlone] = useState<bigint>()
+  const [isOnPaper, setIsOnPaper] = useState(false)
+  const slip = task.result
+  const isDue = posting.run > summary.funded_runs
+  const open = () =>
+    task.start(async (onProgress, signal) => {
+      const { net, is_reversal } = posting
+      const first = { handle: net, onValue: setNetAlone }
+      const slip = await ask('payslip', { place, net, is_reversal }, { onProgress, signal, first })
+      const [{ year, to_date: toDate }, gap] = [slip, beforeTheMove(summary, slip.year)]
+      if (!gap || !toDate || !summary.predecessor) return slip
+      // After a recovery, only the lost key could read the old firm.
+      if (!isAddressEqual(record.account, session.address)) return { ...slip, gap }
+      const sums = { year, toDate, signal }
+      return { ...slip, to_date: await withPayBeforeMove(session, summary.predecessor, sums) }
+    })
+  if (slip && isOnPaper && !isTakenBack)
+    return <Paper {...props} slip={slip} isDue={isDue} onClose={() => setIsOnPaper(false)} />
+
+  const net = slip ? microsOf(slip.lines.net) : netAlone
+  return (
+    <>
+      {isTakenBack && <Notice tone="warn">Your employer took this payment back.</Notice>}
+      <div class="headline row apart">
+        <div>
+          <div>{isTakenBack ? 'Taken back' : 'Net pay'}</div>
+          <div class="figure">
+            <Amount micros={net} />
+          </div>
+          {net !== undefined && <small>Verified and decrypted on this device</small>}
+        </div>
+        {!slip && !task.busy && (
+          <button type="button" onClick={open}>
+            Open payslip
+          </button>
+        )}
+      </div>
+      <div class="row apart">
+        <span>
+          {[slip?.names.firm, slip?.names.worker, describePeriod(posting.period)]
+            .filter(Boolean)
+            .join(' · ')}
+        </span>
+        {!isTakenBack && (isDue ? <Badge tone="warn">Due</Badge> : <Badge tone="good">Paid</Badge>)}
+      </div>
+      {isDue && !isTakenBack && (
+        <p class="muted">Your employer has not released it yet, and can still correct it.</p>
+      )}
+      <Failure error={task.error} />
+      {task.busy && <DecryptionSteps progress={task.status} />}
+      {slip && <Figures slip={slip} />}
+      {slip && !isTakenBack && (
+        <div class="row">
+          <button type="button" onClick={() => setIsOnPaper(true)}>
+            Full payslip, to print or save
+          </button>
+        </div>
+      )}
+    </>
+  )
+}
+
+const linesOf = ({ lines, to_date }: Payslip) => (to_date ? [lines, to_date] : [lines])
+
+function describeBonus({ bonus }: Payslip): string | undefined {
+  const micros = microsOf(bonus)
+  if (micros > 0n) return `The gross includes a bonus of ${formatMicros(micros)}.`
+  if (micros < 0n)
+    return `The gross is ${formatMicros(-micros)} lower, to recover an earlier bonus.`
+  return undefined
+}
+
+function Figures({ slip }: { slip: Opened }) {
+  const columns = linesOf(slip)
+  const remark = [describeBonus(slip), slip.gap].filter(Boolean).join(' ')
+  return (
+    <>
+      {slip.note && <Notice tone="idle">{slip.note}</Notice>}
+      <Statement
+        headings={['This pay', `${slip.year} to date`].slice(0, columns.length)}
+        columns={columnsOf(...columns)}
+      />
+      {remark && <p class="muted">{remark}</p>}
+    </>
+  )
+}
+
+const beforeRepayment = (lines: Lines): Lines => ({
+  ...lines,
+  net: exactDollars(microsOf(lines.net) + microsOf(lines.repaid)),
+  repaid: '0',
+})
+
+function Paper(props: Account & { slip: Opened; isDue: boolean; onClose: () => void }) {
+  const { session, summary, slip, isDue, onClose } = props
+  const notes = [slip.note, describeBonus(slip), slip.gap].filter(Boolean)
+  return (
+    <Printable
+      name={`payslip-${slip.period.off_cycle ?? slip.period.dates.first}`}
+      facts={{
+        Employer: `${slip.names.firm}\n${getAddress(summary.employer)}`.trim(),
+        Employee: `${slip.names.worker}\n${session.address}`.trim(),
+        Period: describePeriod(slip.period),
+        'Tax year': `${slip.year}`,
+        State: isDue ? 'Due, and not yet paid' : 'Paid',
+        ...(notes.length > 0 && { Notes: notes.join('\n') }),
+      }}
+      columns={columnsOf(...linesOf(slip).map(beforeRepayment))}
+      onClose={onClose}
+    />
+  )
+}
