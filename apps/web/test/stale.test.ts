@@ -11,6 +11,7 @@ import {
   type Hex,
   numberToHex,
   pad,
+  RpcRequestError,
   toFunctionSelector,
   zeroAddress,
   zeroHash,
@@ -18,6 +19,7 @@ import {
 import { mainnet } from 'viem/chains'
 import { expect, test } from 'vitest'
 import type { Json } from '../../../sdk/test/support/fronts.ts'
+import { estimate } from '../src/firm/refusals.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
 import { takeAdvance } from '../src/payroll/advance.ts'
 import { finalized, included, payrollOf } from '../src/payroll/contract.ts'
@@ -135,6 +137,35 @@ test.each([
   await expect(closeDebt(ledger, refuse)).rejects.toThrow(words)
   if (fate === 'becomes final') expect(backend.finalized).toBe(closedAt)
 })
+
+test.each([
+  { fate: 'becomes final', words: 'The contract refused' },
+  { fate: 'is dropped', words: 'Nothing was sent, so try again' },
+  { fate: 'is on a stale fork', words: 'Nothing was sent, so try again' },
+])(
+  "a new firm's refusal is believed only from a final block: one that $fate",
+  async ({ fate, words }) => {
+    const [backend, refusedFrom] = [{ finalized: 100n, isForked: false }, 102n]
+    const refuse = () => {
+      throw new RpcRequestError({
+        body: {},
+        url: '',
+        error: { code: 3, message: 'execution reverted', data: '0x12345678' },
+      })
+    }
+    const ledger = ledgerOf((call: Json) => {
+      if (call.method === 'eth_estimateGas') return refuse()
+      if (call.method !== 'eth_call') return answer(backend, call, true)
+      const block = BigInt(call.params[1].blockHash)
+      const isThere =
+        fate === 'becomes final' || (fate === 'is dropped' && backend.finalized === 100n)
+      if (block < refusedFrom) backend.finalized++
+      return isThere && block >= refusedFrom ? refuse() : '0x'
+    })
+    await expect(estimate(ledger as Json, { to: zeroAddress, data: '0x' })).rejects.toThrow(words)
+    if (fate === 'becomes final') expect(backend.finalized).toBe(refusedFrom)
+  },
+)
 
 test.each([
   { age: 'final', at: 103n },

@@ -5,7 +5,7 @@ import { randomBytes } from 'node:crypto'
 import { type BrowserContextOptions, chromium, type Locator, type Page } from 'playwright-core'
 import { type Hex, hexToBigInt, numberToHex, toFunctionSelector, toHex } from 'viem'
 import { expect, onTestFinished } from 'vitest'
-import { inRepository, type Localnet } from '../../../../sdk/test/support/localnet.ts'
+import { artifact, inRepository, type Localnet } from '../../../../sdk/test/support/localnet.ts'
 
 export const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true }
 
@@ -57,6 +57,9 @@ export type Quirks = {
   alter?: (data: Hex) => Hex
   beforeSending?: () => Promise<void>
   signsAtRandom?: boolean
+  saltsTypedData?: boolean
+  /** The key acts through this `Wallet` contract, whose address the page is given. */
+  contract?: Hex
 }
 
 /** Changes one digit of the last proof in a call. */
@@ -71,24 +74,32 @@ export async function installWallet(
   quirks: Quirks = {},
 ): Promise<string[]> {
   const wallet = net.walletOf(key)
+  const address = quirks.contract ?? wallet.account.address
   const prompts: string[] = []
-  type Call = { method: string; params: [{ to: Hex; data: Hex; gas?: Hex }, string] }
+  type Call = { method: string; params: [{ to: Hex; data: Hex; gas?: Hex; value?: Hex }, string] }
   await page.exposeFunction('askWallet', async ({ method, params }: Call) => {
     if (method === 'eth_chainId') return numberToHex(net.network.chainId)
-    if (method === 'eth_accounts') return [quirks.selected ?? wallet.account.address]
+    if (method === 'eth_accounts') return [quirks.selected ?? address]
     prompts.push(method)
-    if (method === 'eth_requestAccounts') return [wallet.account.address]
+    if (method === 'eth_requestAccounts') return [address]
+    if (method === 'eth_signTypedData_v4' && quirks.saltsTypedData) return toHex(randomBytes(65))
     if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
     if (method === 'personal_sign' && quirks.signsAtRandom) return toHex(randomBytes(65))
     if (method === 'personal_sign')
       return wallet.signMessage({ message: { raw: params[0] as unknown as Hex } })
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
-    const { to, data, gas } = params[0]
+    const { to, data, gas, value } = params[0]
     await quirks.beforeSending?.()
+    if (quirks.contract) {
+      const args = [to, hexToBigInt(value ?? '0x0'), data ?? '0x']
+      const { abi } = artifact('Wallet')
+      return wallet.writeContract({ address, abi, functionName: 'execute', args })
+    }
     return wallet.sendTransaction({
       to,
       data: quirks.alter?.(data) ?? data,
       gas: gas && hexToBigInt(gas),
+      value: value && hexToBigInt(value),
     })
   })
   await page.addInitScript('window.ethereum = { request: (call) => window.askWallet(call) }')

@@ -63,12 +63,18 @@ export async function installMetaMask(page: Page, key: Hex, readPrompt: () => Pr
       chainId = params[0].chainId
       return null
     }
+    if (method === 'eth_signTypedData_v4') return signer.signTypedData(JSON.parse(params[1]))
     if (method !== 'eth_sendTransaction') return provider.request({ method, params })
     await blockTracker.checkForLatestBlock()
     await readPrompt()
     const { nextNonce: nonce, releaseLock } = await nonces.getNonceLock(signer.account.address)
     return signer
-      .sendTransaction({ to: params[0].to, data: params[0].data, nonce })
+      .sendTransaction({
+        to: params[0].to,
+        data: params[0].data,
+        value: BigInt(params[0].value ?? 0),
+        nonce,
+      })
       .finally(releaseLock)
   }
   await page.exposeFunction('askWallet', (call: Json) =>
