@@ -25,7 +25,7 @@ export type Session = Visitor & { payroll: GenuinePayroll; firm: Address }
 const engine = workerEngine(
   () => new Worker(new URL('./cipher-thread.ts', import.meta.url), { type: 'module' }),
   // Threads start only as work asks for them, and a pay run can use all cores.
-  Math.min(navigator.hardwareConcurrency, 16),
+  Math.min(globalThis.navigator?.hardwareConcurrency ?? 1, 16),
 )
 
 /** Ethereum's cap on one transaction. */
