@@ -104,9 +104,22 @@ struct LongestFrame {
     last_read: u128,
 }
 
+const LENGTH_FOLLOWS: u8 = 0x7f;
+
 impl LongestFrame {
+    /// Most reads hold nothing like a head, which vector instructions can tell. Only their ends then matter.
     fn read(&mut self, bytes: &[u8]) {
-        const LENGTH_FOLLOWS: u8 = 0x7f;
+        let Some(end) = bytes.last_chunk() else { return self.scan(bytes) };
+        let starts = bytes.iter().zip(&bytes[1..]).zip(&bytes[2..]);
+        let is_head = |((mark, high), next): ((&u8, &u8), &u8)| (!mark & LENGTH_FOLLOWS | high | next) == 0;
+        if starts.fold(false, |has_head, start| has_head | is_head(start)) {
+            return self.scan(bytes);
+        }
+        self.scan(&bytes[..size_of::<u64>()]);
+        self.last_read = u128::from_be_bytes(*end);
+    }
+
+    fn scan(&mut self, bytes: &[u8]) {
         for &byte in bytes {
             self.last_read = self.last_read << 8 | u128::from(byte);
             let (mark, length) = ((self.last_read >> 64) as u8, self.last_read as u64);
@@ -337,5 +350,20 @@ impl<Io: AsyncWrite + Unpin> AsyncWrite for Metered<Io> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.open(context)?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_frames_head_is_seen_wherever_a_read_ends() {
+        let bytes = [&[1; 40][..], &[0xff], &70_000_u64.to_be_bytes(), &[1; 40]].concat();
+        for end in 0..bytes.len() {
+            let mut longest = LongestFrame::default();
+            [&bytes[..end], &bytes[end..]].into_iter().for_each(|read| longest.read(read));
+            assert_eq!(longest.bytes, 70_000, "after a read of {end} bytes");
+        }
     }
 }

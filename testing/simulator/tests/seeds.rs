@@ -77,6 +77,11 @@ fn served_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns()
     assert_eq!(served_payslips_ahead_of_a_new_one(0, None), 0);
 }
 
+#[test]
+fn replays_on_the_covered_stream_ask_no_operator_for_what_has_been_listed() {
+    assert_eq!(served_payslips_ahead_of_a_new_one(0, Some(Class::Covered)), 0);
+}
+
 /// Known issue: replays-at-an-operator
 #[test]
 #[should_panic(expected = "replays stood ahead")]

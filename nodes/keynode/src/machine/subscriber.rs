@@ -19,7 +19,7 @@ use super::{Bounds, Caller, NoCredit, SubscriberId};
 
 /// What a gateway may have under way on its covered stream. It is about half a second of a key node's work.
 const WINDOW_LIMBS: u64 = 1 << 16;
-/// Somewhat more than four cores can seal.
+/// Somewhat more than four cores can seal without IFMA. With it, two gateways at this rate keep them busy.
 const GATEWAY_LIMBS_PER_S: u64 = 250_000;
 /// While its workers are behind, a key node gives credit this many times more slowly. It does not stop, or one
 /// tenant's backlog would keep all others out.
