@@ -119,6 +119,12 @@ impl Answers {
         })
     }
 
+    /// The key nodes whose answers lack their ciphertexts.
+    pub fn bare(&self) -> NodeSet {
+        let all = self.latest.iter().map(|held| held.shares.key_node.into());
+        all.fold(NodeSet::default(), NodeSet::with).except(self.key_nodes())
+    }
+
     fn key_nodes(&self) -> NodeSet {
         self.known().map(|(shares, ..)| shares.key_node.into()).fold(NodeSet::default(), NodeSet::with)
     }

@@ -189,12 +189,15 @@ impl RequestPool {
         }
     }
 
-    /// Asks the key nodes that refused once more. If an honest one is among those that doubt, so does the gateway.
+    /// Asks the key nodes that refused once more, and those whose ciphertexts nobody else has sent.
+    /// If an honest one is among those that doubt, so does the gateway.
     pub(super) fn ask_again(&mut self, serial: Serial, now_ms: u64) {
         let tolerated = self.tolerated();
-        let Entry { asked, reviews, denials, .. } =
+        let Entry { asked, answers, reviews, denials, .. } =
             self.entries.get_mut(&serial).expect("only an open entry is reviewed");
-        let (refused, reviews) = (asked.refused, *reviews);
+        let bare = answers.bare().except(asked.carriers).except(asked.owing());
+        let (refused, reviews) = (asked.refused.union(bare), *reviews);
+        asked.carriers = asked.carriers.union(bare);
         if asked.doubting.len() > tolerated {
             *denials += 1;
             self.start_over(serial, reviews, now_ms);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use veilpay_gateway::Settings;
 use veilpay_protocol::checkpoint::ProvedValue;
-use veilpay_protocol::gateway::DecryptCall;
+use veilpay_protocol::gateway::{DecryptCall, Stage};
 use veilpay_protocol::stream::Want;
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{BatchId, Event, Handle, Identity, PermanentGrant, RequestId, Tier};
@@ -212,4 +212,21 @@ fn a_hedged_call_does_not_wait_for_another_tenants_requests() {
     let id = world.call(&call);
     world.pass(10);
     assert_eq!(brought(&world, id).len(), 13);
+}
+
+#[test]
+fn if_all_that_were_to_send_a_value_are_silent_the_others_are_asked_for_it_once() {
+    let (mut world, _) = world();
+    let (block, payslip) = world.pay(handle(2));
+    let id = world.call(&payslip);
+    world.finalize(block.number);
+    world.conclude(5..13, &Ok(bare_answer()));
+    world.pass(1_000);
+    assert_eq!(carriers(&world), Vec::from_iter(0..13));
+    world.answer([5]);
+    let update = world.pool.next_update(id, &mut Default::default()).unwrap();
+    assert_eq!((update.stage, update.answers[0].shares.len()), (Stage::TooFewKeyNodes, 8));
+    let told = world.told;
+    world.pass(60_000);
+    assert_eq!(world.told, told);
 }
