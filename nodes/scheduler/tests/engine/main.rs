@@ -10,4 +10,5 @@ mod reorganizations;
 mod rig;
 mod shortcuts;
 mod subscriptions;
+mod tangles;
 mod tasks;
