@@ -54,10 +54,10 @@ def eventually(what: str, attempt: Callable[[], Any]) -> Any:
     raise TimeoutError(f"gave up waiting for {what}")
 
 
-def genesis(gas_limit: int, base_fee_wei: int, funder: str) -> dict[str, Any]:
+def genesis(gas_limit: int, base_fee_wei: int, is_osaka: bool, funder: str) -> dict[str, Any]:
     by_block = "homestead eip150 eip155 eip158 byzantium constantinople petersburg istanbul berlin london mergeNetsplit"
     config: dict[str, Any] = {f"{fork}Block": 0 for fork in by_block.split()}
-    config |= {f"{fork}Time": 0 for fork in ["shanghai", "cancun", "prague", "osaka"]}
+    config |= {f"{fork}Time": 0 for fork in ["shanghai", "cancun", "prague", *["osaka"] * is_osaka]}
     config |= {"chainId": CHAIN_ID, "terminalTotalDifficulty": 0, "depositContractAddress": "0x" + "42" * 20}
     alloc = {address: {"balance": "0x0", "code": "0x00"} for address in SYSTEM_CONTRACTS}
     alloc[funder] = {"balance": hex(10**27)}
@@ -67,14 +67,15 @@ def genesis(gas_limit: int, base_fee_wei: int, funder: str) -> dict[str, Any]:
 
 
 class Ethrex:
-    def __init__(self, folder: Path, gas_limit: int, funder: str, base_fee_wei: int = 10**9) -> None:
+    def __init__(self, folder: Path, gas_limit: int, funder: str, base_fee_wei: int = 10**9, is_osaka: bool = True) -> None:
+        self.is_osaka = is_osaka
         folder.mkdir()
         ports = [free_port(), free_port()]
         self.url, self.engine_url = (f"http://127.0.0.1:{port}" for port in ports)
         self.blocks_to_replace = 0
         self.replaced_transactions = 0
         self.stopping = threading.Event()
-        (folder / "genesis.json").write_text(json.dumps(genesis(gas_limit, base_fee_wei, funder)))
+        (folder / "genesis.json").write_text(json.dumps(genesis(gas_limit, base_fee_wei, is_osaka, funder)))
         libraries = BUILT / "rocksdb/lib"
         # That RocksDB is built for jemalloc, and crashes under load without it.
         env = {**os.environ, "LD_LIBRARY_PATH": str(libraries), "LD_PRELOAD": str(libraries / "libjemalloc.so.2")}
@@ -116,7 +117,7 @@ class Ethrex:
         fixed = {"prevRandao": ZERO, "withdrawals": [], "parentBeaconBlockRoot": ZERO}
         job = self.choose_head({"timestamp": hex(timestamp), "suggestedFeeRecipient": "0x" + "fe" * 20, **fixed})
         time.sleep(0.05)
-        built = self.engine("getPayloadV5", job["payloadId"])
+        built = self.engine("getPayloadV5" if self.is_osaka else "getPayloadV4", job["payloadId"])
         payload = built["executionPayload"]
         verdict = self.engine("newPayloadV4", payload, [], ZERO, built["executionRequests"])
         assert verdict["status"] == "VALID", verdict

@@ -135,7 +135,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="veilpay-conformance-") as folder:
         os.chdir(folder)
         funder = veilpay("keygen funder.key --address")
-        with closing(Ethrex(Path("ethrex"), BUNDLED_BLOCK_GAS if args.bench else 200_000_000, funder)) as chain:
+        # Under full load, ethrex builds blocks just over Osaka's 8 MiB, and then refuses them.
+        gas_limit, is_osaka = (2_000_000_000, False) if args.bench else (200_000_000, True)
+        with closing(Ethrex(Path("ethrex"), gas_limit, funder, is_osaka=is_osaka)) as chain:
             chain.wait_until_ready()
             chain.proposer.start()
             if args.bench:
