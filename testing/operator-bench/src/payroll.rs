@@ -1,8 +1,7 @@
 //! Made-up firms, the events of their paydays, and the checkpoint that each block must get.
 //!
-//! A worker's ciphertexts depend only on its place in its firm, which makes it cheap to know every right answer. Their
-//! handles and proofs are each firm's own. Making a proof takes far longer than checking it, so the amounts of the rounds
-//! before the measured one are constants.
+//! Making a proof takes far longer than checking it, so the amounts of the rounds before the measured one are constants.
+//! Their ciphertexts depend only on a worker's place in its firm, so one firm's are kept for all.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -24,9 +23,9 @@ use veilpay_protocol::{
     checkpoint::Tree,
 };
 
-const INPUTS: usize = 61;
 const MEASURED_ROUND: usize = 2;
 const LIMBS: u8 = 4;
+const CIPHERTEXT_BYTES: usize = 64 * LIMBS as usize;
 /// Two transactions of 50.
 const WORKERS_PER_FIRM_AND_BLOCK: usize = 100;
 const RATES: [u16; 5] = [10_000, 1800, 520, 765, 400];
@@ -82,11 +81,6 @@ impl Payroll {
 
     /// The first round hires everyone, and each later one is a payday. `keep` turns a block's load into what is kept.
     pub fn next_round<T: Send>(&mut self, keep: impl Fn(Load) -> T + Sync) -> Vec<T> {
-        let round = self.values.len();
-        self.evaluate_round();
-        let digest = |value: &Ciphertext| Digest::of(&value.to_bytes());
-        let digests: Vec<Vec<_>> =
-            self.values[round].par_iter().map(|it| it.iter().map(digest).collect()).collect();
         let sizes: BTreeMap<_, _> =
             self.blocks.iter().flatten().map(|(firm, workers)| (*firm, workers.end)).collect();
         let mut handles = std::mem::take(&mut self.handles);
@@ -97,17 +91,24 @@ impl Payroll {
             .map(|(firm, it)| self.programs(firm, sizes[&firm], it))
             .collect();
         self.handles = handles;
+        let round = self.values.len();
+        if round < MEASURED_ROUND {
+            let workers = 0..sizes.values().copied().max().unwrap_or(0);
+            let recipes = workers.map(|it| recipe(round, it, || unreachable!("this round has no inputs")));
+            self.values.push(self.evaluate(recipes, <[_]>::to_vec));
+        }
 
         let load = |firms: &Vec<(usize, Range<usize>)>| {
             let (mut logs, mut manifest, mut listed) = (Vec::new(), Vec::new(), HashSet::new());
             for (firm, worker) in firms.iter().flat_map(|(firm, all)| all.clone().map(|it| (*firm, it))) {
-                let results = programs[firm][worker].computations.iter().zip(&digests[worker]);
+                let (program, digests) = &programs[firm][worker];
+                let results = program.computations.iter().zip(digests);
                 manifest.extend(
                     results
                         .map(|(it, &digest)| Vote { handle: it.result, digest })
                         .filter(|it| listed.insert(it.handle)),
                 );
-                logs.extend(self.logs(&programs[firm][worker]));
+                logs.extend(self.logs(program));
             }
             keep(Load { logs, operations: manifest.len(), root: Tree::new(&manifest).root() })
         };
@@ -115,27 +116,23 @@ impl Payroll {
     }
 
     /// With the cipher's plain operations, one at a time, and so by another way than an operator's.
-    fn evaluate_round(&mut self) {
-        let round = self.values.len();
-        let bonus = |worker| {
-            self.key.verify(
-                &self.input(Address::ZERO, worker).bytes,
-                LIMBS,
-                &self.context(Address::ZERO, worker),
-            )
-        };
-        let bonuses: Vec<_> = (0..INPUTS).map(|worker| bonus(worker).expect("it was just proved")).collect();
-        self.values.push(Vec::new());
-        for worker in 0..self.blocks.iter().flatten().map(|(_, workers)| workers.end).max().unwrap_or(0) {
-            self.values[round].push(Vec::new());
-            for operation in recipe(round, worker, || Input {
-                app: Address::ZERO,
-                sender: Address::ZERO,
-                limbs: LIMBS,
-                bytes: Default::default(),
-            }) {
-                let value = match operation.map(|at| &self.values[at.round][at.worker][at.step]) {
-                    Operation::Input(_) => bonuses[worker % INPUTS].clone(),
+    fn evaluate<T>(
+        &self,
+        recipes: impl Iterator<Item = Vec<Operation<Place>>>,
+        keep: impl Fn(&[Ciphertext]) -> T,
+    ) -> Vec<T> {
+        let mut before = Vec::new();
+        let evaluate = |(worker, recipe): (usize, Vec<Operation<Place>>)| {
+            let mut own = Vec::new();
+            for operation in recipe {
+                let value_at = |at: Place| match self.values.get(at.round) {
+                    Some(round) => &round[at.worker][at.step],
+                    None if at.worker == worker => &own[at.step],
+                    None => &before[at.step],
+                };
+                let value = match operation.map(value_at) {
+                    Operation::Input(input) => Ciphertext::from_bytes(&input.bytes[..CIPHERTEXT_BYTES])
+                        .expect("an input begins with its ciphertext"),
                     Operation::Constant(value) => Ciphertext::constant(value),
                     Add(a, b) => a.add(b),
                     Sub(a, b) => a.sub(b),
@@ -143,15 +140,16 @@ impl Payroll {
                     Operation::Neg(a) => a.neg(),
                     Operation::Fold(a) => a.fold(),
                 };
-                self.values[round][worker].push(value);
+                own.push(value);
             }
-        }
+            before = own;
+            keep(&before)
+        };
+        recipes.enumerate().map(evaluate).collect()
     }
 
-    /// The same randomness gives the same ciphertext. The proof differs with the context.
     fn input(&self, app: Address, worker: usize) -> Input {
-        let (rng, context) =
-            (&mut ChaCha8Rng::seed_from_u64((worker % INPUTS) as u64), self.context(app, worker));
+        let (rng, context) = (&mut ChaCha8Rng::seed_from_u64(worker as u64), self.context(app, worker));
         let bytes =
             self.key.encrypt(rng.gen_range(0..900_000), LIMBS, &context, rng).expect("the amount fits");
         Input { app, sender: context.sender.into(), limbs: LIMBS, bytes: bytes.into() }
@@ -166,11 +164,18 @@ impl Payroll {
         }
     }
 
-    /// A firm's next round. Its handles are added to those of the rounds before.
-    fn programs(&self, firm: usize, workers: usize, handles: &mut Table<Handle>) -> Vec<Program> {
+    /// A firm's next round, with each result's digest. Its handles are added to those of the rounds before.
+    fn programs(
+        &self,
+        firm: usize,
+        workers: usize,
+        handles: &mut Table<Handle>,
+    ) -> Vec<(Program, Vec<Digest>)> {
         let (app, round) = (address(firm), handles.len());
         let recipes: Vec<_> =
             (0..workers).into_par_iter().map(|it| recipe(round, it, || self.input(app, it))).collect();
+        let digests_of = |values: &[Ciphertext]| values.iter().map(|it| Digest::of(&it.to_bytes())).collect();
+        let digests = self.evaluate(recipes.iter().cloned(), digests_of);
         handles.push(vec![Vec::new(); workers]);
         let program = |(worker, recipe): (usize, Vec<Operation<Place>>)| {
             let mut computations = Vec::new();
@@ -184,7 +189,7 @@ impl Payroll {
             let awaited = Vec::from_iter(computations.get(NET).map(|net| net.result));
             Program { app, sponsor: app, computations, awaited, ..Program::default() }
         };
-        recipes.into_iter().enumerate().map(program).collect()
+        recipes.into_iter().enumerate().map(program).zip(digests).collect()
     }
 
     /// The program's event, and that of the grant of its payslip.

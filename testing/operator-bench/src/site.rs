@@ -1,8 +1,14 @@
 //! A network whose committee is one operator, with its NATS server and its workers.
 
 use std::{
-    fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path, path::PathBuf, process::Command, sync::Arc,
-    time::Duration,
+    fs,
+    net::SocketAddr,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    path::PathBuf,
+    process::Command,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -115,8 +121,8 @@ impl Site {
         )
     }
 
-    /// Restarts the operator with nothing of its folder in the page cache.
-    pub async fn restart_cold(&self) -> Result<()> {
+    /// Restarts the operator with nothing of its folder in the page cache. Returns how long its start took.
+    pub async fn restart_cold(&self) -> Result<Duration> {
         self.net.terminate(OPERATOR).await;
         for path in self.files() {
             let file = fs::File::open(path)?;
@@ -124,8 +130,9 @@ impl Site {
             #[cfg(target_os = "linux")]
             rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         }
+        let start = Instant::now();
         self.net.start(OPERATOR)?;
-        status_when(&self.operator, |it| it.ready && it.slots == self.slots).await.map(drop)
+        status_when(&self.operator, |it| it.ready && it.slots == self.slots).await.map(|_| start.elapsed())
     }
 
     /// Of the coordinator, of NATS, and of all workers together.

@@ -29,6 +29,8 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(37);
 pub struct Payday {
     slots: usize,
     seconds: usize,
+    /// Until it is ready with all its workers, on the history of the two rounds before.
+    start_s: f64,
     offered_per_s: f64,
     pub ops_per_s: f64,
     pub slots_busy: f64,
@@ -58,7 +60,7 @@ struct Trial {
 pub async fn payday(args: &Args, slots: usize, seconds: usize) -> Result<Payday> {
     let mut trial = Trial::start(args, slots, seconds).await?;
     trial.prepare(&[]).await?;
-    trial.site.restart_cold().await?;
+    let start_s = trial.site.restart_cold().await?.as_secs_f64();
     let round = trial.begin_round().await?;
     let (site, cpu_before) = (&trial.site, trial.site.cpu_s());
     let (mut samples, start) = (Vec::new(), Instant::now());
@@ -85,6 +87,7 @@ pub async fn payday(args: &Args, slots: usize, seconds: usize) -> Result<Payday>
     Ok(Payday {
         slots,
         seconds,
+        start_s,
         offered_per_s: operations / seconds as f64,
         ops_per_s: slope(&samples, |it| it.evaluated as f64),
         slots_busy: slope(&samples, |it| it.owed_pad_s) / slots as f64,
