@@ -276,6 +276,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`everyday-faults-of-the-pages`](bugs/everyday-faults-of-the-pages.md) | The pages fail with real wallets and hosts, print a worker's credit, and speak to programmers. | C18 | Fixed |
 | [`stop-hides-pay`](bugs/stop-hides-pay.md) | Stop returns to the file picker in silence, and everyone is paid. | C18 | Fixed |
 | [`disk-error-exits-3`](bugs/disk-error-exits-3.md) | A passing disk error ended a node with the code for a bad configuration. | D1 | Fixed |
+| [`unfit-while-sealing`](bugs/unfit-while-sealing.md) | A good chain was refused if it was sealing a block. |  | Fixed |
 
 ## Reads
 

@@ -1,5 +1,7 @@
 //! Finds out, before anything is deployed, whether a chain can host Veilpay.
 
+use std::time::Duration;
+
 use alloy_primitives::{Bytes, U256, bytes};
 use serde_json::json;
 
@@ -7,6 +9,8 @@ use crate::{Rpc, RpcError, Tag};
 
 /// A constructor that reads transient storage, and returns `block.number`.
 const PROBE: Bytes = bytes!("5f5c50435f5260205ff3");
+/// Longer than a node takes to seal a block. Meanwhile anvil runs a call at its head with the next block's number.
+const SEALING: Duration = Duration::from_secs(1);
 
 /// What a ledger lacks.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -26,7 +30,13 @@ pub async fn check_fitness(rpc: &Rpc) -> Result<(), Unfit> {
     if let Err(error) = rpc.header(Tag::Finalized).await {
         return judge("the `finalized` tag", error);
     }
-    match rpc.read_state::<U256>("eth_call", json!({ "data": PROBE }), head.tag()).await {
+    let probe = || rpc.read_state::<U256>("eth_call", json!({ "data": PROBE }), head.tag());
+    let mut height = probe().await;
+    if height.as_ref().is_ok_and(|number| *number != U256::from(head.number)) {
+        tokio::time::sleep(SEALING).await;
+        height = probe().await;
+    }
+    match height {
         Ok(number) if number == U256::from(head.number) => Ok(()),
         // As on Arbitrum. Contracts store it as the height at which clients then look for their logs.
         Ok(number) => Err(Unfit {

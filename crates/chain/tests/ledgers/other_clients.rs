@@ -93,6 +93,12 @@ async fn a_chain_that_cannot_host_veilpay_is_told_from_one_that_is_only_busy() {
         (method == "eth_call").then(|| Handling::Answer(json!(B256::from(U256::from(U64::MAX)))))
     });
     assert!(arbitrum.await.unwrap_err().contains("`block.number`"));
+    let while_sealing = verdict(|method, _| {
+        static CALLS: AtomicUsize = AtomicUsize::new(0);
+        (method == "eth_call" && CALLS.fetch_add(1, SeqCst) == 0)
+            .then(|| Handling::Answer(json!(B256::repeat_byte(1))))
+    });
+    while_sealing.await.unwrap();
     let no_finality =
         verdict(|_, params| (params[0] == "finalized").then_some(Handling::Fail(-32602, "bad tag")));
     assert!(no_finality.await.unwrap_err().contains("`finalized`"));
