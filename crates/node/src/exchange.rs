@@ -20,7 +20,7 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tower::ServiceExt;
 
-use crate::{Hold, Meter, server::Busy};
+use crate::{Hold, Meter, activity::Busy};
 
 /// A request's task, and its handler's state.
 const REQUEST_BYTES: usize = 6 << 10;

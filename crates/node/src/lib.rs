@@ -5,6 +5,7 @@
 //! answers them with [`RouterExt::answer_metered`], which shares its time among them. To wait for something, it
 //! keeps a stream open with [`Peer::stay_subscribed`], whose other end is [`Subscribers`].
 
+mod activity;
 mod address_turns;
 mod answer;
 mod callee;

@@ -3,10 +3,7 @@
 use std::{
     convert::Infallible,
     net::SocketAddr,
-    sync::{
-        Arc, Once,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Once},
     time::Duration,
 };
 
@@ -37,6 +34,7 @@ use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::{
     Limits, Meter, TlsFiles,
+    activity::Activity,
     address_turns::{AddressTurns, Spawner},
     cleartext, exchange,
     meter::{HTTP1_BUFFER_BYTES, Metered},
@@ -270,42 +268,6 @@ impl Service {
         }
         connection.as_mut().graceful_shutdown();
         let _ = timeout(GRACE, connection).await;
-    }
-}
-
-/// Tells a connection that is in use from one that only takes up a place.
-#[derive(Default)]
-struct Activity {
-    seen: AtomicBool,
-}
-
-/// Held while a request is being answered.
-pub struct Busy(Arc<Activity>);
-
-impl Drop for Busy {
-    fn drop(&mut self) {
-        self.0.seen.store(true, Ordering::Relaxed);
-    }
-}
-
-impl Activity {
-    fn begin(self: &Arc<Self>) -> Busy {
-        Busy(self.clone())
-    }
-
-    fn is_busy(self: &Arc<Self>) -> bool {
-        Arc::strong_count(self) > 1
-    }
-
-    /// Returns after a whole `period` in which no request was being answered.
-    async fn silence(self: &Arc<Self>, period: Duration) {
-        loop {
-            sleep(period).await;
-            let busy = self.is_busy();
-            if !self.seen.swap(false, Ordering::Relaxed) && !busy {
-                return;
-            }
-        }
     }
 }
 

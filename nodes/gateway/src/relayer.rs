@@ -14,7 +14,9 @@ use veilpay_protocol::{Class, RequestId, SignedRequest};
 use veilpay_reads::Flow;
 
 use crate::Settings;
-use crate::pool::Serial;
+
+/// Names an open request. It is never used twice, so timers and lists may go on naming those that are gone. Lower is older.
+pub(crate) type Serial = u64;
 
 /// Upper bounds on what `Decryption.submit` uses.
 const BATCH_GAS: u64 = 40_000;

@@ -48,7 +48,7 @@ pub use values::{FETCH_TIMEOUT_MS, Fetch};
 
 use crate::Settings;
 pub use crate::relayer::Batch;
-use crate::relayer::Relayer;
+use crate::relayer::{Relayer, Serial};
 
 /// How often [`RequestPool::poll`] should be called. What comes in between goes out together.
 pub const POLL_MS: u64 = 10;
@@ -83,9 +83,6 @@ pub enum Action {
     /// Send one transaction. It must come back through [`RequestPool::on_landed`] or [`RequestPool::on_not_sent`].
     Submit(Batch),
 }
-
-/// Never used twice, so timers and lists may go on naming entries that are gone. Lower is older.
-pub(crate) type Serial = u64;
 
 #[derive(Debug)]
 struct Entry {

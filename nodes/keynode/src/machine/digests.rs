@@ -6,20 +6,12 @@
 use veilpay_protocol::Handle;
 use veilpay_reads::Generations;
 
-use super::tally::{Backing, Ballot, Room, SignedVote};
+use super::tally::{Accepted, Ballot, Room, SignedVote};
 
 /// An honest operator can be this far ahead of the seventh fastest, which is two seconds of a rush.
 const DOUBTFUL_VOTES: usize = 1 << 14;
 /// A ballot that never gets a quorum, as after a reorganization, gives its voters' room back after four of these.
 const GENERATION_MS: u64 = 30_000;
-
-/// A digest that has a quorum or a checkpoint.
-#[derive(Clone, Copy)]
-pub struct Accepted {
-    pub backing: Backing,
-    /// Its ballot's [`Ballot::since`].
-    pub since: u64,
-}
 
 pub struct DigestTable {
     pub accepted: Generations<Handle, Accepted>,

@@ -15,10 +15,10 @@ use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, MAX_REQUEST_HANDLES, Network, Vote};
 use veilpay_reads::{Flow, NodeSet};
 
-use super::digests::{Accepted, DigestTable};
+use super::digests::DigestTable;
 use super::prover::Prover;
 use super::sources::Sources;
-use super::tally::{Backing, Ballot, CheckedVotes, VoteRecords};
+use super::tally::{Accepted, Backing, Ballot, CheckedVotes, VoteRecords};
 
 /// Each message costs an operator a signature, and this node a check of it. A lone handle goes at once, and those
 /// that follow it within this time share a message.

@@ -9,8 +9,6 @@ use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{B256, Digest, Handle, Network, Signature, SignedVotes, Vote};
 use veilpay_reads::NodeSet;
 
-use super::digests::Accepted;
-
 /// Each operator's newest votes are kept with their signatures, in case one turns out wrong. A [`Ballot`] keeps those
 /// that are in doubt for longer, but this also catches liars who are too many for that.
 const KEPT_VOTES: usize = MAX_ASK;
@@ -88,6 +86,14 @@ impl Evidence {
 pub struct Backing {
     pub digest: Digest,
     pub voters: NodeSet,
+}
+
+/// A digest that has a quorum or a checkpoint.
+#[derive(Clone, Copy)]
+pub struct Accepted {
+    pub backing: Backing,
+    /// Its ballot's [`Ballot::since`].
+    pub since: u64,
 }
 
 /// Each operator's latest vote on one handle.

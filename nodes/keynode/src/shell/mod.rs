@@ -64,6 +64,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share)?;
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
         let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), index, bounds, sealer, disk, &start));
+        let _streams = streams::follow_operators(&started);
         service.get_or_init(|| started).clone().run(start.id()).await
     };
     tokio::select! {

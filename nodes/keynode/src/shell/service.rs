@@ -21,7 +21,7 @@ use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Class, Granto
 
 use super::disk::{Disk, save_newest};
 use super::workers::Workers;
-use super::{CALL_TIMEOUT, LEDGER_RETRY, streams};
+use super::{CALL_TIMEOUT, LEDGER_RETRY};
 use crate::{AccessCheck, Action, Bounds, KeyNode, Load, Sealer, SubscriberId, WantChecker};
 
 /// What comes in between two polls goes out in one message.
@@ -95,11 +95,6 @@ impl Service {
     pub async fn run(self: Arc<Self>, start: BlockId) -> Result<()> {
         self.publish_metrics();
         let mut tasks = JoinSet::new();
-        for class in Class::ALL {
-            for operator in 0..self.operators.len() {
-                tasks.spawn(streams::follow_operator(self.clone(), operator, class));
-            }
-        }
         tasks.spawn(self.clone().act());
         let (finalized, disk) = (watch::Sender::new(start), self.disk.clone());
         tokio::spawn(save_newest(finalized.subscribe(), SAVE_INTERVAL, move |block| {

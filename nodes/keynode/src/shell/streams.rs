@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use metrics::counter;
+use tokio::task::JoinSet;
 use veilpay_node::{Account, Refusal, StreamEvent, Subscriber};
 use veilpay_protocol::stream::{Results, WantResults, WantShares};
 use veilpay_protocol::{Class, Seat};
@@ -55,7 +56,15 @@ fn take_in(
     })
 }
 
-pub async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -> Infallible {
+/// Follows every operator's results, until the set is dropped.
+pub fn follow_operators(service: &Arc<Service>) -> JoinSet<Infallible> {
+    let streams = Class::ALL
+        .into_iter()
+        .flat_map(|class| (0..service.operators.len()).map(move |operator| (operator, class)));
+    streams.map(|(operator, class)| follow_operator(service.clone(), operator, class)).collect()
+}
+
+async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -> Infallible {
     let on_event = |event: StreamEvent<WantResults>| match event {
         StreamEvent::Opened(outbox) => {
             let mut state = service.state.lock();
