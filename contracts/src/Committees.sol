@@ -61,7 +61,7 @@ contract Committees is Upgradeable {
 
     struct Ceremony {
         Roster roster;
-        /// @dev The epoch whose members deal.
+        /// @dev The epoch whose members deal: the ceremony's own if it makes the key.
         uint32 previous;
         bytes32[] dealingKeys;
         /// @dev Their seats, in the order in which they dealt.
@@ -209,7 +209,7 @@ contract Committees is Upgradeable {
     /// @notice Anyone can verify a dealing, and those who confirm do. The ledger only orders them.
     function deal(uint32 serial_, bytes calldata dealing) external {
         Ceremony storage ceremony = _underWay(serial_);
-        uint8 dealer = _seatOfSender(_rosterOf(Role.KeyNode));
+        uint8 dealer = _seatOfSender(_ceremonies[ceremony.previous].roster);
         require(_dealings[serial_][dealer].length == 0, AlreadyDealt());
         Roster storage next = ceremony.roster;
         require(
@@ -224,7 +224,7 @@ contract Committees is Upgradeable {
     /// @notice A new member's word on the keys that the first threshold of valid dealings give.
     function confirm(uint32 serial_, bytes calldata publicKeys_) external {
         Ceremony storage ceremony = _underWay(serial_);
-        Ceremony storage previous = _ceremonies[_keyEpoch];
+        Ceremony storage previous = _ceremonies[ceremony.previous];
         Roster storage next = ceremony.roster;
         _seatOfSender(next);
         require(ceremony.dealers.length >= previous.roster.threshold, DealingsMissing());
@@ -315,8 +315,11 @@ contract Committees is Upgradeable {
         require(publicKeys().length != 0, NoFoundingKey());
     }
 
+    /// @dev A new key is known to its dealers together, and takes as many as its own threshold. So
+    /// those who will hold it deal it, and not a sitting committee of perhaps another size.
     function _beginCeremony(Roster memory roster, bytes32[] memory dealingKeys) private {
-        _ceremonies[serial] = Ceremony(roster, _keyEpoch, dealingKeys, new uint8[](0), "");
+        uint32 dealers = _ceremonies[_keyEpoch].publicKeys.length == 0 ? serial : _keyEpoch;
+        _ceremonies[serial] = Ceremony(roster, dealers, dealingKeys, new uint8[](0), "");
         isDealing = true;
     }
 

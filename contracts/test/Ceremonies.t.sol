@@ -45,6 +45,26 @@ contract CeremoniesTest is Council {
         vm.assertEq(bytes32(committees.publicKeys()), "key");
     }
 
+    function test_aCommitteeThatGrowsBeforeThereIsAKeyDealsItAndNeedsItsOwnThreshold() public {
+        _enact(_newcomersOnly(22, 15));
+        bytes memory keys = _keys("key", 0);
+        _deal(7, 14);
+        vm.prank(committees.latestChange().members[0]);
+        vm.expectPartialRevert(Committees.DealingsMissing.selector);
+        committees.confirm(1, keys);
+        _deal(21, 1);
+        _confirm(keys, 0, 15);
+        vm.assertEq(bytes32(committees.publicKeys()), "key");
+    }
+
+    function test_thoseWhoLeaveBeforeThereIsAKeyHaveNoHandInIt() public {
+        _enact(_newcomersOnly(4, 3));
+        _assertTakesNoPart(vm.addr(keyNodeKeys[0]));
+        _deal(0, 3);
+        _confirm(_keys("key", 0), 0, 3);
+        vm.assertEq(bytes32(committees.publicKeys()), "key");
+    }
+
     function test_noCeremonyCanChangeTheNetworkKey() public {
         _holdCeremony();
         _enact(_replace(KEY_NODE, 0, 0));
@@ -159,15 +179,20 @@ contract CeremoniesTest is Council {
 
     function test_theLargestDealingFitsEthereumsCapOnGas() public {
         _holdCeremony();
-        Committees.Change memory change = _replace(KEY_NODE, 0, 0);
-        (change.members, change.threshold) = (new address[](32), 32);
-        for (uint256 seat; seat < 32; ++seat) {
-            change.members[seat] = _replace(KEY_NODE, 0, 1).members[0];
-        }
-        _enact(change);
+        _enact(_newcomersOnly(32, 32));
         uint256 intrinsic = 21_000 + 16 * (_dealing(0).length + 100);
         _deal(0, 1);
         vm.assertLe(intrinsic + vm.lastCallGas().used, 2 ** 24);
+    }
+
+    function _newcomersOnly(uint256 size, uint8 threshold)
+        private
+        returns (Committees.Change memory change)
+    {
+        (change.role, change.members, change.threshold) = (KEY_NODE, new address[](size), threshold);
+        for (uint256 seat; seat < size; ++seat) {
+            change.members[seat] = _replace(KEY_NODE, 0, 1).members[0];
+        }
     }
 
     function _assertTakesNoPart(address account) private {

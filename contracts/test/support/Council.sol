@@ -52,8 +52,9 @@ abstract contract Council is Network {
     }
 
     function _deal(uint256 first, uint256 count) internal {
-        (uint32 serial, address[] memory nodes) =
-            (committees.serial(), _sitting(Committees.Role.KeyNode).members);
+        uint32 serial = committees.serial();
+        address[] memory nodes =
+        committees.ceremonyOf(committees.ceremonyOf(serial).previous).roster.members;
         for (uint256 seat = first; seat < first + count; ++seat) {
             bytes memory dealing = _dealing(seat);
             vm.prank(nodes[seat]);

@@ -17,9 +17,12 @@ use tempfile::TempDir;
 use tokio::task::JoinHandle;
 use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
 use veilpay_ledger::{Args, Fate, Ledger};
+use veilpay_localnet::changes::{KEY_NODE, approve};
 use veilpay_localnet::deployment::{CommitteeFile, deploy, first_dealing_key};
 use veilpay_node::{Context, NodeConfig, identity_file, network_file};
-use veilpay_protocol::abi::Committees::{Ceremony, ceremonyOfCall, dealCall, dealingOfCall, publicKeysCall};
+use veilpay_protocol::abi::Committees::{
+    Ceremony, Change, ceremonyOfCall, dealCall, dealingOfCall, publicKeysCall,
+};
 use veilpay_protocol::{B256, BlockId, Digest, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
 const KEY_NODES: usize = 4;
@@ -299,6 +302,20 @@ async fn the_key_is_made_without_an_absent_key_node_which_later_finds_its_share(
     let nodes: Vec<Running> = (1..KEY_NODES).map(|index| site.start(index)).collect();
     all_ready(&nodes).await;
     all_ready(&[site.start(0)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_committee_that_is_changed_before_there_is_a_key_makes_it_without_those_who_left() {
+    let site = Site::new().await;
+    let members = vec![identity(3).address(), identity(2).address()];
+    let change = Change { role: KEY_NODE, members, threshold: 2, ..Change::default() };
+    for index in 0..3 {
+        approve(&Sender::new(&site.watcher, Arc::new(identity(index))), &site.network, &change)
+            .await
+            .unwrap();
+    }
+    let _nodes = [site.start(2), site.start(3)];
+    eventually("the two make a key", async || site.outcome().await.len() == 32 * 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

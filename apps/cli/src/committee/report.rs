@@ -91,8 +91,9 @@ impl Underway {
             return Ok(Some(found));
         }
         let ceremony = rpc.call(contract, &ceremonyOfCall { serial }, tag).await?;
-        let silent = (0..).zip(&network.key_nodes).filter(|(seat, _)| !ceremony.dealers.contains(seat));
-        found.not_dealt = silent.map(|(_, node)| node.address).collect();
+        let dealers = rpc.call(contract, &ceremonyOfCall { serial: ceremony.previous }, tag).await?.roster;
+        let silent = (0..).zip(dealers.members).filter(|(seat, _)| !ceremony.dealers.contains(seat));
+        found.not_dealt = silent.map(|(_, node)| node).collect();
         let calls: Vec<_> = ceremony
             .roster
             .members

@@ -25,10 +25,8 @@ impl Dealings {
         if ceremony.previous != serial {
             let dealers =
                 rpc.call(contract, &ceremonyOfCall { serial: ceremony.previous }, Tag::Finalized).await?;
-            if !dealers.publicKeys.is_empty() {
-                let keys = PublicKeys::from_bytes(&dealers.publicKeys)?;
-                previous = Some(PreviousCommittee { keys, threshold: dealers.roster.threshold });
-            }
+            let keys = PublicKeys::from_bytes(&dealers.publicKeys)?;
+            previous = Some(PreviousCommittee { keys, threshold: dealers.roster.threshold });
         }
         let sharing = Sharing {
             chain_id: network.chain_id,

@@ -214,9 +214,11 @@ impl Member<'_> {
 
     async fn deal(&mut self, ceremony: &Ceremony) -> Result<()> {
         let serial = ceremony.roster.epoch;
-        let Some(seat) = self.seat.filter(|_| ceremony.previous == self.ctx.network.key_nodes.epoch) else {
-            return Ok(());
+        let seat = match ceremony.previous == serial {
+            true => self.seat_in(ceremony),
+            false => self.seat.filter(|_| ceremony.previous == self.ctx.network.key_nodes.epoch),
         };
+        let Some(seat) = seat else { return Ok(()) };
         if ceremony.dealers.contains(&seat) || self.ceremony(serial, Tag::Head).await?.dealers.contains(&seat)
         {
             return Ok(());
@@ -239,11 +241,9 @@ impl Member<'_> {
     /// A node confirms only a share that it holds, so an epoch begins with a threshold that can answer.
     async fn confirm(&mut self, ceremony: &Ceremony) -> Result<()> {
         let (serial, own) = (ceremony.roster.epoch, self.ctx.identity.address());
-        let Some(seat) = ceremony.roster.members.iter().position(|&member| member == own) else {
-            return Ok(());
-        };
+        let Some(seat) = self.seat_in(ceremony) else { return Ok(()) };
         let round = Round::enter(&mut self.round, self.ctx, self.rpc, ceremony).await?;
-        let Some((keys, _)) = round.key(self.rpc, ceremony, seat as u8, &self.keyring).await? else {
+        let Some((keys, _)) = round.key(self.rpc, ceremony, seat, &self.keyring).await? else {
             return Ok(());
         };
         if !self
@@ -274,17 +274,17 @@ impl Member<'_> {
         let latest =
             self.ceremony(self.rpc.call(self.contract, &progressCall, tag).await?.serial, tag).await?;
         let sitting = self.rpc.call(self.contract, &sittingCall, tag).await?.keyNodes;
-        let key_in =
-            |it: &Ceremony| Some(it.dealingKeys[it.roster.members.iter().position(|&member| member == own)?]);
+        let [latest, sitting] =
+            [latest, sitting].map(|it| self.seat_in(&it).map(|seat| it.dealingKeys[usize::from(seat)]));
 
         let key = match self.next_key {
             Some(key) => key,
-            None => *self.next_key.insert(self.keyring.next(card.dealingKey, key_in(&sitting))?),
+            None => *self.next_key.insert(self.keyring.next(card.dealingKey, sitting)?),
         };
         let url = self.ctx.config().url.clone().unwrap_or_else(|| card.url.clone());
         self.is_registered |= (key, &url) == (card.dealingKey, &card.url);
         if self.is_registered {
-            let in_use = [Some(key), Some(card.dealingKey), key_in(&latest), key_in(&sitting)];
+            let in_use = [Some(key), Some(card.dealingKey), latest, sitting];
             self.erased_at = Some(Instant::now());
             self.keyring.erase_unused(&Vec::from_iter(in_use.into_iter().flatten()), SystemTime::now())?;
             return Ok(Pace::Idle);
@@ -295,6 +295,11 @@ impl Member<'_> {
             self.send(Tx::call(self.contract, &registerCall { dealingKey: key, url })).await?;
         }
         Ok(Pace::Idle)
+    }
+
+    fn seat_in(&self, ceremony: &Ceremony) -> Option<u8> {
+        let own = self.ctx.identity.address();
+        ceremony.roster.members.iter().position(|&member| member == own).map(|seat| seat as u8)
     }
 
     async fn ceremony(&self, serial: u32, tag: Tag) -> Result<Ceremony> {
