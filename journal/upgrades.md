@@ -27,7 +27,18 @@ An upgraded network's file keeps the old addresses as `contracts.founding`. `con
   The new contracts' address would be a simpler seed, but the deployer knows it beforehand.
 - **A claim names its verifier.** An old app's `Decryption` knows only the founders, and reverts on one other signature. A client finds out which one an app uses from the slot in which `Veil.connect` keeps it, since an app need not come from a registry.
 
-**Cost.** A transaction whose operands carry best-effort debt asks `Checkpoints` through the proxy. A first batch of one payment in that state takes 856,456 gas, and its test's limit went from 845,000 to 857,000. Other payments do not touch it.
+**Cost.** A transaction whose operands carry best-effort debt asks `Checkpoints` through the proxy. Other payments do not touch it.
+`test_aBatchOfOneCostsLittleMoreThanItsPayment` has a first payment in that state. It takes 856,456 gas, so its allowance for the batch went from 402,000 to 414,000, and its limit from 845,000 to 857,000.
+An independent review traced it with `forge test --mt aBatchOfOneCosts -vvvv`. The proxy takes 8,115 for the first of four questions, and 1,115 for each other. Without those 11,460 the batch would take 844,996, so nothing else has grown.
+
+| To get it back | Verdict |
+|---|---|
+| Ask less often | The Executor asks, and it never changes. |
+| Keep the code's address in the proxy itself | A cold slot and a cold account still take 4,700, and the old limit had 4 to spare. |
+| Wire the Executor to a fixed contract that keeps only these bits | That would meet the old limit. But every best-effort checkpoint would pay for a call to it, and every node and client would verify one more contract, to save 1.3% of a rare batch of one. |
+
+So the limit stays. The product's limit of 420,000 for a payment is held by `FirmCostsTest`, at 346,488 with approval and funding.
+An upgraded network pays none of this, since its Executor asks the founding contract.
 
 ## Frozen networks
 

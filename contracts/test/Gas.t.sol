@@ -46,6 +46,7 @@ contract GasTest is Firm {
         _assertPayments(5, 350_000);
     }
 
+    /// @dev 11,460 of the first batch are the checkpoints' proxy (journal/upgrades.md).
     function test_aBatchOfOneCostsLittleMoreThanItsPayment() public {
         vm.assertLe(_assertPayments(1, 414_000), 400_000 + LATER_PAYMENT_GAS);
     }
