@@ -25,6 +25,10 @@ impl NodeSet {
         Self(self.0 | other.0)
     }
 
+    pub fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
     pub fn except(self, other: Self) -> Self {
         Self(self.0 & !other.0)
     }

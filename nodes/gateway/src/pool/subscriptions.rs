@@ -195,7 +195,7 @@ impl RequestPool {
         let tolerated = self.tolerated();
         let Entry { asked, answers, reviews, denials, .. } =
             self.entries.get_mut(&serial).expect("only an open entry is reviewed");
-        let bare = answers.bare().except(asked.carriers).except(asked.owing());
+        let bare = answers.bare().intersection(asked.answered).except(asked.carriers);
         let (refused, reviews) = (asked.refused.union(bare), *reviews);
         asked.carriers = asked.carriers.union(bare);
         if asked.doubting.len() > tolerated {
