@@ -277,6 +277,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`stop-hides-pay`](bugs/stop-hides-pay.md) | Stop returns to the file picker in silence, and everyone is paid. | C18 | Fixed |
 | [`disk-error-exits-3`](bugs/disk-error-exits-3.md) | A passing disk error ended a node with the code for a bad configuration. | D1 | Fixed |
 | [`unfit-while-sealing`](bugs/unfit-while-sealing.md) | A good chain was refused if it was sealing a block. |  | Fixed |
+| [`worker-taken-for-a-total`](bugs/worker-taken-for-a-total.md) | A quoted line that said "total" was skipped. | Y2 | Fixed |
 | [`resized-before-the-key`](bugs/resized-before-the-key.md) | A key committee that changes its size before there is a key never makes one, or makes one that three bad seats know. | B7, R16, D3 | Fixed |
 
 ## Reads

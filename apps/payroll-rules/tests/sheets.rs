@@ -141,6 +141,13 @@ fn columns_are_taken_as_their_user_maps_them() {
     );
 }
 
+#[test]
+fn a_worker_whose_whole_line_is_quoted_is_not_taken_for_a_total() {
+    let [ann, bob] = [1, 2].map(Address::with_last_byte);
+    let file = format!("name,address,bonus,note\nAnn,{ann},5,\n\"Bob,{bob},7,total for the year\"\n");
+    assert_eq!(Vec::from_iter(bonuses(file.as_bytes()).unwrap_err().0.iter().map(|it| it.line)), [3]);
+}
+
 proptest! {
     #[test]
     fn no_mix_of_quotes_breaks_and_totals_hides_a_worker(

@@ -9,7 +9,7 @@ use super::{
     amount::Notation,
     field::Form,
     header,
-    table::{Record, Table, quoted},
+    table::{Record, Table, may_hold_address, quoted},
     unused::{is_label, is_quantity},
 };
 use crate::{AMOUNT_LIMBS, Cents};
@@ -144,8 +144,8 @@ impl Reader<'_> {
     /// cell right under the workers may be the name of one whose address is missing.
     fn footer(&self, body: &[Record]) -> usize {
         let is_remark = |it: &Record| {
-            let is_data = |text: &str| text.contains("0x") || self.notation.read(text).is_ok();
-            it.filled() == 1 && !it.has_address() && !it.texts().any(is_data)
+            let is_data = |text: &str| may_hold_address(text) || self.notation.read(text).is_ok();
+            it.filled() == 1 && !it.texts().any(is_data)
         };
         let remarks = body.iter().rposition(|record| !is_remark(record)).map_or(body.len(), |last| last + 1);
         let is_apart =
@@ -161,7 +161,8 @@ impl Reader<'_> {
                 |text| self.notation.read(text).is_ok() || !str::contains(text, char::is_alphabetic);
             record.cells.is_ok() && sums.workers > 1 && address.is_empty() && record.texts().all(is_number)
         };
-        if record.has_address() || !(says_total(record) || is_bare()) {
+        // Quotation marks around a whole line make one cell of it, with the address anywhere.
+        if record.texts().any(may_hold_address) || !(says_total(record) || is_bare()) {
             return Ok(false);
         }
         let mut checked = 0;

@@ -63,6 +63,10 @@ pub(super) fn begins_as_address(text: &str) -> bool {
     text.starts_with("0x") || text.starts_with("0X")
 }
 
+pub(super) fn may_hold_address(text: &str) -> bool {
+    text.contains("0x") || text.contains("0X")
+}
+
 /// A cell in quotation marks for a message, cut short if it is long.
 pub(super) fn quoted(text: &str) -> String {
     const SHOWN: usize = 60;

@@ -5,7 +5,7 @@
 
 use std::iter;
 
-use super::table::{Cell, Record};
+use super::table::{Cell, Record, may_hold_address};
 
 pub(super) const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 
@@ -50,7 +50,7 @@ fn split(record: &str, separator: char) -> Result<Vec<Cell>, String> {
         it == separator && !is_quoted
     });
     let cell = |raw: &str| {
-        let may_hide_a_worker = raw.contains('\n') && (raw.contains("0x") || raw.contains("0X"));
+        let may_hide_a_worker = raw.contains('\n') && may_hold_address(raw);
         let text = match raw.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
             Some(inner) if !may_hide_a_worker && !inner.replace("\"\"", "").contains('"') => inner.trim(),
             None if !raw.contains('"') => raw.trim(),
