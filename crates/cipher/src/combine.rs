@@ -62,7 +62,7 @@ impl Combiner {
 /// Checks both equations of every proof in one multiscalar multiplication.
 fn all_hold(subjects: &[Subject], proofs: &[ShareProof]) -> bool {
     #[cfg(feature = "testing")]
-    crate::testing::ReaderWork::count(|work| work.proofs += proofs.len());
+    crate::reader_work::ReaderWork::count(|work| work.proofs += proofs.len());
     // Each challenge hashes the rest of its proof, so the weights depend on every byte of every share.
     let mut batch = Transcript::new(b"veilpay/share-batch/v1");
     for proof in proofs {

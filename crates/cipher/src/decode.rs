@@ -154,7 +154,7 @@ fn logarithms(limbs: &[(&Point, i64, i64)]) -> Option<Vec<i64>> {
     while !open.is_empty() {
         let reach = open.iter().map(|(_, reach)| reach).sum();
         #[cfg(feature = "testing")]
-        crate::testing::ReaderWork::count(|work| work.reach += reach);
+        crate::reader_work::ReaderWork::count(|work| work.reach += reach);
         let targets: Vec<_> = open.iter().map(|&(index, reach)| (limbs[index].0, reach)).collect();
         for ((index, reach), found) in
             std::mem::take(&mut open).into_iter().zip(TABLES.choose(reach).search_all(&targets))
@@ -198,7 +198,7 @@ impl Table {
             let value = self.multiples.get(&fingerprint).map(|&near| window * self.width + i64::from(near));
             found[target] = value.filter(|value| value.abs() <= targets[target].1).or(found[target]);
             #[cfg(feature = "testing")]
-            crate::testing::ReaderWork::count(|work| work.steps += 1);
+            crate::reader_work::ReaderWork::count(|work| work.steps += 1);
         });
         found
     }
@@ -238,7 +238,7 @@ fn in_exponent(value: i64) -> Point {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::ReaderWork;
+    use crate::reader_work::ReaderWork;
 
     impl Table {
         fn search(&self, target: &Point, bound: i64) -> Option<i64> {

@@ -24,6 +24,8 @@ mod keys;
 mod polynomial;
 mod proved_limbs;
 mod range_proof;
+#[cfg(feature = "testing")]
+mod reader_work;
 mod seal;
 mod share;
 mod sharing;

@@ -1,7 +1,5 @@
 //! Helpers for tests. A real network has no dealer, and nobody who could call [`Dealer::decrypt`].
 
-use std::cell::RefCell;
-
 use curve25519_dalek::RistrettoPoint;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRngCore, SeedableRng};
@@ -11,6 +9,7 @@ use crate::encoding::signed_scalar;
 use crate::input::v2::{TAG_BYTES, tagged};
 use crate::input::witness;
 use crate::polynomial::Polynomial;
+pub use crate::reader_work::ReaderWork;
 use crate::share::answer_info;
 use crate::{Ciphertext, InputContext, InputKey, KeyShare, Plaintext, PublicKeys, Result, Share, group};
 
@@ -85,30 +84,4 @@ pub fn seal_answer(
     rng: &mut impl CryptoRngCore,
 ) -> Result<Vec<u8>> {
     crate::seal::seal(public_key, &answer_info(request_id, share.key_node), &share.bytes, rng)
-}
-
-/// What reading has cost a thread, so that a test can count work where it would otherwise time it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ReaderWork {
-    /// How often a share's proof was checked, alone or in a batch.
-    pub proofs: usize,
-    /// The giant steps of all searches. They follow the size of the table, which the whole process shares.
-    pub steps: usize,
-    /// The sum of the bounds that were searched.
-    pub reach: i64,
-}
-
-thread_local! {
-    static WORK: RefCell<ReaderWork> = RefCell::default();
-}
-
-impl ReaderWork {
-    /// This thread's, since the last call.
-    pub fn take() -> Self {
-        WORK.take()
-    }
-
-    pub(crate) fn count(add: impl FnOnce(&mut Self)) {
-        WORK.with_borrow_mut(add);
-    }
 }
