@@ -4,6 +4,7 @@ import subprocess
 import threading
 
 import ledger
+import period_ledger
 from people import Office, dollars
 
 # Each spoils the cells of the second of a file's workers, whose columns are the address, an amount and a name.
@@ -82,6 +83,8 @@ class RashOffice(Office):
     @staticmethod
     def rival(dice, firm, verb, args):
         worker = args.get("worker")
+        if firm.is_new and verb == "pay":
+            return firm.rival(dice)
         if verb == "pay" and args["run"] == firm.run and "batch" in args and not args.get("again"):
             if dice.random() < 0.3:
                 return "rates", {"rates": [dice.randint(1000, 2000), dice.randint(0, 500), 620, 0]}
@@ -110,7 +113,7 @@ def replay_calls(hazards, office):
 def replay_call(dice, office, firm, leader):
     """Sends the bytes of one of a firm's final calls again with `cast`, from their own sender or from somebody else."""
     try:
-        events = ledger.final_events(leader.url, firm.address, office.witness.final, timeout=5)
+        events = (period_ledger if firm.is_new else ledger).final_events(leader.url, firm.address, office.witness.final, timeout=5)
         # A firm's first two events come from its creation.
         events = [it for it in events[2:] if it["kind"] != "CoverProved"]
         kind = dice.choice(sorted({it["kind"] for it in events}) or [None])

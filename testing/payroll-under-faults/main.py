@@ -17,11 +17,13 @@ from pathlib import Path
 import checks
 import ledger
 import links
+import period_ledger
 from doctor import SPOILERS
 from fronts import Front
 from hazards import FURTHER, OF_OPEN_BUGS, USUAL, Hazards
 from network import Network, until
 from people import Firm
+from period_people import PeriodFirm
 
 RECOVERY_S = 240
 SHOWN = 5
@@ -65,7 +67,7 @@ def play(options, root, record):
         network.take_over(hazards.prepare)
         witness = ledger.Witness(network.of("ledger"), record["polls"], now)
         office = hazards.office(network, witness, record, root, now, calm)
-        office.firms = [Firm(office, index) for index in range(options.firms)]
+        office.firms = [(Firm if options.first_release else PeriodFirm)(office, index) for index in range(options.firms)]
         network.run("fund", *office.keys, "--network", network.file, "--key", network.dir / "funder.key")
 
         office.network_file = root / "through-links.toml"
@@ -110,8 +112,10 @@ def play(options, root, record):
             receipt = ledger.call(url, "eth_getTransactionReceipt", call["transaction"], timeout=30)
             call["outcome"] = ["reverted", "ran"][int(receipt["status"], 16)] if receipt else "dropped"
         for firm in office.firms:
-            events = ledger.final_events(url, firm.address, last)
-            record["firms"].append({"address": firm.address, "employer": firm.employer, "events": events})
+            events = (period_ledger if firm.is_new else ledger).final_events(url, firm.address, last)
+            if firm.is_new:
+                period_ledger.add_runs_and_shares(url, firm.address, events)
+            record["firms"].append({"address": firm.address, "employer": firm.employer, "events": events, "is_new": firm.is_new})
     finally:
         calm.set()
         for strand in strands:
@@ -163,6 +167,7 @@ def main():
     # on: for a second run beside the usual one, as `make payroll-under-faults` does. See
     # journal/bugs/audit-forges-on-readers-thread.md.
     parser.add_argument("--further", dest="hazards", action="store_const", const=FURTHER, help="the second run of README.md")
+    parser.add_argument("--first-release", action="store_true", help="play firms of the first release")
     parser.add_argument("--firms", type=int, default=4)
     parser.add_argument("--operators", type=int, default=7)
     parser.add_argument("--key-nodes", type=int, default=7)
