@@ -26,6 +26,10 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
+    pub fn is_whole(&self) -> bool {
+        self.share() == Rate::WHOLE.0
+    }
+
     fn share(&self) -> u16 {
         let net = self.pay.1.0 * u64::from(self.net_rate);
         let share = net.checked_div(self.limit.1.0).unwrap_or(u64::MAX).min(Rate::WHOLE.0.into()) as u16;

@@ -22,7 +22,7 @@ mod statement;
 mod worker;
 
 pub use approval::{Prepared, Proposal};
-pub use employer::{Employer, Paid, Progress, StaffMember, YearLine};
+pub use employer::{Employer, Paid, Progress, Sent, StaffMember, YearLine};
 pub use error::Error;
 pub use firm::{Firm, Founding};
 pub use history::Posting;

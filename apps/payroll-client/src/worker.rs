@@ -1,7 +1,7 @@
 //! A worker's payslips, credit and keys.
 
 use alloy_primitives::{Address, B256, Bytes};
-use veilpay_payroll_rules::{Cents, Micros};
+use veilpay_payroll_rules::{Cents, Micros, Rate};
 
 use crate::{
     Error, Firm, Host, HostError, Lines, Message, PayPeriod, Payslip, Posting,
@@ -200,6 +200,8 @@ impl<H: Host> Worker<H> {
     async fn credit(&self) -> Result<(Contract::creditOfReturn, i128), Error> {
         match self.firm.view(Contract::checkCreditCall { account: self.account }).await {
             Ok(_) | Err(Error::Refused(Refusal::LimitNotCovered(_))) => {}
+            // After a raise, that the salary covers the debt is true, and only not proved yet.
+            Err(Error::Refused(Refusal::DebtInInstalments(_))) if self.can_cover_debt().await? => {}
             Err(error) => return Err(error),
         }
         let credit = self.firm.view(Contract::creditOfCall { account: self.account }).await?;
@@ -207,14 +209,30 @@ impl<H: Host> Worker<H> {
         Ok((credit, headroom))
     }
 
+    async fn can_cover_debt(&self) -> Result<bool, Error> {
+        let (worker, claims) = self.claims().await?;
+        let is_settled = worker.repaidIn <= self.firm.summary().await?.fundedRuns;
+        Ok(is_settled && worker.shareOwed == Rate::WHOLE.0 && claims.iter().all(Claim::is_whole))
+    }
+
     async fn cover_limit(&self) -> Result<(), Error> {
+        let (worker, claims) = self.claims().await?;
+        for claim in claims {
+            self.firm.prove(claim, worker.owner, bindings::worker(self.account)).await?;
+        }
+        Ok(())
+    }
+
+    /// That the salary covers the limit, and the one that a debt was drawn under.
+    async fn claims(&self) -> Result<(abi::Worker, Vec<Claim>), Error> {
         let (firm, account) = (&self.firm, self.account);
         let Contract::workerOfReturn { worker, salary } =
             firm.view(Contract::workerOfCall { account }).await?;
-        let cents = firm.open_terms(worker.reader, [salary, worker.limit]).await?;
-        let [pay, limit] = [salary, worker.limit].map(|handle| (handle, cents[&handle]));
-        let claim = Claim { account, pay, limit, net_rate: firm.summary().await?.rates.net(), net: None };
-        firm.prove(claim, worker.owner, bindings::worker(account)).await
+        let limits = [worker.limit].into_iter().chain((worker.advances != 0).then_some(worker.drawnUnder));
+        let cents = firm.open_terms(worker.reader, limits.clone().chain([salary])).await?;
+        let (pay, net_rate) = ((salary, cents[&salary]), firm.summary().await?.rates.net());
+        let claims = limits.map(|it| Claim { account, pay, limit: (it, cents[&it]), net_rate, net: None });
+        Ok((worker, claims.collect()))
     }
 
     async fn reissued(&self, worker: &abi::Worker, posting: &Posting, year: u16) -> Result<Vec<i128>, Error> {

@@ -13,7 +13,7 @@ impl Office<'_> {
     pub async fn deposit(&self, cents: Cents, is_whole: bool, reference: &str) -> Result<()> {
         let when = match self.apply(&Job::Deposit { cents, reference: reference.into(), is_whole }).await {
             Ok(None) => return Ok(()),
-            Ok(Some(sent)) if sent.steps() != 0 => When::Now,
+            Ok(Some(sent)) if sent.steps != 0 => When::Now,
             Ok(Some(_)) => When::Before,
             Err(error) => match error.downcast_ref() {
                 // Another process has made the same deposit meanwhile.

@@ -7,7 +7,9 @@ use jiff::Timestamp;
 use veilpay_client::Work;
 use veilpay_node::whole_file;
 use veilpay_payroll::{Error as HostError, Native};
-use veilpay_payroll_client::{Employer, Error, Firm, Job, Prepared, Progress, Proposal, abi::Views::Summary};
+use veilpay_payroll_client::{
+    Employer, Error, Firm, Job, Prepared, Progress, Proposal, Sent, abi::Views::Summary,
+};
 
 use super::{
     command::QuotaArg,
@@ -68,7 +70,7 @@ impl<'a> Office<'a> {
     }
 
     /// Gives what was sent, once it is final. For the second approver it only signs, says so, and gives `None`.
-    pub async fn apply(&self, job: &Job) -> Result<Option<Prepared>> {
+    pub async fn apply(&self, job: &Job) -> Result<Option<Sent>> {
         if self.is_approver() {
             return self.countersign(job).await.map(|()| None);
         }
@@ -103,21 +105,20 @@ impl<'a> Office<'a> {
                 self.output.progress(format!("{done} of {total} batches are final{left}"));
             }
         };
-        self.employer.send(job, &prepared, report).await?;
-        Ok(Some(prepared))
+        Ok(Some(self.employer.send(job, &prepared, report).await?))
     }
 
     /// Voids every approval that is held up on its way to the ledger, by a change that changes nothing.
-    pub async fn void_approvals(&self) -> Result<Option<Prepared>> {
+    pub async fn void_approvals(&self) -> Result<Option<Sent>> {
         let name =
             if self.is_approver() { self.read_proposal()?.firm_name } else { self.employer.name().await? };
         self.apply(&Job::Name(name)).await
     }
 
     /// For a job whose opposite may be held up. Were it only found to be done, that could still undo it.
-    pub async fn apply_for_good(&self, job: &Job) -> Result<Option<Prepared>> {
+    pub async fn apply_for_good(&self, job: &Job) -> Result<Option<Sent>> {
         match self.apply(job).await? {
-            Some(prepared) if prepared.steps() == 0 && self.summary.officers.approver.is_zero() => {
+            Some(sent) if sent.steps == 0 && self.summary.officers.approver.is_zero() => {
                 self.void_approvals().await?;
                 self.apply(job).await
             }

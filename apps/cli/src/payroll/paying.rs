@@ -60,7 +60,7 @@ impl Office<'_> {
             self.fund().await?;
         }
         let verb = if is_due && hold { "Due, and not yet paid:" } else { "Paid" };
-        let now = sent.payments();
+        let now = sent.payments;
         self.output.result(&Counted { verb, outcome: Outcome { now, before: size - now, left_out: 0 } })?;
         if is_due && hold {
             self.output.progress(

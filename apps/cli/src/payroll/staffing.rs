@@ -51,7 +51,7 @@ impl Office<'_> {
             return Ok(());
         }
         let sent = if takes_back { self.apply_for_good(&job).await? } else { self.apply(&job).await? };
-        let Some(now) = sent.map(|sent| sent.hires()) else { return Ok(()) };
+        let Some(now) = sent.map(|sent| sent.hires) else { return Ok(()) };
         self.output
             .result(&Counted { verb: "Hired", outcome: Outcome { now, before: size - now, left_out: 0 } })
     }

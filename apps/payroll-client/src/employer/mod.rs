@@ -22,8 +22,12 @@ use veilpay_payroll_rules::sheet::{Row, SheetError};
 
 pub use self::{paying::Paid, register::StaffMember, years::YearLine};
 use crate::{
-    Error, Firm, Founding, Host, HostError, Job, Message, Prepared, Proposal, abi::Contract, approval::Tree,
-    firm::VALIDITY_S, message::PayrollOffice, secret::Secret,
+    Error, Firm, Founding, Host, HostError, Job, Message, Prepared, Proposal,
+    abi::Contract,
+    approval::Tree,
+    firm::{VALIDITY_S, events},
+    message::PayrollOffice,
+    secret::Secret,
 };
 
 /// Enough to fill every block while the earlier ones become final.
@@ -42,6 +46,15 @@ pub struct Progress {
     pub done: usize,
     /// All steps of the job.
     pub total: usize,
+}
+
+/// What a job's own transactions did. Another clerk may have done the rest meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Sent {
+    pub steps: usize,
+    pub hires: usize,
+    pub payments: usize,
 }
 
 impl<H: Host> Employer<H> {
@@ -70,8 +83,7 @@ impl<H: Host> Employer<H> {
     /// Does a job in a firm that has no second approver, with one prompt. Says whether any of it was left to do.
     pub async fn apply(&self, job: &Job, report: impl Fn(Progress)) -> Result<bool, Error> {
         let prepared = self.prepare(job, VALIDITY_S).await?;
-        self.send(job, &prepared, report).await?;
-        Ok(prepared.steps() != 0)
+        Ok(self.send(job, &prepared, report).await?.steps != 0)
     }
 
     /// Checks a job, and encrypts what is left to do of it. Its approval will last `valid_s` seconds.
@@ -137,8 +149,11 @@ impl<H: Host> Employer<H> {
         if let Job::Pay(payday) = job {
             self.cover_debts(payday, prepared).await?;
         }
-        self.send_steps(prepared, [signature, countersignature], report).await?;
-        if let Job::Pay(payday) = job { self.confirm(payday, prepared).await } else { Ok(()) }
+        let sent = self.send_steps(prepared, [signature, countersignature], report).await?;
+        if let Job::Pay(payday) = job {
+            self.confirm(payday, prepared).await?;
+        }
+        Ok(sent)
     }
 
     /// Voids whatever of a proposal is not sent yet.
@@ -182,7 +197,8 @@ impl<H: Host> Employer<H> {
         prepared: &Prepared,
         signatures: [Bytes; 2],
         report: impl Fn(Progress),
-    ) -> Result<(), Error> {
+    ) -> Result<Sent, Error> {
+        let mut sent = Sent::default();
         let (host, firm, has_failed) = (&self.firm.host, self.firm.address(), Cell::new(false));
         let send = async |(data, gas): (Bytes, Option<u64>)| match host.send(firm, data.clone(), gas).await {
             // The formula allows for no hint that has gone stale.
@@ -196,7 +212,10 @@ impl<H: Host> Employer<H> {
         let (mut progress, mut failure) = (Progress { done: 0, total: prepared.steps() }, None);
         while let Some(outcome) = outcomes.next().await {
             match outcome {
-                Ok(_) => {
+                Ok(logs) => {
+                    sent.steps += events::<Contract::StepDone>(firm, &logs).count();
+                    sent.hires += events::<Contract::Hired>(firm, &logs).count();
+                    sent.payments += events::<Contract::Paid>(firm, &logs).count();
                     progress.done += 1;
                     report(progress);
                 }
@@ -208,7 +227,7 @@ impl<H: Host> Employer<H> {
             has_failed.set(failure.is_some());
         }
         match failure {
-            None => Ok(()),
+            None => Ok(sent),
             Some(error) if progress.done == 0 => Err(error.into()),
             Some(error) => Err(Error::Stopped { progress, cause: Box::new(error.into()) }),
         }

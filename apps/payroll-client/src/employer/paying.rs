@@ -36,8 +36,7 @@ impl<H: Host> Employer<H> {
     pub async fn pay(&self, payday: Payday, report: impl Fn(Progress)) -> Result<Paid, Error> {
         let (rows, job) = (payday.rows.len(), Job::Pay(payday));
         let prepared = self.prepare(&job, VALIDITY_S).await?;
-        self.send(&job, &prepared, report).await?;
-        let now = prepared.payments();
+        let now = self.send(&job, &prepared, report).await?.payments;
         Ok(Paid { now, before: rows - now })
     }
 
@@ -221,19 +220,6 @@ impl<H: Host> Employer<H> {
         in_parallel(claims.map(|claim| firm.prove(claim, firm.host.sender(), bindings::firm())))
             .await
             .map(drop)
-    }
-}
-
-impl Prepared {
-    /// How many payments it makes.
-    pub fn payments(&self) -> usize {
-        inputs_in(self).len()
-    }
-
-    /// How many workers it hires.
-    pub fn hires(&self) -> usize {
-        let calls = self.steps.iter().flat_map(|step| &step.calls);
-        calls.flat_map(|it| Contract::hireCall::abi_decode(it)).map(|call| call.hires.len()).sum()
     }
 }
 

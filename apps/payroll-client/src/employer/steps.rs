@@ -215,7 +215,11 @@ impl<H: Host> Employer<H> {
         let account = self.resolve(&[worker]).await?[0];
         let standing = self.firm.standings(period, &[account]).await?.remove(0);
         if standing.entry.run.is_zero() {
-            return Err(Error::NoPayment(worker));
+            return if self.was_reversed(period, account).await? {
+                Ok(Vec::new())
+            } else {
+                Err(Error::NoPayment(worker))
+            };
         }
         let payment = Payment {
             account,
@@ -224,6 +228,18 @@ impl<H: Host> Employer<H> {
             note: on.secret.of_worker(account).seal(on.seed, &note)?,
         };
         Ok(vec![Step::of(Contract::reverseCall { index: standing.index, payment }, None)])
+    }
+
+    async fn was_reversed(&self, period: &PayPeriod, account: Address) -> Result<bool, Error> {
+        for (number, run) in
+            self.firm.runs().await?.iter().filter(|(_, run)| PayPeriod::of(run).is_same(period))
+        {
+            let year = self.firm.view(Contract::entriesOfCall { account, year: run.year }).await?;
+            if year.entries.iter().any(|it| it.run.to::<u32>() == *number) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Each worker's sums. The contract can work them out, but at 28,000 gas for each payment of the year, so it is

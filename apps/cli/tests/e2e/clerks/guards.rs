@@ -83,8 +83,10 @@ async fn nobody_is_paid_twice_through_a_kill_a_reorganization_and_two_clerks() {
 
     let pay = || desk.boss("pay all.csv --period 2027-02");
     let (one, other) = tokio::join!(pay(), pay());
-    one.succeeded();
-    other.succeeded();
+    assert_eq!(
+        [one, other].map(|it| it.json()["now"].as_u64().unwrap()).iter().sum::<u64>(),
+        u64::from(WORKERS)
+    );
 
     // Of two files for one period, whichever is called done is what was paid.
     desk.write("other.csv", format!("address,salary,bonus\n{}", rows.replace(",1\n", ",2\n")));

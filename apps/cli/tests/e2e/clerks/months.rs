@@ -17,7 +17,9 @@ async fn three_months_with_mistakes_end_with_every_figure_right() {
     assert_shows(&desk.boss("register").await.json(), &[("/0/gross", "6000.00"), ("/0/status", "due")]);
     desk.boss("pay pay.csv --period 2027-01").await.failed(3, "was paid other amounts");
     desk.boss("pay pay.csv --period 2027-02").await.failed(3, "are due");
-    desk.boss(&format!("reverse {ann} --period 2027-01 --note Typo")).await.succeeded();
+    for _ in 0..2 {
+        desk.boss(&format!("reverse {ann} --period 2027-01 --note Typo")).await.succeeded();
+    }
     let reversal = [("/is_reversal", "true"), ("/note", "Typo"), ("/year_to_date/gross", "0.00")];
     assert_shows(&desk.run("ann", "payslip").await.json(), &reversal);
     assert_eq!(desk.treasury().await, "97000.00");
@@ -104,7 +106,10 @@ async fn a_debt_is_repaid_in_instalments_and_charged_in_full_by_a_dismissal() {
     let (desk, [ann, bob]) = Desk::staffed().await;
     desk.net.fund(&[ann]).await.unwrap();
     desk.run("bob", "advance 1 --payer boss").await.failed(4, "no credit");
-    desk.run("ann", "advance 800").await.succeeded();
+    desk.run("ann", "advance 700").await.succeeded();
+    desk.boss(&format!("limit {ann} 1000.00")).await.succeeded();
+    desk.boss(&format!("salary {ann} 6000")).await.succeeded();
+    assert_eq!(desk.run("ann", "advance 100").await.json()["headroom"], "200.00");
     desk.boss(&format!("salary {ann} 500")).await.failed(3, "leaves only");
     desk.write("cut.csv", format!("address,salary,limit\n{ann},500,0\n"));
     desk.boss("terms cut.csv").await.succeeded();
