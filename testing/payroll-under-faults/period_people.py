@@ -118,7 +118,7 @@ class PeriodFirm(Firm):
 
     def employ(self) -> None:
         dice, do = self.choices, self.do
-        founding = {"year": self.year, "rates": self.new_rates(), "preview": True}
+        founding = {"year": self.year, "rates": self.new_rates()}
         while not self.address and not self.office.closed.is_set():
             self.address = (do("create", **founding) or {}).get("payroll")
         do("create", **founding)

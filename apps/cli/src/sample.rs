@@ -5,6 +5,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -12,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use veilpay_client::Client;
 use veilpay_localnet::Localnet;
 use veilpay_node::{identity_file, whole_file};
-use veilpay_payroll::{Cents, Employer, PayOptions, Worker, contract::Rates, sheet};
+use veilpay_payroll::{self as old, Cents, Keys, Native, PayOptions, sheet::Layout};
+use veilpay_payroll_client::{Employer, Founding, Job, PayPeriod, Payday, abi::Rates};
 use veilpay_protocol::{Address, Identity};
 
 /// In the network's folder.
@@ -21,6 +23,9 @@ pub const RATES: Rates = Rates { federal: 2200, state: 500, social: 620, retirem
 pub const DEPOSIT: Cents = Cents(100_000_000);
 pub const CREDIT_LIMIT: Cents = Cents(100_000);
 const YEAR: u16 = 2027;
+const PERIOD: &str = "2027-01";
+const FIRM: &str = "Acme Bakery";
+const TIMEOUT: Duration = Duration::from_secs(300);
 const NAMES: [&str; 8] = ["Ada", "Bo", "Chidi", "Dana", "Emil", "Farah", "Gus", "Hana"];
 
 pub struct Person {
@@ -32,15 +37,15 @@ pub struct Person {
 
 pub struct Sample {
     dir: PathBuf,
-    pub employer: Employer,
+    pub client: Client,
     pub people: Vec<Person>,
     employer_key: Arc<Identity>,
     auditor_key: Arc<Identity>,
 }
 
 impl Sample {
-    /// Makes everyone's key, gives them gas, and creates the firm.
-    pub async fn found(net: &Localnet, workers: usize) -> Result<Self> {
+    /// Makes everyone's key, and gives them gas.
+    pub async fn gather(net: &Localnet, workers: usize) -> Result<Self> {
         let dir = net.plan().dir().join(FOLDER);
         fs::create_dir_all(&dir)?;
         let key = |name: &str| identity_file::read_or_create(&dir.join(format!("{name}.key"))).map(Arc::new);
@@ -59,49 +64,83 @@ impl Sample {
         let everyone = people.iter().map(|person| &person.identity).chain([&employer_key, &auditor_key]);
         net.fund(&everyone.map(|identity| identity.address()).collect::<Vec<_>>()).await?;
         let client = Client::connect(net.network().clone()).await?;
-        let employer = Employer::deploy(&client, net.watcher(), employer_key.clone(), RATES, YEAR).await?;
-        Ok(Self { dir, employer, people, employer_key, auditor_key })
+        Ok(Self { dir, client, people, employer_key, auditor_key })
     }
 
-    /// Hires everyone from `hire.csv`, and fills the treasury. The deposit has a reference, so that it counts once
-    /// however late an interrupted sample is finished.
-    pub async fn hire(&self) -> Result<()> {
-        let terms = |person: &Person| format!("{},{}", dollars(person.salary), dollars(CREDIT_LIMIT));
-        let rows = sheet::hires(&self.write_sheet("hire.csv", "salary,limit", terms)?)?.rows;
-        tokio::try_join!(self.employer.hire(&rows, |_| ()), self.employer.fund(DEPOSIT, "sample"))?;
+    pub fn host(&self, key: &Arc<Identity>) -> Native {
+        Native::new(self.client.clone(), Keys { own: key.clone(), wallet: None, payer: None }, TIMEOUT)
+    }
+
+    /// Like each step that follows, it finishes what an interrupted start has begun.
+    pub async fn found(&self) -> Result<Employer<Native>> {
+        let host = self.host(&self.employer_key);
+        host.wait_for_earlier().await?;
+        let founding = Founding {
+            rates: RATES,
+            year: YEAR,
+            reader: host.reader(),
+            predecessor: None,
+            reference: String::new(),
+        };
+        Ok(host.found(&founding, FIRM).await?)
+    }
+
+    /// Fills the treasury, and hires everyone from `hire.csv`.
+    pub async fn hire(&self, employer: &Employer<Native>) -> Result<()> {
+        let deposit = Job::Deposit { cents: DEPOSIT, reference: "sample".into(), is_whole: false };
+        let rows = Layout::default().newcomers(&self.write_hires()?)?.rows;
+        for job in [deposit, Job::Hire { rows, takes_back: false }] {
+            employer.apply(&job, |_| ()).await?;
+        }
         Ok(())
     }
 
-    /// Pays everyone from `pay.csv`, for the month that has the number of `run`.
-    pub async fn pay(&self, run: u32) -> Result<()> {
-        let rows =
-            sheet::bonuses(&self.write_sheet("pay.csv", "bonus", |person| dollars(person.bonus))?)?.rows;
-        // A run that has begun keeps its period, and the first release gave it none.
-        let is_new = self.employer.firm().summary().await?.latest_run < run;
-        let period = is_new.then(|| format!("{YEAR}-{run:02}"));
+    /// Makes everyone's pay for January due, from `pay.csv`.
+    pub async fn pay(&self, employer: &Employer<Native>) -> Result<()> {
+        let (rows, dates) = (Layout::default().payments(&self.write_bonuses()?)?.rows, PERIOD.parse()?);
+        employer.pay(Payday { period: PayPeriod { dates, off_cycle: None }, label: 1, rows }, |_| ()).await?;
+        Ok(())
+    }
+
+    /// The same three steps, in a firm of the first release.
+    pub async fn play_first_release(&self, net: &Localnet) -> Result<Address> {
+        let Rates { federal, state, social, retirement } = RATES;
+        let rates = old::contract::Rates { federal, state, social, retirement };
+        let employer =
+            old::Employer::deploy(&self.client, net.watcher(), self.employer_key.clone(), rates, YEAR)
+                .await?;
+        let hires = Layout::default().hires(&self.write_hires()?)?.rows;
+        tokio::try_join!(employer.hire(&hires, |_| ()), employer.fund(DEPOSIT, "sample"))?;
+        let options = PayOptions { period: Some(PERIOD.into()), ..PayOptions::default() };
         let plan =
-            self.employer.plan_pay(run, &rows, &PayOptions { period, ..PayOptions::default() }).await?;
-        self.employer.pay_as_planned(&plan, |_| ()).await?;
-        Ok(())
-    }
-
-    pub fn worker(&self, person: &Person) -> Worker {
-        Worker::new(self.employer.firm().clone(), person.identity.clone())
+            employer.plan_pay(1, &Layout::default().bonuses(&self.write_bonuses()?)?.rows, &options).await?;
+        employer.pay_as_planned(&plan, |_| ()).await?;
+        Ok(employer.firm().address())
     }
 
     /// Records the firm as complete, so that later starts offer it again.
-    pub fn publish(&self) -> Result<Accounts> {
+    pub fn publish(&self, payroll: Address) -> Result<Accounts> {
         let account =
             |name: &str, key: &Identity| Account { name: name.into(), key: key.reveal().to_string() };
         let accounts = Accounts {
-            payroll: self.employer.firm().address(),
-            employer: account("Acme Bakery", &self.employer_key),
+            payroll,
+            employer: account(FIRM, &self.employer_key),
             auditor: account("Audit & Sons", &self.auditor_key),
             workers: self.people.iter().map(|person| account(&person.name, &person.identity)).collect(),
         };
         let json = serde_json::to_vec_pretty(&accounts)?;
         whole_file::replace(&self.dir.join(Accounts::FILE), whole_file::SECRET, &json)?;
         Ok(accounts)
+    }
+
+    fn write_hires(&self) -> Result<Vec<u8>> {
+        self.write_sheet("hire.csv", "salary,limit", |it| {
+            format!("{},{}", dollars(it.salary), dollars(CREDIT_LIMIT))
+        })
+    }
+
+    fn write_bonuses(&self) -> Result<Vec<u8>> {
+        self.write_sheet("pay.csv", "bonus", |person| dollars(person.bonus))
     }
 
     /// The files stay in the folder, as examples for `veilpay payroll` and the employer's page.

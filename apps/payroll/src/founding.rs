@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::{Address, B256, keccak256};
 use futures::future::try_join_all;
 use veilpay_chain::{Pending, Sender, Watcher};
 use veilpay_client::Client;
@@ -11,6 +11,7 @@ use veilpay_protocol::Identity;
 use crate::{
     Employer, Error, Firm, When,
     contract::{self, Rates},
+    firm::verify_payroll,
     outcome::within,
 };
 
@@ -24,6 +25,24 @@ pub struct Founding<'a> {
 }
 
 impl Founding<'_> {
+    /// The firm that `employer` created in this way before the network was upgraded, if any.
+    pub async fn made_by_first_release(
+        &self,
+        client: &Client,
+        employer: Address,
+    ) -> Result<Option<Address>, Error> {
+        let Some(founding) = client.network().contracts.for_founding_apps() else { return Ok(None) };
+        let (address, _) = contract::deploy(&founding, employer, self.rates.clone(), self.year, self.salt());
+        match verify_payroll(client, address).await {
+            Err(Error::NoPayroll(_)) => Ok(None),
+            found => found.map(|_| Some(address)),
+        }
+    }
+
+    fn salt(&self) -> B256 {
+        if self.reference.is_empty() { B256::ZERO } else { keccak256(self.reference) }
+    }
+
     /// Creates the firm unless it exists, and returns once it is final.
     ///
     /// The employer becomes its sponsor, and gets a quota if the registrar grants on request.
@@ -34,15 +53,10 @@ impl Founding<'_> {
         identity: Arc<Identity>,
         timeout: Duration,
     ) -> Result<(Employer, When), Error> {
-        let salt = if self.reference.is_empty() { B256::ZERO } else { keccak256(self.reference) };
-        if let Some(founding) = client.network().contracts.for_founding_apps() {
-            let (address, _) =
-                contract::deploy(&founding, identity.address(), self.rates.clone(), self.year, salt);
-            match Firm::open(client, watcher, address).await {
-                Err(Error::NoPayroll(_)) => {}
-                found => return Ok((Employer::new(found?, identity)?, When::Before)),
-            }
+        if let Some(address) = self.made_by_first_release(client, identity.address()).await? {
+            return Ok((Employer::new(Firm::open(client, watcher, address).await?, identity)?, When::Before));
         }
+        let salt = self.salt();
         let (address, tx) =
             contract::deploy(&client.network().contracts, identity.address(), self.rates, self.year, salt);
         let when = match Firm::open(client, watcher, address).await {

@@ -68,7 +68,7 @@ beforeAll(async () => {
   writeFileSync(join(dir, 'hire.csv'), `address,salary,limit\n${addressOf(paid)},4000,1000`)
   writeFileSync(join(dir, 'pay.csv'), `address,bonus\n${addressOf(paid)},1`)
   const terms = '--year 2027 --federal 22 --state 5 --social 6.2 --retirement 4'
-  firm = (await veilpay(boss, `payroll create ${terms}`)).payroll
+  firm = (await veilpay(boss, `payroll create --first-release ${terms}`)).payroll
   await veilpay(boss, 'payroll fund 100000')
   await veilpay(boss, 'payroll hire hire.csv')
   await veilpay(boss, 'payroll pay pay.csv --run 1 --period 2027-01')

@@ -10,13 +10,18 @@ use serde::Serialize;
 use veilpay_client::Error as ClientError;
 use veilpay_localnet::{Localnet, Options, Plan};
 use veilpay_node::{CancellationToken, process::cancel_on_signal};
-use veilpay_payroll::{Advance, Cents, Error, Micros, Payslip, Split, Totals};
-use veilpay_protocol::Identity;
+use veilpay_payroll::{Cents, Micros, Native, When};
+use veilpay_payroll_client::{Firm, Lines, Worker};
+use veilpay_protocol::{Handle, Identity};
 
 use self::stage::Stage;
 use crate::{
     local::Shape,
     output::Output,
+    payroll::{
+        results::Credit,
+        statements::{Payslip, Totals},
+    },
     sample::{CREDIT_LIMIT, DEPOSIT, Person, RATES, Sample},
 };
 
@@ -36,7 +41,7 @@ pub struct Args {
 struct Report {
     payslips: Vec<Payslip>,
     totals: Totals,
-    advance: Advance,
+    advance: Credit,
 }
 
 impl fmt::Display for Report {
@@ -84,14 +89,24 @@ async fn play(plan: Plan, workers: usize, stage: Stage) -> Result<Report> {
 }
 
 async fn payday(net: &Localnet, workers: usize, stage: &Stage) -> Result<Report> {
-    let firm = stage.step("Create a firm", Sample::found(net, workers)).await?;
-    stage.step(&format!("Hire {workers} workers at encrypted salaries"), firm.hire()).await?;
-    stage.step(&format!("Pay them, in {} encrypted operations", 27 * workers), firm.pay(1)).await?;
+    let firm = Sample::gather(net, workers).await?;
+    let employer = stage.step("Create a firm", firm.found()).await?;
+    stage.step(&format!("Hire {workers} workers at encrypted salaries"), firm.hire(&employer)).await?;
+    stage.step(&format!("Pay them, in {} encrypted operations", 27 * workers), firm.pay(&employer)).await?;
+    stage.step("Prove that the encrypted treasury covers that", employer.fund()).await?;
 
-    let payslips = firm.people.iter().map(async |person| firm.worker(person).payslip(None).await);
-    let open = async { tokio::try_join!(try_join_all(payslips), firm.employer.totals(None)) };
-    let (payslips, totals) =
+    let worker = async |Person { identity, .. }: &Person| {
+        Worker::open(Firm::open(firm.host(identity), employer.firm().address()).await?, identity.address())
+            .await
+    };
+    let payslips = firm.people.iter().map(async |person| {
+        let worker = worker(person).await?;
+        Ok(Payslip::new(1, worker.payslip(&worker.postings(1).await?[0]).await?))
+    });
+    let open = async { tokio::try_join!(try_join_all(payslips), employer.totals(1)) };
+    let (payslips, books) =
         stage.step("Each worker opens a payslip, and the employer the totals", open).await?;
+    let totals = Totals::of_one(1, books);
     check(&firm.people, &payslips, &totals)?;
     for (person, payslip) in firm.people.iter().zip(&payslips).take(PAYSLIPS_SHOWN) {
         stage.show(format_args!("With {}'s key:\n{payslip}", person.name));
@@ -100,18 +115,22 @@ async fn payday(net: &Localnet, workers: usize, stage: &Stage) -> Result<Report>
 
     let first = &firm.people[0];
     let title = format!("{} draws an advance, checked against a limit that stays encrypted", first.name);
-    let advance = stage.step(&title, firm.worker(first).advance(ADVANCE, "", |_| ())).await?;
+    let drawer = worker(first).await?;
+    stage.step(&title, drawer.advance(ADVANCE, "")).await?;
+    let advance =
+        Credit { drawn: Some(ADVANCE.into()), when: Some(When::Now), headroom: drawer.headroom().await? };
     ensure!(advance.headroom == Cents(CREDIT_LIMIT.0 - ADVANCE.0).into(), "the headroom is wrong");
-    stage.show(format_args!("Drew {}, and can still draw {}.", advance.drawn, advance.headroom));
+    stage.show(format_args!("Drew {ADVANCE}, and can still draw {}.", advance.headroom));
 
-    let refusal = stage.step("A stranger asks for the totals", pry(&firm)).await?;
+    let refusal = stage.step("A stranger asks for the totals", pry(&firm, employer.firm())).await?;
     stage.show(format_args!("Refused: {refusal}."));
     Ok(Report { payslips, totals, advance })
 }
 
-async fn pry(firm: &Sample) -> Result<ClientError> {
-    match firm.employer.firm().totals(&Identity::generate(&mut rand::thread_rng()), None).await {
-        Err(Error::Client(refusal @ ClientError::Denied)) => Ok(refusal),
+async fn pry(sample: &Sample, firm: &Firm<Native>) -> Result<ClientError> {
+    let books: Vec<_> = firm.run(1).await?.books.into_iter().filter(|it| !it.is_zero()).map(Handle).collect();
+    match sample.client.decrypt(&Identity::generate(&mut rand::thread_rng()), &books).grants([]).await {
+        Err(refusal @ ClientError::Denied) => Ok(refusal),
         Err(other) => Err(other.into()),
         Ok(_) => bail!("a stranger could read the totals"),
     }
@@ -128,10 +147,11 @@ fn check(people: &[Person], payslips: &[Payslip], totals: &Totals) -> Result<()>
     Ok(())
 }
 
-fn split(cents: i128) -> Split {
+fn split(cents: i128) -> Lines {
     let gross = Micros::from_cents(cents);
     let withheld =
         [RATES.federal, RATES.state, RATES.social, RATES.retirement].map(|rate| cents * i128::from(rate));
     let [federal, state, social, retirement] = withheld.map(Micros);
-    Split { gross, federal, state, social, retirement, net: Micros(gross.0 - withheld.iter().sum::<i128>()) }
+    let net = Micros(gross.0 - withheld.iter().sum::<i128>());
+    Lines { gross, federal, state, social, retirement, net, ..Lines::default() }
 }

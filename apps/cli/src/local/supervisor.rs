@@ -39,7 +39,11 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
 async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
     // Only now, so that a pace at which the network cannot start is not kept.
     args.shape.remember_pace(&args.folder.path)?;
-    let sample = if args.sample { Some(sample_firm(net, output).await?) } else { Accounts::read(net) };
+    let sample = if args.sample {
+        Some(sample_firm(net, args.first_release, output).await?)
+    } else {
+        Accounts::read(net)
+    };
     let server = Server::bind(net.plan().free_address()?).await?;
     let summary = Summary {
         pages: format!("http://{}", server.address()),
@@ -57,13 +61,18 @@ async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
     Ok(())
 }
 
-async fn sample_firm(net: &Localnet, output: Output) -> Result<Accounts> {
+async fn sample_firm(net: &Localnet, is_of_first_release: bool, output: Output) -> Result<Accounts> {
     if let Some(accounts) = Accounts::read(net) {
         return Ok(accounts);
     }
     output.progress("Creating a sample firm, and paying its workers once");
-    let sample = Sample::found(net, SAMPLE_WORKERS).await?;
-    sample.hire().await?;
-    sample.pay(1).await?;
-    sample.publish()
+    let sample = Sample::gather(net, SAMPLE_WORKERS).await?;
+    if is_of_first_release {
+        return sample.publish(sample.play_first_release(net).await?);
+    }
+    let employer = sample.found().await?;
+    sample.hire(&employer).await?;
+    sample.pay(&employer).await?;
+    employer.fund().await?;
+    sample.publish(employer.firm().address())
 }

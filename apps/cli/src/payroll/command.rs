@@ -31,11 +31,11 @@ pub enum Command {
         /// The name that its workers see on their payslips. Only they and you can read it
         #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
         name: String,
-        // Off by default. Gain: all of docs/clerks.md. Why off: the pages and the benchmark still create firms of
-        // the first release. Turn on: for any firm that is new. See journal/rebuilding-payroll.md.
-        /// Use the new contract, which has itemised pay, corrections, names, registers and a second approver
-        #[arg(long)]
-        preview: bool,
+        // Off by default. Gain: tests can make the firms that users still have. Why off: such a firm lacks most of
+        // docs/command-line.md. Turn on: in tests only. See journal/rebuilding-payroll.md.
+        /// Use the contract of the first release
+        #[arg(long, hide = true)]
+        first_release: bool,
         #[command(flatten)]
         rates: RateArgs,
         #[command(flatten)]

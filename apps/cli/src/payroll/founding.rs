@@ -11,10 +11,8 @@ use crate::{exit::Exit, output::Output};
 
 pub async fn create(
     party: &Party,
-    year: u16,
+    veilpay_payroll::Founding { rates, year, reference }: veilpay_payroll::Founding<'_>,
     name: &str,
-    rates: Rates,
-    reference: String,
     output: Output,
 ) -> Result<()> {
     if !party.has_one_key() {
@@ -25,8 +23,13 @@ pub async fn create(
         return Err(Exit::BadInput.because("the year must lie between 1970 and 2148"));
     }
     let host = party.host().await?;
-    let founding =
-        Founding { rates: new_rates(&rates), year, reader: host.reader(), predecessor: None, reference };
+    let founding = Founding {
+        rates: new_rates(&rates),
+        year,
+        reader: host.reader(),
+        predecessor: None,
+        reference: reference.into(),
+    };
     match Firm::open(host.clone(), founding.creation(&host.network(), host.sender()).0).await {
         Ok(_) => output.progress(format!("This firm was created before. {HOW_TO_REPEAT}")),
         Err(Error::NotAFirm(_)) => output.progress("Creating the firm, and waiting for finality"),

@@ -13,16 +13,16 @@ mod outsiders;
 mod party;
 mod paying;
 mod periods;
-mod results;
+pub mod results;
 mod review;
 mod revoke;
 mod staffing;
-mod statements;
+pub mod statements;
 mod table;
 pub mod worker;
 
 use anyhow::Result;
-use veilpay_payroll::Native;
+use veilpay_payroll::{Founding, Native};
 use veilpay_payroll_client::Firm;
 
 use self::{
@@ -34,10 +34,13 @@ use self::{
 use crate::{exit::Exit, output::Output};
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
-    if let Command::Create { year, name, preview: true, rates, reference, party } = command {
-        let created =
-            founding::create(&party, year, &name, rates.check()?, reference.reference, output).await;
-        return party.conclude(created);
+    if let Command::Create { year, name, first_release: false, rates, reference, party } = &command {
+        let founding = Founding { rates: rates.check()?, year: *year, reference: &reference.reference };
+        // A command from before the upgrade must not create a second firm when it is repeated.
+        if founding.made_by_first_release(party.client().await?, party.identity()?.address()).await?.is_none()
+        {
+            return party.conclude(founding::create(party, founding, name, output).await);
+        }
     }
     let Some(at) = command.at() else { return first_release::run(command, output).await };
     command.check_files()?;

@@ -42,6 +42,25 @@ pub struct Payslip {
     pub note: String,
 }
 
+impl Payslip {
+    pub fn new(run: u32, slip: veilpay_payroll_client::Payslip) -> Self {
+        Self {
+            run,
+            names: slip.names,
+            period: slip.period,
+            year: slip.year,
+            is_due: slip.is_due,
+            is_reversal: slip.is_reversal,
+            amounts: slip.lines,
+            bonus: slip.bonus,
+            year_to_date: slip.to_date,
+            bonus_to_date: slip.bonus_to_date,
+            balance: slip.balance,
+            note: slip.note,
+        }
+    }
+}
+
 /// A worker's sums for a tax year.
 #[derive(Serialize)]
 pub struct Year {
@@ -67,6 +86,24 @@ pub struct Totals {
     /// With later deposits and payments. Only the employer may read it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub treasury_now: Option<Micros>,
+}
+
+impl Totals {
+    /// Of one of the contract's runs, by itself.
+    pub fn of_one(run: u32, books: veilpay_payroll_client::Totals) -> Self {
+        Self {
+            run,
+            period: books.period,
+            workers_paid: books.payments,
+            workers_unpaid: 0,
+            workers_paid_since: 0,
+            is_due: books.is_due,
+            is_outdated: books.is_outdated,
+            amounts: books.lines,
+            treasury: books.treasury,
+            treasury_now: None,
+        }
+    }
 }
 
 /// What is public about a firm, in the final state.

@@ -147,18 +147,9 @@ async fn open_payslip(
     let slip = worker.payslip(&posting).await?;
     let (earlier, earlier_bonuses) = before_move(slip.year).await?.unwrap_or_default();
     output.result(&Payslip {
-        run: label(&(posting.run, firm.run(posting.run).await?)),
-        names: slip.names,
-        period: slip.period,
-        year: slip.year,
-        is_due: slip.is_due,
-        is_reversal: slip.is_reversal,
-        amounts: slip.lines,
-        bonus: slip.bonus,
         year_to_date: slip.to_date.map(|own| own + earlier),
         bonus_to_date: slip.bonus_to_date.map(|own| Micros(own.0 + earlier_bonuses.0)),
-        balance: slip.balance,
-        note: slip.note,
+        ..Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip)
     })
 }
 

@@ -39,7 +39,7 @@ impl Office {
         let mut office = Self { net, dir: tempfile::tempdir().unwrap(), payroll: String::new() };
         office.net.fund(&[office.party("boss")]).await.unwrap();
         let create = format!(
-            "payroll create --year 2027 --federal 22 --state 5 --social 6.2 --retirement 4 \
+            "payroll create --first-release --year 2027 --federal 22 --state 5 --social 6.2 --retirement 4 \
              --json --key boss --network {}",
             office.net.network_file().display()
         );

@@ -159,7 +159,7 @@ async fn pay_one_worker(root: &Path) {
     fs::write(root.join("staff.csv"), sheet).unwrap();
 
     let rates = "--federal 20 --state 5 --social 0 --retirement 0";
-    let firm = run(&format!("payroll create --year 2030 {rates} --key deployer.key")).await;
+    let firm = run(&format!("payroll create --first-release --year 2030 {rates} --key deployer.key")).await;
     let (payroll, employer) = (firm["payroll"].as_str().unwrap(), firm["employer"].as_str().unwrap());
     veilpay(root, &format!("quota request {payroll} --network network.toml"))
         .await

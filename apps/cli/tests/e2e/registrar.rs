@@ -76,8 +76,7 @@ async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
     fs::write(dir.join("staff.csv"), format!("address,salary,bonus\n{ann},1000,200\n{ben},2000,0\n"))
         .unwrap();
 
-    let create =
-        "payroll create --year 2030 --federal 20 --state 5 --social 1 --retirement 4 --key boss.key --json";
+    let create = "payroll create --first-release --year 2030 --federal 20 --state 5 --social 1 --retirement 4 --key boss.key --json";
     let payroll = run(dir, create).await.json()["payroll"].as_str().unwrap().to_owned();
     let granted = quota_of(dir, &payroll).await;
     assert!(granted["sponsor"].as_str().unwrap().eq_ignore_ascii_case(&boss), "{granted}");

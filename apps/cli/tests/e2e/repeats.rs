@@ -111,7 +111,8 @@ async fn a_repeated_command_says_that_it_is_done_and_changes_nothing() {
     let run = async |arguments: &str| {
         veilpay(office.dir.path(), &format!("{arguments} --json --key boss --network {network}")).await
     };
-    let create = "payroll create --year 2027 --federal 22 --state 5 --social 6.2 --retirement 4";
+    let create =
+        "payroll create --first-release --year 2027 --federal 22 --state 5 --social 6.2 --retirement 4";
     assert_eq!(run(create).await.json()["payroll"], office.payroll);
     let second = format!("{create} --reference second");
     let (one, other) = tokio::join!(run(&second), run(&second));
@@ -379,7 +380,7 @@ async fn a_firm_is_not_called_created_while_its_sponsorship_is_displaced() {
         let other = Tx::transfer(Address::repeat_byte(1), U256::ONE);
         Sender::new(office.net.watcher(), boss).send(other).await.unwrap().finalized().await.unwrap();
     };
-    let create = "payroll create --year 2028 --federal 22 --state 5 --social 6.2 --retirement 4 \
+    let create = "payroll create --first-release --year 2028 --federal 22 --state 5 --social 6.2 --retirement 4 \
                   --timeout 20 --json --key boss --network holding.toml";
     let (ran, ()) = tokio::join!(veilpay(office.dir.path(), create), take_its_nonce);
     ran.failed(8, "confirmed nothing");

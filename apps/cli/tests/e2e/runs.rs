@@ -379,7 +379,7 @@ async fn a_command_that_cannot_read_the_ledger_after_its_change_does_not_say_tha
             .failed(8, "has taken effect");
     }
     has_sent.store(false, SeqCst);
-    let create = "payroll create --year 2030 --federal 1 --state 1 --social 1 --retirement 1 --key boss";
+    let create = "payroll create --first-release --year 2030 --federal 1 --state 1 --social 1 --retirement 1 --key boss";
     veilpay(office.dir.path(), &format!("{create} --network failing.toml"))
         .await
         .failed(8, "has taken effect");

@@ -136,9 +136,14 @@ impl<H: Host> Employer<H> {
 
     /// Approves a prepared job as the employer, and returns once all of it is final. Payments are then due, and
     /// [`fund`](Self::fund) makes them paid.
-    pub async fn send(&self, job: &Job, prepared: &Prepared, report: impl Fn(Progress)) -> Result<(), Error> {
+    pub async fn send(
+        &self,
+        job: &Job,
+        prepared: &Prepared,
+        report: impl Fn(Progress),
+    ) -> Result<Sent, Error> {
         if prepared.steps() == 0 {
-            return Ok(());
+            return Ok(Sent::default());
         }
         let officers = self.firm.summary().await?.officers;
         let countersignature = prepared.proposal.countersignature.clone();

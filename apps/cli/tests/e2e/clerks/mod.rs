@@ -1,4 +1,4 @@
-//! A firm on the command line, as docs/clerks.md describes it. No command here gets a yes unless it says so.
+//! A firm on the command line, as docs/command-line.md describes it. No command here gets a yes unless it says so.
 
 mod guards;
 mod keys;
@@ -19,7 +19,7 @@ use crate::support::{
 };
 
 const CREATE: &str =
-    "payroll create --preview --year 2027 --federal 20 --state 5 --social 10 --retirement 5 --name Acme";
+    "payroll create --year 2027 --federal 20 --state 5 --social 10 --retirement 5 --name Acme";
 
 /// A firm that `boss` created, which withholds 40%.
 pub struct Desk {
