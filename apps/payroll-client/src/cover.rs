@@ -27,7 +27,7 @@ pub(crate) struct Claim {
 
 impl Claim {
     pub fn is_whole(&self) -> bool {
-        self.share() == Rate::WHOLE.0
+        self.net_rate != 0 && self.share() == Rate::WHOLE.0
     }
 
     fn share(&self) -> u16 {

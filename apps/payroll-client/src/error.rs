@@ -50,7 +50,7 @@ pub enum Error {
     NoRun(u32),
     #[error("nothing of that was disclosed to this key")]
     NotDisclosed,
-    #[error("{asked} is more than the {headroom} that can still be drawn")]
+    #[error("{}", over_limit(*.asked, *.headroom))]
     OverLimit { asked: Cents, headroom: Micros },
     #[error(
         "an equal amount took effect in block {block}. If you mean that one, it is done. If you mean another, give it a new reference"
@@ -68,6 +68,13 @@ impl From<HostError> for Error {
             HostError::Reverted(data) => Refusal::abi_decode(data).map_or(Self::Host(error), Self::Refused),
             _ => Self::Host(error),
         }
+    }
+}
+
+fn over_limit(asked: Cents, headroom: Micros) -> String {
+    match headroom < Micros(0) {
+        true => "nothing can be drawn: the limit was lowered below what is drawn already".into(),
+        false => format!("{asked} is more than the {headroom} that can still be drawn"),
     }
 }
 

@@ -199,9 +199,10 @@ impl<H: Host> Worker<H> {
     /// With the headroom in cents. Fails with the reason if nothing can be drawn.
     async fn credit(&self) -> Result<(Contract::creditOfReturn, i128), Error> {
         match self.firm.view(Contract::checkCreditCall { account: self.account }).await {
-            Ok(_) | Err(Error::Refused(Refusal::LimitNotCovered(_))) => {}
-            // After a raise, that the salary covers the debt is true, and only not proved yet.
-            Err(Error::Refused(Refusal::DebtInInstalments(_))) if self.can_cover_debt().await? => {}
+            Ok(_) => {}
+            // Under new terms, that the salary covers the limit or the debt may be true, and only not proved yet.
+            Err(Error::Refused(Refusal::LimitNotCovered(_) | Refusal::DebtInInstalments(_)))
+                if self.can_cover().await? => {}
             Err(error) => return Err(error),
         }
         let credit = self.firm.view(Contract::creditOfCall { account: self.account }).await?;
@@ -209,10 +210,11 @@ impl<H: Host> Worker<H> {
         Ok((credit, headroom))
     }
 
-    async fn can_cover_debt(&self) -> Result<bool, Error> {
+    async fn can_cover(&self) -> Result<bool, Error> {
         let (worker, claims) = self.claims().await?;
         let is_settled = worker.repaidIn <= self.firm.summary().await?.fundedRuns;
-        Ok(is_settled && worker.shareOwed == Rate::WHOLE.0 && claims.iter().all(Claim::is_whole))
+        let is_untouched = worker.advances == 0 || worker.shareOwed == Rate::WHOLE.0;
+        Ok(is_settled && is_untouched && claims.iter().all(Claim::is_whole))
     }
 
     async fn cover_limit(&self) -> Result<(), Error> {

@@ -1,6 +1,6 @@
 //! Paying a file, and what can be done while its payments are due.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use veilpay_client::Work;
 use veilpay_payroll::{
     Outcome,
@@ -103,7 +103,7 @@ impl Office<'_> {
         match self.employer.fund().await {
             Err(short @ Error::TreasuryShort(_)) => Err(Exit::Refused
                 .because(format!("{short}. Deposit that with `veilpay payroll fund`, and run this again"))),
-            funded => Ok(funded?),
+            funded => funded.context("the payments are due, but not paid as far as is known"),
         }
     }
 

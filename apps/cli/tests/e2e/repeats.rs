@@ -179,7 +179,7 @@ fn calls<C: SolCall>(params: &Value) -> bool {
 }
 
 /// The transaction with which a command would have called `C`, had it not been held up.
-async fn held_up<C: SolCall>(office: &Office, party: &str, command: &str) -> Value {
+pub async fn held_up<C: SolCall>(office: &Office, party: &str, command: &str) -> Value {
     let held = Arc::new(OnceLock::new());
     let hold = held.clone();
     route(office, "holding.toml", move |method, params| match method {

@@ -1,5 +1,6 @@
 //! A firm on the command line, as docs/command-line.md describes it. No command here gets a yes unless it says so.
 
+mod attacks;
 mod guards;
 mod keys;
 mod months;

@@ -107,12 +107,15 @@ async fn a_debt_is_repaid_in_instalments_and_charged_in_full_by_a_dismissal() {
     desk.net.fund(&[ann]).await.unwrap();
     desk.run("bob", "advance 1 --payer boss").await.failed(4, "no credit");
     desk.run("ann", "advance 700").await.succeeded();
+    desk.boss(&format!("limit {ann} 100")).await.succeeded();
+    desk.run("ann", "advance 1").await.failed(4, "the limit was lowered below");
     desk.boss(&format!("limit {ann} 1000.00")).await.succeeded();
     desk.boss(&format!("salary {ann} 6000")).await.succeeded();
     assert_eq!(desk.run("ann", "advance 100").await.json()["headroom"], "200.00");
     desk.boss(&format!("salary {ann} 500")).await.failed(3, "leaves only");
     desk.write("cut.csv", format!("address,salary,limit\n{ann},500,0\n"));
     desk.boss("terms cut.csv").await.succeeded();
+    desk.run("ann", "advance").await.failed(4, "until the debt is repaid");
     desk.write("plain.csv", format!("address,bonus\n{ann},\n{bob},\n"));
     desk.boss("pay plain.csv --period 2027-01").await.succeeded();
     // $300 covers 30% of the limit under which the debt was drawn.
