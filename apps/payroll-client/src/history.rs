@@ -31,6 +31,11 @@ impl Posting {
         self.payslip[5]
     }
 
+    /// The list that its worker was granted.
+    pub fn handles(&self) -> &[B256] {
+        &self.payslip
+    }
+
     /// The worker's eight sums after it.
     pub(crate) fn sums(&self) -> &[B256] {
         &self.payslip[6..14]

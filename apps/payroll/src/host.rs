@@ -1,6 +1,7 @@
 //! Runs payroll's client in a program, with keys of its own.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicBool, Ordering},
@@ -11,9 +12,13 @@ use std::{
 use alloy_primitives::{Address, B256, Bytes, Log, hex};
 use alloy_sol_types::SolValue;
 use futures::{TryFutureExt, future::try_join_all};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::{Instant, sleep},
+};
 use veilpay_chain::{RpcError, Sender, Tag, Tx, Watcher, until_found};
 use veilpay_client::{AppCode, Client, Error as ClientError, carry_inputs};
 use veilpay_payroll_client::{
@@ -39,6 +44,9 @@ const PROXY_RUNTIME: &str = include_str!("../../../contracts/artifacts/Proxy.run
 const TRANSACTIONS_IN_POOL: usize = 32;
 /// Added to an estimate, since an advance may settle first. A dismissal or a new limit then runs more programs.
 const SPARE_GAS: u64 = 500_000;
+/// The longest that a read of the ledger is tried again.
+const OUTAGE: Duration = Duration::from_secs(15);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Whose keys a [`Native`] host has.
 pub struct Keys {
@@ -63,6 +71,14 @@ struct Shared {
     sender: OnceCell<Sender>,
     pool: Semaphore,
     has_changed: AtomicBool,
+    snapshot: Mutex<Option<Snapshot>>,
+}
+
+/// One final block, and what was read from it.
+#[derive(Default)]
+struct Snapshot {
+    block: Option<Tag>,
+    outputs: BTreeMap<(Address, Vec<Bytes>), Vec<Bytes>>,
 }
 
 #[derive(Deserialize)]
@@ -77,7 +93,16 @@ impl Native {
         let reader = Identity::from_secret(&reader_secret(signature.0.as_slice()).0)
             .expect("nearly every hash is a key");
         let (pool, sender) = (Semaphore::new(TRANSACTIONS_IN_POOL), OnceCell::new());
-        Self(Arc::new(Shared { client, keys, reader, timeout, sender, pool, has_changed: false.into() }))
+        Self(Arc::new(Shared {
+            client,
+            keys,
+            reader,
+            timeout,
+            sender,
+            pool,
+            has_changed: false.into(),
+            snapshot: Mutex::default(),
+        }))
     }
 
     /// The network's client.
@@ -93,6 +118,12 @@ impl Native {
     /// The key that reads for this actor's firms. The pages derive the same one. A wallet's signer reads for it.
     pub fn reader(&self) -> Address {
         if self.0.keys.wallet.is_some() { self.0.keys.own.address() } else { self.0.reader.address() }
+    }
+
+    /// From now on it reads one final block, and nothing of that twice, until it has itself changed something.
+    /// That suits a reader who waits for nobody else.
+    pub fn read_one_block(&self) {
+        *self.0.snapshot.lock() = Some(Snapshot::default());
     }
 
     /// Whether one of its transactions has taken effect.
@@ -149,7 +180,45 @@ impl Native {
         drop(place);
         let logs = within(timeout, pending.finalized()).await?.logs.clone();
         self.0.has_changed.store(true, Ordering::Relaxed);
+        self.with_snapshot(|it| *it = Snapshot::default());
         Ok(logs)
+    }
+
+    fn with_snapshot<T>(&self, act: impl FnOnce(&mut Snapshot) -> T) -> Option<T> {
+        self.0.snapshot.lock().as_mut().map(act)
+    }
+
+    async fn final_block(&self) -> Result<Tag, RpcError> {
+        if let Some(Some(block)) = self.with_snapshot(|it| it.block) {
+            return Ok(block);
+        }
+        let block = self.client().rpc().header(Tag::Finalized).await?.tag();
+        Ok(self.with_snapshot(|it| *it.block.get_or_insert(block)).unwrap_or(block))
+    }
+
+    async fn call_each(&self, to: Address, calls: &[Bytes]) -> Result<Vec<Bytes>, RpcError> {
+        let (rpc, at) = (self.client().rpc(), self.final_block().await?);
+        let calls: Vec<_> = calls.iter().map(|data| json!({ "to": to, "data": data })).collect();
+        let outputs = match calls.len() {
+            1 => vec![None],
+            _ => rpc.batch("eth_call", calls.iter().map(|it| json!([it, at])).collect()).await?,
+        };
+        let alone = outputs.into_iter().zip(calls).map(async |(output, call)| match output {
+            Some(output) => Ok(output),
+            None => rpc.read_state("eth_call", call, at).await,
+        });
+        try_join_all(alone).await
+    }
+
+    /// A job takes dozens of reads, so a short outage must not end it.
+    async fn patiently<T>(&self, read: impl AsyncFn() -> Result<T, RpcError>) -> Result<T, RpcError> {
+        let deadline = Instant::now() + self.0.timeout.min(OUTAGE);
+        loop {
+            match read().await {
+                Err(error) if error.is_transient() && Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     fn key_of(&self, address: Address) -> Result<&Identity, Error> {
@@ -188,12 +257,10 @@ impl Host for Native {
             Ok(_) | Err(ClientError::UnverifiedApp(_)) => return Ok(false),
             Err(error) => return Err(failure(error)),
         }
-        let code: Bytes = self
-            .client()
-            .rpc()
-            .read_state("eth_getCode", json!(address), Tag::Finalized)
-            .await
-            .map_err(failure)?;
+        let read = async || {
+            self.client().rpc().read_state("eth_getCode", json!(address), self.final_block().await?).await
+        };
+        let code: Bytes = self.patiently(read).await.map_err(failure)?;
         if code.is_empty() {
             return Err(failure(ClientError::NotFinal));
         }
@@ -204,21 +271,14 @@ impl Host for Native {
     }
 
     async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError> {
-        let rpc = self.client().rpc();
-        let at = rpc.header(Tag::Finalized).await.map_err(failure)?.tag();
-        let calls: Vec<_> = calls.iter().map(|data| json!({ "to": to, "data": data })).collect();
-        let outputs = match calls.len() {
-            1 => vec![None],
-            _ => rpc
-                .batch("eth_call", calls.iter().map(|it| json!([it, at])).collect())
-                .await
-                .map_err(failure)?,
-        };
-        let alone = outputs.into_iter().zip(calls).map(async |(output, call)| match output {
-            Some(output) => Ok(output),
-            None => rpc.read_state("eth_call", call, at).await,
-        });
-        try_join_all(alone).await.map_err(failure)
+        let question = (to, calls);
+        if let Some(Some(known)) = self.with_snapshot(|it| it.outputs.get(&question).cloned()) {
+            return Ok(known);
+        }
+        let outputs =
+            self.patiently(async || self.call_each(to, &question.1).await).await.map_err(failure)?;
+        self.with_snapshot(|it| it.outputs.insert(question, outputs.clone()));
+        Ok(outputs)
     }
 
     async fn logs(
@@ -228,14 +288,19 @@ impl Host for Native {
         topics: Vec<Option<B256>>,
     ) -> Result<Vec<TxLog>, HostError> {
         let rpc = self.client().rpc();
-        let hash = rpc.final_header(block).await.map_err(of_history)?.hash;
-        let filter = json!([{ "blockHash": hash, "address": address, "topics": topics }]);
-        until_found(|| rpc.request("eth_getLogs", filter.clone())).await.map_err(of_history)
+        let read = async || {
+            let filter = json!([{ "blockHash": rpc.final_header(block).await?.hash, "address": address, "topics": topics }]);
+            until_found(|| rpc.request("eth_getLogs", filter.clone())).await
+        };
+        self.patiently(read).await.map_err(of_history)
     }
 
     async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError> {
         let read = || self.client().rpc().request("eth_getTransactionReceipt", json!([transaction]));
-        until_found(read).await.map(|Receipt { logs }| logs).map_err(of_history)
+        self.patiently(async || until_found(read).await)
+            .await
+            .map(|Receipt { logs }| logs)
+            .map_err(of_history)
     }
 
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {

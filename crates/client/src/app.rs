@@ -62,6 +62,17 @@ impl App {
 impl Client {
     /// Checks that `address` was created from `code` for this network, by calls that never reach it.
     pub async fn verify_app(&self, address: Address, code: &AppCode) -> Result<App, Error> {
+        match self.origin_of(address).await? {
+            Some((app, hash)) if hash == code.hash => Ok(app),
+            _ => Err(Error::UnverifiedApp(address)),
+        }
+    }
+
+    /// With the hash of its code. The last one is kept, so that trying several codes takes no more calls.
+    async fn origin_of(&self, address: Address) -> Result<Option<(App, B256)>, Error> {
+        if let Some(known) = self.shared.last_origin.lock().filter(|(app, _)| app.address == address) {
+            return Ok(Some(known));
+        }
         let Contracts { app_registry, founding, .. } = self.network().contracts;
         let registries = [Some(app_registry), founding.map(|founding| founding.app_registry)];
         // Any block will do, because the address fixes its record on every fork. A stale backend may not have
@@ -70,12 +81,14 @@ impl Client {
             for registry in registries.into_iter().flatten() {
                 let origin =
                     self.rpc().call(registry, &AppRegistry::originOfCall { app: address }, tag).await?;
-                if origin.codeHash == code.hash {
-                    return Ok(App { address, creator: origin.creator, registry });
+                if !origin.codeHash.is_zero() {
+                    let found = Some((App { address, creator: origin.creator, registry }, origin.codeHash));
+                    *self.shared.last_origin.lock() = found;
+                    return Ok(found);
                 }
             }
         }
-        Err(Error::UnverifiedApp(address))
+        Ok(None)
     }
 
     /// Whether `app` granted `reader` this very list for ever, which shows that it could use each handle in it.

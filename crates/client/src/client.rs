@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::Mutex;
 use rand::{CryptoRng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -11,10 +11,10 @@ use veilpay_cipher::{InputContext, InputKey, PublicKeys};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 
-use crate::Error;
 use crate::gateways::Gateways;
 use crate::quota::Quotas;
 use crate::sitting::{Epoch, Sitting};
+use crate::{App, Error};
 
 type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
 
@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     pub quotas: Quotas,
     pub sitting: Arc<Sitting>,
     pub input_key: Arc<InputKey>,
+    pub last_origin: Mutex<Option<(App, B256)>>,
     liars: Mutex<BTreeSet<Address>>,
 }
 
@@ -68,6 +69,7 @@ impl Client {
             quotas: Quotas::new(rpc.clone(), &network),
             sitting: Arc::new(Sitting::new(first.clone())),
             input_key: Arc::new(InputKey::new(&first.keys).with_seed(network.contracts.input_seed().0)),
+            last_origin: Mutex::default(),
             liars: Mutex::default(),
             first,
             rpc,
@@ -78,7 +80,7 @@ impl Client {
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
     /// lied. It is cheap: the two share their sockets and the network's key.
     pub fn separate(&self) -> Self {
-        let Shared { first, rpc, gateways, quotas, sitting, input_key, liars: _ } = &*self.shared;
+        let Shared { first, rpc, gateways, quotas, sitting, input_key, .. } = &*self.shared;
         let shared = Shared {
             first: first.clone(),
             rpc: rpc.clone(),
@@ -86,6 +88,7 @@ impl Client {
             quotas: quotas.clone(),
             sitting: sitting.clone(),
             input_key: input_key.clone(),
+            last_origin: Mutex::default(),
             liars: Mutex::default(),
         };
         Self { shared: Arc::new(shared), ..self.clone() }

@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use veilpay_chain::Tag;
 use veilpay_payroll::{self as old, Cents, Micros, Native, When};
 use veilpay_payroll_client::{Error, Firm, Lines, Worker};
-use veilpay_protocol::Address;
+use veilpay_protocol::{Address, Handle};
 
 use super::{
     failures::needs_move,
@@ -75,8 +75,13 @@ pub struct WorkerArgs {
 }
 
 impl WorkerArgs {
+    async fn host(&mut self) -> Result<&Native> {
+        self.at.party.payer.clone_from(&self.payer);
+        self.at.party.host().await
+    }
+
     async fn firm(&mut self) -> Result<Option<Firm<Native>>> {
-        self.at.party.payer = self.payer.take();
+        self.host().await?;
         self.at.firm().await
     }
 
@@ -103,6 +108,7 @@ impl WorkerArgs {
 }
 
 pub async fn payslip(mut args: PayslipArgs, output: Output) -> Result<()> {
+    args.who.host().await?.read_one_block();
     let (firm, at) = (args.who.firm().await?, &args.who.at);
     match firm {
         Some(firm) => at.party.conclude(open_payslip(&firm, &args, output).await),
@@ -144,7 +150,23 @@ async fn open_payslip(
         return Err(old::Error::NoPayslip(worker.account()).into());
     };
     output.progress("Asking the key nodes");
-    let slip = worker.payslip(&posting).await?;
+    // On a busy payday the net pay is served ahead of the other amounts.
+    let show_net = async {
+        if !output.is_json() && !posting.is_reversal {
+            let (list, key) =
+                (posting.handles().iter().copied().map(Handle).collect(), who.at.party.identity()?);
+            let net = who.at.party.client().await?.decrypt(&key, &[Handle(posting.net())]).grants([list]);
+            if let Ok(opened) = net.await {
+                output.progress(format!("Net pay: {}", Micros(opened.values[0].value)));
+            }
+        }
+        std::future::pending().await
+    };
+    let slip = tokio::select! {
+        biased;
+        failed = show_net => return failed,
+        slip = worker.payslip(&posting) => slip?,
+    };
     let (earlier, earlier_bonuses) = before_move(slip.year).await?.unwrap_or_default();
     output.result(&Payslip {
         year_to_date: slip.to_date.map(|own| own + earlier),

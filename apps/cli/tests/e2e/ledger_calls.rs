@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use serde_json::Value;
 
 use crate::{
+    clerks::Desk,
     employer::Office,
     proxy::Handling,
     repeats::{route, run_on},
@@ -12,6 +13,8 @@ use crate::{
 
 /// The network, its final block and key, the firm, the head, the worker's record and the payment.
 const CALLS_FOR_A_PAYSLIP: usize = 7;
+/// A new firm also has its code, the run, the names and the worker's keys read, and its block is found by hash.
+const CALLS_FOR_A_NEW_PAYSLIP: usize = 16;
 /// Enough for the probe of the network, and too little for any of its contracts' constructors.
 const LARGEST_CALL_BYTES: usize = 3_000;
 
@@ -86,4 +89,22 @@ async fn a_payment_of_another_fork_is_not_taken_for_the_latest() {
     })
     .await;
     assert_eq!(run_on(&office, "forked.toml", "ann", "payslip").await.json()["run"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_new_firm_too_a_payslip_takes_a_few_small_calls_and_nothing_searches_blocks() {
+    let office = Office::from(Desk::staffed().await.0);
+    let calls = record_calls(&office).await;
+    for month in [1, 2] {
+        run_on(&office, "counted.toml", "boss", &format!("payroll pay pay.csv --period 2027-{month}"))
+            .await
+            .succeeded();
+    }
+    let of_pays = calls.lock().unwrap().len();
+    assert_eq!(run_on(&office, "counted.toml", "ann", "payslip").await.json()["run"], 2);
+    let calls = calls.lock().unwrap();
+    assert!(!calls.iter().any(|(method, params)| searches_a_range(method, params)));
+    let methods: Vec<_> = calls[of_pays..].iter().map(|(method, _)| method).collect();
+    assert!(methods.len() <= CALLS_FOR_A_NEW_PAYSLIP, "{} calls: {methods:?}", methods.len());
+    assert!(calls[of_pays..].iter().all(|(_, params)| params.to_string().len() <= LARGEST_CALL_BYTES));
 }

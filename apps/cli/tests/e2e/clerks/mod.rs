@@ -42,7 +42,7 @@ impl Desk {
     }
 
     /// With $100,000 in the treasury, Ann at $5,000 with a limit of $1,000, and Bob at $3,000.
-    async fn staffed() -> (Self, [Address; 2]) {
+    pub async fn staffed() -> (Self, [Address; 2]) {
         let desk = Self::open().await;
         let [ann, bob] = ["ann", "bob"].map(|name| desk.party(name));
         desk.write(
