@@ -11,7 +11,7 @@ from people import Office, dollars
 DOUBTS = {
     "a quotation mark is left open": lambda rows: [rows[1][0], rows[1][1], '"Annie Lee'],
     "a ditto mark": lambda rows: [rows[1][0], rows[1][1], '"'],
-    "a cell of two lines": lambda rows: [rows[1][0], rows[1][1], '"Annie\nLee"'],
+    "a cell of two lines, which hides a worker": lambda rows: [rows[1][0], rows[1][1], f'"Annie\n{rows[2][0]},5,Lee"'],
     "a worker is named twice": lambda rows: [rows[0][0], "900", "Ann"],
     "a worker is named twice, once in capitals": lambda rows: ["0x" + rows[0][0][2:].upper(), "900", "Ann"],
     "a comma that may be a decimal point": lambda rows: [rows[1][0], '"1,50"', "Ann"],
@@ -21,6 +21,8 @@ DOUBTS = {
     "an amount that overflows": lambda rows: [rows[1][0], "42949672.96", "Ann"],
     "an address that lacks a digit": lambda rows: [rows[1][0][:-1], "5", "Ann"],
 }
+# Linux passes no longer one to a program. It leaves out a new firm's first hire, and full batches of itemised pay.
+LONGEST_ARGUMENT = 131_000
 LINE_ENDS = ["\n", "\r\n", "\r"]
 # An employer who repeats these calls really asks for them again. Any other call has its effect only once.
 REPEATABLE = {"Dismissed", "DebtClosed", "AccessRevoked", "AuditorGranted", "TaxAuthorityGranted"}
@@ -122,6 +124,8 @@ def replay_call(dice, office, firm, leader):
         outsiders = [firm.stranger, firm.auditor, dice.choice(firm.workers), office.firms[firm.index - 1].auditor]
         who = dice.choice(outsiders) if kind in REPEATABLE or dice.random() < 0.5 else call["from"].lower()
     except (*ledger.FAILURES, IndexError, TypeError):
+        return None
+    if len(call["input"]) > LONGEST_ARGUMENT:
         return None
     command = ["cast", "send", "--async", "--rpc-url", leader.url, "--gas-limit", str(int(call["gas"], 16))]
     command += ["--private-key", office.keys[who].read_text().strip(), firm.address, call["input"]]
