@@ -17,6 +17,8 @@ const DAY_ZERO: Date = jiff::civil::date(1970, 1, 1);
 const BONUS_OFFSET: i64 = 1 << 31;
 
 /// One thing to approve, however many transactions it takes. Whatever part of it is done already is left out.
+///
+/// Anyone may send its steps in any order. So a job does one kind of thing, and each step is about other workers or runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Job {
@@ -80,8 +82,8 @@ pub enum Job {
         /// Signatures of [`consent`](crate::Employer::consent), from those two whose keys the host lacks.
         consents: BTreeMap<Address, Bytes>,
     },
-    /// Any other calls of the firm, each a step of its own.
-    Calls(Vec<Bytes>),
+    /// Any other call of the firm.
+    Call(Bytes),
 }
 
 /// A pay file, and what it is for.

@@ -88,6 +88,35 @@ contract FirmCorrectionsTest is Office {
         vm.assertEq(_balance(ANN), 0);
     }
 
+    /// @dev Each is a job of its own, and whoever has seen both may send them in either order.
+    function test_aReversalAndItsNewPayNeverSwapPlaces() public {
+        _pay(0, ANN, 1e9);
+        bytes memory reversal = abi.encodeCall(Reversals.reverse, (0, _last()));
+        (bytes memory held, bytes memory early) =
+            (_approved(reversal), _approved(_paying(_day(0), _bonus(_day(0), ANN, 5))));
+        _do(reversal);
+        _fails(OUTSIDER, early, State.StaleTerms.selector);
+        _pay(0, ANN, 5);
+        _fails(OUTSIDER, held, State.StaleTerms.selector);
+        _refuse(reversal, Reversals.AlreadyReversed.selector);
+        vm.assertEq(_balance(ANN), 500_005 * NET_RATE);
+    }
+
+    function test_aReaderAlonePaysJustWhatWasApprovedAndCovered() public {
+        _do(_depositing(_newKey(), SALARY, false));
+        _pay(0, ANN, 0);
+        bytes memory unsent = _approved(_paying(_day(0), _bonus(_day(0), BOB, 0)));
+        vm.assertEq(firm.summary().officers.reader, address(this));
+        _fund();
+        vm.assertTrue(firm.summary().fundedRuns == 1 && _treasury() == 0);
+        vm.assertTrue(_balance(ANN) == 500_000 * NET_RATE && _balance(BOB) == 0);
+
+        _send(unsent);
+        eint check = _requestFunding(0);
+        vm.assertFalse(_try(abi.encodeCall(Treasury.finalizeFunding, (check, _attest(check)))));
+        vm.assertTrue(firm.summary().fundedRuns == 1 && firm.summary().runs == 2);
+    }
+
     function test_aReversalBringsBackTheDebtWhichStaysAsItIsUntilThen() public {
         _advance(60_000, 40_000);
         _pay(0, ANN, 0);

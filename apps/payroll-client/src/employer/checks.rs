@@ -88,12 +88,10 @@ impl<H: Host> Employer<H> {
                 }))?)
             }
             Job::Pay(payday) => self.check_payday(payday).await,
-            Job::Calls(calls) => {
-                for call in calls.iter().flat_map(|call| Contract::setRatesCall::abi_decode(call)) {
-                    self.check_rates(&call.next).await?;
-                }
-                Ok(())
-            }
+            Job::Call(call) => match Contract::setRatesCall::abi_decode(call) {
+                Ok(call) => self.check_rates(&call.next).await,
+                Err(_) => Ok(()),
+            },
             _ => Ok(()),
         }
     }

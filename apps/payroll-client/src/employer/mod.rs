@@ -281,7 +281,7 @@ impl<H: Host> Employer<H> {
 impl Job {
     /// One call that takes no input, such as `startYear` or `closeDebt`.
     pub fn call(call: impl SolCall) -> Self {
-        Self::Calls(vec![call.abi_encode().into()])
+        Self::Call(call.abi_encode().into())
     }
 }
 

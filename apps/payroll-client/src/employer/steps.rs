@@ -92,9 +92,7 @@ impl<H: Host> Employer<H> {
                     (!is_done).then(|| Step::of(Contract::setOfficersCall { next, consents }, None)),
                 ))
             }
-            Job::Calls(calls) => {
-                Ok(calls.iter().map(|call| Step { calls: vec![call.clone()], gas: None }).collect())
-            }
+            Job::Call(call) => Ok(vec![Step { calls: vec![call.clone()], gas: None }]),
         }
     }
 
