@@ -14,7 +14,8 @@ use veilpay_chain::{Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
 use veilpay_localnet::{NodeId, Options, Plan, Registrar, Role};
 use veilpay_node::{identity_file, network_file};
-use veilpay_protocol::{Address, Handle, Identity};
+use veilpay_payroll_client::{Founding, Network};
+use veilpay_protocol::{Address, Contracts, Handle, Identity};
 
 use crate::{
     support::{
@@ -142,6 +143,7 @@ impl Thawed {
             pay(format!("boss-run-5.csv --run 5 --period 2025-03 --payroll {boss} --key boss.key")),
             pay(format!("baker-run-2.csv --run 2 --payroll {baker} --key baker.key")),
             self.use_the_apps(client),
+            self.assert_only_the_new_registry_makes_new_firms(client),
         );
         self.compare(&self.expected.sequel).await;
         let advance =
@@ -149,6 +151,31 @@ impl Thawed {
         assert_eq!(advance.json()["headroom"], "400.01");
         let create = "payroll create --year 2025 --federal 10 --state 0 --social 7.65 --retirement 0 --key baker.key --json";
         assert_eq!(veilpay(self.dir(), create).await.json()["payroll"], format!("{baker:#x}"));
+    }
+
+    /// A firm from the founding registry would believe the founding key nodes for ever.
+    async fn assert_only_the_new_registry_makes_new_firms(&self, client: &Client) {
+        let watcher = Watcher::start(client.rpc().clone()).await.unwrap();
+        let ed = Sender::new(&watcher, Arc::new(self.key("ed")));
+        let founding = Founding {
+            rates: Default::default(),
+            year: 2027,
+            reader: ed.address(),
+            predecessor: None,
+            reference: String::new(),
+        };
+        let show_firm_of = async |Contracts { executor, decryption, app_registry, .. }| {
+            let releases = client.network().contracts.releases;
+            let network = Network { chain_id: 0, executor, decryption, app_registry, releases };
+            let (firm, creation) = founding.creation(&network, ed.address());
+            ed.send(Tx::raw(app_registry, creation)).await.unwrap().finalized().await.unwrap();
+            veilpay(self.dir(), &format!("payroll show --payroll {firm} --key ed.key --json")).await
+        };
+        let present = client.network().contracts;
+        let (old, new) =
+            tokio::join!(show_firm_of(present.for_founding_apps().unwrap()), show_firm_of(present));
+        old.failed(3, "not a genuine payroll");
+        assert_eq!(new.json()["year"], 2027);
     }
 
     async fn use_the_apps(&self, client: &Client) {
