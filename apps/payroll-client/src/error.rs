@@ -105,8 +105,8 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::YearNotStarted(it) => format!("the firm is still in tax year {}", it.current),
         Refusal::YearNotNext(it) => format!("only the year after {} can be started", it.current),
         Refusal::RatesAboveWholePay(_) => "the rates add up to more than 100%".into(),
-        Refusal::RunsDue(_) => "the payments that are due must be funded first".into(),
-        Refusal::RepaymentDue(it) => format!("the last pay of {} must be funded first", it.account),
+        Refusal::RunsDue(_) => "the payments that are due must be released first".into(),
+        Refusal::RepaymentDue(it) => format!("the last pay of {} must be released first", it.account),
         Refusal::NotDue(it) => {
             format!("run {} is paid, so a mistake can only be recovered from later pay", it.run)
         }

@@ -50,7 +50,7 @@ pub enum Finding {
     MaybePaidForTheseDays { run: u32, name: Option<PeriodName>, lines: Vec<Line> },
     /// The period lies outside the tax year that it would be booked in, as late pay does.
     OtherTaxYear { period: Period, year: u16 },
-    /// A whole salary would be paid for far more or fewer days than the last one was.
+    /// The period has far more or fewer days than the last one.
     UnusualLength { period: Period, previous: Period },
     /// Nobody was paid for the days between the last period and this one.
     DaysSkipped { period: Period, previous: Period },
@@ -191,7 +191,7 @@ impl fmt::Display for Finding {
             }
             Self::UnusualLength { period, previous } => write!(
                 f,
-                "This pays a whole salary for {} days. The period before, {previous}, had {}.",
+                "This pays for {} days. The period before, {previous}, had {}. Regular pay is a whole salary either way.",
                 period.days(),
                 previous.days()
             ),
