@@ -1,4 +1,4 @@
-//! Deposits, the rates and the tax year.
+//! Deposits, and what concerns the whole firm: its rates, name, sponsor and tax year.
 
 use anyhow::Result;
 use veilpay_payroll::{Cents, When, contract::Rates};
@@ -6,6 +6,7 @@ use veilpay_payroll_client::{
     Error, Job,
     abi::Contract::{self, ContractErrors as Refusal},
 };
+use veilpay_protocol::Address;
 
 use super::{founding::new_rates, office::Office, results::Done};
 
@@ -30,6 +31,16 @@ impl Office<'_> {
     pub async fn set_rates(&self, rates: Rates) -> Result<()> {
         self.change(&Job::call(Contract::setRatesCall { next: new_rates(&rates) }), "The rates are changed.")
             .await
+    }
+
+    pub async fn rename(&self, name: &str) -> Result<()> {
+        self.change(&Job::Name(name.into()), "The firm is renamed.").await
+    }
+
+    pub async fn set_sponsor(&self, sponsor: Address) -> Result<()> {
+        let firm = self.firm().address();
+        let done = format!("The quota of {sponsor} pays once it has run `veilpay quota sponsor {firm}`.");
+        self.change(&Job::call(Contract::setSponsorCall { sponsor }), done).await
     }
 
     pub async fn start_year(&self, next: u16) -> Result<()> {

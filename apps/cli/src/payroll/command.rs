@@ -188,6 +188,34 @@ pub enum NewCommand {
         #[command(flatten)]
         at: AtFirm,
     },
+    /// Dismiss every worker of a file, with one approval. Send any final pay first
+    DismissFile {
+        #[command(flatten)]
+        file: FileArgs,
+        // Off by default. Gain: the file is acted on. Why off: a hire file or a pay file reads as a list of leavers
+        // too. Turn on: after reading whom it names. See journal/rebuilding-payroll.md.
+        /// Without this, it only says how many would go
+        #[arg(long, short)]
+        yes: bool,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Rename the firm. A worker's payslips show the new name once `terms` has set that worker's own name again
+    Name {
+        /// Such as "Acme Bakery"
+        #[arg(value_name = "TEXT")]
+        name: String,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Have another account's quota pay for the firm, once that account agrees with `veilpay quota sponsor`
+    Sponsor {
+        /// Such as a new employer
+        #[arg(value_name = "ADDRESS")]
+        sponsor: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
     /// List everyone who was ever hired, with names and terms, as CSV
     Staff {
         /// Only those whose name or address has this text
@@ -286,6 +314,9 @@ impl Command {
                 N::Release { at }
                 | N::Reverse { at, .. }
                 | N::Terms { at, .. }
+                | N::DismissFile { at, .. }
+                | N::Name { at, .. }
+                | N::Sponsor { at, .. }
                 | N::Staff { at, .. }
                 | N::Register { at, .. }
                 | N::Statements { at, .. }

@@ -53,8 +53,8 @@ impl Office<'_> {
             approver.map_or("no second approver".into(), |it| format!("{it} must approve each change"));
         if employer != now.employer {
             self.output.warn(format!(
-                "the present key keeps all that it could read, and its quota goes on paying. {reader} reads from now on, \
-                 but not the registers of earlier runs, so save those first"
+                "the present key keeps all that it could read, and its quota pays until `veilpay payroll sponsor` names \
+                 another. {reader} reads from now on, but not the registers of earlier runs, so save those first"
             ));
         }
         let done = format!("The employer is now {employer}, and {second}.");

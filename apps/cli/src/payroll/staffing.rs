@@ -99,6 +99,24 @@ impl Office<'_> {
         }))
     }
 
+    pub async fn dismiss_file(&self, file: &FileArgs, yes: bool) -> Result<()> {
+        let workers = file.read(Layout::workers)?;
+        let count = workers.len();
+        if !yes && !self.is_approver() {
+            let staff = self.firm().members().await?.iter().filter(|it| !it.salary.is_zero()).count();
+            return Err(Exit::BadInput.because(format!(
+                "nothing was sent: the file names {count} workers, and the firm has {staff}. Give --yes to dismiss them"
+            )));
+        }
+        if self.apply_for_good(&Job::Dismiss(workers)).await?.is_none() {
+            return Ok(());
+        }
+        self.output.result(&Done::new(format!(
+            "The {count} workers of the file are dismissed. Any advances that they owe are charged to the treasury, \
+             and `veilpay payroll debt` shows them."
+        )))
+    }
+
     pub async fn close_debt(&self, worker: Address) -> Result<()> {
         self.host.wait_for_earlier().await?;
         let (record, done) =

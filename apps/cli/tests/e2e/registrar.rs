@@ -18,7 +18,7 @@ use crate::{
     },
 };
 
-const AS_REGISTRAR: &str = "--key registrar/identity.key";
+pub const AS_REGISTRAR: &str = "--key registrar/identity.key";
 
 async fn run(dir: &Path, arguments: &str) -> Ran {
     veilpay(dir, &format!("{arguments} --network network.toml")).await

@@ -104,7 +104,7 @@ async fn no_name_note_or_amount_is_in_the_clear_and_a_proxy_of_other_code_is_no_
         "staff.csv",
         format!("name,address,salary,limit\nQuentina Zzyzx,{ann},27182818.28,14142135.62\n"),
     );
-    desk.write("pay.csv", format!("address,bonus,note\n{ann},16180339.88,Xylophone award\n"));
+    desk.write("pay.csv", format!("address,bonus,payslip note\n{ann},16180339.88,Xylophone award\n"));
     for line in ["fund 98765432.10", "hire staff.csv", "pay pay.csv --period 2027-01"] {
         desk.boss(line).await.succeeded();
     }

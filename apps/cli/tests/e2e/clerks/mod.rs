@@ -6,11 +6,12 @@ mod keys;
 mod months;
 mod moving;
 mod outsiders;
+mod quotas;
 
 use std::{fs, path::Path};
 
 use serde_json::Value;
-use veilpay_localnet::{Ledger, Options};
+use veilpay_localnet::{Ledger, Options, Registrar};
 use veilpay_node::identity_file;
 use veilpay_protocol::Address;
 
@@ -31,7 +32,12 @@ pub struct Desk {
 
 impl Desk {
     async fn open() -> Self {
+        Self::with(Options::small().registrar).await
+    }
+
+    async fn with(registrar: Registrar) -> Self {
         let net = TestNet::start(Options {
+            registrar,
             ledger: Ledger::Bundled { nodes: 1, control: true },
             ..Options::small()
         });

@@ -142,3 +142,21 @@ async fn a_debt_is_repaid_in_instalments_and_charged_in_full_by_a_dismissal() {
         format!("name,address,status,salary,limit\n\"'=Bob\",{bob},employed,3000.00,\n")
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_firm_is_renamed_and_dismisses_a_file_only_when_told_to() {
+    let (desk, [ann, bob]) = Desk::staffed().await;
+    for line in ["name Zenith", "terms staff.csv", "pay pay.csv --period 2027-01"] {
+        desk.boss(line).await.succeeded();
+    }
+    assert_shows(&desk.run("ann", "payslip").await.json(), &[("/names/firm", "Zenith")]);
+
+    desk.boss("dismiss-file staff.csv").await.failed(3, "names 2 workers, and the firm has 2");
+    desk.write("stranger.csv", format!("address\n{ann}\n{}\n", desk.party("cy")));
+    desk.boss("dismiss-file stranger.csv --yes").await.failed(4, &desk.party("cy").to_string());
+    desk.boss("pay pay.csv --period 2027-02 --dry-run").await.succeeded();
+    desk.boss("dismiss-file staff.csv --yes").await.succeeded();
+    for worker in [ann, bob] {
+        desk.boss(&format!("limit {worker} 1")).await.failed(4, &worker.to_string());
+    }
+}
