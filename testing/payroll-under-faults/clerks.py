@@ -1,10 +1,10 @@
 """Files as spreadsheets write them, files that nobody can be sure of, a second clerk, and calls that skip the client."""
 
-import subprocess
 import threading
 
 import ledger
 import period_ledger
+import raw
 from people import Office, dollars
 
 # Each spoils the cells of the second of a file's workers, whose columns are the address, an amount and a name.
@@ -21,8 +21,6 @@ DOUBTS = {
     "an amount that overflows": lambda rows: [rows[1][0], "42949672.96", "Ann"],
     "an address that lacks a digit": lambda rows: [rows[1][0][:-1], "5", "Ann"],
 }
-# Linux passes no longer one to a program. It leaves out a new firm's first hire, and full batches of itemised pay.
-LONGEST_ARGUMENT = 131_000
 LINE_ENDS = ["\n", "\r\n", "\r"]
 # An employer who repeats these calls really asks for them again. Any other call has its effect only once.
 REPEATABLE = {"Dismissed", "DebtClosed", "AccessRevoked", "AuditorGranted", "TaxAuthorityGranted"}
@@ -113,7 +111,7 @@ def replay_calls(hazards, office):
 
 
 def replay_call(dice, office, firm, leader):
-    """Sends the bytes of one of a firm's final calls again with `cast`, from their own sender or from somebody else."""
+    """Sends the bytes of one of a firm's final calls again, from their own sender or from somebody else."""
     try:
         events = (period_ledger if firm.is_new else ledger).final_events(leader.url, firm.address, office.witness.final, timeout=5)
         # A firm's first two events come from its creation.
@@ -125,12 +123,5 @@ def replay_call(dice, office, firm, leader):
         who = dice.choice(outsiders) if kind in REPEATABLE or dice.random() < 0.5 else call["from"].lower()
     except (*ledger.FAILURES, IndexError, TypeError):
         return None
-    if len(call["input"]) > LONGEST_ARGUMENT:
-        return None
-    command = ["cast", "send", "--async", "--rpc-url", leader.url, "--gas-limit", str(int(call["gas"], 16))]
-    command += ["--private-key", office.keys[who].read_text().strip(), firm.address, call["input"]]
-    try:
-        sent = subprocess.run(command, capture_output=True, text=True, timeout=10).stdout.strip()
-    except subprocess.TimeoutExpired:
-        return None
+    sent = raw.send(leader.url, office.keys[who].read_text().strip(), firm.address, call["input"], int(call["gas"], 16))
     return sent and {"firm": firm.index, "who": who, "like": event, "transaction": sent}
