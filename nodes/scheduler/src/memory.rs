@@ -22,7 +22,7 @@ pub struct MemoryArchive {
     /// A batch is packed only after so many calls of [`Archive::take_packed`].
     pub packing_delay: usize,
     homes: BTreeSet<Home>,
-    packs: BTreeMap<BatchId, Arc<(Vec<Vote>, Tree)>>,
+    packs: BTreeMap<BatchId, Arc<(Vec<Vote>, Tree, BlockId)>>,
     to_pack: Vec<(usize, Listing)>,
     entries: BTreeMap<Vec<u8>, Bytes>,
 }
@@ -76,7 +76,7 @@ impl MemoryArchive {
         CompleteBatch {
             block,
             tier,
-            root: self.packs.entry(batch).or_insert((votes, tree).into()).1.root(),
+            root: self.packs.entry(batch).or_insert((votes, tree, block).into()).1.root(),
             record: None,
         }
     }
@@ -119,7 +119,7 @@ impl Archive for MemoryArchive {
     }
 
     fn is_packed(&self, block: BlockId, tier: Tier) -> io::Result<bool> {
-        Ok(self.packs.contains_key(&BatchId::new(block.number, tier)))
+        Ok(self.packs.get(&BatchId::new(block.number, tier)).is_some_and(|pack| pack.2 == block))
     }
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
