@@ -64,6 +64,7 @@ impl KeyNode {
         match subscriber.take(request) {
             Some(Place::Unproven(_, unproven)) => self.charge(id, &unproven.want, None),
             Some(Place::Pool { class, path, .. }) => self.pools[class].leave((request, path), id),
+            Some(Place::Held { .. }) => {}
             None => {
                 let open = self.open_payslips.get_mut(&subscriber.caller);
                 if let Some(handle) = open.and_then(|open| open.pop(&(id, request))) {
@@ -259,7 +260,7 @@ impl KeyNode {
 
     fn refuse(&mut self, id: SubscriberId, want: &CheckedWant, refused: Refused) {
         self.charge(id, want, None);
-        self.subscriber(id).conclude(want.id, Err(refused));
+        self.subscriber(id).conclude(want.id, Err(refused), None);
     }
 
     fn charge(&mut self, id: SubscriberId, want: &CheckedWant, served: Option<(Class, &Requested)>) {

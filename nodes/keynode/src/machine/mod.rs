@@ -35,13 +35,16 @@ use veilpay_reads::{LedgerIndex, Roots};
 pub use interface::{
     AccessCheck, Action, Bounds, Caller, Job, Load, NoCredit, RootQuery, Stats, SubscriberId, Ticket,
 };
-use pool::RequestPool;
+use pool::{Outcome, RequestPool};
 use subscriber::{Budget, Subscriber, Wait};
 pub use tally::{CheckedVotes, Evidence};
 pub use want::{CheckedWant, WantChecker};
 
 /// For each gateway, since a bad one may cancel nothing.
 const MAX_OPEN_PAYSLIPS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
+/// A long wait ends in a crowd, which takes a gateway longer to serve. So its head start is a twentieth of the wait.
+const HEAD_START_MS_PER_S: u64 = 50;
+const MAX_HEAD_START_MS: u64 = 2_500;
 
 /// Times are milliseconds on any clock that never runs backward.
 pub struct KeyNode {
@@ -50,6 +53,7 @@ pub struct KeyNode {
     head: u64,
     /// Unix seconds, by the newest block. Expiry is held against it, so the node needs no clock while blocks come.
     timestamp: u64,
+    polled_ms: u64,
     finalized: BlockId,
     index: LedgerIndex,
     subscribers: BTreeMap<SubscriberId, Subscriber>,
@@ -80,6 +84,7 @@ impl KeyNode {
             operators: network.operators.len(),
             head: finalized.number,
             timestamp,
+            polled_ms: 0,
             finalized,
             index: LedgerIndex::new(bounds.grants, bounds.grants),
             subscribers: BTreeMap::new(),
@@ -172,6 +177,7 @@ impl KeyNode {
 
     /// What to do now. Call it every few milliseconds, and then send what the streams have room for.
     pub fn poll(&mut self, now_ms: u64) -> Vec<Action> {
+        self.polled_ms = now_ms;
         let mut actions = Vec::new();
         self.poll_intake(now_ms, &mut actions);
         self.poll_roots(now_ms, &mut actions);
@@ -196,7 +202,7 @@ impl KeyNode {
                     .on_paid(class, &debt);
             }
         }
-        self.subscriber(id).next_push()
+        self.subscriber(id).next_push(now_ms)
     }
 
     /// The next message for an operator. Ask only when its stream has room.
@@ -262,12 +268,23 @@ impl KeyNode {
     }
 
     /// Passes a pool's outcomes to those who wanted them.
+    ///
+    /// A reader who waits for operators comes to ask every gateway, and needs only one to answer. So each gateway has a
+    /// head start on the next, in which the reader usually hangs up. Payslips and public values go to all at once.
     fn deliver(&mut self, class: Class) {
-        for (request, subscribers, outcome) in self.pools[class].take_outcomes() {
+        for Outcome { request, subscribers, waited_s, answer: outcome } in self.pools[class].take_outcomes() {
             self.released += if outcome.is_ok() { subscribers.len() as u64 } else { 0 };
+            let head_start_ms = (waited_s * HEAD_START_MS_PER_S).min(MAX_HEAD_START_MS);
+            let mut gateways = Vec::new();
             for id in subscribers {
                 let caller = self.subscriber(id).caller;
-                self.subscriber(id).conclude(request.id, outcome.clone());
+                if caller != Caller::Other && !gateways.contains(&caller) {
+                    gateways.push(caller);
+                }
+                let may_wait = class != Class::Awaited && !request.is_public;
+                let rank = gateways.iter().position(|&it| it == caller).filter(|&rank| rank > 0 && may_wait);
+                let held_until_ms = rank.map(|rank| self.polled_ms + rank as u64 * head_start_ms);
+                self.subscriber(id).conclude(request.id, outcome.clone(), held_until_ms);
                 if let (Class::Awaited, Ok(_), &[handle]) = (class, &outcome, &request.handles[..])
                     && caller != Caller::Other
                 {

@@ -32,8 +32,14 @@ const FEW_REQUESTS: usize = 8;
 
 pub type Key = (RequestId, ReadPath);
 
-/// How a request ended, and for whom.
-pub type Outcome = (Arc<Requested>, Vec<SubscriberId>, Result<Answer, Refused>);
+/// How a request ended.
+pub struct Outcome {
+    pub request: Arc<Requested>,
+    /// In the order in which they came.
+    pub subscribers: Vec<SubscriberId>,
+    pub waited_s: u64,
+    pub answer: Result<Answer, Refused>,
+}
 
 struct Entry {
     key: Key,
@@ -132,7 +138,13 @@ impl RequestPool {
     /// not leave anyway. So on a busy day they are given until the next block, unless they are behind.
     pub fn admit(&mut self, key: Key, allowed: Allowed, expiry: u64, subscriber: SubscriberId, head: u64) {
         if let Some(released) = self.released.get(&key) {
-            return self.outcomes.push((allowed.request, vec![subscriber], Ok(released.answer.clone())));
+            let (subscribers, answer) = (vec![subscriber], Ok(released.answer.clone()));
+            return self.outcomes.push(Outcome {
+                request: allowed.request,
+                subscribers,
+                waited_s: 0,
+                answer,
+            });
         }
         if let Some(entry) = self.serials.get(&key).and_then(|serial| self.entries.get_mut(serial)) {
             return entry.subscribers.push(subscriber);
@@ -266,8 +278,7 @@ impl RequestPool {
         }
         let ticket = Ticket { class: self.class, serial, cost: 0 };
         let job = entry.allowed.request.is_public.then(|| entry.job(ticket));
-        let Entry { key, allowed, subscribers, .. } = self.remove(serial);
-        self.outcomes.push((allowed.request.clone(), subscribers, Ok(answer.clone())));
+        let (key, allowed) = self.conclude(serial, Ok(answer.clone()));
 
         self.released_handles += allowed.request.handles.len() as u64;
         while self.released_handles > self.max_released_handles
@@ -320,8 +331,14 @@ impl RequestPool {
     }
 
     fn refuse(&mut self, serial: u64, refused: Refused) {
-        let Entry { allowed, subscribers, .. } = self.remove(serial);
-        self.outcomes.push((allowed.request, subscribers, Err(refused)));
+        self.conclude(serial, Err(refused));
+    }
+
+    fn conclude(&mut self, serial: u64, answer: Result<Answer, Refused>) -> (Key, Allowed) {
+        let Entry { key, allowed, subscribers, admitted_at, .. } = self.remove(serial);
+        let waited_s = self.timestamp.saturating_sub(admitted_at);
+        self.outcomes.push(Outcome { request: allowed.request.clone(), subscribers, waited_s, answer });
+        (key, allowed)
     }
 
     fn remove(&mut self, serial: u64) -> Entry {

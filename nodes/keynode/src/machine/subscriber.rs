@@ -138,7 +138,16 @@ pub struct Unproven {
 /// Where a want is.
 pub enum Place {
     Unproven(Wait, Box<Unproven>),
-    Pool { class: Class, path: ReadPath, omits_ciphertexts: bool },
+    Pool {
+        class: Class,
+        path: ReadPath,
+        omits_ciphertexts: bool,
+    },
+    /// Answered, but another gateway has a head start.
+    Held {
+        until_ms: u64,
+        answer: Box<Answer>,
+    },
 }
 
 pub struct Subscriber {
@@ -152,6 +161,7 @@ pub struct Subscriber {
     places: BTreeMap<RequestId, Place>,
     /// The unproven wants, by the blocks that they name.
     waits: BTreeSet<(Wait, u64, RequestId)>,
+    held: BTreeSet<(u64, RequestId)>,
     credit: i64,
     /// Credit that has been paid for, and is yet to be pushed.
     earned: u64,
@@ -172,6 +182,7 @@ impl Subscriber {
             is_asking_roots: false,
             places: BTreeMap::new(),
             waits: BTreeSet::new(),
+            held: BTreeSet::new(),
             credit: 0,
             earned: 0,
             borrowed: PerClass::default(),
@@ -234,16 +245,20 @@ impl Subscriber {
     }
 
     pub fn place(&mut self, id: RequestId, place: Place) {
-        if let Place::Unproven(wait, unproven) = &place {
-            self.waits.insert((*wait, unproven.want.block, id));
+        match &place {
+            Place::Unproven(wait, unproven) => _ = self.waits.insert((*wait, unproven.want.block, id)),
+            Place::Held { until_ms, .. } => _ = self.held.insert((*until_ms, id)),
+            Place::Pool { .. } => {}
         }
         self.places.insert(id, place);
     }
 
     pub fn take(&mut self, id: RequestId) -> Option<Place> {
         let place = self.places.remove(&id)?;
-        if let Place::Unproven(wait, unproven) = &place {
-            self.waits.remove(&(*wait, unproven.want.block, id));
+        match &place {
+            Place::Unproven(wait, unproven) => _ = self.waits.remove(&(*wait, unproven.want.block, id)),
+            Place::Held { until_ms, .. } => _ = self.held.remove(&(*until_ms, id)),
+            Place::Pool { .. } => {}
         }
         Some(place)
     }
@@ -267,7 +282,7 @@ impl Subscriber {
         let waits = self.waits.range((wait, from, B256::ZERO)..).take_while(move |(its, ..)| *its == wait);
         waits.filter_map(|(.., id)| match &self.places[id] {
             Place::Unproven(_, unproven) => Some(&unproven.want),
-            Place::Pool { .. } => None,
+            Place::Pool { .. } | Place::Held { .. } => None,
         })
     }
 
@@ -285,15 +300,29 @@ impl Subscriber {
         Some(block)
     }
 
-    pub fn conclude(&mut self, id: RequestId, mut outcome: Result<Answer, Refused>) {
+    /// An answer that is held is never sent if its want is cancelled meanwhile.
+    pub fn conclude(
+        &mut self,
+        id: RequestId,
+        mut outcome: Result<Answer, Refused>,
+        held_until_ms: Option<u64>,
+    ) {
         if let Some(Place::Pool { omits_ciphertexts: true, .. }) = self.places.remove(&id) {
             outcome.iter_mut().for_each(Answer::omit_ciphertexts);
         }
-        self.outcomes.push_back((id, outcome));
+        match (outcome, held_until_ms) {
+            (Ok(answer), Some(until_ms)) => self.place(id, Place::Held { until_ms, answer: answer.into() }),
+            (outcome, _) => self.outcomes.push_back((id, outcome)),
+        }
     }
 
     /// Credit comes only after all outcomes, so a subscriber that does not read cannot make them pile up.
-    pub fn next_push(&mut self) -> Option<Shares> {
+    pub fn next_push(&mut self, now_ms: u64) -> Option<Shares> {
+        while let Some(&(_, id)) = self.held.first().filter(|(until_ms, _)| *until_ms <= now_ms)
+            && let Some(Place::Held { answer, .. }) = self.take(id)
+        {
+            self.outcomes.push_back((id, Ok(*answer)));
+        }
         let (mut push, mut size_bytes) = (Shares::default(), 0);
         while size_bytes < MAX_MESSAGE_BYTES / 2
             && push.answers.len() + push.refused.len() < MAX_ASK

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use veilpay_cipher::{Combiner, SealingKey, Subject};
+use veilpay_keynode::Caller;
 use veilpay_protocol::stream::Refused;
 use veilpay_protocol::{B256, Class, Requested};
 
@@ -198,6 +199,29 @@ proptest! {
             if let Some(block) = block_of(&world, id) {
                 prop_assert!(world.is_answered_within(id, block, 20_000));
             }
+        }
+    }
+}
+
+#[test]
+fn each_gateway_has_a_head_start_on_the_next_which_grows_with_the_wait() {
+    for (waited_s, head_start_ms) in [(6, 300), (20, 1_000), (300, 2_500)] {
+        let mut world = World::new();
+        world.commit_final([request(1, &[10]), request(2, &[10])]);
+        for caller in [Caller::Other, Caller::Gateway(2), Caller::Gateway(0), Caller::Gateway(1)] {
+            world.on(caller, Class::Covered).run_ms(100);
+            (1..=2).for_each(|id| world.ask(id, 1));
+        }
+        (0..waited_s).for_each(|_| world.commit([]));
+        world.compute([10]);
+        assert!(world.on(Caller::Gateway(2), Class::Covered).outcome_within(word(1), 200).is_some());
+        let answered_ms = world.now_ms;
+
+        for (rank, gateway) in [(1, 0), (2, 1)] {
+            let stream = world.on(Caller::Gateway(gateway), Class::Covered).stream().id;
+            world.node.cancel(stream, word(2));
+            assert!(world.outcome_within(word(1), 10_000).unwrap().is_ok());
+            assert_eq!((world.now_ms - answered_ms, world.outcome(word(2))), (rank * head_start_ms, None));
         }
     }
 }
