@@ -284,6 +284,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [Reads without votes: lists and paths](lists-and-paths.md) | 2027-01-08 | |
 | [A quarter of payday, and two more ways to collapse](a-quarter-of-payday.md) | 2027-01-05 | |
 | [A benchmark for the whole payday](a-benchmark-for-the-whole-payday.md) | 2027-01-08 | |
 | [A gateway that finishes before it begins](gate.md) | 2027-01-05 | |
@@ -342,6 +343,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [The cipher: what each step costs, and why it is built so](cipher.md) | 2027-01-04 | Its proof for each handle is superseded by [one-proof](one-proof.md) |
 | [Showing a sum without its parts](limb-sums.md) | 2027-01-04 | |
 | [Cryptography in the browser](browser-cryptography.md) | 2027-01-04 | |
+| [Curve arithmetic on eight lanes](eight-lanes.md) | 2027-01-08 | |
 | [Inputs of format 2](input-format-2.md) | 2027-01-08 | |
 | [Dealings that anyone can verify](verifiable-dealings.md) | 2027-01-08 | |
 | [Reading files as people have them](reading-files.md) | 2027-01-08 | |

@@ -54,7 +54,7 @@ A gateway now keeps a quarter as many marks as a key node (`fa3c1c7`), and a key
 | | Payslip p99 | Statement p99 | Drain |
 |---|---|---|---|
 | The limit | 9 | 82 | 30 |
-| [The run](../results/payday-quarter.json) | **17.6** | **239** | 15.2 |
+| [The run](../results/round-3/payday-quarter.json) | **17.6** | **239** | 15.2 |
 | The scheduler's simulation, with all 96 slots | 8.0 | 73 | |
 | With 93 | 9.3 | 110 | |
 | With 90 | 11.7 | 148 | |

@@ -65,7 +65,7 @@ Up to three times that load the rate held within a tenth, and the payslip p99 wa
 
 ![Answers against offered load](../../results/round-3/ramp.svg)
 
-**[`payday-quarter`](../../results/payday-quarter.json)**, of `6af079a`, ran on 39 machines and 170 cores, with two-core gateways and four-core key nodes. The report counts only the machine that led the load.
+**[`payday-quarter`](../../results/round-3/payday-quarter.json)**, of `6af079a`, ran on 39 machines and 170 cores, with two-core gateways and four-core key nodes. The report counts only the machine that led the load.
 Two key nodes were killed from outside the benchmark, as the scenario says. Late in the run, four bad operators were also restarted, and a fifth was wiped.
 
 | Payslip | Small firms | Statement | Totals | Old value | Drain | Operator's memory |
@@ -74,7 +74,7 @@ Two key nodes were killed from outside the benchmark, as the scenario says. Late
 
 It no longer collapses. It misses because [the operators' slots stood idle](../a-quarter-of-payday.md#the-second-run-no-collapse-and-slots-that-stand-idle) for up to 15% of the rush. That is partly mended since, and was not run again.
 
-![Waits and backlog over a quarter of payday](../../results/payday-quarter.svg)
+![Waits and backlog over a quarter of payday](../../results/round-3/payday-quarter.svg)
 
 ## An operator's return
 

@@ -1,0 +1,70 @@
+# Reads without votes: lists and paths
+
+2027-01-08. [The docs](../docs/reads.md) describe the result, and [eight-lanes](eight-lanes.md) the arithmetic.
+
+## The problem
+
+In `payday-quarter`, `b170554` opened old values in 273 s, and its gateways' machines were full. A study profiled it, in single runs on a busy machine, in microseconds:
+
+| Old value / payslip / statement | `b170554` | Roofline with IFMA |
+|---|---|---|
+| One key node | 970 / 749 / 3,175 | 29 / 29 / 160 |
+| All gateways | 1,290 / 1,233 / 1,689 | 15 / 15 / 25 |
+| All operators | 7,140 / 4,640 / 11,460 | 15 / 15 / 40 |
+| The Rust reader | 2,927 / 3,319 / 11,416 | 130 / 130 / 625 |
+
+Of an old value's 28 ms, under 6 were the curve. Each handle took 260 votes and 13 fetches, even when a checkpoint held its digest. Past 600 ms a reader called every gateway, so being slow made more work.
+
+## The options
+
+The figures are those of the study's prototypes, each by itself. The shipped changes were not timed one by one.
+
+| Option | Before | After | Verdict |
+|---|---|---|---|
+| Old values from checkpoints | Operator 361, key node 4.3 KB | 156, 1.7 KB | Built in `1635eb40`. The prototype copied every manifest into each key node, which is 2.6 GB a payday. Now the gateway brings one path. |
+| One signed list from each operator | A payment's two reads: operator 605, key node 3,983 | About 0, and 3,197 | Built in `a813991a` |
+| One signature for a batch of answers | 27 | 1.4 | Built in `4eba98b9` |
+| No hedged calls before finality | Gateways, a payslip: 1,275 | At best 450 | Built |
+| Ciphertexts left out of answers | 70% of a statement's bytes | Not prototyped | Built in `927a565b` |
+| Always ask nine key nodes first | All processes: 28,066 | 27,659 | Dropped, since a liar then costs a second. It is done only under load (`5d343443`). |
+| One IO thread and one for sealing | 28,066 | 29,265 | Dropped |
+| A binary format for readers | 1 to 4% of a gateway | | Dropped |
+| Recovering signatures on the lanes | 33 | 12.4 | Not built, since it decides access. It is now a quarter of a key node's time for an old value. |
+
+## What went wrong
+
+- **Five senders can all be silent.** Only five key nodes send a ciphertext that the gateway lacks. If those were down, eight bare answers were of no use, and a page said "computing" when it should have said "too few key nodes". The gateway now asks the others.
+- **That cure made a gateway panic.** A request that starts over keeps its answers and loses its route, and was queued without one. The simulator's 300 seeds found it. The run below had this bug, and did not meet it.
+
+## A quarter of payday
+
+[The question](a-benchmark-for-the-whole-payday.md#the-question-for-many-machines) was whether a rush that meets the flood holds its limits on gateways of two cores. One emulated run of `9290e92f`, on 39 machines with 105 cores, through the first release's payroll contract:
+
+| p99, in seconds | Payslip | Small firms | Statement | Totals | Advances | Old value |
+|---|---|---|---|---|---|---|
+| `b170554`, on 162 cores | **11.9** | 8.6 | **158** | 142 | **176** | **273** |
+| `9290e92f` | 8.22 | 7.09 | **91** | 91 | 22 | **5.3** |
+| Limit | 9 | | 82 | | 30 | 2 |
+
+There was no violation. Set-up took 116 s and the check 92. An operator ended with 4.8 GB on disk and 1 GB of memory, and spent 58 us on an operation.
+
+**Old values missed only in two spells of 15 s.** Otherwise their p99 for any 15 s was under 1.9 s, and mostly under 0.5. I first suspected the two dead key nodes, but those were back by then.
+In a rush, payslips keep statements from the slots for many seconds. When the payslips pause, operators finish statements faster than anyone can open them:
+
+| Each second | Between the spells | In one |
+|---|---|---|
+| Statements opened | 0 | 1,000 to 1,550 |
+| One gateway receives, in MB | 8 | 60 to 90 |
+| Its machine's busy share | 0.6 | 0.9 |
+| One key node, in cores of its three | 1.0 | 1.4 to 2.0 |
+
+Each statement had waited over a minute, so its reader had called all three gateways, and each of those got all 13 answers: about 55 KB. Old values share that stream, and a key node returns credit only once its answers have left.
+
+| Cure | Verdict |
+|---|---|
+| Readers hedge later | A gateway's "still computing" cannot be checked, so no time may be earned by it. |
+| A stream of their own for old values | The machine is still full. |
+| The gateway tells the key node that it was asked second | It needs a new field, and the order in which wants come says the same. |
+| **A key node gives each gateway a head start on the next** | Chosen. The reader hangs up meanwhile, and the other copies never leave. |
+
+A fixed 300 ms would be too short in such a crowd, and would slow every quick read behind a bad gateway. So the head start is a twentieth of the wait, up to 2.5 s. Two bad gateways then cost a late read a tenth more.
