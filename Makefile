@@ -12,7 +12,7 @@ export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 build: pages
 	$(MAKE) programs
 
-# An archive that needs no checkout: the program, the pages as static files, the SDK, the manual and deploy/.
+# An archive that needs no checkout: the program, the pages as static files, the SDK, the Solidity library, the manual and deploy/.
 DIST := veilpay-$(shell uname -m)-linux
 dist: build
 	rm -rf dist && mkdir -p dist/$(DIST)/bin
@@ -20,6 +20,7 @@ dist: build
 	cp -r apps/web/dist dist/$(DIST)/pages
 	cp -r README.md CHANGELOG.md LICENSE docs deploy dist/$(DIST)/
 	npm pack -w sdk --silent --pack-destination dist/$(DIST)
+	npm pack ./contracts --silent --pack-destination dist/$(DIST)
 	tar -C dist -czf dist/$(DIST).tar.gz --remove-files $(DIST)
 
 # Starts all 38 processes, runs a small payday on them, and stops them.

@@ -4,6 +4,6 @@ set -euo pipefail
 cd "$(dirname "$0")"
 ../tools/install.sh
 
-../.tools/bin/forge fmt --check src lab test
+../.tools/bin/forge fmt --check src lab mock test
 ./artifacts.sh --check
 ../.tools/bin/forge test

@@ -335,6 +335,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | Entry | Date | Superseded? |
 |---|---|---|
 | [A network that outlives its release](upgrades.md) | 2027-01-08 | |
+| [A confidential token](token.md) | 2027-01-08 | |
 | [Committees that change](changing-committees.md) | 2027-01-08 | |
 | [The contracts](contracts.md) | 2027-01-04 | Its gas and access list are superseded by [programs-and-grants](programs-and-grants.md) |
 | [Programs, kept lists, permanent grants and quotas](programs-and-grants.md) | 2027-01-04 | |

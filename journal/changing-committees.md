@@ -37,5 +37,5 @@ A client that cannot reach the ledger keeps its last view, since an old payslip 
 ## What is left
 
 - A newcomer among the operators starts copying only once it sits. It should follow from its approval on.
-- The simulator and the audit know only epoch 0. The checker holds checkpoints against those who sat, but counts a vote of anyone who ever did.
-- The dealing's proofs and the ceremony have had no independent review.
+- The checker holds checkpoints against those who sat, but counts a vote of anyone who ever did.
+- An independent review of the ceremony found [one fault](bugs/resized-before-the-key.md). The dealing's proofs have had no outside audit.

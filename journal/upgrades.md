@@ -49,4 +49,3 @@ The first test compared only figures, and the operators' counters. An independen
 
 - Clients verify the first code, and trust whatever nine key nodes release later. A client that sends inputs to a proxy should also check `codeOf` its name.
 - The next release must keep this one's first code as data, as `contracts/released` does, and compare storage layouts with it.
-- `network upgrade` has not been killed at each step under reorganizations.

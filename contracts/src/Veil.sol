@@ -178,6 +178,28 @@ library Veil {
         while (count < 4 && 127 * 255 ** count < bound(a)) ++count;
     }
 
+    // Comparing
+
+    /// @notice Has it checked that `value` is at least zero, as in `limit.sub(amount)`. The sender,
+    /// who must know the value, shows it again as an input, which is proved to be unsigned.
+    /// @dev Publish `check`, and go on once `checkSignatures` finds it zero. An honest check shows
+    /// nothing else. A false one shows the value, so take a witness only from somebody who may show
+    /// it, and have the sender name the handles that the witness was made for.
+    /// @param witness With the carries, from the SDK's `encryptWitness`.
+    /// @return check Zero only if the value is from 0 to 2^64 - 1.
+    /// @return copy The value, once the check is zero. Its bound is 255 again.
+    function checkNotNegative(eint value, bytes calldata witness, bytes[] calldata carries)
+        internal
+        returns (eint check, eint copy)
+    {
+        copy = fromExternal(witness, 8);
+        check = sub(value, copy);
+        // More do no harm, so the sender need not know the bound exactly.
+        require(carries.length >= carryInputs(check), WrongCarryCount(carryInputs(check)));
+        Program memory p;
+        check = p.runFor(p.normalize(p.load(check), 8, carries));
+    }
+
     // Scheduling
 
     /// @notice Tells the operators that somebody waits for `value`, so that they compute it first.

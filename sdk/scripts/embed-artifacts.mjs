@@ -17,6 +17,8 @@ const exports = readdirSync(path('../../contracts/src'))
     `export const ${name[0].toLowerCase()}${name.slice(1)}Abi = ${abiOf(name)} as const\n`,
   ])
 
+exports.push(`export const tokenAbi = ${abiOf('Token')} as const\n`)
+
 const codeOf = (file) => `0x${readFileSync(path(`../../contracts/${file}`), 'utf8')}`
 const whole = (name, file) =>
   `  ${name}: { creation: '${codeOf(`${file}.bin`)}' as Hex, runtime: '${codeOf(`${file}.runtime`)}' as string },\n`
@@ -31,7 +33,7 @@ const platform = [
 exports.push(`export const platform = {\n${platform.join('')}}\n`)
 
 // Code that runs behind a proxy has no arguments and no immutables, so its hashes are enough.
-const hashes = ['Committees', 'Checkpoints'].map((name) => {
+const hashes = ['Committees', 'Checkpoints', 'Token'].map((name) => {
   const [creation, runtime] = ['bin', 'runtime'].map((kind) =>
     keccak256(codeOf(`artifacts/${name}.${kind}`)),
   )

@@ -6,4 +6,5 @@ export {
   committeesAbi,
   decryptionAbi,
   executorAbi,
+  tokenAbi,
 } from './artifacts.ts'

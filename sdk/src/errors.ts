@@ -56,6 +56,20 @@ export class UnverifiedAppError extends VeilError {
   }
 }
 
+export class TokenRefusedError extends VeilError {
+  override name = 'TokenRefusedError'
+  constructor(problem: string) {
+    super(`The tokens cannot be moved: ${problem}.`, 'This call has moved nothing.')
+  }
+}
+
+export class NegativeValueError extends VeilError {
+  override name = 'NegativeValueError'
+  constructor() {
+    super('The value is below zero, or does not fit 64 bits.', 'No witness can show otherwise.')
+  }
+}
+
 export class QuotaNotGrantedError extends VeilError {
   override name = 'QuotaNotGrantedError'
   constructor(problem: string) {

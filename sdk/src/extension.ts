@@ -1,4 +1,4 @@
-import type { Client } from 'viem'
+import type { Address, Client } from 'viem'
 import {
   type App,
   type DeployAppParameters,
@@ -22,7 +22,10 @@ import {
 import {
   type Carries,
   type EncryptCarriesParameters,
+  type EncryptWitnessParameters,
   encryptCarries,
+  encryptWitness,
+  type Witness,
 } from './actions/encryptCarries.ts'
 import {
   type EncryptedInput,
@@ -50,6 +53,15 @@ import {
   requestQuota,
   sponsorApp,
 } from './actions/quotas.ts'
+import {
+  createToken,
+  getTokenBalance,
+  type MoveTokensParameters,
+  moveTokens,
+  type Token,
+  type TokenBalanceParameters,
+  verifyToken,
+} from './actions/token.ts'
 import { type Context, createContext, type VeilConfig } from './context.ts'
 import { untilHeadIsFinal } from './finality.ts'
 import type { HandleStatus } from './gateway/api.ts'
@@ -75,6 +87,8 @@ export type VeilActions = {
   encryptInput: (parameters: EncryptInputParameters) => Promise<EncryptedInput>
   /** Reads sums, and encrypts what `Veil.normalize` needs to show them without their parts. */
   encryptCarries: (parameters: EncryptCarriesParameters) => Promise<Carries[]>
+  /** Reads a value, and encrypts what `Veil.checkNotNegative` needs for it. */
+  encryptWitness: (parameters: EncryptWitnessParameters) => Promise<Witness>
   /** Throws if any input would count as zero, or reach the wrong place. Call it just before sending. */
   checkInputs: (parameters: CheckInputsParameters) => Promise<void>
   /** The operators' verdict on each input in a receipt, in the order in which the contract took them. */
@@ -93,6 +107,14 @@ export type VeilActions = {
   proveHandle: (parameters: HandleParameters) => Promise<HandleProof>
   /** Where a gateway says that a handle is. The only result here that is not verified. */
   getHandleStatus: (parameters: HandleParameters) => Promise<HandleStatus>
+  /** Creates a confidential token for an ERC-20 with six decimals. Repeating the call gives the same one. */
+  createToken: (parameters: { asset: Address }) => Promise<Token>
+  /** Checks that a token runs this network's code, and names its asset. */
+  verifyToken: (parameters: { address: Address }) => Promise<Token>
+  /** The account's balance in a final block, with its pending credits. It needs no gas. */
+  getTokenBalance: (parameters: TokenBalanceParameters) => Promise<bigint>
+  /** Wraps, transfers or unwraps, once for each reference, and returns once that is final. */
+  moveTokens: (parameters: MoveTokensParameters) => Promise<{ wasDoneBefore: boolean }>
 }
 
 /**
@@ -136,6 +158,7 @@ export function veilActions(config: VeilConfig) {
       sponsorApp: onceVerified(sponsorApp),
       encryptInput: onceVerified(encryptInput),
       encryptCarries: waiting(encryptCarries),
+      encryptWitness: waiting(encryptWitness),
       checkInputs: onceVerified(checkInputs),
       judgeInputs: onceVerified(judgeInputs),
       decrypt: waiting(decrypt),
@@ -147,6 +170,10 @@ export function veilActions(config: VeilConfig) {
       waitForHandle: waiting(waitForHandle),
       proveHandle: waiting(proveHandle),
       getHandleStatus: waiting(getHandleStatus),
+      createToken: onceVerified(createToken),
+      verifyToken: onceVerified(verifyToken),
+      getTokenBalance: waiting(getTokenBalance),
+      moveTokens: waiting(moveTokens),
     }
   }
 }

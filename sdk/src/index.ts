@@ -7,7 +7,12 @@ export type {
 } from './actions/apps.ts'
 export type { DecryptParameters } from './actions/decrypt.ts'
 export type { DecryptPublicParameters, PublicValue } from './actions/decryptPublic.ts'
-export type { Carries, EncryptCarriesParameters } from './actions/encryptCarries.ts'
+export type {
+  Carries,
+  EncryptCarriesParameters,
+  EncryptWitnessParameters,
+  Witness,
+} from './actions/encryptCarries.ts'
 export type { EncryptedInput, EncryptInputParameters } from './actions/encryptInput.ts'
 export type { HandleParameters, HandleProof } from './actions/handles.ts'
 export type {
@@ -22,6 +27,7 @@ export {
   shortfallOf,
   type Work,
 } from './actions/quotas.ts'
+export type { MoveTokensParameters, Token, TokenBalanceParameters } from './actions/token.ts'
 export {
   type BlockId,
   getAncestorHash,

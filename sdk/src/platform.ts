@@ -33,7 +33,7 @@ type Creation = { name: string; address: Address; codeHash: () => Hex }
 const encode = (types: string, ...values: unknown[]) =>
   encodeAbiParameters(parseAbiParameters(types), values)
 const addressesOf = (members: Member[]) => members.map(({ address }) => address)
-const codeName = (name: string) => stringToHex(name, { size: 32 })
+export const codeName = (name: string) => stringToHex(name, { size: 32 })
 
 /** Gives the function that notes what the factory at `from` creates, and where. */
 const factory =
@@ -242,7 +242,7 @@ async function verifyUpgrade(ledger: Client, { contracts }: Network, named: Foun
     )
 }
 
-function codeHashOf(artifact: Artifact, immutables: Immutables): Hex {
+export function codeHashOf(artifact: Artifact, immutables: Immutables): Hex {
   let code = platform[artifact].runtime
   for (const [name, value] of Object.entries(immutables))
     code = code.replaceAll(`{${name}}`, toHex(BigInt(value), { size: 32 }).slice(2))

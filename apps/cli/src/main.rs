@@ -16,6 +16,7 @@ mod quota;
 mod sample;
 mod seat;
 mod status;
+mod token;
 mod upgrade;
 
 use std::{path::PathBuf, process::ExitCode};
@@ -80,6 +81,9 @@ enum Task {
     /// As a worker, name an address that can take over if you lose your key, or take over with it
     #[command(subcommand)]
     Recovery(payroll::worker::RecoveryCommand),
+    /// Hold and send an ERC-20 with encrypted amounts
+    #[command(subcommand)]
+    Token(token::Command),
     /// See or ask for a quota of computation; as the registrar, set quotas and prices
     #[command(subcommand)]
     Quota(quota::Command),
@@ -110,6 +114,7 @@ impl Task {
             Self::Payslip(args) => payroll::worker::payslip(args, output).await,
             Self::Advance(args) => payroll::worker::advance(args, output).await,
             Self::Recovery(command) => payroll::worker::recovery(command, output).await,
+            Self::Token(command) => token::run(command, output).await,
             Self::Quota(command) => quota::run(command, output).await,
             Self::Keygen(args) => parties::keygen(args, output),
             Self::Deploy(args) => parties::deploy(args, output).await,

@@ -50,7 +50,7 @@ pub fn keygen(args: KeygenArgs, output: Output) -> Result<()> {
 
 #[derive(Args)]
 pub struct DeployArgs {
-    /// The thresholds, the registrar if any, and every member's public half and URL, as docs/operating.md describes them
+    /// The thresholds, the registrar if any, and every member's public half and URL, as docs/deploying.md describes them
     #[arg(long, value_name = "FILE")]
     committee: PathBuf,
     /// The ledger's JSON-RPC endpoint. It becomes the network's default one

@@ -42,7 +42,7 @@ use support::{
 const MB: usize = 1 << 20;
 const STRANGER: [u8; 4] = [127, 0, 0, 2];
 const BUFFERED_MB: usize = 16;
-/// docs/operating.md allows three times the limit, and what the threads work on. Here that is little.
+/// docs/capacity.md allows three times the limit, and what the threads work on. Here that is little.
 const MAX_GROWTH_MB: f64 = 3.0 * BUFFERED_MB as f64 + 32.0;
 /// At the ledger, a dozen threads make results of 2 MB, and the allocator keeps what they free for a second.
 const MAX_LEDGER_GROWTH_MB: f64 = MAX_GROWTH_MB + 200.0;

@@ -40,10 +40,14 @@ abstract contract Network {
     constructor() {
         operatorKeys = _sortedKeys(100, 20);
         keyNodeKeys = _sortedKeys(200, 13);
-        (committees, checkpoints) = new Deployer().deploy(_founders(), address(0));
+        (committees, checkpoints) = _deployCommittees();
         executor = new Executor(_registrar(), checkpoints);
         decryption = new Decryption(executor, committees);
         appRegistry = new AppRegistry(address(decryption));
+    }
+
+    function _deployCommittees() internal virtual returns (Committees, Checkpoints) {
+        return new Deployer().deploy(_founders(), address(0));
     }
 
     function _founders() internal view returns (Committees.Founders memory) {

@@ -1,6 +1,6 @@
 //! The inputs of `Veil.normalize`, which lets a contract show a sum without the limb sums that give away its parts.
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, Bytes};
 use futures::future::try_join_all;
 use veilpay_protocol::Handle;
 
@@ -10,6 +10,14 @@ const BASE: i64 = 255;
 /// Added to each leading digit, because a carry may be negative and an input may not.
 const OFFSET: i64 = 128;
 const MAX_INPUTS: u32 = 4;
+const WITNESS_LIMBS: u8 = 8;
+
+/// The arguments of `Veil.checkNotNegative`.
+#[derive(Clone, Debug)]
+pub struct Witness {
+    pub value: Bytes,
+    pub carries: Vec<Bytes>,
+}
 
 impl Client {
     /// Encrypts the carries of a value that was just opened [`unfolded`](crate::Decrypt::unfolded), for `sender`
@@ -31,6 +39,30 @@ impl Client {
         let inputs = carry_inputs(limbs, opened.handle.bound()).ok_or(Error::CarriesTooLarge)?;
         let width = opened.handle.limbs() - 1;
         try_join_all(inputs.into_iter().map(|input| self.encrypt(input, width, app.address(), sender))).await
+    }
+
+    /// Encrypts what shows `app` that a value is at least `less`, which it subtracts as one input or constant. The
+    /// value must have been opened [`unfolded`](crate::Decrypt::unfolded).
+    pub async fn encrypt_witness(
+        &self,
+        opened: &Opened,
+        less: u64,
+        app: &App,
+        sender: Address,
+    ) -> Result<Witness, Error> {
+        let limbs = opened.limbs.as_ref().ok_or(Error::Folded)?;
+        let value = u64::try_from(opened.value - i128::from(less)).or(Err(Error::Negative))?;
+        self.verify_holding(app, opened.handle).await?;
+        let bytes = less.to_le_bytes().into_iter().zip(value.to_le_bytes());
+        let left = limbs.iter().chain(&[0; WITNESS_LIMBS as usize]).zip(bytes);
+        let left: Vec<_> =
+            left.map(|(limb, (less, value))| limb - i64::from(less) - i64::from(value)).collect();
+        let carries = carry_inputs(&left, opened.handle.bound() + 2 * 255).ok_or(Error::CarriesTooLarge)?;
+        let encrypt =
+            async |value, limbs| self.encrypt(value, limbs, app.address(), sender).await.map(|it| it.bytes);
+        let carries = try_join_all(carries.into_iter().map(|carry| encrypt(carry, WITNESS_LIMBS - 1)));
+        let (value, carries) = tokio::try_join!(encrypt(value, WITNESS_LIMBS), carries)?;
+        Ok(Witness { value, carries })
     }
 }
 

@@ -43,6 +43,8 @@ pub enum Error {
     CarriesTooLarge,
     #[error("carries need every limb of the sum; decrypt it with `unfolded`")]
     Folded,
+    #[error("the value is below zero, or does not fit 64 bits")]
+    Negative,
     #[error("the ledger now has another network key, so inputs made with this client would count as zero")]
     KeyChanged,
     #[error("input {index} would count as zero: it was made for another sender, contract, width or network")]
@@ -73,6 +75,7 @@ impl Error {
             | ForeignHandle { .. }
             | CarriesTooLarge
             | Folded
+            | Negative
             | FoundersLeft
             | Cipher(_) => false,
             KeyChanged | BadInput { .. } => false,

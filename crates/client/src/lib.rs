@@ -32,7 +32,7 @@ mod session;
 mod sitting;
 
 pub use app::{App, AppCode};
-pub use carries::carry_inputs;
+pub use carries::{Witness, carry_inputs};
 pub use client::{Client, EncryptedInput};
 pub use decrypt::{Decrypt, Decrypted, Opened};
 pub use error::{Error, Waiting};

@@ -79,6 +79,7 @@ impl Platform {
         let (names, codes): (Vec<_>, Vec<_>) = [
             (code_name("committees"), create!(by, "committees' code" = "artifacts/Committees"())),
             (code_name("checkpoints"), create!(by, "checkpoints' code" = "artifacts/Checkpoints"())),
+            (code_name("token"), create!(by, "token's code" = "artifacts/Token"())),
             (code_name("payroll"), derive_payroll(Factory { address: factory, creations: by.creations })),
         ]
         .into_iter()

@@ -48,5 +48,6 @@ mod status;
 mod support;
 mod tally;
 mod terms;
+mod token;
 mod unreadable_row;
 mod workers;

@@ -1,4 +1,4 @@
-//! Independent parties deploy a network over TLS, by the steps of docs/operating.md.
+//! Independent parties deploy a network over TLS, by the steps of docs/deploying.md.
 
 use std::{
     fmt::Write,

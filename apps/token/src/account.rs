@@ -1,0 +1,214 @@
+//! Moving money. Each step is decided from a final block, so a movement that was cut short is simply begun again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_sol_types::{SolCall, SolEvent};
+use futures::future::OptionFuture;
+use veilpay_chain::{Pending, SendError, Sender, Tag, Tx, Watcher};
+use veilpay_client::{Error as ClientError, Opened};
+use veilpay_protocol::{Handle, Identity};
+
+use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
+use crate::abi::Token::{
+    AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, applyPendingCall,
+    confidentialTransferCall, finalizeCall, movementOfCall, spendOfCall, unwrapCall, wrapCall,
+};
+use crate::{Error, Token};
+
+const AMOUNT_LIMBS: u8 = 8;
+/// A credit is dearer if another lands first, and so is work that the quota no longer covers.
+const SPARE_GAS: u64 = 300_000;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// As `Token.Kind`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Movement {
+    /// From the asset into the token. The amount is public.
+    Wrap = 1,
+    Transfer = 2,
+    /// From the token into the asset. The amount is public.
+    Unwrap = 3,
+}
+
+/// Either way the movement is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Done,
+    DoneBefore,
+}
+
+/// One owner at one token.
+pub struct Account {
+    token: Token,
+    owner: Arc<Identity>,
+    sender: Sender,
+}
+
+/// One movement, on its way.
+struct Attempt<'a> {
+    account: &'a Account,
+    movement: Movement,
+    key: B256,
+    to: Address,
+    amount: u64,
+    /// Something was sent that may yet move the money.
+    is_open: bool,
+}
+
+impl Account {
+    pub fn new(token: Token, watcher: &Watcher, owner: Arc<Identity>) -> Self {
+        Self { token, sender: Sender::new(watcher, owner.clone()), owner }
+    }
+
+    /// It happens once for each `reference`, whose hash is public.
+    pub async fn make(
+        &self,
+        movement: Movement,
+        to: Address,
+        amount: u64,
+        reference: &str,
+    ) -> Result<Outcome, Error> {
+        if to.is_zero() || to == self.token.address() {
+            return Err(Error::InvalidRecipient(to));
+        }
+        let key = keccak256(reference);
+        let mut attempt = Attempt { account: self, movement, key, to, amount, is_open: false };
+        match tokio::time::timeout(self.token.timeout, attempt.run()).await {
+            Ok(Err(error)) if attempt.is_open => Err(Error::Unknown(error.to_string())),
+            Ok(outcome) => outcome,
+            Err(_) => Err(Error::Unknown("time ran out".into())),
+        }
+    }
+
+    async fn send(&self, to: Address, call: &impl SolCall) -> Result<Pending, Error> {
+        Ok(self.sender.send(Tx::call(to, call).spare_gas(SPARE_GAS).known_widths()).await?)
+    }
+}
+
+impl Attempt<'_> {
+    async fn run(&mut self) -> Result<Outcome, Error> {
+        let Account { token, sender, .. } = self.account;
+        loop {
+            sender.wait_for_earlier().await?;
+            let block = token.client.rpc().header(Tag::Finalized).await?.tag();
+            if self.is_done(block).await? {
+                return Ok(if self.is_open { Outcome::Done } else { Outcome::DoneBefore });
+            }
+            let step = match self.movement {
+                Movement::Wrap => self.wrap(block).await,
+                Movement::Transfer | Movement::Unwrap => self.spend(block).await,
+            };
+            match step {
+                Err(error) if is_overtaken(&error) => tokio::time::sleep(RETRY_PAUSE).await,
+                step => step?,
+            }
+        }
+    }
+
+    async fn is_done(&mut self, block: Tag) -> Result<bool, Error> {
+        let Account { token, owner, .. } = self.account;
+        let done = token.read(&movementOfCall { account: owner.address(), key: self.key }, block).await?;
+        let amount = match done.kind {
+            0 => return Ok(false),
+            kind if kind == Movement::Transfer as u8 => token.sum(owner, [Handle(done.amount)]).await?,
+            _ => done.shown,
+        };
+        if (done.kind, done.to, amount) == (self.movement as u8, self.to, self.amount) {
+            return Ok(true);
+        }
+        self.is_open = false;
+        Err(Error::ReferenceUsed)
+    }
+
+    async fn wrap(&mut self, block: Tag) -> Result<(), Error> {
+        let Self { account, key, to, amount, .. } = *self;
+        let (rpc, owner) = (account.sender.rpc(), account.owner.address());
+        let (asset, spender) = (account.token.asset(), account.token.address());
+        let has = rpc.call(asset, &balanceOfCall { account: owner }, block).await?.saturating_to();
+        if has < amount {
+            return Err(Error::TooLittle { has });
+        }
+        let allowed = rpc.call(asset, &allowanceCall { owner, spender }, block).await?;
+        if allowed < U256::from(amount) {
+            // Some assets change an allowance only from zero.
+            for amount in (!allowed.is_zero()).then_some(U256::ZERO).into_iter().chain([U256::from(amount)]) {
+                account.send(asset, &approveCall { spender, amount }).await?.included().await?;
+            }
+        }
+        let pending = account.send(spender, &wrapCall { key, to, amount }).await?;
+        self.is_open = true;
+        Ok(pending.finalized().await.map(drop)?)
+    }
+
+    /// Takes the pending credits in if they are needed, and otherwise spends.
+    async fn spend(&mut self, block: Tag) -> Result<(), Error> {
+        let Self { account, amount, .. } = *self;
+        let Account { token, owner, .. } = account;
+        let (available, pending) = token.holdings(owner.address(), block).await?;
+        let balance = OptionFuture::from(available.map(|it| token.decrypt(owner, it))).await.transpose()?;
+        let at_hand = balance.as_ref().map_or(0, |it| u64::try_from(it.value).expect("the supply bounds it"));
+        let Some(balance) = balance.filter(|_| at_hand >= amount) else {
+            let has = at_hand + token.sum(owner, pending).await?;
+            if has < amount.max(1) {
+                return Err(Error::TooLittle { has });
+            }
+            return Ok(account
+                .send(token.address(), &applyPendingCall)
+                .await?
+                .finalized()
+                .await
+                .map(drop)?);
+        };
+
+        let request = self.request(&balance).await?;
+        self.is_open = true;
+        let receipt = request.included().await?;
+        let logs = receipt.logs.iter().filter(|log| log.address == token.address());
+        let mut checks = logs.filter_map(|log| SpendRequested::decode_log_data(log).ok());
+        let check = Handle(checks.next().expect("a spend logs its check").check);
+        self.finalize(check).await
+    }
+
+    /// If a later spend of the owner's has taken this one's place, that is finalized instead. Processes that each
+    /// asked again at once would replace each other's for ever.
+    async fn finalize(&self, mut check: Handle) -> Result<(), Error> {
+        let (token, from) = (&self.account.token, self.account.owner.address());
+        loop {
+            let mut signed = token.client.decrypt_public(&[check]).timeout(token.timeout).await?;
+            let open = token.read(&spendOfCall { account: from }, Tag::Head).await?.check;
+            if open.is_zero() || open == check.0 {
+                let call = finalizeCall { from, signatures: signed.signatures.remove(0) };
+                return Ok(self.account.send(token.address(), &call).await?.finalized().await.map(drop)?);
+            }
+            check = Handle(open);
+        }
+    }
+
+    async fn request(&self, balance: &Opened) -> Result<Pending, Error> {
+        let Self { account, key, to, amount, movement, .. } = *self;
+        let (client, token, owner) =
+            (&account.token.client, account.token.address(), account.owner.address());
+        let witness = client.encrypt_witness(balance, amount, &account.token.app, owner).await?;
+        let proof = Proof { balance: balance.handle.0, rest: witness.value, carries: witness.carries };
+        if movement == Movement::Unwrap {
+            return account.send(token, &unwrapCall { key, to, amount, proof }).await;
+        }
+        let amount = client.encrypt(amount, AMOUNT_LIMBS, token, owner).await?.bytes;
+        account.send(token, &confidentialTransferCall { key, to, amount, proof }).await
+    }
+}
+
+/// Whether a reorganization, a change of key nodes, or another process of the owner's may have got in between.
+fn is_overtaken(error: &Error) -> bool {
+    match error {
+        Error::Send(SendError::Reverted(revert)) => {
+            !(revert.is::<AssetRefused>()
+                || revert.is::<WrongAmountArrived>()
+                || revert.is::<SupplyTooLarge>())
+        }
+        Error::Client(ClientError::Denied) => true,
+        _ => false,
+    }
+}

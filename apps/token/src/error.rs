@@ -1,0 +1,29 @@
+use veilpay_chain::{RpcError, SendError};
+use veilpay_protocol::Address;
+
+/// After any but `Unknown`, the call has moved nothing and never will.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0} is not a token of this network")]
+    NoToken(Address),
+    #[error("{0} is not an ERC-20 with six decimals")]
+    UnfitAsset(Address),
+    #[error("whatever is sent to {0} would be lost")]
+    InvalidRecipient(Address),
+    #[error("the balance is too small")]
+    TooLittle { has: u64 },
+    #[error("this reference was used for another amount, recipient or command; give a new one")]
+    ReferenceUsed,
+    #[error("the outcome is unknown ({0}); do the same again, with the same reference")]
+    Unknown(String),
+    #[error(transparent)]
+    Client(#[from] veilpay_client::Error),
+    #[error(transparent)]
+    Send(#[from] SendError),
+}
+
+impl From<RpcError> for Error {
+    fn from(error: RpcError) -> Self {
+        Self::Client(error.into())
+    }
+}

@@ -1,0 +1,149 @@
+//! Creating a token, knowing a genuine one, and reading a balance.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256, Bytes, U256, hex};
+use alloy_sol_types::{SolCall, SolValue};
+use futures::future::try_join_all;
+use serde_json::json;
+use veilpay_chain::{SendError, Sender, Tag};
+use veilpay_client::{App, AppCode, Client, Opened};
+use veilpay_protocol::{Contracts, Handle, Identity, code_name};
+
+use crate::Error;
+use crate::abi::TestDollar::balanceOfCall;
+use crate::abi::Token::{UnfitAsset, assetCall, confidentialBalanceOfCall, pendingOfCall};
+
+/// Its name in `Releases`.
+const NAME: &str = "token";
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
+
+static PROXY: LazyLock<AppCode> =
+    LazyLock::new(|| code(include_str!("../../../contracts/artifacts/Proxy.bin")));
+
+fn code(digits: &str) -> AppCode {
+    AppCode::new(hex::decode(digits).expect("the artifact is hex"))
+}
+
+/// A token that runs this network's code. Anyone can make one, of any asset, so check that too.
+#[derive(Clone)]
+pub struct Token {
+    pub(crate) client: Client,
+    pub(crate) timeout: Duration,
+    pub(crate) app: App,
+    asset: Address,
+}
+
+/// As of a final block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Balance {
+    /// With the credits that are pending, which a spend takes in when it needs them.
+    pub confidential: u64,
+    /// Of the asset itself.
+    pub plain: U256,
+}
+
+/// Creates an ERC-20 whose million dollars all go to `holder`. Doing that again gives the same one.
+pub async fn create_test_dollars(client: &Client, holder: &Sender) -> Result<Address, Error> {
+    let (contracts, account) = (&client.network().contracts, holder.address());
+    let code = code(include_str!("../../../contracts/artifacts/TestDollar.bin"));
+    let (address, tx) =
+        code.create(contracts, account, (contracts.decryption, account).abi_encode(), B256::ZERO);
+    holder.send(tx).await?.finalized().await?;
+    Ok(address)
+}
+
+impl Token {
+    /// Doing that again gives the same one. The creator gains no power.
+    pub async fn create(client: &Client, creator: &Sender, asset: Address) -> Result<Self, Error> {
+        let contracts = &client.network().contracts;
+        let arguments =
+            (contracts.decryption, contracts.releases, code_name(NAME), Bytes::from(asset.abi_encode()));
+        let (address, tx) =
+            PROXY.create(contracts, creator.address(), arguments.abi_encode_params(), B256::ZERO);
+        match creator.send(tx).await {
+            // A contract without `decimals` gives no reason.
+            Err(SendError::Reverted(revert)) if revert.is::<UnfitAsset>() || revert.data.is_empty() => {
+                return Err(Error::UnfitAsset(asset));
+            }
+            sent => sent?.finalized().await?,
+        };
+        Self::open(client, address).await
+    }
+
+    pub async fn open(client: &Client, address: Address) -> Result<Self, Error> {
+        let app = match client.verify_app(address, &PROXY).await {
+            Err(veilpay_client::Error::UnverifiedApp(_)) => return Err(Error::NoToken(address)),
+            app => app?,
+        };
+        let contracts = &client.network().contracts;
+        let found: Bytes = client.rpc().read_state("eth_getCode", json!(address), Tag::Head).await?;
+        // One from the first release's registry would take the word of founders who have left.
+        if app.registry() != contracts.app_registry || hex::encode(found) != proxy_of_token(contracts) {
+            return Err(Error::NoToken(address));
+        }
+        let asset = client.rpc().call(address, &assetCall, Tag::Head).await?;
+        Ok(Self { client: client.clone(), timeout: DEFAULT_TIMEOUT, app, asset })
+    }
+
+    /// How long a read or a movement may take.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    pub fn address(&self) -> Address {
+        self.app.address()
+    }
+
+    pub fn asset(&self) -> Address {
+        self.asset
+    }
+
+    /// It needs no gas.
+    pub async fn balance(&self, owner: &Identity) -> Result<Balance, Error> {
+        let (account, block) = (owner.address(), self.client.rpc().header(Tag::Finalized).await?.tag());
+        let plain = self.client.rpc().call(self.asset, &balanceOfCall { account }, block).await?;
+        let (available, pending) = self.holdings(account, block).await?;
+        let confidential = self.sum(owner, available.into_iter().chain(pending)).await?;
+        Ok(Balance { confidential, plain })
+    }
+
+    /// The available balance, if there ever was one, and the sums of pending credits.
+    pub(crate) async fn holdings(
+        &self,
+        account: Address,
+        block: Tag,
+    ) -> Result<(Option<Handle>, Vec<Handle>), Error> {
+        let (available, pending) = (confidentialBalanceOfCall { account }, pendingOfCall { account });
+        let (available, pending) =
+            tokio::try_join!(self.read(&available, block), self.read(&pending, block))?;
+        Ok(((!available.is_zero()).then_some(Handle(available)), pending.into_iter().map(Handle).collect()))
+    }
+
+    pub(crate) async fn sum(
+        &self,
+        owner: &Identity,
+        handles: impl IntoIterator<Item = Handle>,
+    ) -> Result<u64, Error> {
+        let opened = try_join_all(handles.into_iter().map(|handle| self.decrypt(owner, handle))).await?;
+        Ok(u64::try_from(opened.iter().map(|it| it.value).sum::<i128>()).expect("the supply bounds it"))
+    }
+
+    /// The token grants each value by itself.
+    pub(crate) async fn decrypt(&self, owner: &Identity, handle: Handle) -> Result<Opened, Error> {
+        let read = self.client.decrypt(owner, &[handle]).grants([vec![handle]]).unfolded();
+        Ok(read.timeout(self.timeout).await?.values.remove(0))
+    }
+
+    pub(crate) async fn read<C: SolCall>(&self, call: &C, block: Tag) -> Result<C::Return, Error> {
+        Ok(self.client.rpc().call(self.address(), call, block).await?)
+    }
+}
+
+/// In hex. It names the `Releases` whose code it runs.
+fn proxy_of_token(contracts: &Contracts) -> String {
+    include_str!("../../../contracts/artifacts/Proxy.runtime")
+        .replace("{_releases}", &hex::encode(contracts.releases.into_word()))
+        .replace("{_name}", &hex::encode(code_name(NAME)))
+}

@@ -1,0 +1,91 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Checkpoints} from "../src/Checkpoints.sol";
+import {Committees} from "../src/Committees.sol";
+import {eint} from "../src/Veil.sol";
+import {Proxy} from "../src/upgrades/Proxy.sol";
+import {Releases} from "../src/upgrades/Releases.sol";
+import {Network} from "../test/support/Network.sol";
+import {vm} from "../test/support/Test.sol";
+
+/// @title A network for `forge test`
+/// @notice The contracts are the real ones, so access and bounds are checked as on a ledger. But values
+/// are plaintext, no proof is checked, and there is nothing to wait for. Give your contract's
+/// constructor `address(decryption)`.
+/// @dev It learns of operations from `vm.getRecordedLogs`, so a test must not take those itself.
+abstract contract VeilTest is Network {
+    /// @notice Call it first in `setUp`.
+    function startVeil() internal {
+        vm.recordLogs();
+    }
+
+    /// @notice An input that only `sender` can use, and only with `app`.
+    function encrypt(uint64 value, uint8 limbs, address app, address sender)
+        internal
+        returns (bytes memory)
+    {
+        require(uint256(value) >> 8 * uint256(limbs) == 0, "the value does not fit its limbs");
+        return _encrypt(value, limbs, app, sender);
+    }
+
+    /// @notice Fails the test unless `reader` is allowed.
+    function decrypt(eint value, address reader) internal returns (int256) {
+        return _open(value, reader);
+    }
+
+    function canDecrypt(eint value, address reader) internal returns (bool) {
+        return _canRead(value, reader);
+    }
+
+    /// @notice A publicly decryptable value, with the signatures for `checkSignatures`.
+    function decryptPublic(eint value) internal returns (int256, bytes memory signatures) {
+        return (_open(value, address(0)), _attest(value));
+    }
+
+    /// @notice What `sender`, who may read `value`, gives `app` for `normalize`.
+    function encryptCarries(eint value, address app, address sender)
+        internal
+        returns (bytes[] memory)
+    {
+        uint8 width = value.width();
+        bytes[] memory carries = _carries(_openLimbs(value, sender), width, value.carryInputs());
+        return _bind(carries, width - 1, app, sender);
+    }
+
+    /// @notice The same for `checkNotNegative` of `value - less`. If that is negative, this is a
+    /// cheat's witness, whose check is not zero.
+    function encryptWitness(eint value, uint64 less, address app, address sender)
+        internal
+        returns (bytes memory witness, bytes[] memory carries)
+    {
+        int256[8] memory limbs = _openLimbs(value, sender);
+        uint64 rest = uint64(uint256(_open(value, sender) - int256(uint256(less))));
+        for (uint256 i; i < 8; ++i) {
+            limbs[i] -= _bytesOf(less)[i] + _bytesOf(rest)[i];
+        }
+        return (_encrypt(rest, 8, app, sender), _bind(_carries(limbs, 8, 4), 7, app, sender));
+    }
+
+    /// @dev From source, since an author's project has no artifacts.
+    function _deployCommittees() internal override returns (Committees, Checkpoints) {
+        address[] memory codes = new address[](2);
+        (codes[0], codes[1]) = (address(new Committees()), address(new Checkpoints()));
+        bytes memory founders = abi.encode(_founders());
+        Releases names = new Releases(_listOf("committees", "checkpoints"), codes, founders);
+        return (
+            Committees(address(new Proxy{salt: 0}(address(0), names, "committees", founders))),
+            Checkpoints(address(new Proxy(address(0), names, "checkpoints", abi.encode(0))))
+        );
+    }
+
+    function _bind(bytes[] memory inputs, uint8 limbs, address app, address sender)
+        private
+        returns (bytes[] memory)
+    {
+        for (uint256 i; i < inputs.length; ++i) {
+            inputs[i] = _encrypt(uint256(bytes32(inputs[i])), limbs, app, sender);
+        }
+        return inputs;
+    }
+}

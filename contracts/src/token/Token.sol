@@ -1,0 +1,243 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Veil, eint} from "../Veil.sol";
+import {Releases} from "../upgrades/Releases.sol";
+import {Upgradeable} from "../upgrades/Upgradeable.sol";
+
+/// @notice The part of ERC-20 that a token calls.
+interface IERC20 {
+    function name() external view returns (string memory);
+    function symbol() external view returns (string memory);
+    function decimals() external view returns (uint8);
+    function balanceOf(address account) external view returns (uint256);
+    function transfer(address to, uint256 amount) external returns (bool);
+    function transferFrom(address from, address to, uint256 amount) external returns (bool);
+}
+
+/// @title An ERC-20 with encrypted balances and transfers
+/// @notice It runs behind a `Proxy` for the name "token". An account has an available balance, which
+/// only its owner changes, and pending credits, to which anyone adds. So nobody can make another's
+/// proof stale.
+///
+/// The cipher cannot compare, so a spend takes two steps. The owner shows what it leaves of the
+/// balance, and once the key nodes have signed that this adds up, anyone may finalize it.
+contract Token is Upgradeable {
+    enum Kind {
+        None,
+        Wrap,
+        Transfer,
+        Unwrap
+    }
+
+    /// @notice That a spend leaves no less than zero.
+    struct Proof {
+        /// @dev The balance that was opened. A proof that met another would publish a difference.
+        eint balance;
+        /// @dev With the carries, as for `Veil.checkNotNegative`.
+        bytes rest;
+        bytes[] carries;
+    }
+
+    /// @notice What an account did under one key.
+    struct Movement {
+        Kind kind;
+        address to;
+        /// @dev Zero for a transfer, whose amount is secret.
+        uint64 shown;
+        eint amount;
+    }
+
+    struct Spend {
+        Movement movement;
+        bytes32 key;
+        eint check;
+        eint rest;
+        uint64 expiresAt;
+    }
+
+    /// @notice The asset's too, so that a unit is a micro-dollar and nothing is rounded.
+    uint8 public constant decimals = 6;
+    uint8 private constant AMOUNT_LIMBS = 8;
+    /// @dev Anyone can finalize a spend, so one that its owner gave up on must not last.
+    uint64 private constant SPEND_LIFETIME = 1 hours;
+    /// @dev A new sum of credits begins past this bound, so that no stranger can fill an account.
+    uint256 private constant CREDITS_BOUND = 2 ** 30;
+    /// @dev Four carries can normalize this. A spend leaves a fresh input, whose bound is 255.
+    uint256 private constant BALANCE_BOUND = 2 ** 37;
+
+    IERC20 public asset;
+    /// @notice It is public, since wrapping and unwrapping show their amounts.
+    uint64 public totalSupply;
+    /// @notice The available balance. Unset until there was one.
+    mapping(address account => eint) public confidentialBalanceOf;
+    mapping(address account => eint[]) private _pending;
+    mapping(address account => Spend) private _spends;
+    mapping(address account => mapping(bytes32 key => Movement)) private _done;
+
+    bool private transient _isCallingAsset;
+
+    /// @notice `from` is zero for a wrap, and `to` for an unwrap.
+    event ConfidentialTransfer(address indexed from, address indexed to, eint indexed amount);
+    /// @param check Publicly decryptable. `finalize` needs the key nodes' word that it is zero.
+    event SpendRequested(address indexed from, eint indexed check);
+
+    error UnfitAsset();
+    error AssetRefused();
+    error WrongAmountArrived();
+    error CalledBackByAsset();
+    error InvalidRecipient(address to);
+    error SupplyTooLarge();
+    error KeyUsed();
+    error StaleBalance();
+    error NoSpend(address from);
+    error SpendExpired();
+
+    /// @dev An asset that calls back could otherwise have one arrival counted twice.
+    modifier callsAsset() {
+        require(!_isCallingAsset, CalledBackByAsset());
+        _isCallingAsset = true;
+        _;
+        _isCallingAsset = false;
+    }
+
+    /// @notice Takes `amount` of the asset, which the caller must have approved, and credits it to `to`.
+    /// @param key Like a spend's, it works once for each caller. So a call can be safely repeated.
+    function wrap(bytes32 key, address to, uint64 amount) external callsAsset {
+        _checkNew(key, to);
+        require(amount <= type(uint64).max - totalSupply, SupplyTooLarge());
+        uint256 held = asset.balanceOf(address(this));
+        _callAsset(abi.encodeCall(IERC20.transferFrom, (msg.sender, address(this), amount)));
+        require(asset.balanceOf(address(this)) == held + amount, WrongAmountArrived());
+
+        totalSupply += amount;
+        eint credit = Veil.asEint(amount).allowThis();
+        _done[msg.sender][key] = Movement(Kind.Wrap, to, amount, credit);
+        _credit(address(0), to, credit);
+    }
+
+    /// @notice Makes the caller's pending credits available, as many as its balance has room for.
+    /// It drops the caller's open spend.
+    function applyPending() external {
+        (eint balance, eint[] storage sums) =
+            (confidentialBalanceOf[msg.sender], _pending[msg.sender]);
+        if (sums.length == 0) return;
+        while (sums.length != 0) {
+            eint top = sums[sums.length - 1];
+            if (uint256(balance.bound()) + top.bound() > BALANCE_BOUND) break;
+            balance = balance.isInitialized() ? balance.add(top) : top;
+            sums.pop();
+        }
+        confidentialBalanceOf[msg.sender] = _keep(balance, msg.sender);
+        delete _spends[msg.sender];
+    }
+
+    /// @notice Asks to send an encrypted amount of eight limbs, in place of any spend that is open.
+    /// Nothing moves until `finalize`.
+    function confidentialTransfer(
+        bytes32 key,
+        address to,
+        bytes calldata amount,
+        Proof calldata proof
+    ) external returns (eint check) {
+        eint sent = _keep(Veil.fromExternal(amount, AMOUNT_LIMBS), msg.sender);
+        return _request(key, Movement(Kind.Transfer, to, 0, sent), proof);
+    }
+
+    /// @notice The same for paying out some of the asset.
+    function unwrap(bytes32 key, address to, uint64 amount, Proof calldata proof)
+        external
+        returns (eint check)
+    {
+        return _request(key, Movement(Kind.Unwrap, to, amount, Veil.asEint(amount)), proof);
+    }
+
+    /// @notice Carries out an account's open spend. Anyone may bring the signatures, within an hour.
+    /// @dev Whatever changes a balance drops the spend, so the check is of the present one.
+    function finalize(address from, bytes calldata signatures) external callsAsset {
+        Spend memory spend = _spends[from];
+        Movement memory movement = spend.movement;
+        require(movement.kind != Kind.None, NoSpend(from));
+        require(block.timestamp <= spend.expiresAt, SpendExpired());
+        require(_done[from][spend.key].kind == Kind.None, KeyUsed());
+        spend.check.checkSignatures(0, signatures);
+        delete _spends[from];
+        (confidentialBalanceOf[from], _done[from][spend.key]) = (spend.rest, movement);
+        if (movement.kind == Kind.Transfer) return _credit(from, movement.to, movement.amount);
+
+        totalSupply -= movement.shown;
+        emit ConfidentialTransfer(from, address(0), movement.amount);
+        _callAsset(abi.encodeCall(IERC20.transfer, (movement.to, movement.shown)));
+    }
+
+    /// @notice Sums of the credits that `applyPending` has yet to make available.
+    function pendingOf(address account) external view returns (eint[] memory) {
+        return _pending[account];
+    }
+
+    /// @notice Its kind is `None` if the account has no open spend. It may have expired.
+    function spendOf(address account) external view returns (Spend memory) {
+        return _spends[account];
+    }
+
+    /// @notice Its kind is `None` until the key has taken effect.
+    function movementOf(address account, bytes32 key) external view returns (Movement memory) {
+        return _done[account][key];
+    }
+
+    function name() external view returns (string memory) {
+        return string.concat("Confidential ", asset.name());
+    }
+
+    function symbol() external view returns (string memory) {
+        return string.concat("c", asset.symbol());
+    }
+
+    /// @param arguments The asset's address. Whoever creates a token gains no power over it.
+    function _initialize(address decryption, Releases, bytes calldata arguments) internal override {
+        Veil.connect(decryption);
+        asset = abi.decode(arguments, (IERC20));
+        require(address(asset).code.length != 0 && asset.decimals() == decimals, UnfitAsset());
+    }
+
+    function _request(bytes32 key, Movement memory movement, Proof calldata proof)
+        private
+        returns (eint check)
+    {
+        _checkNew(key, movement.to);
+        eint balance = confidentialBalanceOf[msg.sender];
+        require(eint.unwrap(proof.balance) == eint.unwrap(balance), StaleBalance());
+        eint rest;
+        (check, rest) = balance.sub(movement.amount).checkNotNegative(proof.rest, proof.carries);
+        uint64 expiresAt = uint64(block.timestamp) + SPEND_LIFETIME;
+        _spends[msg.sender] = Spend(movement, key, check, _keep(rest, msg.sender), expiresAt);
+        emit SpendRequested(msg.sender, check.makePubliclyDecryptable());
+    }
+
+    /// @dev It never reverts for an account that is full.
+    function _credit(address from, address to, eint amount) private {
+        emit ConfidentialTransfer(from, to, amount.allowReadForever(to));
+        eint[] storage sums = _pending[to];
+        uint256 count = sums.length;
+        if (count == 0 || uint256(sums[count - 1].bound()) + amount.bound() > CREDITS_BOUND) {
+            sums.push(amount);
+        } else {
+            sums[count - 1] = _keep(sums[count - 1].add(amount), to);
+        }
+    }
+
+    function _keep(eint value, address reader) private returns (eint) {
+        return value.allowThis().allowReadForever(reader);
+    }
+
+    /// @dev Some assets return nothing where the standard says `true`.
+    function _callAsset(bytes memory call) private {
+        (bool succeeded, bytes memory answer) = address(asset).call(call);
+        require(succeeded && (answer.length == 0 || abi.decode(answer, (bool))), AssetRefused());
+    }
+
+    function _checkNew(bytes32 key, address to) private view {
+        require(to != address(0) && to != address(this), InvalidRecipient(to));
+        require(_done[msg.sender][key].kind == Kind.None, KeyUsed());
+    }
+}

@@ -1,0 +1,314 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Committees} from "../src/Committees.sol";
+import {Veil, eint} from "../src/Veil.sol";
+import {TestDollar} from "../src/token/TestDollar.sol";
+import {Token} from "../src/token/Token.sol";
+import {Proxy} from "../src/upgrades/Proxy.sol";
+import {Releases} from "../src/upgrades/Releases.sol";
+import {Network} from "./support/Network.sol";
+import {vm} from "./support/Test.sol";
+
+/// @dev It keeps a fee of each transfer, makes a call during one, or refuses them all.
+contract OddDollar is TestDollar {
+    uint256 public fee;
+    bool public isFrozen;
+    address private _callee;
+    bytes private _call;
+
+    constructor(address holder) TestDollar(address(0), holder) {}
+
+    function behave(uint256 fee_, bool isFrozen_, address callee, bytes calldata call) external {
+        (fee, isFrozen, _callee, _call) = (fee_, isFrozen_, callee, call);
+    }
+
+    function _move(address from, address to, uint256 amount) internal override {
+        require(!isFrozen);
+        super._move(from, to, amount - fee);
+        address callee = _callee;
+        if (callee == address(0)) return;
+        _callee = address(0);
+        (bool succeeded,) = callee.call(_call);
+        require(succeeded);
+    }
+}
+
+contract TokenTest is Network {
+    address private constant ANN = address(0xa11);
+    address private constant BOB = address(0xb0b);
+    address private constant EVE = address(0xe7e);
+
+    Releases private names;
+    OddDollar private dollar;
+    Token private token;
+    uint256 private _keys;
+
+    function setUp() public {
+        vm.recordLogs();
+        address[] memory codes = new address[](1);
+        codes[0] = address(new Token());
+        names = new Releases(_listOf("token"), codes, "");
+        dollar = new OddDollar(address(this));
+        token = _create(address(dollar));
+        dollar.approve(address(token), type(uint256).max);
+        _give(ANN, 1_000);
+    }
+
+    function test_moneyIsWrappedSentAndUnwrappedAndOnlyItsPartiesReadATransfer() public {
+        eint check = _transfer(ANN, "rent", BOB, 300, 700);
+        vm.assertEq(_holdings(ANN), 1_000);
+        for (uint256 i; i < 8; ++i) {
+            vm.assertEq(_openLimbs(check, EVE)[i], 0);
+        }
+        token.finalize(ANN, _attest(check));
+        vm.assertEq(_holdings(ANN), 700);
+        vm.assertEq(_holdings(BOB), 300);
+        eint sent = token.movementOf(ANN, "rent").amount;
+        vm.assertTrue(_canRead(sent, ANN) && _canRead(sent, BOB) && !_canRead(sent, EVE));
+        vm.assertFalse(_canRead(token.confidentialBalanceOf(ANN), BOB));
+
+        vm.prank(BOB);
+        token.applyPending();
+        token.finalize(BOB, _attest(_unwrap(BOB, "cash", EVE, 300, 0)));
+        vm.assertEq(dollar.balanceOf(EVE), 300);
+        _assertBacked();
+    }
+
+    function test_nobodySpendsMoreThanTheBalanceOrKeepsMoreThanTheRest() public {
+        _assertNeverFinal(_transfer(ANN, "a", BOB, 1_001, 0));
+        _assertNeverFinal(_transfer(ANN, "a", BOB, 1, 1_000));
+        _assertNeverFinal(_unwrap(ANN, "a", BOB, 1_001, 0));
+        // The sum wraps to the balance in 64 bits.
+        _assertNeverFinal(_transfer(ANN, "a", BOB, 1_001, type(uint64).max));
+        _assertBacked();
+    }
+
+    function test_anInputOfFormatOneOrOfAnotherSenderIsRefused() public {
+        bytes[2] memory wrong = [_encrypt(1), _encrypt(1, 8, address(token), BOB)];
+        wrong[0] = bytes.concat(wrong[0], new bytes(1_248 - wrong[0].length));
+        for (uint256 i; i < 4; ++i) {
+            Token.Proof memory proof = _proof(ANN, 1, 999);
+            bytes memory amount = i < 2 ? wrong[i] : _encrypt(1, 8, address(token), ANN);
+            if (i >= 2) proof.rest = wrong[i - 2];
+            vm.expectPartialRevert(Veil.ForeignInput.selector);
+            vm.prank(ANN);
+            token.confidentialTransfer("a", BOB, amount, proof);
+        }
+    }
+
+    function test_pendingCreditsCannotBeSpentAndMakeNoProofStale() public {
+        eint check = _transfer(ANN, "a", BOB, 1_000, 0);
+        token.wrap("gift", ANN, 5);
+        token.finalize(ANN, _attest(check));
+        _assertNeverFinal(_transfer(ANN, "b", BOB, 5, 0));
+        _assertBacked();
+    }
+
+    function test_aSpendIsFinalizedOnceAndItsKeyIsThenUsedUp() public {
+        bytes memory signatures = _attest(_transfer(ANN, "a", BOB, 300, 700));
+        token.finalize(ANN, signatures);
+        vm.expectPartialRevert(Token.NoSpend.selector);
+        token.finalize(ANN, signatures);
+        Token.Proof memory proof = _proof(ANN, 300, 400);
+        vm.expectPartialRevert(Token.KeyUsed.selector);
+        vm.prank(ANN);
+        token.unwrap("a", BOB, 300, proof);
+
+        token.wrap("a", BOB, 1);
+        vm.expectPartialRevert(Token.KeyUsed.selector);
+        token.wrap("a", BOB, 1);
+    }
+
+    function test_aKeyThatAWrapTookMeanwhileFinalizesNoSpend() public {
+        bytes memory signatures = _attest(_transfer(ANN, "a", BOB, 300, 700));
+        vm.prank(ANN);
+        token.wrap("a", BOB, 0);
+        vm.expectPartialRevert(Token.KeyUsed.selector);
+        token.finalize(ANN, signatures);
+    }
+
+    function test_ofTwoSpendsOfOneBalanceOnlyTheLaterCanBeFinalized() public {
+        Token.Proof memory late = _proof(ANN, 1_000, 0);
+        bytes memory first = _attest(_transfer(ANN, "a", BOB, 1_000, 0));
+        bytes memory second = _attest(_transfer(ANN, "b", EVE, 1_000, 0));
+        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        token.finalize(ANN, first);
+        token.finalize(ANN, second);
+        vm.expectPartialRevert(Token.StaleBalance.selector);
+        vm.prank(ANN);
+        token.unwrap("c", BOB, 1_000, late);
+        _assertBacked();
+    }
+
+    function test_aSpendEndsWhenTheBalanceChangesOrAnHourHasPassed() public {
+        bytes memory signatures = _attest(_transfer(ANN, "a", BOB, 300, 700));
+        _give(ANN, 5);
+        vm.expectPartialRevert(Token.NoSpend.selector);
+        token.finalize(ANN, signatures);
+
+        signatures = _attest(_transfer(ANN, "a", BOB, 300, 705));
+        vm.warp(token.spendOf(ANN).expiresAt + 1);
+        vm.expectPartialRevert(Token.SpendExpired.selector);
+        token.finalize(ANN, signatures);
+    }
+
+    function test_anAssetThatTakesAFeeOrCallsBackMintsNothing() public {
+        dollar.behave(1, false, address(0), "");
+        vm.expectPartialRevert(Token.WrongAmountArrived.selector);
+        token.wrap("a", BOB, 100);
+
+        // The inner call moves nothing, and would pass any check of the amount.
+        dollar.behave(0, false, address(token), abi.encodeCall(Token.wrap, ("b", EVE, 0)));
+        vm.expectPartialRevert(Token.AssetRefused.selector);
+        token.wrap("a", BOB, 100);
+    }
+
+    function test_aPayoutThatTheAssetRefusesTakesNothing() public {
+        bytes memory signatures = _attest(_unwrap(ANN, "a", BOB, 300, 700));
+        dollar.behave(0, true, address(0), "");
+        vm.expectPartialRevert(Token.AssetRefused.selector);
+        token.finalize(ANN, signatures);
+        vm.assertEq(_holdings(ANN), 1_000);
+    }
+
+    function test_whatWouldBeLostOrWouldNotFitIsRefused() public {
+        vm.expectPartialRevert(Token.InvalidRecipient.selector);
+        token.wrap("a", address(0), 1);
+        vm.expectPartialRevert(Token.InvalidRecipient.selector);
+        token.wrap("a", address(token), 1);
+        vm.expectPartialRevert(Token.SupplyTooLarge.selector);
+        token.wrap("a", BOB, type(uint64).max - 999);
+        vm.expectPartialRevert(Token.UnfitAsset.selector);
+        _create(EVE);
+    }
+
+    /// @dev Four million credits would take too long, so full sums are planted.
+    function test_anAccountThatStrangersFilledStillTakesCreditsAndCanSpendThem() public {
+        token.wrap("first", BOB, 255);
+        vm.startPrank(address(token));
+        bytes32 full = eint.unwrap(token.pendingOf(BOB)[0]);
+        for (uint256 i; i < 22; ++i) {
+            full = executor.add(full, full);
+        }
+        executor.allow(full, address(token));
+        vm.stopPrank();
+        bytes32 list = keccak256(abi.encode(BOB, uint256(2)));
+        vm.store(address(token), list, bytes32(uint256(200)));
+        for (uint256 i; i < 200; ++i) {
+            vm.store(address(token), bytes32(uint256(keccak256(abi.encode(list))) + i), full);
+        }
+
+        for (uint256 i; i < 3; ++i) {
+            token.wrap(bytes32(++_keys), BOB, 255);
+        }
+        vm.prank(BOB);
+        token.applyPending();
+        vm.assertEq(token.pendingOf(BOB).length, 72);
+        vm.assertLe(token.confidentialBalanceOf(BOB).bound(), 2 ** 37);
+        bytes[] memory carries = new bytes[](4);
+        for (uint256 i; i < 4; ++i) {
+            carries[i] = _encrypt(0, 7, address(token), BOB);
+        }
+        Token.Proof memory proof = Token.Proof(
+            token.confidentialBalanceOf(BOB), _encrypt(0, 8, address(token), BOB), carries
+        );
+        vm.prank(BOB);
+        token.unwrap("a", BOB, 1, proof);
+    }
+
+    /// forge-config: default.fuzz.runs = 24
+    function testFuzz_theAssetHeldEqualsAllClaimsAfterEveryStep(uint256 seed) public {
+        address[3] memory people = [ANN, BOB, EVE];
+        for (uint256 step; step < 16; ++step) {
+            seed = uint256(keccak256(abi.encode(seed)));
+            (address from, address to) = (people[seed % 3], people[(seed >> 8) % 3]);
+            _step((seed >> 16) % 6, from, to, uint64((seed >> 24) % 700), (seed >> 64) % 5 == 0);
+            _assertBacked();
+        }
+    }
+
+    function _step(uint256 kind, address from, address to, uint64 amount, bool cheats) private {
+        eint balance = token.confidentialBalanceOf(from);
+        uint256 has = balance.isInitialized() ? uint256(_open(balance, from)) : 0;
+        uint256 rest = cheats || has < amount ? has : has - amount;
+        if (kind == 0) token.wrap(bytes32(++_keys), to, amount);
+        if (kind == 1) _transfer(from, bytes32(++_keys), to, amount, rest);
+        if (kind == 2) _unwrap(from, bytes32(++_keys), to, amount, rest);
+        if (kind == 3) {
+            vm.prank(from);
+            token.applyPending();
+        }
+        eint check = token.spendOf(from).check;
+        if (kind < 4 || !check.isInitialized()) return;
+        bytes memory signatures = _attest(check);
+        if (_open(check, EVE) != 0) vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        token.finalize(from, signatures);
+    }
+
+    function _create(address asset) private returns (Token) {
+        return Token(address(new Proxy(address(decryption), names, "token", abi.encode(asset))));
+    }
+
+    function _give(address to, uint64 amount) private {
+        token.wrap(bytes32(++_keys), to, amount);
+        vm.prank(to);
+        token.applyPending();
+    }
+
+    function _transfer(address from, bytes32 key, address to, uint64 amount, uint256 rest)
+        private
+        returns (eint)
+    {
+        (bytes memory input, Token.Proof memory proof) =
+            (_encrypt(amount, 8, address(token), from), _proof(from, amount, rest));
+        vm.prank(from);
+        return token.confidentialTransfer(key, to, input, proof);
+    }
+
+    function _unwrap(address from, bytes32 key, address to, uint64 amount, uint256 rest)
+        private
+        returns (eint)
+    {
+        Token.Proof memory proof = _proof(from, amount, rest);
+        vm.prank(from);
+        return token.unwrap(key, to, amount, proof);
+    }
+
+    function _proof(address owner, uint64 amount, uint256 rest)
+        private
+        returns (Token.Proof memory proof)
+    {
+        proof.balance = token.confidentialBalanceOf(owner);
+        int256[8] memory limbs;
+        if (proof.balance.isInitialized()) limbs = _openLimbs(proof.balance, owner);
+        for (uint256 i; i < 8; ++i) {
+            limbs[i] -= _bytesOf(amount)[i] + _bytesOf(rest)[i];
+        }
+        (proof.rest, proof.carries) =
+        (_encrypt(rest, 8, address(token), owner), _carries(limbs, 8, 1));
+        proof.carries[0] = _encrypt(uint256(bytes32(proof.carries[0])), 7, address(token), owner);
+    }
+
+    function _assertNeverFinal(eint check) private {
+        bytes memory signatures = _attest(check);
+        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        token.finalize(ANN, signatures);
+    }
+
+    function _holdings(address owner) private returns (int256 sum) {
+        eint balance = token.confidentialBalanceOf(owner);
+        if (balance.isInitialized()) sum = _open(balance, owner);
+        vm.assertTrue(sum >= 0);
+        eint[] memory pending = token.pendingOf(owner);
+        for (uint256 i; i < pending.length; ++i) {
+            sum += _open(pending[i], owner);
+        }
+    }
+
+    function _assertBacked() private {
+        uint256 held = dollar.balanceOf(address(token));
+        vm.assertEq(token.totalSupply(), held);
+        vm.assertEq(_holdings(ANN) + _holdings(BOB) + _holdings(EVE), int256(held));
+    }
+}

@@ -1,0 +1,288 @@
+/**
+ * The confidential token. Amounts are in the asset's units, of which a dollar has a million.
+ * apps/token does the same in Rust.
+ */
+
+import {
+  type Abi,
+  type Account,
+  type Address,
+  BaseError,
+  ContractFunctionRevertedError,
+  encodeAbiParameters,
+  erc20Abi,
+  type Hex,
+  isAddressEqual,
+  keccak256,
+  parseAbiParameters,
+  parseEventLogs,
+  stringToHex,
+  zeroAddress,
+  zeroHash,
+} from 'viem'
+import { getCode, readContract, simulateContract, writeContract } from 'viem/actions'
+import { appRegistryAbi, platform, tokenAbi } from '../artifacts.ts'
+import { getNewestBlock, readLasting, readNewest, untilFound } from '../blocks.ts'
+import type { Context } from '../context.ts'
+import {
+  AccessDeniedError,
+  AccountRequiredError,
+  NotPublicError,
+  TokenRefusedError,
+  TransactionFailedError,
+  TransactionUnknownError,
+  UnverifiedAppError,
+  ValueOutOfRangeError,
+} from '../errors.ts'
+import { untilHeadIsFinal } from '../finality.ts'
+import type { Wait, WaitOptions } from '../gateway/wait.ts'
+import { type Handle, MAX_LIMBS } from '../handle.ts'
+import { at } from '../lists.ts'
+import { codeHashOf, codeName } from '../platform.ts'
+import { transact } from '../receipts.ts'
+import { type App, deployApp, verifyApp } from './apps.ts'
+import { decrypt } from './decrypt.ts'
+import { decryptPublic } from './decryptPublic.ts'
+import { encryptWitness } from './encryptCarries.ts'
+import { encryptInput } from './encryptInput.ts'
+
+const NAME = codeName('token')
+/** As `Token.Kind`. */
+const KINDS = { wrap: 1, transfer: 2, unwrap: 3 }
+/** In a row that leave the balance as it was. Each reorganization may cost one. */
+const MAX_IDLE_STEPS = 6
+/** A credit is dearer if another lands first, and so is work that the quota no longer covers. */
+const GAS = 2_000_000n
+
+/** One that runs this network's code. Anyone can make one, of any asset, so check that too. */
+export type Token = App & { readonly asset: Address }
+
+export async function verifyToken(
+  context: Context,
+  { address }: { address: Address },
+): Promise<Token> {
+  const { ledger, network } = context
+  const app = await verifyApp(context, { address, bytecode: platform.Proxy.creation })
+  // One from the first release's registry would take the word of founders who have left.
+  const registry = { address: network.contracts.appRegistry, abi: appRegistryAbi }
+  const expected = codeHashOf('Proxy', { _releases: network.contracts.releases, _name: NAME })
+  const isGenuine = await readLasting(ledger, 'latest', async (block) => {
+    const [[, origin], code = '0x'] = await Promise.all([
+      readContract(ledger, { ...registry, functionName: 'originOf', args: [address], ...block }),
+      getCode(ledger, { address, ...block }),
+    ])
+    return origin !== zeroHash && keccak256(code) === expected
+  })
+  if (!isGenuine) throw new UnverifiedAppError(address)
+  const asset = await readNewest(ledger, 'latest', (block) =>
+    readContract(ledger, { address, abi: tokenAbi, functionName: 'asset', ...block }),
+  )
+  return { ...app, asset }
+}
+
+export async function createToken(context: Context, { asset }: { asset: Address }): Promise<Token> {
+  const { decryption, releases } = context.network.contracts
+  const inputs = parseAbiParameters('address, address, bytes32, bytes')
+  const app = await deployApp(context, {
+    abi: [{ type: 'constructor', stateMutability: 'nonpayable', inputs }],
+    bytecode: platform.Proxy.creation,
+    args: [decryption, releases, NAME, encodeAbiParameters([{ type: 'address' }], [asset])],
+  })
+  return { ...app, asset }
+}
+
+export type TokenBalanceParameters = WaitOptions & { token: Token }
+
+export async function getTokenBalance(
+  context: Context,
+  { token }: TokenBalanceParameters,
+  wait: Wait,
+): Promise<bigint> {
+  const { available, pending } = await wait.forLedger(() => finalState(context, token, zeroHash))
+  return sum(await open(context, [...available, ...pending], wait))
+}
+
+export type MoveTokensParameters = WaitOptions & {
+  token: Token
+  /** `wrap` takes the asset, and `unwrap` pays it out. Both show their amount. */
+  kind: keyof typeof KINDS
+  amount: bigint
+  /** The client's account by default. */
+  to?: Address
+  /** Any text. A movement happens once for each, so it is safe to repeat. Its hash is public. */
+  reference: string
+}
+
+type Order = Required<Pick<MoveTokensParameters, 'token' | 'kind' | 'amount' | 'to'>> & { key: Hex }
+
+/** Each step is decided from a final block, so a movement that was cut short is simply begun again. */
+export async function moveTokens(
+  context: Context,
+  { token, kind, amount, reference, to = ownerOf(context).address }: MoveTokensParameters,
+  wait: Wait,
+): Promise<{ wasDoneBefore: boolean }> {
+  if (amount <= 0n || amount >> 64n !== 0n) throw new ValueOutOfRangeError(MAX_LIMBS)
+  if (isAddressEqual(to, zeroAddress) || isAddressEqual(to, token.address))
+    throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
+  const order = { token, kind, amount, to, key: keccak256(stringToHex(reference)) }
+  let isOpen = false
+  const onSending = () => {
+    isOpen = true
+  }
+  let [balance, idleSteps]: [Handle | undefined, number] = [undefined, 0]
+  try {
+    for (;;) {
+      const state = await wait.forLedger(() => finalState(context, token, order.key))
+      if (state.done.kind !== 0) {
+        const isSame = await isAsOrdered(context, order, state, wait)
+        if (isSame) return { wasDoneBefore: !isOpen }
+        isOpen = false
+        throw new TokenRefusedError('this reference was used for another amount, recipient or kind')
+      }
+      idleSteps = state.available[0] === balance ? idleSteps + 1 : 0
+      balance = state.available[0]
+      if (idleSteps > MAX_IDLE_STEPS) throw new TransactionFailedError()
+      const step = kind === 'wrap' ? wrap : spend
+      await step(context, order, state, wait, onSending).catch((error: unknown) => {
+        if (!isOvertaken(error)) throw error
+      })
+      await wait.forWallet(untilHeadIsFinal(context.ledger, wait.signal))
+    }
+  } catch (error) {
+    if (!isOpen) throw error
+    throw new TransactionUnknownError('repeat the movement with the same reference')
+  }
+}
+
+type State = Awaited<ReturnType<typeof finalState>>
+
+async function finalState(context: Context, { address, asset }: Token, key: Hex) {
+  const [{ ledger }, owner] = [context, ownerOf(context).address]
+  const { hash: blockHash } = await getNewestBlock(ledger, 'finalized')
+  const token = { address, abi: tokenAbi, blockHash }
+  const erc20 = { address: asset, abi: erc20Abi, blockHash }
+  const [balance, pending, done, plain, allowed] = await untilFound(() =>
+    Promise.all([
+      readContract(ledger, { ...token, functionName: 'confidentialBalanceOf', args: [owner] }),
+      readContract(ledger, { ...token, functionName: 'pendingOf', args: [owner] }),
+      readContract(ledger, { ...token, functionName: 'movementOf', args: [owner, key] }),
+      readContract(ledger, { ...erc20, functionName: 'balanceOf', args: [owner] }),
+      readContract(ledger, { ...erc20, functionName: 'allowance', args: [owner, address] }),
+    ]),
+  )
+  return { available: balance === zeroHash ? [] : [balance], pending, done, plain, allowed }
+}
+
+async function isAsOrdered(context: Context, order: Order, { done }: State, wait: Wait) {
+  if (done.kind !== KINDS[order.kind] || !isAddressEqual(done.to, order.to)) return false
+  const amount =
+    done.kind === KINDS.transfer ? sum(await open(context, [done.amount], wait)) : done.shown
+  return amount === order.amount
+}
+
+async function wrap(
+  context: Context,
+  { token, key, to, amount }: Order,
+  { plain, allowed }: State,
+  wait: Wait,
+  onSending: () => void,
+) {
+  if (plain < amount) throw new TokenRefusedError('the balance is too small')
+  // Some assets change an allowance only from zero.
+  for (const next of allowed >= amount ? [] : allowed === 0n ? [amount] : [0n, amount])
+    await send(context, token.asset, 'approve', [token.address, next], wait)
+  await send(context, token.address, 'wrap', [key, to, amount], wait, onSending)
+}
+
+/** Takes the pending credits in if they are needed, and otherwise spends. */
+async function spend(
+  context: Context,
+  { token, kind, key, to, amount }: Order,
+  { available, pending }: State,
+  wait: Wait,
+  onSending: () => void,
+) {
+  const values = await open(context, [...available, ...pending], wait)
+  if (sum(values) < amount) throw new TokenRefusedError('the balance is too small')
+  if (sum(values.slice(0, available.length)) < amount)
+    return void (await send(context, token.address, 'applyPending', [], wait))
+
+  const balance = at(available, 0)
+  const shown = { app: token, handle: balance, less: amount, grants: [[balance]] }
+  const { witness: rest, carries } = await encryptWitness(context, shown, wait)
+  const secret = { app: token.address, value: amount, limbs: MAX_LIMBS }
+  const [functionName, given] =
+    kind === 'unwrap'
+      ? (['unwrap', amount] as const)
+      : (['confidentialTransfer', (await encryptInput(context, secret)).input] as const)
+  const args = [key, to, given, { balance, rest, carries }]
+  const { logs } = await send(context, token.address, functionName, args, wait, onSending)
+
+  const { check } = at(parseEventLogs({ abi: tokenAbi, eventName: 'SpendRequested', logs }), 0).args
+  await finalize(context, token, check, wait)
+}
+
+/**
+ * If a later spend of the owner's has taken this one's place, that is finalized instead. Calls
+ * that each asked again at once would replace each other's for ever.
+ */
+async function finalize(context: Context, token: Token, check: Handle, wait: Wait): Promise<void> {
+  const [{ ledger }, { address }, owner] = [context, token, ownerOf(context).address]
+  const { signatures } = await decryptPublic(context, { handle: check }, wait)
+  const call = { address, abi: tokenAbi, functionName: 'spendOf', args: [owner] } as const
+  const { check: latest } = await wait.forLedger(() =>
+    readNewest(ledger, 'latest', (block) => readContract(ledger, { ...call, ...block })),
+  )
+  if (latest !== zeroHash && latest !== check) return finalize(context, token, latest, wait)
+  await send(context, address, 'finalize', [owner, signatures], wait)
+}
+
+async function send(
+  context: Context,
+  address: Address,
+  functionName: string,
+  args: readonly unknown[],
+  wait: Wait,
+  onSending?: () => void,
+) {
+  const { client, ledger } = context
+  // Without its result, since some assets give none.
+  const approve = erc20Abi.flatMap((item) =>
+    item.name === 'approve' ? [{ ...item, outputs: [] }] : [],
+  )
+  const abi = [...tokenAbi, ...approve] as Abi
+  const call = { account: ownerOf(context), address, abi, functionName, args, gas: GAS }
+  await wait.forLedger(() => simulateContract(ledger, call))
+  onSending?.()
+  return wait.forWallet(
+    transact(ledger, (options) =>
+      writeContract(client, { ...call, ...options, chain: client.chain }),
+    ),
+  )
+}
+
+/** The token grants each value by itself. */
+async function open(context: Context, handles: readonly Handle[], wait: Wait) {
+  if (handles.length === 0) return []
+  return decrypt(context, { handles, grants: handles.map((handle) => [handle]) }, wait)
+}
+
+const sum = (values: bigint[]) => values.reduce((total, value) => total + value, 0n)
+
+function ownerOf({ client }: Context): Account {
+  if (!client.account) throw new AccountRequiredError()
+  return client.account
+}
+
+/** Whether a reorganization, a change of key nodes, or another process of the owner's may have got in between. */
+function isOvertaken(error: unknown) {
+  const kinds = [TransactionFailedError, TransactionUnknownError, NotPublicError, AccessDeniedError]
+  if (kinds.some((kind) => error instanceof kind)) return true
+  const revert =
+    error instanceof BaseError &&
+    error.walk((cause) => cause instanceof ContractFunctionRevertedError)
+  if (!(revert instanceof ContractFunctionRevertedError)) return false
+  return !['AssetRefused', 'WrongAmountArrived', 'SupplyTooLarge'].includes(
+    revert.data?.errorName ?? '',
+  )
+}
