@@ -43,6 +43,7 @@ contract TokenTest is Network {
     OddDollar private dollar;
     Token private token;
     uint256 private _keys;
+    mapping(address owner => eint[]) private _checks;
 
     function setUp() public {
         vm.recordLogs();
@@ -61,7 +62,7 @@ contract TokenTest is Network {
         for (uint256 i; i < 8; ++i) {
             vm.assertEq(_openLimbs(check, EVE)[i], 0);
         }
-        token.finalize(ANN, _attest(check));
+        _finalize(ANN, _attest(check));
         vm.assertEq(_holdings(ANN), 700);
         vm.assertEq(_holdings(BOB), 300);
         eint sent = token.movementOf(ANN, "rent").amount;
@@ -70,7 +71,7 @@ contract TokenTest is Network {
 
         vm.prank(BOB);
         token.applyPending();
-        token.finalize(BOB, _attest(_unwrap(BOB, "cash", EVE, 300, 0)));
+        _finalize(BOB, _attest(_unwrap(BOB, "cash", EVE, 300, 0)));
         vm.assertEq(dollar.balanceOf(EVE), 300);
         _assertBacked();
     }
@@ -100,16 +101,16 @@ contract TokenTest is Network {
     function test_pendingCreditsCannotBeSpentAndMakeNoProofStale() public {
         eint check = _transfer(ANN, "a", BOB, 1_000, 0);
         token.wrap("gift", ANN, 5);
-        token.finalize(ANN, _attest(check));
+        _finalize(ANN, _attest(check));
         _assertNeverFinal(_transfer(ANN, "b", BOB, 5, 0));
         _assertBacked();
     }
 
     function test_aSpendIsFinalizedOnceAndItsKeyIsThenUsedUp() public {
         bytes memory signatures = _attest(_transfer(ANN, "a", BOB, 300, 700));
-        token.finalize(ANN, signatures);
+        _finalize(ANN, signatures);
         vm.expectPartialRevert(Token.NoSpend.selector);
-        token.finalize(ANN, signatures);
+        _finalize(ANN, signatures);
         Token.Proof memory proof = _proof(ANN, 300, 400);
         vm.expectPartialRevert(Token.KeyUsed.selector);
         vm.prank(ANN);
@@ -125,16 +126,23 @@ contract TokenTest is Network {
         vm.prank(ANN);
         token.wrap("a", BOB, 0);
         vm.expectPartialRevert(Token.KeyUsed.selector);
-        token.finalize(ANN, signatures);
+        _finalize(ANN, signatures);
     }
 
-    function test_ofTwoSpendsOfOneBalanceOnlyTheLaterCanBeFinalized() public {
+    /// forge-config: default.fuzz.runs = 16
+    function testFuzz_ofTwoSpendsOfOneBalanceEitherButOnlyOneCanBeFinalized(bool isLater) public {
         Token.Proof memory late = _proof(ANN, 1_000, 0);
-        bytes memory first = _attest(_transfer(ANN, "a", BOB, 1_000, 0));
-        bytes memory second = _attest(_transfer(ANN, "b", EVE, 1_000, 0));
+        eint winner = _transfer(ANN, "a", BOB, 1_000, 0);
+        eint loser = _unwrap(ANN, "b", EVE, 1_000, 0);
+        if (isLater) (winner, loser) = (loser, winner);
+        (bytes memory first, bytes memory second) = (_attest(winner), _attest(loser));
         vm.expectPartialRevert(Committees.UnknownSigner.selector);
-        token.finalize(ANN, first);
-        token.finalize(ANN, second);
+        token.finalize(ANN, winner, second);
+        vm.expectPartialRevert(Token.NoSpend.selector);
+        token.finalize(BOB, winner, first);
+        token.finalize(ANN, winner, first);
+        vm.expectPartialRevert(Token.StaleBalance.selector);
+        token.finalize(ANN, loser, second);
         vm.expectPartialRevert(Token.StaleBalance.selector);
         vm.prank(ANN);
         token.unwrap("c", BOB, 1_000, late);
@@ -144,13 +152,13 @@ contract TokenTest is Network {
     function test_aSpendEndsWhenTheBalanceChangesOrAnHourHasPassed() public {
         bytes memory signatures = _attest(_transfer(ANN, "a", BOB, 300, 700));
         _give(ANN, 5);
-        vm.expectPartialRevert(Token.NoSpend.selector);
-        token.finalize(ANN, signatures);
+        vm.expectPartialRevert(Token.StaleBalance.selector);
+        _finalize(ANN, signatures);
 
         signatures = _attest(_transfer(ANN, "a", BOB, 300, 705));
-        vm.warp(token.spendOf(ANN).expiresAt + 1);
+        vm.warp(token.spendOf(ANN, _checks[ANN][1]).expiresAt + 1);
         vm.expectPartialRevert(Token.SpendExpired.selector);
-        token.finalize(ANN, signatures);
+        _finalize(ANN, signatures);
     }
 
     function test_anAssetThatTakesAFeeOrCallsBackMintsNothing() public {
@@ -168,7 +176,7 @@ contract TokenTest is Network {
         bytes memory signatures = _attest(_unwrap(ANN, "a", BOB, 300, 700));
         dollar.behave(0, true, address(0), "");
         vm.expectPartialRevert(Token.AssetRefused.selector);
-        token.finalize(ANN, signatures);
+        _finalize(ANN, signatures);
         vm.assertEq(_holdings(ANN), 1_000);
     }
 
@@ -239,11 +247,25 @@ contract TokenTest is Network {
             vm.prank(from);
             token.applyPending();
         }
-        eint check = token.spendOf(from).check;
-        if (kind < 4 || !check.isInitialized()) return;
+        if (kind < 4 || _checks[from].length == 0) return;
+        // The latest, or any that was ever asked for.
+        uint256 count = _checks[from].length;
+        eint check = _checks[from][kind == 4 ? count - 1 : amount % count];
+        Token.Spend memory spend = token.spendOf(from, check);
         bytes memory signatures = _attest(check);
-        if (_open(check, EVE) != 0) vm.expectPartialRevert(Committees.UnknownSigner.selector);
-        token.finalize(from, signatures);
+        if (spend.movement.kind == Token.Kind.None) {
+            vm.expectPartialRevert(Token.NoSpend.selector);
+        } else if (eint.unwrap(spend.balance) != eint.unwrap(balance)) {
+            vm.expectPartialRevert(Token.StaleBalance.selector);
+        } else if (_open(check, EVE) != 0) {
+            vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        }
+        token.finalize(from, check, signatures);
+    }
+
+    /// @dev The owner's latest spend.
+    function _finalize(address from, bytes memory signatures) private {
+        token.finalize(from, _checks[from][_checks[from].length - 1], signatures);
     }
 
     function _create(address asset) private returns (Token) {
@@ -258,21 +280,21 @@ contract TokenTest is Network {
 
     function _transfer(address from, bytes32 key, address to, uint64 amount, uint256 rest)
         private
-        returns (eint)
+        returns (eint check)
     {
         (bytes memory input, Token.Proof memory proof) =
             (_encrypt(amount, 8, address(token), from), _proof(from, amount, rest));
         vm.prank(from);
-        return token.confidentialTransfer(key, to, input, proof);
+        _checks[from].push(check = token.confidentialTransfer(key, to, input, proof));
     }
 
     function _unwrap(address from, bytes32 key, address to, uint64 amount, uint256 rest)
         private
-        returns (eint)
+        returns (eint check)
     {
         Token.Proof memory proof = _proof(from, amount, rest);
         vm.prank(from);
-        return token.unwrap(key, to, amount, proof);
+        _checks[from].push(check = token.unwrap(key, to, amount, proof));
     }
 
     function _proof(address owner, uint64 amount, uint256 rest)
@@ -293,7 +315,7 @@ contract TokenTest is Network {
     function _assertNeverFinal(eint check) private {
         bytes memory signatures = _attest(check);
         vm.expectPartialRevert(Committees.UnknownSigner.selector);
-        token.finalize(ANN, signatures);
+        _finalize(ANN, signatures);
     }
 
     function _holdings(address owner) private returns (int256 sum) {

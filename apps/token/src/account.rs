@@ -13,7 +13,7 @@ use veilpay_protocol::{Handle, Identity};
 use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
 use crate::abi::Token::{
     AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, applyPendingCall,
-    confidentialTransferCall, finalizeCall, movementOfCall, spendOfCall, unwrapCall, wrapCall,
+    confidentialTransferCall, finalizeCall, movementOfCall, unwrapCall, wrapCall,
 };
 use crate::{Error, Token};
 
@@ -168,22 +168,10 @@ impl Attempt<'_> {
         let logs = receipt.logs.iter().filter(|log| log.address == token.address());
         let mut checks = logs.filter_map(|log| SpendRequested::decode_log_data(log).ok());
         let check = Handle(checks.next().expect("a spend logs its check").check);
-        self.finalize(check).await
-    }
-
-    /// If a later spend of the owner's has taken this one's place, that is finalized instead. Processes that each
-    /// asked again at once would replace each other's for ever.
-    async fn finalize(&self, mut check: Handle) -> Result<(), Error> {
-        let (token, from) = (&self.account.token, self.account.owner.address());
-        loop {
-            let mut signed = token.client.decrypt_public(&[check]).timeout(token.timeout).await?;
-            let open = token.read(&spendOfCall { account: from }, Tag::Head).await?.check;
-            if open.is_zero() || open == check.0 {
-                let call = finalizeCall { from, signatures: signed.signatures.remove(0) };
-                return Ok(self.account.send(token.address(), &call).await?.finalized().await.map(drop)?);
-            }
-            check = Handle(open);
-        }
+        let signatures =
+            token.client.decrypt_public(&[check]).timeout(token.timeout).await?.signatures.remove(0);
+        let call = finalizeCall { from: owner.address(), check: check.0, signatures };
+        Ok(account.send(token.address(), &call).await?.finalized().await.map(drop)?)
     }
 
     async fn request(&self, balance: &Opened) -> Result<Pending, Error> {

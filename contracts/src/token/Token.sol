@@ -51,7 +51,7 @@ contract Token is Upgradeable {
     struct Spend {
         Movement movement;
         bytes32 key;
-        eint check;
+        eint balance;
         eint rest;
         uint64 expiresAt;
     }
@@ -72,7 +72,8 @@ contract Token is Upgradeable {
     /// @notice The available balance. Unset until there was one.
     mapping(address account => eint) public confidentialBalanceOf;
     mapping(address account => eint[]) private _pending;
-    mapping(address account => Spend) private _spends;
+    /// @dev Were there one for each account, its processes could replace each other's for ever.
+    mapping(address account => mapping(eint check => Spend)) private _spends;
     mapping(address account => mapping(bytes32 key => Movement)) private _done;
 
     bool private transient _isCallingAsset;
@@ -117,7 +118,7 @@ contract Token is Upgradeable {
     }
 
     /// @notice Makes the caller's pending credits available, as many as its balance has room for.
-    /// It drops the caller's open spend.
+    /// That makes the caller's open spends stale.
     function applyPending() external {
         (eint balance, eint[] storage sums) =
             (confidentialBalanceOf[msg.sender], _pending[msg.sender]);
@@ -129,11 +130,9 @@ contract Token is Upgradeable {
             sums.pop();
         }
         confidentialBalanceOf[msg.sender] = _keep(balance, msg.sender);
-        delete _spends[msg.sender];
     }
 
-    /// @notice Asks to send an encrypted amount of eight limbs, in place of any spend that is open.
-    /// Nothing moves until `finalize`.
+    /// @notice Asks to send an encrypted amount of eight limbs. Nothing moves until `finalize`.
     function confidentialTransfer(
         bytes32 key,
         address to,
@@ -152,16 +151,17 @@ contract Token is Upgradeable {
         return _request(key, Movement(Kind.Unwrap, to, amount, Veil.asEint(amount)), proof);
     }
 
-    /// @notice Carries out an account's open spend. Anyone may bring the signatures, within an hour.
-    /// @dev Whatever changes a balance drops the spend, so the check is of the present one.
-    function finalize(address from, bytes calldata signatures) external callsAsset {
-        Spend memory spend = _spends[from];
+    /// @notice Carries out an open spend, unless the balance has changed since it was asked for.
+    /// Anyone may bring the signatures, within an hour.
+    function finalize(address from, eint check, bytes calldata signatures) external callsAsset {
+        Spend memory spend = _spends[from][check];
         Movement memory movement = spend.movement;
         require(movement.kind != Kind.None, NoSpend(from));
         require(block.timestamp <= spend.expiresAt, SpendExpired());
         require(_done[from][spend.key].kind == Kind.None, KeyUsed());
-        spend.check.checkSignatures(0, signatures);
-        delete _spends[from];
+        _checkBalance(from, spend.balance);
+        check.checkSignatures(0, signatures);
+        delete _spends[from][check];
         (confidentialBalanceOf[from], _done[from][spend.key]) = (spend.rest, movement);
         if (movement.kind == Kind.Transfer) return _credit(from, movement.to, movement.amount);
 
@@ -175,9 +175,9 @@ contract Token is Upgradeable {
         return _pending[account];
     }
 
-    /// @notice Its kind is `None` if the account has no open spend. It may have expired.
-    function spendOf(address account) external view returns (Spend memory) {
-        return _spends[account];
+    /// @notice Its kind is `None` unless the spend is open. It may be stale, or have expired.
+    function spendOf(address account, eint check) external view returns (Spend memory) {
+        return _spends[account][check];
     }
 
     /// @notice Its kind is `None` until the key has taken effect.
@@ -205,12 +205,13 @@ contract Token is Upgradeable {
         returns (eint check)
     {
         _checkNew(key, movement.to);
-        eint balance = confidentialBalanceOf[msg.sender];
-        require(eint.unwrap(proof.balance) == eint.unwrap(balance), StaleBalance());
+        eint balance = proof.balance;
+        _checkBalance(msg.sender, balance);
         eint rest;
         (check, rest) = balance.sub(movement.amount).checkNotNegative(proof.rest, proof.carries);
         uint64 expiresAt = uint64(block.timestamp) + SPEND_LIFETIME;
-        _spends[msg.sender] = Spend(movement, key, check, _keep(rest, msg.sender), expiresAt);
+        _spends[msg.sender][check] =
+            Spend(movement, key, balance, _keep(rest, msg.sender), expiresAt);
         emit SpendRequested(msg.sender, check.makePubliclyDecryptable());
     }
 
@@ -234,6 +235,10 @@ contract Token is Upgradeable {
     function _callAsset(bytes memory call) private {
         (bool succeeded, bytes memory answer) = address(asset).call(call);
         require(succeeded && (answer.length == 0 || abi.decode(answer, (bool))), AssetRefused());
+    }
+
+    function _checkBalance(address account, eint balance) private view {
+        require(eint.unwrap(balance) == eint.unwrap(confidentialBalanceOf[account]), StaleBalance());
     }
 
     function _checkNew(bytes32 key, address to) private view {

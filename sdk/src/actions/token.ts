@@ -219,22 +219,14 @@ async function spend(
   const { logs } = await send(context, token.address, functionName, args, wait, onSending)
 
   const { check } = at(parseEventLogs({ abi: tokenAbi, eventName: 'SpendRequested', logs }), 0).args
-  await finalize(context, token, check, wait)
-}
-
-/**
- * If a later spend of the owner's has taken this one's place, that is finalized instead. Calls
- * that each asked again at once would replace each other's for ever.
- */
-async function finalize(context: Context, token: Token, check: Handle, wait: Wait): Promise<void> {
-  const [{ ledger }, { address }, owner] = [context, token, ownerOf(context).address]
   const { signatures } = await decryptPublic(context, { handle: check }, wait)
-  const call = { address, abi: tokenAbi, functionName: 'spendOf', args: [owner] } as const
-  const { check: latest } = await wait.forLedger(() =>
-    readNewest(ledger, 'latest', (block) => readContract(ledger, { ...call, ...block })),
+  await send(
+    context,
+    token.address,
+    'finalize',
+    [ownerOf(context).address, check, signatures],
+    wait,
   )
-  if (latest !== zeroHash && latest !== check) return finalize(context, token, latest, wait)
-  await send(context, address, 'finalize', [owner, signatures], wait)
 }
 
 async function send(

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, Bytes, U256, hex, keccak256};
-use alloy_sol_types::SolValue;
+use alloy_sol_types::{SolEvent, SolValue};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use veilpay_chain::{Rpc, SendError, Sender, Tag, Tx};
@@ -13,7 +13,7 @@ use veilpay_node::identity_file;
 use veilpay_protocol::{Address, Handle, Identity, code_name};
 use veilpay_token::abi::TestDollar::balanceOfCall;
 use veilpay_token::abi::Token::{
-    Proof, StaleBalance, confidentialBalanceOfCall, confidentialTransferCall, finalizeCall, spendOfCall,
+    Proof, SpendRequested, StaleBalance, confidentialBalanceOfCall, confidentialTransferCall, finalizeCall,
     totalSupplyCall, unwrapCall,
 };
 
@@ -86,7 +86,7 @@ async fn money_is_deposited_sent_and_withdrawn_once_for_each_reference() {
     market.run(0, "withdraw 1000 --reference a").await.failed(3, "give a new one");
     market.run(0, &format!("send 1 --to {} --reference b", market.token)).await.failed(3, "would be lost");
     let mistyped = "send 1 --to 0x7E5F4552091A69125d5DfCb7b8C2659029395Bde --reference b";
-    market.run(0, mistyped).await.failed(3, "fails its checksum");
+    market.run(0, mistyped).await.failed(2, "fails its checksum");
     market.run(1, "withdraw 250.000002 --reference a").await.failed(4, "it is $250.000001");
     market.run(1, "withdraw 100 --reference a").await.succeeded();
     assert_eq!(market.balance(0).await, ["749.999999", "999000.00"]);
@@ -148,10 +148,11 @@ async fn an_owner_who_lies_with_real_ciphertexts_neither_mints_nor_takes_from_an
     let transfer = |amount, proof| Tx::call(token, &confidentialTransferCall { key, to, amount, proof });
     let unwrap = |amount, proof| Tx::call(token, &unwrapCall { key, to, amount, proof });
     let spend = async |request: Tx| {
-        sender.send(request.spare_gas(300_000)).await?.finalized().await?;
-        let open = client.rpc().call(token, &spendOfCall { account: from }, Tag::Finalized).await.unwrap();
-        let signatures = client.decrypt_public(&[Handle(open.check)]).await.unwrap().signatures.remove(0);
-        let finalize = Tx::call(token, &finalizeCall { from, signatures }).spare_gas(300_000);
+        let receipt = sender.send(request.spare_gas(300_000)).await?.included().await?;
+        let check =
+            receipt.logs.iter().find_map(|log| SpendRequested::decode_log_data(log).ok()).unwrap().check;
+        let signatures = client.decrypt_public(&[Handle(check)]).await.unwrap().signatures.remove(0);
+        let finalize = Tx::call(token, &finalizeCall { from, check, signatures }).spare_gas(300_000);
         sender.send(finalize).await?.finalized().await
     };
     let stolen = spend(unwrap(1_000_000_000, proof(theirs, encrypt(0, from).await))).await;
