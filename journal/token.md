@@ -28,19 +28,21 @@ It read the contract and both clients, and tried to mint and to steal on a runni
 | The same, as an amount of $1,000 | It is finalized, and moves zero on both sides. |
 | Pass off a proxy of another `Releases`, or a token's very code from another constructor | The command line refuses both. |
 
-No money was made or taken. It found two faults, each with a test that failed first:
+No money was made or taken. It found three faults, each with a test that failed first:
 
 - **A mistyped recipient got the money.** The command line took an address whose checksum failed, and exited 0. It now refuses one, as pay files do.
+- **The SDK could not use a token that it had just created.** It read a final block, which had no such contract yet. It now waits for that.
 - **Spends of one owner replaced each other without end.** An account had one open spend. Whoever found its own replaced asked again at once, and so replaced the next before that was signed. Six sends, begun three blocks apart, were not through after 90 s.
   The first cure had a client finalize whichever spend had taken its place. The test still failed. The blocks showed why: processes of one account also take each other's nonces, and the loser's transaction lands eight blocks later, where it replaces a spend unseen.
   So the contract now keeps each spend under its check, with the balance that it was made for. A spend can then fail only because the balance has changed, which is progress, and the clients need no rule for it.
 
-By reading it found a third. The SDK said "this call has moved nothing" of a short balance, although a deposit of its own might still be on its way. It now says that the outcome is unknown, as the Rust client does.
+By reading it found a fourth. The SDK said "this call has moved nothing" of a short balance, although a deposit of its own might still be on its way. It now says that the outcome is unknown, as the Rust client does.
 
 ## What is left
 
 - The worker's page has no token, and the benchmark has no class `funded`.
 - The fault test compares the ERC-20 held with `totalSupply` at the final blocks that it sees, and with the opened balances only at its end. The plaintext fuzz test does both after every step. The audit does not know the token.
+- Spends of one account take turns, and their processes still contend for nonces: six take about 250 blocks.
 - An open spend cannot be called off, other than by a change of the balance. It expires after an hour.
 - A deposit whose `approve` the ERC-20 refuses is tried until the time runs out.
 

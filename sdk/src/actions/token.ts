@@ -98,6 +98,7 @@ export async function getTokenBalance(
   { token }: TokenBalanceParameters,
   wait: Wait,
 ): Promise<bigint> {
+  await untilItIsFinal(context, token, wait)
   const { available, pending } = await wait.forLedger(() => finalState(context, token, zeroHash))
   return sum(await open(context, [...available, ...pending], wait))
 }
@@ -125,6 +126,7 @@ export async function moveTokens(
   if (isAddressEqual(to, zeroAddress) || isAddressEqual(to, token.address))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
   const order = { token, kind, amount, to, key: keccak256(stringToHex(reference)) }
+  await untilItIsFinal(context, token, wait)
   let isOpen = false
   const onSending = () => {
     isOpen = true
@@ -152,6 +154,13 @@ export async function moveTokens(
     if (!isOpen) throw error
     throw new TransactionUnknownError('repeat the movement with the same reference')
   }
+}
+
+/** A token that was only just created is in no final block yet. */
+async function untilItIsFinal({ ledger }: Context, { address }: Token, wait: Wait) {
+  const code = () =>
+    readNewest(ledger, 'finalized', (block) => getCode(ledger, { address, ...block }))
+  while (!(await wait.forLedger(code))) await wait.until(untilHeadIsFinal(ledger, wait.signal))
 }
 
 type State = Awaited<ReturnType<typeof finalState>>
