@@ -47,3 +47,28 @@ The first version passed its own story. Reading each old test against it showed 
 - After a move, a revocation left the outsider its grants in the old firm.
 
 A sixth is new. The reader follows from a signature, so a wallet that signs differently each time would create a firm whose names and figures nobody can open again. The page has it sign twice first.
+
+## The old pages only read
+
+Once new firms were the default, the pages' own copy of the rules went: planning, reviewing and sending a run, hiring, advances, grants and the hunt for rejected inputs. A firm of the first release still opens its payslips, totals, treasury, debts and disclosures, and can revoke a grant. Its changes are on the command line, whose tests hold those rules.
+
+The tests are in `apps/web/test`. `story`, `keys`, `faults` and `guards` stand for `new-firm.test.ts` and its three siblings. Tests that only read an old firm stayed, and the command line now sets them up.
+
+| Deleted | Counterpart, or why there can be none |
+|---|---|
+| `periods`, `abandoned-monthly-file`, and three of `mistakes`: fingerprints, rests, abandoning and confirming | A new firm has no such things: its contract pays a worker once for a day. `story`: not paid twice, other amounts, overlapping days. `faults`: the closed tab, and another clerk. "Totals of a part of a run" moved to `first-release`. |
+| `periods` and `later-runs`: rejected bonuses, salaries and carries, by a wallet that alters a call | The approval's hash covers every input, and the wallet no longer sends them. An input for the wrong sender or width reverts. A faulty prover in the page itself has no test. |
+| `later-runs`: a rejected advance | `guards`: a proof that is spoiled on its way. |
+| `periods`, `not-final`, `meanwhile`, `stale`: acting on what is not final | The client reads only the final block. `stale`: a refusal is believed only from a final block. A review first waits for what the reader has sent. |
+| `periods`, `large-files`: a block's state is gone before all records are read | The host makes at most 64 calls at one block. `faults`: 50,000 staff. |
+| `review`, the limits of `mistakes`, the bad file of `first-run`, the workbook of `everyday` | `guards`: a pay file, a hire file. `story`: a file is refused by its lines. |
+| `review`: a raise while the review lies open, and two stops | `faults`, under the same names. |
+| `meanwhile`, the rates of `mistakes`, the dismissal of `everyday` | Any change of staff or rates voids an approval. `guards`: another file hires, and a dismissal, while the wallet holds it. A file whose terms differ from a worker's is now refused. |
+| `first-run`: hiring on other threads, an interrupted run | `story`: hiring. `faults`: the closed tab. |
+| `settled-by-another`, the lost reply of `workers` | `guards`: four wallets. If a stranger settles an advance that was declined, the page says that anyone can settle it, and finds it done at the next press. |
+| `referenced-advance`, "Take another", random signatures, the repeats of `long-waits` | `guards`: asked before another is drawn, and a wallet that signs at random. A request is sent only for the version of the credit that the worker was shown, so no earlier key is searched for. **An advance that a pay has repaid brings no question:** asking turned down every month's advance at first. |
+| `no-credit` | `guards`: a pay too small for a debt. A salary below the limit is refused when the advance is asked for, and not before. |
+| `workers`: over the limit; `everyday`: no gas; `later-runs`: the quota; `false-answers`: the sample's auditor | `story` and `guards`. |
+| `everyday`: a slow clerk with MetaMask; `large-blocks` | `sample`; `large-blocks` on a new firm. |
+| `links`: a headroom that is not the firm's own | The old page no longer opens a headroom. A new firm's comes from code that the network has released, and is not checked again. |
+| `units`, `statements`: keys, fingerprints and files as on the command line | There is one implementation. `story` has each client read what the other paid. |

@@ -7,7 +7,7 @@ import { privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, test, vi } from 'vitest'
 import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
 import { card, press, see } from './support/browser.ts'
-import { useFirmWithoutPeriods } from './support/firms.ts'
+import { payroll, useFirmWithoutPeriods } from './support/firms.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 const LATEST_RUN = 15
@@ -85,11 +85,7 @@ test('earlier payslips are listed on request, down to the first', async () => {
 })
 
 test("the employer's page shows the whole firm, and searches no block from before it was opened", async () => {
-  const [granting] = await load('/#/employer', net.sample.employer)
-  await press(granting, 'Grant')
-  await see(granting, 'May read run')
-  await granting.getByText('Waiting for the change').waitFor({ state: 'detached' })
-
+  await payroll(`grant-auditor ${privateKeyToAddress(net.sample.auditor.key)} --run ${LATEST_RUN}`)
   const opened = await finalHeight()
   const [page, calls] = await load('/#/employer', net.sample.employer)
   await see(card(page, 'Staff'), `${net.sample.workers.length} workers`)

@@ -4,7 +4,8 @@ import type { Page } from 'playwright-core'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { onTestFinished, test } from 'vitest'
 import { inRepository, type Person, startLocalnet } from '../../../sdk/test/support/localnet.ts'
-import { approve, card, launch, PHONE, press, see, upload, uploadFor } from './support/browser.ts'
+import { launch, PHONE, press, see } from './support/browser.ts'
+import { apply, pay } from './support/office.ts'
 
 const DESKTOP = { viewport: { width: 1200, height: 760 } }
 
@@ -12,7 +13,7 @@ const shoot = (page: Page, name: string) =>
   page.screenshot({ path: inRepository(`docs/images/${name}.png`), fullPage: true })
 
 test('a payday with two operators and two key nodes down', async () => {
-  const net = await startLocalnet('--pad-scale 0.2')
+  const net = await startLocalnet('--pad-scale 0.2', [])
   const browser = await launch(net)
   const wakers = ['operator-03', 'operator-11', 'key-02', 'key-09'].map(net.pause)
   onTestFinished(async () => {
@@ -35,31 +36,21 @@ test('a payday with two operators and two key nodes down', async () => {
   await press(worker, 'Take advance')
   const employer = await open('/#/employer', net.sample.employer)
   const hired = Array.from({ length: 40 }, () => privateKeyToAddress(generatePrivateKey()))
-  const file = (header: string, workers: string[], dollars: number) =>
-    [header, ...workers.map((address, i) => `${address},${dollars + 17 * i}.37`)].join('\n')
-  await upload(card(employer, 'Staff'), 'hire.csv', file('address,salary', hired, 3000))
-  await press(employer, 'Encrypt and hire')
-  await see(employer, 'Hired 40 workers.')
+  const file = (header: string, workers: string[], dollars: number) => [
+    header,
+    ...workers.map((address, i) => `${address},${dollars + 17 * i}.37`),
+  ]
+  await apply(employer, 'Hire', file('address,salary', hired, 3000))
   await see(worker, '$150.00 advanced')
 
   const everyone = [...net.sample.workers.map(({ key }) => privateKeyToAddress(key)), ...hired]
-  await uploadFor(
-    '2027-02',
-    card(employer, 'Pay run'),
-    'pay.csv',
-    file('address,bonus', everyone, 250),
-  )
-  await approve(employer, /Encrypt and pay/)
-  await see(employer, 'Run 2 is final')
-  await press(employer, 'Open totals')
-  await press(employer, `Show the salary of ${ada.name}`)
-  await see(employer, 'Export CSV')
-  await see(card(employer, 'Staff'), '$')
+  await pay(employer, '2027-02', file('address,bonus', everyone, 250))
+  await see(employer, '44 payments')
   await shoot(employer, 'employer')
 
+  await see(worker, '2027-02-01')
   await press(worker, 'Open payslip')
-  await see(worker, 'Verified and decrypted on this device')
-  await see(worker, 'Take advance')
+  await see(worker, 'Advances repaid')
   await shoot(worker, 'worker')
 
   const phone = await open('/#/worker', ada, { ...PHONE, deviceScaleFactor: 1.5 })
@@ -67,7 +58,7 @@ test('a payday with two operators and two key nodes down', async () => {
     if (route.request().postDataJSON().request.handles.length === 1) return route.continue()
   })
   await press(phone, 'Open payslip')
-  await see(phone, 'The other lines are still encrypted')
+  await see(phone, 'Verified and decrypted')
   await phone.screenshot({ path: inRepository('docs/images/phone.png') })
   await shoot(dashboard, 'network')
 })

@@ -1,4 +1,4 @@
-/** The pages among real wallets, files, printers and phones. The tests share the sample firm. */
+/** The pages of a firm of the first release, among printers and phones. The tests share the sample firm. */
 
 import { readFileSync } from 'node:fs'
 import type { Page } from 'playwright-core'
@@ -11,26 +11,15 @@ import {
   toFunctionSelector,
   zeroHash,
 } from 'viem'
-import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
+import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
-import { inRepository, type Person } from '../../../sdk/test/support/localnet.ts'
+import type { Person } from '../../../sdk/test/support/localnet.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
-import {
-  approve,
-  card,
-  installWallet,
-  PHONE,
-  press,
-  see,
-  tableOf,
-  upload,
-  uploadFor,
-} from './support/browser.ts'
-import { payroll } from './support/firms.ts'
-import { installMetaMask } from './support/metamask.ts'
+import { card, installWallet, PHONE, press, see, tableOf } from './support/browser.ts'
+import { payroll, payrollOn } from './support/firms.ts'
+import { veilpay } from './support/office.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
-const PENNILESS = generatePrivateKey()
 const ada = () => net.sample.workers[0] as Person
 const addressOf = ({ key }: { key: Hex }) => privateKeyToAddress(key)
 const overflow = (page: Page) =>
@@ -45,35 +34,9 @@ async function signIn(path: string, { name }: Person, device = {}) {
 
 startForFile()
 
-test('a clerk who is slow to confirm in MetaMask hires, whatever page is shown, and a reload asks nothing', async () => {
+test('a mistyped address and a lost connection are called that', async () => {
   const page = await browser.newPage()
-  const height = () => net.walletOf(PENNILESS).getBlockNumber({ cacheTime: 0 })
-  const prompts = await installMetaMask(page, net.sample.employer.key, async () => {
-    // Playwright answers the page's question with no.
-    await press(page, 'Sign out')
-    await page.getByRole('link', { name: 'Network' }).click()
-    await expect.poll(height).toBeGreaterThan((await height()) + 20n)
-    await page.getByRole('link', { name: 'Employer' }).click()
-  })
-  await page.goto('/#/employer')
-  await press(page, 'Connect MetaMask')
-  const file = `address,salary,limit\n${addressOf({ key: PENNILESS })},4000,100`
-  await upload(card(page, 'Staff'), 'new.csv', file)
-  await press(page, 'Encrypt and hire')
-  expect(await card(page, 'Staff').locator('.notice').innerText()).toBe('Hired 1 worker.')
-  await page.reload()
-  await see(card(page, 'Staff'), '5 workers')
-  expect(prompts).toEqual([
-    'eth_requestAccounts',
-    'wallet_switchEthereumChain',
-    'eth_sendTransaction',
-  ])
-  expect(page.url()).toContain(`?firm=${getAddress(net.sample.payroll)}`)
-})
-
-test('a mistyped address, an account without gas and a lost connection are called that', async () => {
-  const page = await browser.newPage()
-  await installWallet(page, net, PENNILESS)
+  await installWallet(page, net, ada().key)
   // As some static hosts answer an unknown path.
   await page.route('/sample.json', (route) =>
     route.fulfill({ contentType: 'text/html', body: '<!doctype html>' }),
@@ -83,53 +46,25 @@ test('a mistyped address, an account without gas and a lost connection are calle
   await see(page, 'probably mistyped')
   await page.getByLabel('payroll contract').fill(`0x${net.sample.payroll.slice(2).toUpperCase()}`)
   await press(page, 'Connect wallet')
-  await press(page, 'Show headroom')
-  await page.getByLabel('Amount of the advance').fill('1')
-  await press(page, 'Take advance')
-  expect(await page.getByRole('alert').innerText()).toContain(
-    `send gas to ${addressOf({ key: PENNILESS })}`,
-  )
+  await card(page, 'Payslip').waitFor()
   await page.context().setOffline(true)
   await see(page, 'The ledger cannot be reached')
 })
 
-test('a workbook is hired from once its sheet and columns are chosen', async () => {
-  const staff = card(await signIn('employer', net.sample.employer), 'Staff')
-  await staff.locator('input[type=file]').setInputFiles(inRepository('vectors/staff.xlsx'))
-  await staff.getByLabel('Sheet').selectOption('Bakery')
-  await see(staff, 'say which one holds the salary')
-  await staff.getByLabel('Salary is in').selectOption({ label: 'Monthly pay' })
-  await see(staff, 'has 2 new workers')
-  expect(await tableOf(staff)).toEqual({
-    'Salaries for each period': ['$7,250.50'],
-    'Credit limits': ['$500.00'],
-  })
-  const line = `hire ${inRepository('vectors/staff.xlsx')} --sheet bakery --column salary=#3`
-  expect((await payroll(`${line} --dry-run`)).summary).toMatchObject({
-    salaries: '7250.50',
-    limits: '500.00',
-  })
-})
-
 test('a printed or saved payslip has its period, year and bonus, and nothing about credit', async () => {
   const page = await signIn('worker', ada(), PHONE)
-  await press(page, 'Show headroom')
-  await page.getByLabel('Amount of the advance').fill('80')
-  await press(page, 'Take advance')
+  await veilpay(`advance 80 --payroll ${net.sample.payroll}`, {
+    key: ada().key,
+    address: addressOf(ada()),
+  })
   await press(page, 'Show what I owe')
   await see(page, 'You owe $80.00')
 
-  const payRun = card(await signIn('employer', net.sample.employer), 'Pay run')
-  const pay = async (run: number, period: string, bonus: string) => {
-    await uploadFor(
-      period,
-      payRun,
-      'pay.csv',
+  const pay = (run: number, period: string, bonus: string) =>
+    payrollOn(
       `Bonuses\nWallet;Bonus\n${addressOf(ada())};${bonus}`,
+      `pay --run ${run} --period ${period}`,
     )
-    await approve(payRun, /Encrypt and pay/)
-    await see(payRun, `Run ${run} is final`)
-  }
   await pay(2, '2027-12', '1.250,50')
   await payroll('year 2028')
   await pay(3, '2028-01', '10')
@@ -157,23 +92,6 @@ test('a printed or saved payslip has its period, year and bonus, and nothing abo
     expect(text).not.toMatch(/advance|credit|limit|3,342/i)
   }
   await page.emulateMedia({ media: 'screen' })
-
-  await page.getByLabel('This is a new advance').check()
-  await page.getByLabel('Amount of the advance').fill('80')
-  await press(page, 'Take advance')
-  expect(await card(page, 'Advance').locator('.notice').innerText()).toContain('$80.00 advanced')
-})
-
-test('a dismissal during a run names the worker', async () => {
-  const [page, leaver] = [await browser.newPage(), addressOf({ key: PENNILESS })]
-  await installWallet(page, net, net.sample.employer.key, {
-    beforeSending: () => payroll(`dismiss ${leaver}`),
-  })
-  await page.goto('/#/employer')
-  await press(page, 'Connect wallet')
-  await uploadFor('2028-02', card(page, 'Pay run'), 'pay.csv', `address,bonus\n${leaver},`)
-  await approve(page, /Encrypt and pay/)
-  expect(await page.getByRole('alert').innerText()).toMatch(new RegExp(`dismissed.*${leaver}`, 's'))
 })
 
 test('any of 50,000 staff can be found, or paged to', async () => {

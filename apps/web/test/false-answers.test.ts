@@ -78,24 +78,6 @@ beforeAll(async () => {
 
 afterAll(() => rmSync(dir, { recursive: true }))
 
-test('"Take another" draws only the amount that the box shows', async () => {
-  const page = await signIn('worker', people().paid)
-  const ask = async (amount: string) => {
-    await page.getByLabel('Amount of the advance').fill(amount)
-    await press(page, 'Take advance')
-  }
-  await press(page, 'Show headroom')
-  await ask('80')
-  await see(page, '$80.00 advanced')
-  await ask('80')
-  const another = page.getByRole('button', { name: 'Take another' })
-  await another.waitFor()
-  await page.getByLabel('Amount of the advance').fill('8')
-  await expect.poll(() => another.count(), { timeout: 10_000 }).toBe(0)
-  await press(page, 'Take advance')
-  await see(page, '$8.00 advanced')
-})
-
 test('a worker sees that an auditor read a run of that worker alone, however long ago', async () => {
   const page = await signIn('worker', people().paid, (page) =>
     alterReplies(page, ({ method }, result) =>
@@ -118,15 +100,6 @@ test('a worker is not told that nobody asked by a ledger that has lost the grant
   await press(page, 'Look up')
   await see(card(page, READERS), /No request|cannot say/)
   expect(await card(page, READERS).innerText()).toContain('cannot say who asked')
-})
-
-test("a real firm is not offered the sample's auditor, and cannot grant to it", async () => {
-  const auditors = card(await signIn('employer', people().boss), 'Auditors')
-  const box = auditors.getByLabel("Auditor's address")
-  expect(await box.inputValue()).toBe('')
-  await box.fill(addressOf(net.sample.auditor).toLowerCase())
-  await press(auditors, 'Grant')
-  await see(auditors, 'anyone can get its key')
 })
 
 test('taking back from a mistyped address says that the auditor may still read', async () => {

@@ -5,7 +5,8 @@ import { type Hex, parseEther } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { SHAPE } from '../../../sdk/test/support/localnet.ts'
-import { approve, card, press, see, uploadFor, week } from './support/browser.ts'
+import { approve, card, press, see } from './support/browser.ts'
+import { choosePay } from './support/office.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 /** Two of these are within one sender's share of a block. */
@@ -34,7 +35,7 @@ async function outcomeOf(within: Locator) {
   return notice.innerText()
 }
 
-startForFile(SHAPE.replace('--block-ms 250', '--block-ms 1000'))
+startForFile(SHAPE.replace('--block-ms 250', '--block-ms 1000'), [])
 
 test.each([
   { blocks: 0, seats: [1] },
@@ -47,8 +48,8 @@ test.each([
   await press(employer, `Continue as ${net.sample.employer.name}`)
   const payRun = card(employer, 'Pay run')
   const line = `${privateKeyToAddress(paid?.key as Hex)},${blocks + 1}`
-  await uploadFor(week(), payRun, 'pay.csv', `address,bonus\n${line}`)
-  await see(payRun, 'pay.csv')
+  await choosePay(employer, `2027-0${seats[0] === 1 ? 2 : 3}`, ['address,bonus', line])
+  await see(payRun, 'file.csv')
   const advances: Locator[] = []
   for (const { name } of borrowers) {
     const page = await browser.newPage()
@@ -60,10 +61,10 @@ test.each([
   }
 
   await stuffBlocks(blocks)
-  await approve(payRun, /Encrypt and pay/)
+  await approve(payRun, 'Approve and pay')
   for (const advance of advances) await press(advance, 'Take advance')
   expect(await Promise.all([payRun, ...advances].map(outcomeOf))).toEqual([
-    expect.stringMatching(/^Run \d is final/),
+    expect.stringContaining('final and due'),
     ...advances.map(() => expect.stringContaining('advanced')),
   ])
 })

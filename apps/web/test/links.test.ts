@@ -6,7 +6,7 @@ import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { join } from 'node:path'
 import type { Page } from 'playwright-core'
-import { type Address, encodeAbiParameters, toFunctionSelector } from 'viem'
+import type { Address } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, onTestFinished, test } from 'vitest'
 import { create, plantedCopy, startStranger } from '../../../sdk/test/support/impostors.ts'
@@ -68,28 +68,6 @@ test('a linked contract cannot send the browser to a stranger', async () => {
   const { page } = await follow(lure, 'worker', worker)
   await page.getByRole('alert').waitFor()
   expect(stranger.visits).toEqual([])
-})
-
-test("a headroom that is not the firm's own is not opened", async () => {
-  const page = await browser.newPage()
-  const prompts = await installWallet(page, net, worker.key)
-  // No genuine payroll would say this, so the ledger's answer is changed on its way.
-  const creditOf = toFunctionSelector('creditOf(address)')
-  const foreign = `0x${'ab'.repeat(25)}040000000000ff` as const
-  await page.route(net.network.ledger, async (route) => {
-    const calls: unknown[] = [route.request().postDataJSON()].flat()
-    const response = await route.fetch()
-    const json = await response.json()
-    for (const [i, reply] of [json].flat().entries())
-      if (JSON.stringify(calls[i]).includes(creditOf))
-        reply.result = encodeAbiParameters([{ type: 'uint64' }, { type: 'bytes32' }], [0n, foreign])
-    await route.fulfill({ response, json })
-  })
-  await page.goto('/#/worker')
-  await press(page, 'Connect wallet')
-  await see(page, 'does not hold')
-  expect(prompts).toEqual(['eth_requestAccounts'])
-  await page.unrouteAll({ behavior: 'ignoreErrors' })
 })
 
 /** Serves the built pages as a bucket would: the files, and no headers of ours. */

@@ -212,6 +212,42 @@ test.each([
   },
 )
 
+test('a wallet that signs at random, and loses a reply, does not draw twice', async () => {
+  const worker = BORROWERS[1] as Somebody
+  const page = await enter((await pageOf(worker, { signsAtRandom: true })).page, firm, 'worker')
+  await page.evaluate(`{
+    const ask = window.askWallet
+    window.askWallet = async (call) => {
+      const result = await ask(call)
+      if (call.params?.[0].data?.startsWith('${SETTLE}')) throw { code: -32603, message: 'no answer' }
+      return result
+    }
+  }`)
+  expect(await askFor(page, '1')).toContain('outcome is unknown')
+  await card(page, 'Advance').getByRole('img', { name: 'encrypted' }).waitFor()
+  expect(await act(page, 'Advance', 'Take advance')).toContain('nothing was drawn now')
+  expect(await advancesOf(worker)).toBe(2)
+})
+
+test('an advance whose proof is spoiled on its way draws nothing, and can be asked for again', async () => {
+  const worker = BORROWERS[2] as Somebody
+  const { page } = await asWorker(worker)
+  await page.evaluate(`{
+    const ask = window.askWallet
+    window.askWallet = (call) => {
+      if (call.method !== 'eth_sendTransaction') return ask(call)
+      window.askWallet = ask
+      const { data } = call.params[0]
+      call.params[0].data = data.slice(0, -304) + (data.at(-304) === '0' ? 1 : 0) + data.slice(-303)
+      return ask(call)
+    }
+  }`)
+  expect(await askFor(page, '1')).toContain('rejected a proof')
+  expect(await advancesOf(worker)).toBe(1)
+  expect(await act(page, 'Advance', 'Take advance')).toContain('$1.00 advanced')
+  expect(await advancesOf(worker)).toBe(2)
+})
+
 test('a worker who has an advance from the command line is asked before another is drawn', async () => {
   const worker = BORROWERS[4] as Somebody
   await run('advance 100 --reference february', worker)

@@ -70,7 +70,7 @@ startForFile()
 
 test('a wallet that signs differently each time creates no firm, since it could not open it again', async () => {
   await giveGas(boss, heir, ann, annsSpare, bob)
-  const { page, prompts } = await pageOf(boss, { saltsTypedData: true })
+  const { page, prompts } = await pageOf(boss, { signsAtRandom: true })
   await askToCreate(page)
   await see(page, 'signs differently each time')
   expect(prompts).not.toContain('eth_sendTransaction')

@@ -75,6 +75,7 @@ test('an employer creates a firm, deposits once, hires by name with one approval
   expect(await apply(page, 'Hire', staff)).toContain('Nothing was sent')
   const raise = ['address,salary', `${zoe.address},5000`]
   expect(await apply(page, 'Raises and other changes', raise)).toContain('are changed')
+  expect(page.workers().length).toBeGreaterThan(0)
   await see(card(page, 'Staff'), '=1+0, <b>Baker</b>')
   await page.getByRole('searchbox').fill('muller')
   await press(page, 'Show salary: Zoë Müller')
@@ -314,9 +315,15 @@ test('the rates and the name can be changed, and the gas that is left is returne
 
 test('in all of that, no name, amount or key left the browser or was stored', () => {
   const sent = browser.traffic.map(({ text }) => text).join('\n')
-  for (const call of ['eth_sendRawTransaction', '/v1/decrypt']) expect(sent).toContain(call)
+  for (const call of ['eth_sendRawTransaction', '/v1/decrypt', '/v1/claims'])
+    expect(sent).toContain(call)
   const micros = [9_137_210_000n, 14_137_210_000n, 83_170_000n, 3_705_200_000n, 761_930_000n]
   expect(findLeaks(sent, { micros, keys: [boss.key, zoe.key] })).toEqual([])
+  const { ledger, gateways, registrarUrl = [] } = net.network
+  const origins = (urls: string[]) => [...new Set(urls.map((url) => new URL(url).origin))]
+  expect(
+    origins([net.pages, ledger, ...gateways.map(({ url }) => url)].concat(registrarUrl)),
+  ).toEqual(expect.arrayContaining(origins(browser.traffic.map(({ url }) => url))))
   for (const text of ['Baker', 'Müller', 'Crumb', 'A slip', '40 hours'])
     for (const form of [text, Buffer.from(text).toString('hex')])
       expect(sent.includes(form), text).toBe(false)

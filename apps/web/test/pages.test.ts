@@ -1,4 +1,4 @@
-/** One firm's story, told in order through the built pages, in Chromium, on a real network. */
+/** The story of a firm of the first release, read through the built pages, in Chromium, on a real network. */
 
 import './story/first-run.ts'
 import './story/workers.ts'

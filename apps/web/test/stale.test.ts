@@ -2,7 +2,6 @@
 
 import { getAncestorHash, getFinalHash, readNewest } from '@veilpay/sdk'
 import {
-  concat,
   createPublicClient,
   createWalletClient,
   custom,
@@ -10,9 +9,7 @@ import {
   type Hash,
   type Hex,
   numberToHex,
-  pad,
   RpcRequestError,
-  toFunctionSelector,
   zeroAddress,
   zeroHash,
 } from 'viem'
@@ -21,7 +18,6 @@ import { expect, test } from 'vitest'
 import type { Json } from '../../../sdk/test/support/fronts.ts'
 import { estimate } from '../src/firm/refusals.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
-import { takeAdvance } from '../src/payroll/advance.ts'
 import { finalized, included, payrollOf } from '../src/payroll/contract.ts'
 import { followLogs } from '../src/payroll/logs.ts'
 import type { Session } from '../src/session.ts'
@@ -102,8 +98,8 @@ test('a transaction is not called final on the receipt of an abandoned fork', as
   await expect(finalized({ ledger } as unknown as Session, sent)).rejects.toThrow('refused')
 })
 
-/** Closes a debt through a wallet that answers the sending with `send`. */
-function closeDebt(ledger: ReturnType<typeof ledgerOf>, send: (data: Hex) => Hash) {
+/** Revokes a grant through a wallet that answers the sending with `send`. */
+function revoke(ledger: ReturnType<typeof ledgerOf>, send: (data: Hex) => Hash) {
   const request = async ({ method, params }: Json) =>
     method === 'eth_chainId' ? '0x1' : send(params[0].data)
   const wallet = createWalletClient({
@@ -112,17 +108,21 @@ function closeDebt(ledger: ReturnType<typeof ledgerOf>, send: (data: Hex) => Has
     transport: custom({ request }),
   })
   const session = { ledger, wallet, firm: zeroAddress } as unknown as Session
-  return included(session, () => payrollOf(session).write.closeDebt([zeroAddress]))
+  return included(session, () => payrollOf(session).write.revokeAccess([zeroAddress]))
 }
 
 test.each([
-  { fate: 'becomes final', words: 'This debt is closed already' },
+  { fate: 'becomes final', words: "Only the firm's employer" },
   { fate: 'is dropped', words: 'Nothing was sent, so try again' },
   { fate: 'is on a stale fork', words: 'Nothing was sent, so try again' },
-])('a change is refused as done only by a final block: one that $fate', async ({ fate, words }) => {
+])('a change is refused only by a final block: one that $fate', async ({ fate, words }) => {
   const [backend, closedAt] = [{ finalized: 100n, isForked: false }, 102n]
   const refuse = () => {
-    const data = encodeErrorResult({ abi: payrollAbi, errorName: 'NoDebt', args: [zeroAddress] })
+    const data = encodeErrorResult({
+      abi: payrollAbi,
+      errorName: 'NotEmployer',
+      args: [zeroAddress],
+    })
     throw { code: 3, message: 'execution reverted', data }
   }
   const ledger = ledgerOf((call: Json) => {
@@ -134,7 +134,7 @@ test.each([
     if (block < closedAt) backend.finalized++
     return isThere && block >= closedAt ? refuse() : '0x'
   })
-  await expect(closeDebt(ledger, refuse)).rejects.toThrow(words)
+  await expect(revoke(ledger, refuse)).rejects.toThrow(words)
   if (fate === 'becomes final') expect(backend.finalized).toBe(closedAt)
 })
 
@@ -183,41 +183,9 @@ test.each([
     if (data !== landed) throw { code: -32000, message: 'nonce too low' }
     return zeroHash
   }
-  await closeDebt(ledger, send)
+  await revoke(ledger, send)
   backend.finalized = healthy.finalized
-  await expect(closeDebt(ledger, send)).rejects.toThrow(/not known.*nonce too low/)
-})
-
-test.each([
-  { fate: 'becomes final', words: 'You have already taken 1 advance' },
-  { fate: 'is dropped', words: 'Your headroom changed' },
-  { fate: 'gives way to a pay of the same version', words: 'Your headroom changed' },
-])('an advance is called taken only once it is final: one that $fate', async ({ fate, words }) => {
-  // It is settled in block 103. The chain moves on only when the page says that it waits.
-  const [backend, settledAt] = [{ finalized: 100n, isForked: false }, 103n]
-  const ledger = ledgerOf((call: Json) => {
-    if (call.method !== 'eth_call') return answer(backend, call, true)
-    const [{ data }, at] = call.params
-    const block = at.blockHash ? BigInt(at.blockHash) : heightOf(backend, at)
-    const isDropped = fate === 'is dropped' && backend.finalized > 100n
-    const isSettled = block >= settledAt && !isDropped
-    const isCredit = data.startsWith(toFunctionSelector('creditOf(address)'))
-    const isReplaced = fate.startsWith('gives way') && backend.finalized > 100n
-    const headroom = isReplaced ? pad('0x07') : zeroHash
-    return concat([pad(isCredit ? numberToHex(isSettled ? 2 : 1) : '0x00'), headroom])
-  })
-  const wallet = { signMessage: async () => pad('0x01', { size: 65 }) }
-  const session = { ledger, wallet, address: zeroAddress, firm: zeroAddress, network: {} }
-  const advance = takeAdvance(session as unknown as Session, {
-    credit: { version: 2n, headroom: zeroHash, limit: zeroHash, advances: 1, mayHaveRepaid: false },
-    drawCents: 100n,
-    drawnCents: 100n,
-    remainderCents: 0n,
-    report: ({ detail }) => detail && backend.finalized++,
-    signal: new AbortController().signal,
-  })
-  await expect(advance).rejects.toThrow(words)
-  if (fate === 'becomes final') expect(backend.finalized).toBe(settledAt)
+  await expect(revoke(ledger, send)).rejects.toThrow(/not known.*nonce too low/)
 })
 
 test.each([1996n, 4996n])(

@@ -2,13 +2,10 @@
 
 import { readFileSync } from 'node:fs'
 import { hexToBigInt, sha256, toHex } from 'viem'
-import { privateKeyToAccount } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { exactDollars, formatMicros } from '../src/format.ts'
 import type { Amounts } from '../src/payroll/contract.ts'
-import { fingerprintKey, keyRequest } from '../src/payroll/fingerprint.ts'
 import { isShown, linesOf } from '../src/payroll/statement.ts'
-import { bonusesIn } from './support/rules.ts'
 
 const vectors = JSON.parse(
   readFileSync(new URL('../../../vectors/payroll.json', import.meta.url), 'utf8'),
@@ -67,16 +64,4 @@ test('the net pay, opened alone, stays as it is when the other lines arrive', ()
     const alone = open(all.map((value, i) => (NAMES[i] === 'net' ? value : undefined)))
     expect(alone.filter((line) => line.micros !== undefined)).toEqual(open(all).slice(-1))
   }
-})
-
-test('pay files have the fingerprints of the vectors, which are equal only for the same payments', async () => {
-  const made = []
-  for (const { key, chain_id, payroll, run, csv, fingerprint } of vectors.pay_files) {
-    const signature = await privateKeyToAccount(key).signTypedData(keyRequest(chain_id, payroll))
-    const file = fingerprintKey(signature).payFile(bonusesIn(csv).rows)(run)
-    expect(file.fingerprint).toBe(fingerprint)
-    made.push(file.fingerprint)
-  }
-  expect(made[1]).toBe(made[0])
-  expect(new Set(made).size).toBe(made.length - 1)
 })

@@ -1,6 +1,5 @@
 /** The parts of the pages that need neither a browser nor a network. */
 
-import { readFileSync } from 'node:fs'
 import type { Network } from '@veilpay/sdk'
 import {
   appRegistryAbi,
@@ -10,9 +9,8 @@ import {
   executorAbi,
 } from '@veilpay/sdk'
 import { type Abi, type AbiParameter, encodeAbiParameters, type Hex } from 'viem'
-import { privateKeyToAccount } from 'viem/accounts'
 import { describe, expect, onTestFinished, test, vi } from 'vitest'
-import { artifact, inRepository } from '../../../sdk/test/support/localnet.ts'
+import { artifact } from '../../../sdk/test/support/localnet.ts'
 import { parseCents } from '../src/format.ts'
 import {
   extend,
@@ -22,9 +20,7 @@ import {
   type Snapshot,
 } from '../src/network/overview.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
-import { idempotencyKeys } from '../src/payroll/idempotency.ts'
 import { findLeaks } from './support/leaks.ts'
-import { bonusesIn, hiresIn } from './support/rules.ts'
 
 test.each<[string, Abi]>([
   ['Payroll', payrollAbi],
@@ -51,51 +47,12 @@ test.each<[string, Abi]>([
   expect(signatures(used).filter((signature) => !compiled.includes(signature))).toEqual([])
 })
 
-test('an idempotency key is the one that the command line derives', async () => {
-  const { signMessage } = privateKeyToAccount(`0x${'01'.repeat(32)}`)
-  const firm: Hex = `0x${'ab'.repeat(20)}`
-  const keyOf = await idempotencyKeys(signMessage, {
-    chainId: 7,
-    firm,
-    action: 'advance',
-    cents: 15_000n,
-  })
-  expect(keyOf('')).toBe('0x75e69aaf304826c1022a5721b6a57f25edd9a4a6f68cb37117a6131d1df42e21')
-  // The page finds its own later advances by these, whichever of its versions made them.
-  expect(keyOf('2')).toBe('0x039a300a3276cf13e71de643c2a115a53345f1e3a706a0fbde2595f4e9f8fc30')
-})
-
 describe('amounts', () => {
   test('are read exactly, or not at all', () => {
     const good = ['0', '12.5', '0.07', ' $1,234,567.89 ']
     expect(good.map(parseCents)).toEqual([0n, 1250n, 7n, 123_456_789n])
     for (const bad of ['', '-1', '1.234', '1e3', '12,50', '1.', '0x10'])
       expect(parseCents(bad)).toBeUndefined()
-  })
-})
-
-describe('a CSV file is taken or refused as on the command line', () => {
-  type Sheet = {
-    name: string
-    kind: 'hire' | 'pay'
-    lines: string[]
-    rows?: [line: number, worker: Hex, cents: number[]][]
-    refused?: [line: number, words: string][]
-  }
-  const sheets: Sheet[] = JSON.parse(readFileSync(inRepository('vectors/sheets.json'), 'utf8'))
-
-  test.each(sheets)('$name', ({ kind, lines, rows, refused = [] }) => {
-    for (const ending of ['\n', '\r\n', '\r']) {
-      const read = (kind === 'hire' ? hiresIn : bonusesIn)(lines.join(ending))
-      expect(read.problems).toEqual(
-        refused.map(([line, words]) => ({ line, message: expect.stringContaining(words) })),
-      )
-      const taken = read.rows.map(({ line, worker, cents: { salary, limit, bonus = 0n } }) => {
-        const cents = kind === 'hire' ? [salary, limit] : [bonus]
-        return [line, worker, cents.filter((each) => each !== undefined).map(Number)]
-      })
-      if (rows) expect(taken).toEqual(rows)
-    }
   })
 })
 

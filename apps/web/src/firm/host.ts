@@ -29,6 +29,8 @@ export type Watch = OpenWatch & {
   onEncrypted?: (limbs: number) => void
   onOpened?: (count: number) => void
   onSigned?: () => void
+  /** May throw, and the call is then not sent. */
+  beforeSending?: (data: Hex) => void
   /** Called with each call that has succeeded, once it is final. */
   onSent?: (data: Hex) => void
   onSteps?: (steps: Steps) => void
@@ -116,6 +118,7 @@ export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch =
         return receipt.logs
       }),
     async send(to: Address, data: Hex, gas: number | null) {
+      watch.beforeSending?.(data)
       const transaction = { to, data, gas: gas === null ? undefined : BigInt(gas) }
       const receipt = await (sender?.send(transaction, errand) ?? sendByWallet(transaction))
       if (receipt.status === 'success') {

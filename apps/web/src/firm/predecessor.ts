@@ -2,13 +2,13 @@
 
 import { readNewest } from '@veilpay/sdk'
 import { type Address, getAddress, isAddressEqual } from 'viem'
+import { revokeAll } from '../first-release/revoke.ts'
+import { followWorker } from '../first-release/worker.ts'
 import { exactDollars, microsOf } from '../format.ts'
 import { AMOUNT_NAMES, payrollOf } from '../payroll/contract.ts'
 import { verifyPayroll } from '../payroll/genuine.ts'
 import { grantOf } from '../payroll/payslips.ts'
-import { revokeAll } from '../payroll/revoke.ts'
 import { linesOf } from '../payroll/statement.ts'
-import { followWorker } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
 import type { Lines } from './types.ts'
 

@@ -16,7 +16,6 @@ import {
   EstimateGasExecutionError,
   getContract,
   type Hash,
-  type Hex,
   isAddress,
   type TransactionReceipt,
   UserRejectedRequestError,
@@ -28,7 +27,6 @@ import { payrollAbi } from './abi.ts'
 
 /** Salaries, bonuses, limits and draws are cents in this many bytes. */
 export const AMOUNT_LIMBS = 4
-export const MAX_CENTS = 256n ** BigInt(AMOUNT_LIMBS) - 1n
 
 export const AMOUNT_LABELS = {
   gross: 'Gross pay',
@@ -58,13 +56,6 @@ export function payrollOf({ firm, ledger, wallet }: Session) {
 export const numberRuns = <Run>(numbers: readonly number[], records: readonly Run[]) =>
   records.map((record, i) => ({ run: numbers[i] ?? 0, ...record })).sort((a, b) => b.run - a.run)
 
-export const encryptCents = ({ wallet, firm }: Session, value: bigint) =>
-  wallet.encryptInput({ app: firm, value, limbs: AMOUNT_LIMBS })
-
-/** For the moment before sending: encrypting takes long enough for a wallet to be switched. */
-export const checkAmounts = ({ wallet, firm }: Session, inputs: Hex[]) =>
-  wallet.checkInputs({ app: firm, limbs: AMOUNT_LIMBS, inputs })
-
 /** A transaction is given this many blocks to get into one, and at least as many seconds. */
 const INCLUSION_BLOCKS = 60
 /** Slower than any chain that is not idle. */
@@ -72,36 +63,7 @@ const MAX_BLOCK_S = 15
 /** Two minutes or more. A ledger that makes no block in as many polls stands still. */
 const STANDSTILL_POLLS = 240
 
-export const REFUSALS: Record<string, string> = {
-  NotEmployer: "Only the firm's employer can do this.",
-  NotEmployed: 'That account does not work at this firm.',
-  AlreadyEmployed: 'One of these workers was hired in the meantime. Choose the file again.',
-  NotAnOutsider: "An auditor cannot be the firm's employer, or one of its workers.",
-  StaleCarries: 'A payment changed the totals in the meantime. Grant them again.',
-  StaleTerms: 'The rates rose in the meantime. Choose the file again.',
-  NoDebt: 'This debt is closed already.',
-  RunOfAnotherFile: 'Another file has begun this run in the meantime. Choose your file again.',
-  RunOfAnotherPeriod:
-    'This run was begun for another period in the meantime. Choose your file again.',
-  PeriodUnnamed: 'A new run needs its period. Enter it, and choose your file again.',
-  PeriodBeforeChange: 'The year or the rates changed in the meantime. Choose your file again.',
-  RunSuperseded: 'Another run has begun in the meantime. Choose your file again.',
-  RunUnfinished: 'An earlier run is unfinished. Finish it, or abandon it.',
-  RunNotUnfinished: 'This run was finished or abandoned in the meantime.',
-  RunWasAbandoned: 'This run was abandoned in the meantime. Choose your file again.',
-  PaidForPeriod: 'One of these workers was already paid for this period. Choose your file again.',
-  WasDismissed: 'One of these workers was dismissed in the meantime. Choose the file again.',
-  StillOwes: 'One of these workers left a debt, which must be closed first.',
-  RevokedMeanwhile: 'This auditor was revoked in the meantime, so nothing was granted.',
-  DebtInInstalments: 'You cannot take another advance until your debt is repaid.',
-  LimitNotCovered: 'Your terms changed in the meantime. Nothing was drawn, so ask again.',
-  NoCredit: 'Your employer has not given you a credit limit.',
-  StaleHeadroom: 'Your headroom changed in the meantime. Open it again, and ask anew.',
-  AlreadyDone: 'This advance was drawn in the meantime, and only once.',
-  TooManyAdvances: 'You cannot take another advance before your next pay.',
-  AdvanceExpired: 'The request was not settled within an hour. Nothing was drawn, so ask again.',
-  UnknownAdvance: 'This advance is already settled, or its block was replaced.',
-}
+const REFUSALS: Record<string, string> = { NotEmployer: "Only the firm's employer can do this." }
 
 export const reasonOf = (cause: unknown) =>
   `${cause instanceof BaseError ? cause.details || cause.shortMessage : (cause as Error).message}`.split(
@@ -123,7 +85,7 @@ export const unknown = (cause: unknown): never => {
 }
 
 /** The name of the contract's error. viem takes a node's internal error for a revert too, but that has none. */
-export const refusalOf = (error: unknown): string | undefined => revertOf(error)?.errorName
+const refusalOf = (error: unknown): string | undefined => revertOf(error)?.errorName
 
 function revertOf(error: unknown) {
   const revert =

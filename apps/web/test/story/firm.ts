@@ -1,7 +1,7 @@
 /** The network, the browser and the people that all chapters share. */
 
 import type { Page } from 'playwright-core'
-import { type Hex, parseEther } from 'viem'
+import { parseEther } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { beforeAll } from 'vitest'
 import { decryptLimbs } from '../../../../sdk/src/actions/decrypt.ts'
@@ -10,7 +10,7 @@ import { Wait } from '../../../../sdk/src/gateway/wait.ts'
 import { artifact, type Person } from '../../../../sdk/test/support/localnet.ts'
 import { exactDollars, formatMicros } from '../../src/format.ts'
 import { payrollAbi } from '../../src/payroll/abi.ts'
-import { installWallet, PHONE, press, type Quirks } from '../support/browser.ts'
+import { installWallet, PHONE, press } from '../support/browser.ts'
 import { browser, net, startForFile } from '../support/stage.ts'
 
 /** Three batches. Amounts are in cents, and unlike any other number on the wire. */
@@ -74,25 +74,6 @@ export async function limbsShownToAuditor() {
   return Wait.run({}, (wait) =>
     decryptLimbs(context, { handles: grant.args.figures }, wait, 'none'),
   )
-}
-
-export async function withWallet(path: string, key: Hex, quirks: Quirks) {
-  const page = await browser.newPage()
-  await installWallet(page, net, key, quirks)
-  await page.goto(path)
-  await press(page, 'Connect wallet')
-  return page
-}
-
-export async function runsPaid(worker: Hex) {
-  const payments = await ledger().getContractEvents({
-    address: net.sample.payroll,
-    abi: payrollAbi,
-    eventName: 'Paid',
-    args: { worker },
-    fromBlock: net.network.deployedAt,
-  })
-  return payments.map(({ args }) => args.run)
 }
 
 export const overflow = (page: Page) =>

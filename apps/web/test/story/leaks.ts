@@ -19,8 +19,7 @@ test('in all of that, no amount and no key left the browser or was stored', () =
     keys: [sample.employer, sample.auditor, ...sample.workers].map(({ key }) => key),
   }
   const sent = browser.traffic.map(({ text }) => text).join('\n')
-  for (const call of ['eth_sendRawTransaction', '/v1/decrypt', '/v1/claims'])
-    expect(sent).toContain(call)
+  for (const call of ['eth_sendRawTransaction', '/v1/decrypt']) expect(sent).toContain(call)
   expect(findLeaks(sent, secrets)).toEqual([])
 
   const allowed = [pages, network.ledger, ...network.gateways.map(({ url }) => url)].concat(

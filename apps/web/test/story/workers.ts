@@ -6,6 +6,7 @@ import { artifact, type Person } from '../../../../sdk/test/support/localnet.ts'
 import { formatMicros } from '../../src/format.ts'
 import { payrollAbi } from '../../src/payroll/abi.ts'
 import { card, press, see, tableOf } from '../support/browser.ts'
+import { veilpay } from '../support/office.ts'
 import {
   ANN,
   asAnn,
@@ -14,7 +15,6 @@ import {
   browser,
   DRAW,
   dollars,
-  LIMIT,
   ledger,
   net,
   overflow,
@@ -77,55 +77,9 @@ test('the net pay shows while the other lines are held up, and does not change w
   expect(prompts).toEqual(['eth_requestAccounts', 'eth_signTypedData_v4'])
 })
 
-test('an advance over the limit is refused, and one within it lowers the headroom', async () => {
-  const { page } = await asAnn()
-  const take = async (cents: bigint) => {
-    await page.getByLabel('Amount of the advance').fill(dollars(cents))
-    await press(page, 'Take advance')
-  }
-  await press(page, 'Show headroom')
-  await take(LIMIT + 1n)
-  await see(page, 'more than you have available')
-  await take(DRAW)
-  await see(page, '$12,345.19 advanced')
-
-  // Afresh, so that the figure comes from the network and not from the page's own sum.
-  await page.reload()
-  await press(page, 'Show headroom')
-  await see(card(page, 'Advance'), formatMicros((LIMIT - DRAW) * 10_000n))
-})
-
-test('an advance whose reply was lost is reported as unknown, and is drawn again only on purpose', async () => {
-  const { page } = await asAnn()
-  // The second transaction is the settlement.
-  await page.evaluate(`{
-    const ask = window.askWallet
-    let sent = 0
-    window.askWallet = async (call) => {
-      const result = await ask(call)
-      if (call.method === 'eth_sendTransaction' && ++sent === 2)
-        throw { code: -32603, message: 'the block producer did not answer' }
-      return result
-    }
-  }`)
-  const headroom = (cents: bigint) =>
-    see(card(page, 'Advance'), formatMicros((LIMIT - DRAW - cents) * 10_000n))
-  await press(page, 'Show headroom')
-  await page.getByLabel('Amount of the advance').fill('1')
-  await press(page, 'Take advance')
-  await see(page, 'It is not known whether this went through')
-
-  await press(page, 'Show headroom')
-  await headroom(100n)
-  await press(page, 'Take advance')
-  await see(page, 'already taken 1 advance of $1.00, so nothing was drawn now')
-  await press(page, 'Take another')
-  await see(page, '$1.00 advanced')
-  await headroom(200n)
-})
-
-test("the employer reads a dismissed worker's debt, and closes it", async () => {
-  const owed = (DRAW + 200n) * 10_000n
+test("the employer reads a dismissed worker's debt, until it is closed", async () => {
+  await veilpay(`advance ${dollars(DRAW)} --payroll ${net.sample.payroll}`, ANN)
+  const owed = DRAW * 10_000n
   const page = await asEmployer()
   const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }
   const treasury = await ledger().readContract({ ...firm, functionName: 'treasury' })
@@ -140,19 +94,11 @@ test("the employer reads a dismissed worker's debt, and closes it", async () => 
   await press(page, 'Open treasury')
   await see(card(page, 'Treasury'), formatMicros(before - owed))
   const credit = card((await asAnn()).page, 'Advance')
-  await see(credit, 'You have no credit limit')
+  await see(credit, 'You no longer work')
   expect(await credit.innerText()).toContain('so you owe all of them')
 
-  page.once('dialog', (dialog) => dialog.accept())
-  await press(debts, 'Close debt')
+  await ledger().writeContract({ ...firm, functionName: 'closeDebt', args: [ANN.address] })
   await debts.waitFor({ state: 'detached' })
-  const closings = await ledger().getContractEvents({
-    ...firm,
-    eventName: 'DebtClosed',
-    fromBlock: 0n,
-    toBlock: 'finalized',
-  })
-  expect(closings).toHaveLength(1)
 })
 
 test("people's own reads leave no record, and the worker's page says so", async () => {
@@ -161,7 +107,7 @@ test("people's own reads leave no record, and the worker's page says so", async 
   await press(employer, `Show the salary of ${person.name}`)
   await see(card(employer, 'Staff'), '$')
 
-  // So far the story has opened totals, payslips, headroom, debts and a salary.
+  // So far the story has opened totals, payslips, debts and a salary.
   const requests = await ledger().getContractEvents({
     address: net.network.contracts.decryption,
     abi: decryptionAbi,

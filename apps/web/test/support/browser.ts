@@ -53,18 +53,11 @@ export async function launch(net: Localnet) {
 
 /** What a wallet can do behind a page's back. They may be changed while the page is open. */
 export type Quirks = {
-  selected?: Hex
-  alter?: (data: Hex) => Hex
-  beforeSending?: () => Promise<void>
+  /** Only where a key is derived from the signature. */
   signsAtRandom?: boolean
-  saltsTypedData?: boolean
   /** The key acts through this `Wallet` contract, whose address the page is given. */
   contract?: Hex
 }
-
-/** Changes one digit of the last proof in a call. */
-export const spoilLastInput = (data: Hex) =>
-  `${data.slice(0, -104)}${data.at(-104) === '0' ? 1 : 0}${data.slice(-103)}` as Hex
 
 /** Gives the page a wallet whose key stays in this process. Returns the prompts that it showed. */
 export async function installWallet(
@@ -79,17 +72,18 @@ export async function installWallet(
   type Call = { method: string; params: [{ to: Hex; data: Hex; gas?: Hex; value?: Hex }, string] }
   await page.exposeFunction('askWallet', async ({ method, params }: Call) => {
     if (method === 'eth_chainId') return numberToHex(net.network.chainId)
-    if (method === 'eth_accounts') return [quirks.selected ?? address]
+    if (method === 'eth_accounts') return [address]
     prompts.push(method)
     if (method === 'eth_requestAccounts') return [address]
-    if (method === 'eth_signTypedData_v4' && quirks.saltsTypedData) return toHex(randomBytes(65))
+    if (
+      method === 'eth_signTypedData_v4' &&
+      quirks.signsAtRandom &&
+      params[1].includes('PayrollKey')
+    )
+      return toHex(randomBytes(65))
     if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
-    if (method === 'personal_sign' && quirks.signsAtRandom) return toHex(randomBytes(65))
-    if (method === 'personal_sign')
-      return wallet.signMessage({ message: { raw: params[0] as unknown as Hex } })
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
     const { to, data, gas, value } = params[0]
-    await quirks.beforeSending?.()
     if (quirks.contract) {
       const args = [to, hexToBigInt(value ?? '0x0'), data ?? '0x']
       const { abi } = artifact('Wallet')
@@ -97,7 +91,7 @@ export async function installWallet(
     }
     return wallet.sendTransaction({
       to,
-      data: quirks.alter?.(data) ?? data,
+      data,
       gas: gas && hexToBigInt(gas),
       value: value && hexToBigInt(value),
     })
@@ -139,19 +133,6 @@ export const upload = (within: Locator, name: string, text: string) =>
   within
     .locator('input[type=file]')
     .setInputFiles({ name, mimeType: 'text/csv', buffer: Buffer.from(text) })
-
-const weeks = new Map<string, string>()
-
-/** A period of the sample firm's tax year, the same for each label, and later for each new one. */
-export function week(label = `${weeks.size}`): string {
-  if (!weeks.has(label)) weeks.set(label, `2027-W${10 + weeks.size}`)
-  return weeks.get(label) as string
-}
-
-export async function uploadFor(period: string, payRun: Locator, name: string, text: string) {
-  await payRun.getByLabel('Period').fill(period)
-  await upload(payRun, name, text)
-}
 
 /** Says yes to the review's doubts, such as staff who are left out, if it has any. */
 export async function approve(within: Page | Locator, name: string | RegExp) {

@@ -1,12 +1,13 @@
 /** Firms beside the sample's, made with the command line. */
 
 import { execFile } from 'node:child_process'
+import { writeFileSync } from 'node:fs'
+import { join } from 'node:path'
 import { promisify } from 'node:util'
 import { veilActions } from '@veilpay/sdk'
-import { zeroHash } from 'viem'
+import { toHex, zeroHash } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { artifact, inRepository } from '../../../../sdk/test/support/localnet.ts'
-import { fingerprintKey, keyRequest } from '../../src/payroll/fingerprint.ts'
 import { net } from './stage.ts'
 
 /** Runs `veilpay payroll` as the sample's employer, in the network's folder. */
@@ -17,6 +18,12 @@ export async function payroll(line: string) {
     { cwd: net.dir, env: { ...process.env, VEILPAY_PAYROLL: net.sample.payroll } },
   )
   return JSON.parse(stdout)
+}
+
+/** The same, with a file of this text as `file.csv`. */
+export function payrollOn(text: string, line: string) {
+  writeFileSync(join(net.dir, 'file.csv'), text)
+  return payroll(`${line} file.csv --yes`)
 }
 
 /** Puts a twin in the sample firm's place, whose run 1 has no period, as the first release allowed. */
@@ -32,8 +39,7 @@ export async function useFirmWithoutPeriods() {
   const staff = net.sample.workers.map(({ key }) => privateKeyToAddress(key))
   const bonus = 12_500n
   const { input } = await employer.encryptInput({ app, value: bonus, limbs: 4 })
-  const key = fingerprintKey(await employer.signTypedData(keyRequest(net.network.chainId, app)))
-  const file = key.payFile(staff.map((worker, line) => ({ line, worker, cents: { bonus } })))(1)
+  const file = { fingerprint: toHex(1, { size: 16 }), size: staff.length }
   const start = { checkedRun: 0, period: 1, periodName: zeroHash, despiteChange: false }
   const call = {
     functionName: 'payFromFile',

@@ -8,8 +8,9 @@ import { type Browser, launch } from './browser.ts'
 export let net: Localnet
 export let browser: Browser
 
-async function start(shape?: string) {
-  net = await startLocalnet(shape)
+/** `sample` has the options that say which kind of firm the sample is. */
+async function start(shape?: string, sample?: string[]) {
+  net = await startLocalnet(shape, sample)
   browser = await launch(net)
 }
 
@@ -18,8 +19,8 @@ async function stop() {
   await net?.stop()
 }
 
-export function startForFile(shape?: string) {
-  beforeAll(() => start(shape))
+export function startForFile(shape?: string, sample?: string[]) {
+  beforeAll(() => start(shape, sample))
   afterAll(stop)
 }
 

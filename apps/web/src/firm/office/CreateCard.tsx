@@ -30,7 +30,7 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
   if (wallets.length === 0) return null
   return (
     <details class="card">
-      <summary>Create a firm (preview)</summary>
+      <summary>Create a firm</summary>
       <div class="stack">
         <div class="fields">
           <TextField label="The firm's name" value={name} onInput={setName} />

@@ -1,14 +1,14 @@
 import type { ComponentChildren } from 'preact'
 import { useState } from 'preact/hooks'
-import { Problems } from '../../employer/batch.tsx'
-import { FilePicker, Mapping, useFileReview } from '../../employer/file.tsx'
-import { Approval, Summary } from '../../employer/Review.tsx'
 import { formatCount, plural } from '../../format.ts'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { Failure } from '../../ui/parts.tsx'
 import type { Office } from '../client.ts'
 import type { Job, Purpose } from '../types.ts'
+import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { carryOut, JobState, useJob } from './job.tsx'
+import { Problems } from './Problems.tsx'
+import { Approval, Summary } from './Review.tsx'
 
 type Props = {
   office: Office

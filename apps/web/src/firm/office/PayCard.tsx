@@ -1,7 +1,6 @@
 import type { Quota, Work } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { getAddress } from 'viem'
-import { payments, QuotaWarning } from '../../employer/QuotaCard.tsx'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { downloadCsv } from '../../ui/download.ts'
 import { Card } from '../../ui/parts.tsx'
@@ -9,6 +8,7 @@ import { TextField } from '../../ui/TextField.tsx'
 import type { Job } from '../types.ts'
 import { FileJob } from './FileJob.tsx'
 import type { Books } from './OfficePage.tsx'
+import { payments, QuotaWarning } from './QuotaCard.tsx'
 
 const ITEMS: Field[] = [
   'gross',

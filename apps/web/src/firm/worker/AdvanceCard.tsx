@@ -1,15 +1,19 @@
 import { useState } from 'preact/hooks'
-import { type Hex, toFunctionSelector } from 'viem'
+import { decodeFunctionData, type Hex, parseAbi, toFunctionSelector } from 'viem'
 import { explain } from '../../explain.ts'
 import { formatMicros, microsOf, parseDollars } from '../../format.ts'
 import { Amount } from '../../ui/Amount.tsx'
 import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import type { Watch } from '../host.ts'
 import type { Account } from './PayPage.tsx'
 
 const WHOLE = 10_000n
-const REQUEST = toFunctionSelector('requestAdvance((address,bytes32,uint48,bytes32,bytes,bytes))')
+const abi = parseAbi([
+  'function requestAdvance((address account, bytes32 key, uint48 version, bytes32 headroom, bytes draw, bytes remainder))',
+])
+const isRequest = (data: Hex) => data.startsWith(toFunctionSelector(abi[0]))
 
 export function AdvanceCard(account: Account) {
   const { record } = account
@@ -32,12 +36,21 @@ export function AdvanceCard(account: Account) {
   )
 }
 
-async function draw(ask: Account['ask'], dollars: string, reference: string, signal: AbortSignal) {
+/** Draws once, and only on the credit that the worker was shown, which has this `version`. */
+async function draw(ask: Account['ask'], dollars: string, version: number, signal: AbortSignal) {
   let isRequested = false
-  const onSent = (data: Hex) => {
-    isRequested ||= data.startsWith(REQUEST)
+  const watch: Watch = {
+    signal,
+    // A wallet that signs differently each time gives a repeat another key, so the reference alone would not do.
+    beforeSending(data) {
+      if (isRequest(data) && decodeFunctionData({ abi, data }).args[0].version !== version)
+        throw new Error('Your headroom has changed, so nothing was drawn now. Look at it again.')
+    },
+    onSent(data) {
+      isRequested ||= isRequest(data)
+    },
   }
-  return ask('advance', [dollars, reference], { signal, onSent }).catch((cause: unknown) => {
+  return ask('advance', [dollars, `page-${version}`], watch).catch((cause: unknown) => {
     if (!isRequested) throw cause
     const words =
       'Your request is on the ledger, and anyone can still settle it within an hour. Press again to finish: it is drawn only once.'
@@ -65,8 +78,7 @@ function Drawing({ ask, record }: Account) {
         !confirm(`An earlier advance is not repaid yet. Take another ${amount}?`)
       )
         throw new Error('Nothing more was drawn.')
-      // Pressing again repeats the reference, until the worker has been shown the credit after it.
-      const isNew = await draw(ask, dollars, `page-${seen?.version}`, signal)
+      const isNew = await draw(ask, dollars, seen?.version ?? -1, signal)
       setText('')
       credit.reset()
       return isNew
