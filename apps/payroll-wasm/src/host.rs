@@ -52,6 +52,11 @@ impl Page {
         }
     }
 
+    /// Who has signed in. Another account may be the sender.
+    pub fn visitor(&self) -> Address {
+        self.at_once("visitor", NONE)
+    }
+
     pub async fn codes_of(&self, accounts: Vec<Address>) -> Result<Vec<Bytes>, HostError> {
         self.later("codesOf", [accounts]).await
     }

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256};
 use futures::future::try_join_all;
 use serde::Deserialize;
 use serde_json::{from_str, json};
-use veilpay_payroll_client::{Error, Firm, Host, PayPeriod, Worker, abi::Contract};
+use veilpay_payroll_client::{Error, Firm, PayPeriod, Worker, abi::Contract};
 use veilpay_payroll_rules::Cents;
 use wasm_bindgen::prelude::*;
 
@@ -13,7 +13,7 @@ use crate::{Json, firm::given, host::Page, json};
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Request {
-    /// Nothing, if the sender was never hired.
+    /// Nothing, if the visitor was never hired.
     Record(()),
     Postings(usize),
     /// `place` counts from the newest posting that the page has seen, and `net` tells this one from any newer.
@@ -36,13 +36,13 @@ enum Request {
 /// More than can be posted to one worker between two looks of the page.
 const NEWER_POSTINGS: usize = 8;
 
-/// Answers one request of the page's sender.
+/// Answers one request of the page's visitor.
 #[wasm_bindgen]
 pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
-    let (sender, firm) = (page.sender(), Firm::open(page, firm.parse()?).await?);
+    let (visitor, firm) = (page.visitor(), Firm::open(page, firm.parse()?).await?);
     let (request, address) = match from_str(&request)? {
         Request::Recover(lost) => (Request::Recover(lost), lost),
-        other => (other, sender),
+        other => (other, visitor),
     };
     let worker = match Worker::open(firm.clone(), address).await {
         Err(Error::NotAWorker(_)) if matches!(request, Request::Record(())) => return json(()),
@@ -59,6 +59,7 @@ pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
                 "is_employed": it.isEmployed,
                 "has_limit": !it.limit.is_zero(),
                 "has_debt": it.advances != 0,
+                "has_repaid": !it.repaidIn.is_zero(),
                 "share_owed": it.shareOwed,
                 "credit_version": it.creditVersion.to::<u64>(),
                 "paid_at": it.paidAt.to::<u64>(),
@@ -89,6 +90,6 @@ pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
         Request::Owed(()) => json(worker.owed().await?),
         Request::Advance(cents, reference) => json(worker.advance(cents, &reference).await?),
         Request::SetKeys { reader, recovery } => worker.set_keys(reader, recovery).await.map(json)?,
-        Request::Recover(_) => worker.recover(sender).await.map(json)?,
+        Request::Recover(_) => worker.recover(visitor).await.map(json)?,
     }
 }

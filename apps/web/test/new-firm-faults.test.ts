@@ -188,6 +188,7 @@ test('any of 50,000 staff can be found by name or address, or paged to', async (
   const abi = firmAbi
   const accountOf = (index: bigint) => numberToHex(0xabc000000n + index, { size: 20 })
   const { page } = await pageOf(boss)
+  const reads = new Map<Hex, number>()
   let sealed: Json
   // The first 70 are the real ones. The others have a name that does not open, which takes as long.
   function enlarge(data: Hex, real?: Hex) {
@@ -215,6 +216,10 @@ test('any of 50,000 staff can be found by name or address, or paged to', async (
       const reply = [json].flat().find((it) => it.id === id)
       const result = enlarge(params[0].data, reply.result)
       if (result) Object.assign(reply, { result, error: undefined })
+      // No block's state lasts for all of the reads.
+      reads.set(params[1].blockHash, (reads.get(params[1].blockHash) ?? 0) + 1)
+      if ((reads.get(params[1].blockHash) ?? 0) > 150)
+        Object.assign(reply, { result: undefined, error: { code: -32001, message: 'it is gone' } })
     }
     await route.fulfill({ json })
   })

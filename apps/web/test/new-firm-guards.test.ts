@@ -2,7 +2,7 @@
 
 import { writeFileSync } from 'node:fs'
 import { join } from 'node:path'
-import { decryptionAbi } from '@veilpay/sdk'
+import { AccessDeniedError, decryptionAbi, veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
 import {
   type Address,
@@ -66,8 +66,12 @@ async function asWorker(who: Somebody, device = PHONE) {
   return { page, prompts }
 }
 
-async function askFor(page: Page, dollars: string) {
+async function askFor(page: Page, dollars: string, isPaidByAnother = false) {
   await press(page, 'Show headroom')
+  if (isPaidByAnother) {
+    await page.getByText('No gas?').click()
+    await page.getByLabel('The fees are paid by').selectOption({ index: 1 })
+  }
   await page.getByLabel('Amount of the advance').fill(dollars)
   return act(page, 'Advance', 'Take advance')
 }
@@ -102,7 +106,7 @@ startForFile()
 beforeAll(async () => {
   await giveGas(boss, ...BORROWERS)
   const rates = '--federal 22 --state 5 --social 6.2 --retirement 4'
-  firm = (await veilpay(`payroll create --preview --name Acme --year 2027 ${rates}`, boss)).payroll
+  firm = (await veilpay(`payroll create --name Acme --year 2027 ${rates}`, boss)).payroll
   await run('payroll fund 1000000')
   await runOn(
     ['address,salary,limit', ...STAFF.map((it) => `${it.address},4000,1000`)],
@@ -166,6 +170,28 @@ test('an account without gas and a lost connection are called that', async () =>
   await see(page, 'The ledger cannot be reached')
 })
 
+test('a worker who has no gas takes an advance, which another account sends and cannot read', async () => {
+  const payer = somebody()
+  const page = await enter((await pageOf(penniless, { second: payer.key })).page, firm, 'worker')
+  expect(await askFor(page, '73.21', true)).toContain(`send gas to ${payer.address}`)
+  await giveGas(payer)
+  expect(await act(page, 'Advance', 'Take advance')).toContain('$73.21 advanced')
+  await press(page, 'Show headroom')
+  await see(card(page, 'Advance'), '$926.79')
+  await press(page, 'Show what I owe')
+  await see(page, 'You owe $73.21')
+
+  const ledger = net.walletOf(boss.key)
+  expect(await advancesOf(penniless)).toBe(1)
+  expect(await ledger.getBalance(penniless)).toBe(0n)
+  expect(await ledger.getTransactionCount(penniless)).toBe(0)
+  // The proof of the limit and the request, each with its settlement.
+  expect(await ledger.getTransactionCount(payer)).toBe(4)
+  const [, headroom] = (await read('creditOf', penniless.address)) as [number, Hex]
+  const reading = net.walletOf(payer.key).extend(veilActions({ network: net.network }))
+  await expect(reading.decrypt({ handles: [headroom] })).rejects.toThrow(AccessDeniedError)
+})
+
 test.each([
   {
     seat: 0,
@@ -212,10 +238,18 @@ test.each([
   },
 )
 
-test('a wallet that signs at random, and loses a reply, does not draw twice', async () => {
-  const worker = BORROWERS[1] as Somebody
-  const page = await enter((await pageOf(worker, { signsAtRandom: true })).page, firm, 'worker')
-  await page.evaluate(`{
+test.each([
+  { worker: BORROWERS[1] as Somebody, name: 'itself' },
+  { worker: penniless, name: 'another account', second: boss.key },
+])(
+  'a wallet that signs at random, and loses a reply, does not draw twice: sent by $name',
+  async ({ worker, second }) => {
+    const page = await enter(
+      (await pageOf(worker, { signsAtRandom: true, second })).page,
+      firm,
+      'worker',
+    )
+    await page.evaluate(`{
     const ask = window.askWallet
     window.askWallet = async (call) => {
       const result = await ask(call)
@@ -223,11 +257,12 @@ test('a wallet that signs at random, and loses a reply, does not draw twice', as
       return result
     }
   }`)
-  expect(await askFor(page, '1')).toContain('outcome is unknown')
-  await card(page, 'Advance').getByRole('img', { name: 'encrypted' }).waitFor()
-  expect(await act(page, 'Advance', 'Take advance')).toContain('nothing was drawn now')
-  expect(await advancesOf(worker)).toBe(2)
-})
+    expect(await askFor(page, '1', Boolean(second))).toContain('outcome is unknown')
+    await card(page, 'Advance').getByRole('img', { name: 'encrypted' }).waitFor()
+    expect(await act(page, 'Advance', 'Take advance')).toContain('nothing was drawn now')
+    expect(await advancesOf(worker)).toBe(2)
+  },
+)
 
 test('an advance whose proof is spoiled on its way draws nothing, and can be asked for again', async () => {
   const worker = BORROWERS[2] as Somebody

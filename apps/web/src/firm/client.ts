@@ -1,12 +1,15 @@
 /** Payroll's Rust client, as the pages call it. */
 
-import { type Address, type Hex, isAddressEqual, type LocalAccount } from 'viem'
+import { getNewestBlock, type NewestTag } from '@veilpay/sdk'
+import { type Address, type Hex, isAddressEqual, type LocalAccount, toFunctionSelector } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import * as wasm from '../../wasm/module.js'
+import { pausesWhileMoving } from '../payroll/contract.ts'
 import { type Layout, loadRules, problemsOf, sentence } from '../payroll/rules.ts'
 import type { Session, Visitor } from '../session.ts'
 import { hostOf, type Keys, type Watch } from './host.ts'
 import { Opener } from './opener.ts'
+import { callAt } from './refusals.ts'
 import { Sender } from './sender.ts'
 import type { OfAnyone, OfEmployer, OfWorker, Plan, Purpose } from './types.ts'
 
@@ -68,6 +71,19 @@ export async function deriveReaderTwice(visitor: Visitor): Promise<LocalAccount>
   )
 }
 
+/** Or a review would call somebody hired, or paid, whom a block that is not final yet has dismissed or reversed. */
+async function untilChangesAreFinal({ ledger, firm }: Session, signal?: AbortSignal) {
+  const summaryAt = async (tag: NewestTag) =>
+    (await callAt(ledger, tag, [{ to: firm, data: toFunctionSelector('summary()') }]))[0]
+  const [summary, head] = [await summaryAt('latest'), await getNewestBlock(ledger, 'latest')]
+  const pause = pausesWhileMoving(ledger)
+  while ((await summaryAt('finalized')) !== summary) {
+    if ((await getNewestBlock(ledger, 'finalized')).number >= head.number) return
+    await pause()
+    signal?.throwIfAborted()
+  }
+}
+
 /** The reader also sends, so that a job of any size takes one approval. */
 export function officeOf(session: Session, reader: LocalAccount) {
   const sender = new Sender(session, reader)
@@ -78,6 +94,7 @@ export function officeOf(session: Session, reader: LocalAccount) {
     ask: asking<OfEmployer>(wasm.as_employer, keys, session.firm),
     async plan(purpose: Purpose, file: Uint8Array, layout: Layout, watch: Watch): Promise<Plan> {
       await sender.untilEarlierIsFinal(watch.signal)
+      await untilChangesAreFinal(session, watch.signal)
       const [what, how] = [JSON.stringify(purpose), JSON.stringify(layout)]
       const {
         Ok,

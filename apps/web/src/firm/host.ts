@@ -25,6 +25,8 @@ export type Steps = { done: number; total: number }
 export type Watch = OpenWatch & {
   /** Nothing more is encrypted, signed or sent after it, but what was sent is awaited. */
   stop?: AbortSignal
+  /** Another account of the wallet. It sends what the visitor signs, and pays the fees. */
+  payer?: Address
   /** Called with the width of each list of values that was encrypted. */
   onEncrypted?: (limbs: number) => void
   onOpened?: (count: number) => void
@@ -54,7 +56,7 @@ export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch =
   const { stop, signal, onProgress } = watch
   const { ledger, wallet, network } = visitor
   const { executor, decryption, appRegistry, releases } = network.contracts
-  const from = sender?.account.address ?? visitor.address
+  const from = sender?.account.address ?? watch.payer ?? visitor.address
   const errand: Errand = { stop: AbortSignal.any([stop ?? [], signal ?? []].flat()), stepsLeft: 0 }
 
   function accountOf(address: Address) {
@@ -66,8 +68,10 @@ export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch =
     errand.stop.throwIfAborted()
     // A wallet would not pass on the contract's reason.
     await estimate(ledger, { from, to, data })
-    const send = () => wallet.sendTransaction({ to, data, gas, dataSuffix: uniqueSuffix() })
-    return finalReceipt(visitor, await sent(visitor, send))
+    const account = watch.payer ?? wallet.account
+    const send = () =>
+      wallet.sendTransaction({ account, to, data, gas, dataSuffix: uniqueSuffix() })
+    return finalReceipt(visitor, await sent({ ...visitor, address: from }, send))
   }
   const view = (to: Address, calls: Hex[], from?: Address) =>
     callAt(
@@ -84,6 +88,7 @@ export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch =
       app_registry: appRegistry,
       releases,
     }),
+    visitor: () => visitor.address,
     sender: () => from,
     now: () => Math.floor(Date.now() / 1000),
     random: () => toHex(crypto.getRandomValues(new Uint8Array(32))),

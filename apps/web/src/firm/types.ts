@@ -60,6 +60,7 @@ export type WorkerRecord = {
   is_employed: boolean
   has_limit: boolean
   has_debt: boolean
+  has_repaid: boolean
   /** What no pay has withheld, in basis points of the debt. */
   share_owed: number
   credit_version: number

@@ -5,12 +5,7 @@ import {
   MAX_FORK_BLOCKS,
   untilFound,
 } from '@veilpay/sdk'
-import {
-  BlockNotFoundError,
-  type Hash,
-  RpcRequestError,
-  TransactionReceiptNotFoundError,
-} from 'viem'
+import { BlockNotFoundError, type Hash, RpcRequestError } from 'viem'
 import type { Site } from '../site.ts'
 
 const BLOCKS_PER_QUERY = 2000n
@@ -94,16 +89,3 @@ export function isLost(error: unknown): boolean {
 }
 
 export type Located = { transactionHash: Hash; blockHash: Hash }
-
-/** The receipt that holds a log. A stale backend has none, or that of an abandoned fork. */
-export const receiptOf = (
-  { ledger }: Pick<Site, 'ledger'>,
-  { transactionHash, blockHash }: Located,
-) =>
-  untilFound(async () => {
-    const receipt = await ledger.getTransactionReceipt({ hash: transactionHash }).catch((error) => {
-      if (!(error instanceof TransactionReceiptNotFoundError)) throw error
-    })
-    if (receipt?.blockHash !== blockHash) throw new BlockNotFoundError({ blockHash })
-    return receipt
-  })

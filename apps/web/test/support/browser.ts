@@ -57,6 +57,8 @@ export type Quirks = {
   signsAtRandom?: boolean
   /** The key acts through this `Wallet` contract, whose address the page is given. */
   contract?: Hex
+  /** The key of a second account that it offers. */
+  second?: Hex
 }
 
 /** Gives the page a wallet whose key stays in this process. Returns the prompts that it showed. */
@@ -69,10 +71,14 @@ export async function installWallet(
   const wallet = net.walletOf(key)
   const address = quirks.contract ?? wallet.account.address
   const prompts: string[] = []
-  type Call = { method: string; params: [{ to: Hex; data: Hex; gas?: Hex; value?: Hex }, string] }
+  type Call = {
+    method: string
+    params: [{ from: Hex; to: Hex; data: Hex; gas?: Hex; value?: Hex }, string]
+  }
   await page.exposeFunction('askWallet', async ({ method, params }: Call) => {
     if (method === 'eth_chainId') return numberToHex(net.network.chainId)
-    if (method === 'eth_accounts') return [address]
+    const second = quirks.second && net.walletOf(quirks.second)
+    if (method === 'eth_accounts') return [address].concat(second?.account.address ?? [])
     prompts.push(method)
     if (method === 'eth_requestAccounts') return [address]
     if (
@@ -83,13 +89,13 @@ export async function installWallet(
       return toHex(randomBytes(65))
     if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
-    const { to, data, gas, value } = params[0]
+    const { from, to, data, gas, value } = params[0]
     if (quirks.contract) {
       const args = [to, hexToBigInt(value ?? '0x0'), data ?? '0x']
       const { abi } = artifact('Wallet')
       return wallet.writeContract({ address, abi, functionName: 'execute', args })
     }
-    return wallet.sendTransaction({
+    return (second?.account.address === from ? second : wallet).sendTransaction({
       to,
       data,
       gas: gas && hexToBigInt(gas),
@@ -112,7 +118,7 @@ export async function answerAsStale(page: Page, net: Localnet, functions: string
     selectors.some((selector) => params[0].data.startsWith(selector))
   await page.route(net.network.ledger, async (route) => {
     const calls = [route.request().postDataJSON()].flat()
-    if (!calls.some(isStale)) return route.continue()
+    if (!calls.some(isStale)) return route.fallback()
     const response = await route.fetch()
     const json = await response.json()
     for (const [i, reply] of [json].flat().entries())

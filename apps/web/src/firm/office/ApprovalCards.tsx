@@ -11,10 +11,9 @@ import { Card, Failure } from '../../ui/parts.tsx'
 import { asSigner } from '../client.ts'
 import type { Watch } from '../host.ts'
 import type { Order, Proposal } from '../types.ts'
+import type { Books, Visit } from './books.ts'
 import { type Description, describe } from './describe.ts'
 import { JobState, type Outcome, useJob } from './job.tsx'
-import type { Books } from './OfficePage.tsx'
-import type { Visit } from './OutsiderView.tsx'
 
 type Request = Description & { order: Order; proposal: Proposal }
 

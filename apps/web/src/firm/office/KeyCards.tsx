@@ -7,9 +7,8 @@ import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import { asSigner, deriveReaderTwice } from '../client.ts'
 import type { Job } from '../types.ts'
+import type { Books, Visit } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
-import type { Books } from './OfficePage.tsx'
-import type { Visit } from './OutsiderView.tsx'
 
 type Officers = Extract<Job, { officers: unknown }>['officers']
 

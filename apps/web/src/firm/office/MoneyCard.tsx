@@ -4,8 +4,8 @@ import { Amount } from '../../ui/Amount.tsx'
 import { useLoad } from '../../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
-import type { Books } from './OfficePage.tsx'
 
 export function MoneyCard({ office, summary }: Books) {
   const treasury = useLoad(

@@ -8,11 +8,11 @@ import { POLL_MS } from '../../site.ts'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { Tabs } from '../../ui/Tabs.tsx'
-import { type AskAnyone, deriveReader, type Office, officeOf } from '../client.ts'
+import { deriveReader, type Office, officeOf } from '../client.ts'
 import { Origin } from '../Origin.tsx'
-import type { Run, StaffMember, Summary } from '../types.ts'
 import { useSummary } from '../useSummary.ts'
 import { FinishCard } from './ApprovalCards.tsx'
+import type { Books, Visit } from './books.ts'
 import { OfficersCard } from './KeyCards.tsx'
 import { MoneyCard } from './MoneyCard.tsx'
 import { OutsidersCard } from './OutsidersCard.tsx'
@@ -23,16 +23,6 @@ import { RunsCard } from './RunsCard.tsx'
 import { FirmCard, GasCard } from './SettingsCards.tsx'
 import { StaffCard, StaffFileCards } from './StaffCards.tsx'
 import { YearCard } from './YearCard.tsx'
-
-/** What most cards need. A list is missing until it is read. */
-export type Books = {
-  office: Office
-  ask: AskAnyone
-  summary: Summary
-  name?: string
-  staff?: StaffMember[]
-  runs?: Run[]
-}
 
 export function OfficePage({ session }: { session: Session }) {
   const { ask, summary, error } = useSummary(session, POLL_MS)
@@ -47,7 +37,7 @@ export function OfficePage({ session }: { session: Session }) {
   )
 }
 
-function Unlocking({ session, ...firm }: { session: Session } & Pick<Books, 'ask' | 'summary'>) {
+function Unlocking({ session, ...firm }: Visit) {
   const unlocking = useTask<Office>()
   const open = () =>
     unlocking.start(async () => {

@@ -4,7 +4,6 @@ import type { Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { isAddressEqual } from 'viem'
 import { parseAddress, parseYear } from '../../format.ts'
-import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
 import { DecryptionSteps } from '../../ui/DecryptionSteps.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
@@ -14,11 +13,9 @@ import { TextField } from '../../ui/TextField.tsx'
 import { beforeTheMove, columnsOf } from '../figures.ts'
 import type { Taxes, Totals } from '../types.ts'
 import { CountersignCard } from './ApprovalCards.tsx'
+import type { Visit } from './books.ts'
 import { ConsentCard } from './KeyCards.tsx'
-import type { Books } from './OfficePage.tsx'
 import { RunChooser, RunFigures } from './RunFigures.tsx'
-
-export type Visit = { session: Session } & Pick<Books, 'ask' | 'summary'>
 
 export function OutsiderView(visit: Visit) {
   const { approver } = visit.summary

@@ -6,8 +6,8 @@ import { downloadCsv } from '../../ui/download.ts'
 import { Card } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Job } from '../types.ts'
+import type { Books } from './books.ts'
 import { FileJob } from './FileJob.tsx'
-import type { Books } from './OfficePage.tsx'
 import { payments, QuotaWarning } from './QuotaCard.tsx'
 
 const ITEMS: Field[] = [

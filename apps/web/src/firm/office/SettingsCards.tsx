@@ -3,8 +3,8 @@ import { formatEther, getAddress } from 'viem'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
-import type { Books } from './OfficePage.tsx'
 import { percentsOf, RateFields } from './RateFields.tsx'
 
 export function FirmCard({ office, summary, name }: Books) {

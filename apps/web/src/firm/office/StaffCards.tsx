@@ -6,9 +6,9 @@ import { downloadCsv } from '../../ui/download.ts'
 import { useLoad } from '../../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
 import type { Order, StaffMember } from '../types.ts'
+import type { Books } from './books.ts'
 import { FileJob } from './FileJob.tsx'
 import { carryOut, JobState, useJob } from './job.tsx'
-import type { Books } from './OfficePage.tsx'
 import { Action, nameOf, People } from './People.tsx'
 
 const dollars = (amount: string) => formatMicros(microsOf(amount))

@@ -7,8 +7,8 @@ import { Printable } from '../../ui/Printable.tsx'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { beforeTheMove, columnsOf, tableOf } from '../figures.ts'
 import type { WorkerLines } from '../types.ts'
+import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
-import type { Books } from './OfficePage.tsx'
 import { Action, People } from './People.tsx'
 
 type ChooserProps = Pick<Books, 'summary' | 'runs'> & {

@@ -1,5 +1,5 @@
 import { useState } from 'preact/hooks'
-import { decodeFunctionData, type Hex, parseAbi, toFunctionSelector } from 'viem'
+import { type Address, decodeFunctionData, type Hex, parseAbi, toFunctionSelector } from 'viem'
 import { explain } from '../../explain.ts'
 import { formatMicros, microsOf, parseDollars } from '../../format.ts'
 import { Amount } from '../../ui/Amount.tsx'
@@ -7,13 +7,21 @@ import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Watch } from '../host.ts'
-import type { Account } from './PayPage.tsx'
+import type { Account } from './account.ts'
+import { PayerChooser } from './PayerChooser.tsx'
 
 const WHOLE = 10_000n
 const abi = parseAbi([
   'function requestAdvance((address account, bytes32 key, uint48 version, bytes32 headroom, bytes draw, bytes remainder))',
+  'function relay(address signer, bytes call, uint64 expiresAt, bytes signature)',
 ])
-const isRequest = (data: Hex) => data.startsWith(toFunctionSelector(abi[0]))
+
+/** The version of the credit, if this call asks for an advance. */
+function versionAskedIn(data: Hex): number | undefined {
+  if (!abi.some((it) => data.startsWith(toFunctionSelector(it)))) return undefined
+  const call = decodeFunctionData({ abi, data })
+  return call.functionName === 'relay' ? versionAskedIn(call.args[1]) : call.args[0].version
+}
 
 export function AdvanceCard(account: Account) {
   const { record } = account
@@ -37,17 +45,17 @@ export function AdvanceCard(account: Account) {
 }
 
 /** Draws once, and only on the credit that the worker was shown, which has this `version`. */
-async function draw(ask: Account['ask'], dollars: string, version: number, signal: AbortSignal) {
+async function draw(ask: Account['ask'], dollars: string, version: number, how: Watch) {
   let isRequested = false
   const watch: Watch = {
-    signal,
+    ...how,
     // A wallet that signs differently each time gives a repeat another key, so the reference alone would not do.
     beforeSending(data) {
-      if (isRequest(data) && decodeFunctionData({ abi, data }).args[0].version !== version)
+      if ((versionAskedIn(data) ?? version) !== version)
         throw new Error('Your headroom has changed, so nothing was drawn now. Look at it again.')
     },
     onSent(data) {
-      isRequested ||= isRequest(data)
+      isRequested ||= versionAskedIn(data) !== undefined
     },
   }
   return ask('advance', [dollars, `page-${version}`], watch).catch((cause: unknown) => {
@@ -58,10 +66,11 @@ async function draw(ask: Account['ask'], dollars: string, version: number, signa
   })
 }
 
-function Drawing({ ask, record }: Account) {
+function Drawing({ session, ask, record }: Account) {
   const credit = useTask<{ dollars: string; version: number }>()
   const advance = useTask<string>()
   const [text, setText] = useState('')
+  const [payer, setPayer] = useState<Address>()
   const seen = credit.result
   const show = () => {
     setText('')
@@ -73,12 +82,13 @@ function Drawing({ ask, record }: Account) {
       const dollars = parseDollars(text)
       const amount = formatMicros(microsOf(dollars))
       // Whoever is unsure of an earlier advance must not take a second by mistake.
-      if (
-        record.has_debt &&
-        !confirm(`An earlier advance is not repaid yet. Take another ${amount}?`)
-      )
+      const now = await ask('record', null, { signal })
+      const earlier = now?.has_debt
+        ? 'An earlier advance is not repaid yet.'
+        : now?.has_repaid && 'Your last advance went through, and your pay has repaid it.'
+      if (earlier && !confirm(`${earlier} Take another ${amount}?`))
         throw new Error('Nothing more was drawn.')
-      const isNew = await draw(ask, dollars, seen?.version ?? -1, signal)
+      const isNew = await draw(ask, dollars, seen?.version ?? -1, { signal, payer })
       setText('')
       credit.reset()
       return isNew
@@ -106,6 +116,7 @@ function Drawing({ ask, record }: Account) {
       {seen && !advance.busy && (
         <>
           <TextField label="Amount of the advance" value={text} onInput={setText} />
+          <PayerChooser session={session} payer={payer} onChoose={setPayer} />
           <button type="button" class="primary" onClick={take}>
             Take advance
           </button>

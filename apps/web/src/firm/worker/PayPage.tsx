@@ -8,16 +8,14 @@ import { POLL_MS } from '../../site.ts'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { ReadersCard } from '../../ui/ReadersCard.tsx'
-import { type AskWorker, asWorker, deriveReader, deriveReaderTwice } from '../client.ts'
+import { asWorker, deriveReader, deriveReaderTwice } from '../client.ts'
 import { Origin } from '../Origin.tsx'
-import type { Summary, WorkerRecord } from '../types.ts'
 import { useSummary } from '../useSummary.ts'
 import { AdvanceCard } from './AdvanceCard.tsx'
+import type { Account } from './account.ts'
 import { historyOf } from './history.ts'
 import { PayslipCard } from './PayslipCard.tsx'
 import { RecoverCard, RecoveryAddressCard } from './RecoveryCards.tsx'
-
-export type Account = { session: Session; ask: AskWorker; summary: Summary; record: WorkerRecord }
 
 export function PayPage({ session }: { session: Session }) {
   const { summary, error } = useSummary(session, 2 * POLL_MS)

@@ -11,7 +11,7 @@ import { Statement } from '../../ui/Statement.tsx'
 import { beforeTheMove, columnsOf, describePeriod } from '../figures.ts'
 import { withPayBeforeMove } from '../predecessor.ts'
 import type { Lines, Payslip, Posting } from '../types.ts'
-import type { Account } from './PayPage.tsx'
+import type { Account } from './account.ts'
 
 const PAYSLIPS_PER_STEP = 12
 

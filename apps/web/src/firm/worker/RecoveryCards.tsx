@@ -5,7 +5,7 @@ import { parseAddress } from '../../format.ts'
 import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import type { Account } from './PayPage.tsx'
+import type { Account } from './account.ts'
 
 type Props = {
   title: string

@@ -2,7 +2,7 @@
 
 import { getAddress, parseAbi } from 'viem'
 import type { History } from '../../payroll/disclosures.ts'
-import type { Account } from './PayPage.tsx'
+import type { Account } from './account.ts'
 
 const [paid, reversed, taxGranted, ...auditEvents] = parseAbi([
   'event Paid(uint24 indexed run, address indexed account, uint16 index, uint40 previousPaidAt, bytes32[] payslip, bytes note)',

@@ -1,0 +1,16 @@
+import type { Session } from '../../session.ts'
+import type { AskAnyone, Office } from '../client.ts'
+import type { Run, StaffMember, Summary } from '../types.ts'
+
+/** What most cards need. A list is missing until it is read. */
+export type Books = {
+  office: Office
+  ask: AskAnyone
+  summary: Summary
+  name?: string
+  staff?: StaffMember[]
+  runs?: Run[]
+}
+
+/** What the cards of somebody who is not the employer need. */
+export type Visit = { session: Session } & Pick<Books, 'ask' | 'summary'>
