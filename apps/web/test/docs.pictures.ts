@@ -13,7 +13,7 @@ const shoot = (page: Page, name: string) =>
   page.screenshot({ path: inRepository(`docs/images/${name}.png`), fullPage: true })
 
 test('a payday with two operators and two key nodes down', async () => {
-  const net = await startLocalnet('--pad-scale 0.2', [])
+  const net = await startLocalnet('--pad-scale 0.2', undefined, [])
   const browser = await launch(net)
   const wakers = ['operator-03', 'operator-11', 'key-02', 'key-09'].map(net.pause)
   onTestFinished(async () => {

@@ -10,7 +10,7 @@ export let browser: Browser
 
 /** `sample` has the options that say which kind of firm the sample is. */
 async function start(shape?: string, sample?: string[]) {
-  net = await startLocalnet(shape, sample)
+  net = await startLocalnet(shape, undefined, sample)
   browser = await launch(net)
 }
 
