@@ -17,34 +17,14 @@ export function as_anyone(page: any, firm: string, request: string): Promise<str
 export function as_employer(page: any, firm: string, request: string): Promise<string>;
 
 /**
- * Answers one request of the page's sender.
+ * Answers one request of the page's visitor.
  */
 export function as_worker(page: any, firm: string, request: string): Promise<string>;
-
-/**
- * See [`Layout::bonuses`].
- */
-export function bonuses(file: Uint8Array | number[], layout: string): string;
-
-/**
- * See [`rules::choose_period`].
- */
-export function choose_period(typed: string, year: number, earlier: string): string;
-
-/**
- * See [`EarlierPeriod::chosen`].
- */
-export function chosen(earlier: string, year: number): string;
 
 /**
  * Creates a firm for the page's sender.
  */
 export function create(page: any, firm: string): Promise<string>;
-
-/**
- * See [`Layout::hires`].
- */
-export function hires(file: Uint8Array | number[], layout: string): string;
 
 /**
  * See [`rules::is_contract`].
@@ -67,29 +47,9 @@ export function outline(file: Uint8Array | number[], layout: string): string;
 export function plan(page: any, firm: string, purpose: string, file: Uint8Array | number[], layout: string): Promise<string>;
 
 /**
- * See [`rules::review_hire`].
- */
-export function review_hire(sheet: string, facts: string): string;
-
-/**
- * See [`rules::review_pay`].
- */
-export function review_pay(sheet: string, facts: string): string;
-
-/**
- * See [`rules::rivals`].
- */
-export function rivals(period: string, year: number, earlier: string): string;
-
-/**
  * Has the page's sender sign in, and gives the secret key of its reader.
  */
 export function sign_in(page: any): Promise<string>;
-
-/**
- * See [`Period::spellings`]. What was typed is among them, if it can be a name.
- */
-export function spellings(typed: string): string;
 
 export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembly.Module;
 
@@ -99,20 +59,12 @@ export interface InitOutput {
     readonly as_anyone: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly as_employer: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly as_worker: (a: any, b: number, c: number, d: number, e: number) => any;
-    readonly bonuses: (a: number, b: number, c: number, d: number) => [number, number, number, number];
-    readonly choose_period: (a: number, b: number, c: number, d: number, e: number) => [number, number, number, number];
-    readonly chosen: (a: number, b: number, c: number) => [number, number, number, number];
     readonly create: (a: any, b: number, c: number) => any;
-    readonly hires: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly is_contract: (a: number, b: number) => number;
     readonly max_bytes: () => number;
     readonly outline: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly plan: (a: any, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => any;
-    readonly review_hire: (a: number, b: number, c: number, d: number) => [number, number, number, number];
-    readonly review_pay: (a: number, b: number, c: number, d: number) => [number, number, number, number];
-    readonly rivals: (a: number, b: number, c: number, d: number, e: number) => [number, number, number, number];
     readonly sign_in: (a: any) => any;
-    readonly spellings: (a: number, b: number) => [number, number, number, number];
     readonly wasm_bindgen__convert__closures_____invoke__h57536ef92720e2f3: (a: number, b: number, c: any, d: any) => void;
     readonly wasm_bindgen__convert__closures_____invoke__h7d49b14cd9cbacef: (a: number, b: number, c: any) => [number, number];
     readonly __wbindgen_malloc: (a: number, b: number) => number;
