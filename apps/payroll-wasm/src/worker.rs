@@ -85,7 +85,7 @@ pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
         Request::Headroom(()) => {
             // Read first, so that it is never newer than the headroom that the worker is shown.
             let credit = firm.view(Contract::creditOfCall { account: worker.account() }).await?;
-            json(json!({ "dollars": worker.headroom().await?, "version": credit.creditVersion }))
+            json(json!({ "dollars": worker.headroom().await?, "version": credit.creditVersion.to::<u64>() }))
         }
         Request::Owed(()) => json(worker.owed().await?),
         Request::Advance(cents, reference) => json(worker.advance(cents, &reference).await?),
