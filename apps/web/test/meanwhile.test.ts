@@ -201,6 +201,7 @@ test.each([
 
 test('headroom returns only with a final pay, and an advance that it repaid is not drawn again unasked', async () => {
   const ben = worker(1)
+  await payroll('release')
   await veilpay(`advance 100 --payroll ${net.sample.payroll}`, ben)
   const page = await enter((await pageOf(ben)).page, net.sample.payroll, 'worker')
   const figure = card(page, 'Advance').locator('.figure')

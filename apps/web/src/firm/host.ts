@@ -1,6 +1,13 @@
 /** What payroll's Rust client needs from a page. `apps/payroll-client/src/host.rs` says what each method must do. */
 
-import { carryInputs, getNewestBlock, type Handle, uniqueSuffix, untilFound } from '@veilpay/sdk'
+import {
+  carryInputs,
+  getFinalHash,
+  getNewestBlock,
+  type Handle,
+  uniqueSuffix,
+  untilFound,
+} from '@veilpay/sdk'
 import {
   type Address,
   BlockNotFoundError,
@@ -119,7 +126,12 @@ export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch =
           method: 'eth_getTransactionReceipt',
           params: [hash],
         })
-        if (!receipt) throw new BlockNotFoundError({})
+        // A stale backend has none, or that of an abandoned fork.
+        if (
+          !receipt ||
+          receipt.blockHash !== (await getFinalHash(ledger, BigInt(receipt.blockNumber)))
+        )
+          throw new BlockNotFoundError({})
         return receipt.logs
       }),
     async send(to: Address, data: Hex, gas: number | null) {

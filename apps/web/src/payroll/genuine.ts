@@ -1,7 +1,7 @@
 /** The check that stands between a firm's address, which may come from any link, and the pages. */
 
-import { type App, readNewest, UnverifiedAppError } from '@veilpay/sdk'
-import { type Address, type Hex, pad, stringToHex } from 'viem'
+import { type App, appRegistryAbi, readLasting, readNewest, UnverifiedAppError } from '@veilpay/sdk'
+import { type Address, type Hex, pad, stringToHex, zeroHash } from 'viem'
 import type { Site } from '../site.ts'
 
 /** Filled in by vite.config.ts, from the compiled contract. */
@@ -17,6 +17,14 @@ const createdFrom = ({ ledger }: Site, address: Address, codeHash: Hex) =>
     if (!(error instanceof UnverifiedAppError)) throw error
   })
 
+/** What an upgraded network's founding registry creates trusts the founding key nodes for ever. */
+const isOfPresentRegistry = ({ ledger, network }: Site, app: Address) =>
+  readLasting(ledger, 'latest', async (at) => {
+    const registry = { address: network.contracts.appRegistry, abi: appRegistryAbi }
+    const call = { functionName: 'originOf', args: [app] } as const
+    return (await ledger.readContract({ ...registry, ...call, ...at }))[1] !== zeroHash
+  })
+
 /** Nothing can change what an address was created from. */
 const proxies = new Map<string, App>()
 
@@ -27,6 +35,7 @@ async function proxyOfPayroll(site: Site, address: Address) {
   const app = await createdFrom(site, address, PROXY_CODE_HASH)
   const code =
     app &&
+    (await isOfPresentRegistry(site, address)) &&
     (await readNewest(site.ledger, 'latest', (at) => site.ledger.getCode({ address, ...at })))
   const constants = [pad(site.network.contracts.releases), stringToHex('payroll', { size: 32 })]
   if (app && code && constants.every((it) => code.includes(`7f${it.slice(2).toLowerCase()}`)))

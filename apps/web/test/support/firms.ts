@@ -29,7 +29,8 @@ export function payrollOn(text: string, line: string) {
 /** Puts a twin in the sample firm's place, whose run 1 has no period, as the first release allowed. */
 export async function useFirmWithoutPeriods() {
   const rates = '--federal 22 --state 5 --social 6.2 --retirement 4'
-  const app = (await payroll(`create --first-release --year 2027 ${rates} --reference twin`)).payroll
+  const app = (await payroll(`create --first-release --year 2027 ${rates} --reference twin`))
+    .payroll
   net.sample.payroll = app
   await payroll('hire sample/hire.csv')
   await payroll('fund 10000000')
