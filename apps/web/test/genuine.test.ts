@@ -29,6 +29,8 @@ test.each([
       contracts: { appRegistry: present, releases },
       founding: { appRegistry: founding },
       gateways: [],
+    keyNodes: [],
+    operators: [],
     }
     const client = createPublicClient({ transport: custom({ request }) })
     const ledger = client.extend(veilActions({ network, ledger: client }))
