@@ -32,8 +32,9 @@ pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layo
             layout.workers(&file).map(|workers| json!({ "job": Job::Dismiss(workers) })).map_err(Error::Lines)
         }
         Purpose::Pay { period, off_cycle } => {
-            let off_cycle =
-                (!off_cycle.is_empty()).then(|| off_cycle.parse()).transpose().map_err(JsError::new)?;
+            let off_cycle = (!off_cycle.is_empty()).then(|| off_cycle.parse()).transpose().map_err(|_| {
+                JsError::new("a reference has up to 32 letters, digits and hyphens, such as winter-bonus")
+            })?;
             pay(&employer, PayPeriod { dates: period.parse()?, off_cycle }, &layout, &file).await
         }
     };

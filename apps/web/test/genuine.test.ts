@@ -1,6 +1,5 @@
 /** Which proxies count as a firm, on a network that has two registries since its upgrade. */
 
-import { veilActions } from '@veilpay/sdk'
 import { createPublicClient, custom, encodeAbiParameters, pad, stringToHex, zeroHash } from 'viem'
 import { expect, test, vi } from 'vitest'
 import type { Json } from '../../../sdk/test/support/fronts.ts'
@@ -25,16 +24,12 @@ test.each([
       const codeHash = params[0].to === registry ? CODE_HASH : zeroHash
       return encodeAbiParameters([{ type: 'address' }, { type: 'bytes32' }], [firm, codeHash])
     }
-    const network: Json = {
-      contracts: { appRegistry: present, releases },
-      founding: { appRegistry: founding },
-      gateways: [],
-    keyNodes: [],
-    operators: [],
-    }
-    const client = createPublicClient({ transport: custom({ request }) })
-    const ledger = client.extend(veilActions({ network, ledger: client }))
-    await ledger.verifyApp({ address: firm, codeHash: CODE_HASH })
+    const network = { contracts: { appRegistry: present, releases } }
+    // The SDK takes an application of either registry.
+    const verifyApp = async () => ({ address: firm })
+    const ledger = createPublicClient({ transport: custom({ request }) }).extend(() => ({
+      verifyApp,
+    }))
     expect(await isFirm({ ledger, network } as unknown as Site, firm)).toBe(isGenuine)
   },
 )

@@ -1,7 +1,14 @@
 /** A new firm's pages while another clerk changes it, and while the ledger's answers are stale. They share the sample firm. */
 
 import type { Page } from 'playwright-core'
-import { type Address, type Hex, zeroHash } from 'viem'
+import {
+  type Address,
+  decodeFunctionResult,
+  encodeFunctionData,
+  encodeFunctionResult,
+  type Hex,
+  zeroHash,
+} from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import type { Json } from '../../../sdk/test/support/fronts.ts'
@@ -227,8 +234,17 @@ test('headroom returns only with a final pay, and an advance that it repaid is n
 })
 
 test('nothing is offered under a limit that is above what the salary leaves', async () => {
-  await rates(84)
-  const page = await enter((await pageOf(worker(2))).page, net.sample.payroll, 'worker')
+  const { page } = await pageOf(worker(2))
+  // Both clients refuse to set such terms, so the ledger's answer gives the limit as the salary.
+  const call = { abi: firmAbi, functionName: 'workerOf' }
+  const data = encodeFunctionData({ ...call, args: [worker(2).address] })
+  await alterReplies(page, ({ method, params }, reply) => {
+    if (method !== 'eth_call' || params[0].data !== data || !reply.result) return
+    const [record] = decodeFunctionResult({ ...call, data: reply.result }) as Json
+    reply.result = encodeFunctionResult({ ...call, result: [record, record.limit] })
+  })
+  await enter(page, net.sample.payroll, 'worker')
   expect(await act(page, 'Advance', 'Show headroom')).toContain('above what the salary leaves')
   expect(await page.getByLabel('Amount of the advance').count()).toBe(0)
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
 })

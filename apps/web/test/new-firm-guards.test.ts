@@ -6,13 +6,22 @@ import { AccessDeniedError, decryptionAbi, veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
 import {
   type Address,
+  concat,
   createWalletClient,
+  decodeFunctionData,
+  encodeAbiParameters,
+  encodeFunctionData,
   type Hex,
   http,
+  keccak256,
+  parseAbiParameters,
+  slice,
+  stringToHex,
   toFunctionSelector,
   zeroAddress,
 } from 'viem'
 import { beforeAll, expect, test } from 'vitest'
+import type { Json } from '../../../sdk/test/support/fronts.ts'
 import { plantedCopy } from '../../../sdk/test/support/impostors.ts'
 import { artifact, inRepository } from '../../../sdk/test/support/localnet.ts'
 import { card, PHONE, press, see, tableOf } from './support/browser.ts'
@@ -99,6 +108,21 @@ async function beforeSigning(page: Page, work: () => Promise<unknown>) {
       return ask(call)
     }
   }`)
+}
+
+/** A worker's input with one digit of its proof changed, and a tag that the contract takes. */
+function spoiled(input: Hex, { address }: Somebody): Hex {
+  const hashOf = (types: string, ...values: unknown[]) =>
+    keccak256(encodeAbiParameters(parseAbiParameters(types), values))
+  const body =
+    `${input.slice(0, -104)}${input.at(-104) === '0' ? 1 : 0}${input.slice(-103, -16)}` as Hex
+  const sender = slice(hashOf('bytes32, address', stringToHex('worker', { size: 32 }), address), 12)
+  const { chainId, contracts } = net.network
+  const context = [BigInt(chainId), contracts.executor, firm, sender, 4, keccak256(body)]
+  return concat([
+    body,
+    slice(hashOf('uint256, address, address, address, uint8, bytes32', ...context), 0, 8),
+  ])
 }
 
 startForFile()
@@ -267,13 +291,17 @@ test.each([
 test('an advance whose proof is spoiled on its way draws nothing, and can be asked for again', async () => {
   const worker = BORROWERS[2] as Somebody
   const { page } = await asWorker(worker)
+  await page.exposeFunction('spoil', (data: Hex) => {
+    const { functionName, args }: Json = decodeFunctionData({ abi: firmAbi, data })
+    const request = { ...args[0], remainder: spoiled(args[0].remainder, worker) }
+    return encodeFunctionData({ abi: firmAbi, functionName, args: [request] })
+  })
   await page.evaluate(`{
     const ask = window.askWallet
-    window.askWallet = (call) => {
+    window.askWallet = async (call) => {
       if (call.method !== 'eth_sendTransaction') return ask(call)
       window.askWallet = ask
-      const { data } = call.params[0]
-      call.params[0].data = data.slice(0, -304) + (data.at(-304) === '0' ? 1 : 0) + data.slice(-303)
+      call.params[0].data = await spoil(call.params[0].data)
       return ask(call)
     }
   }`)

@@ -109,7 +109,11 @@ test('a run takes one approval, is not paid twice, and can be corrected until it
   expect(prompts.length).toBeLessThanOrEqual(2)
   expect(await pay(page, 'Jan 2027', january('9137.21'))).toContain('Nothing was sent')
   await choosePay(page, '2027-01', january('900'))
-  await see(page, 'was paid other amounts in run 1')
+  await see(page, /Zoë Müller \(0x.*\) was paid other amounts in run 1/)
+  expect(await page.getByLabel('Address is in').isVisible()).toBe(false)
+  await choosePay(page, '2027-01', january('9137.21'))
+  await see(page, 'nobody will be paid now')
+  await press(page, 'Cancel')
   await choosePay(page, '2027-01-15..2027-02-14', january('900'))
   await see(page, 'was paid for 17 of these days')
 
@@ -159,7 +163,10 @@ test('an itemised payslip repays the advance, which neither its paper nor the re
     'address,hours,rate,gross,federal,garnishment,reimbursement,net',
     `${zoe.address},40,$25,1000,150,50,45.10,800`,
   ]
-  expect(await pay(page, '2027-02', file)).toContain('final and due')
+  await choosePay(page, '2027-02', file)
+  await see(page, 'Gross pay and reimbursements')
+  await send(page, 'Pay run')
+  expect(await outcomeOf(card(page, 'Pay run'))).toContain('final and due')
   await see(card(page, 'Totals'), '2027-02-01 to')
   await press(page, "Open the period's register")
   const register = await savedBy(page, () => press(page, 'Export the register'))
@@ -185,6 +192,11 @@ test('an itemised payslip repays the advance, which neither its paper nor the re
 test('off-cycle pay has no salary and happens once, and a paid bonus is recovered from later pay', async () => {
   const { page } = await office()
   const bonus = ['address,bonus', `${zoe.address},250`]
+  await choosePay(page, '2027-02', bonus, 'on the spot')
+  await see(page, 'A reference has up to 32')
+  await choosePay(page, '2027-02', bonus, 'spot')
+  await see(page, 'This is off-cycle pay, with the reference "spot"')
+  await press(page, 'Cancel')
   expect(await pay(page, '2027-02', bonus, 'spot')).toContain('final and due')
   expect(await pay(page, '2027-03', bonus, 'spot')).toContain('Nothing was sent')
   expect(await act(page, 'Treasury', 'Release what is due')).toContain('is paid')
@@ -287,6 +299,7 @@ test('a dismissal holds and shows the debt, which must be closed before a new hi
   await drop(page, 'Hire', again)
   await see(page, 'left a debt')
   expect(await act(page, 'Staff', 'Close debt: Zoë')).toContain('is closed')
+  await page.getByText('Owes $83.17').waitFor({ state: 'detached' })
   await drop(page, 'Hire', again)
   await see(page, 'was dismissed')
   await page.getByLabel('are coming back').check()

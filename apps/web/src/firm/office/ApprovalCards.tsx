@@ -128,11 +128,12 @@ export function CountersignCard({ session }: Visit) {
   return <RequestCard title="Second approval" label={label} action="Check and approve" act={act} />
 }
 
-export function FinishCard({ office }: Books) {
+export function FinishCard({ office, reloadStaff }: Books) {
   const act: Props['act'] = async ({ order, proposal }, watch) => {
     if (proposal.countersignature === '0x')
       throw new Error('The second approver has not signed this one. Choose approved.json.')
     await office.ask('finish', [order, proposal], watch)
+    if ('close_debt' in order) reloadStaff()
     return 'It is done, and final.'
   }
   const label = "Choose the approver's approved.json"

@@ -1,17 +1,19 @@
 import type { ComponentChildren } from 'preact'
-import { useState } from 'preact/hooks'
+import { useMemo, useState } from 'preact/hooks'
 import { formatCount, plural } from '../../format.ts'
 import type { Field, Outline } from '../../payroll/rules.ts'
-import { Failure } from '../../ui/parts.tsx'
+import { Failure, Notice } from '../../ui/parts.tsx'
 import type { Office } from '../client.ts'
-import type { Job, Purpose } from '../types.ts'
+import type { Job, Purpose, StaffMember } from '../types.ts'
 import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { carryOut, JobState, useJob } from './job.tsx'
+import { withNames } from './names.ts'
 import { Problems } from './Problems.tsx'
 import { Approval, Summary } from './Review.tsx'
 
 type Props = {
   office: Office
+  staff?: StaffMember[]
   purpose: Purpose
   /** Says what is missing before a file can be reviewed. */
   lacks?: string
@@ -24,7 +26,8 @@ type Props = {
 }
 
 /** From a file, by way of its review, to one approval. */
-export function FileJob({ office, purpose, lacks, fields, words, remarks, children }: Props) {
+export function FileJob(props: Props) {
+  const { office, staff, purpose, lacks, fields, words, remarks, children } = props
   const [opened, setOpened] = useState(0)
   const review = useFileReview(async (bytes, layout, { signal }) => {
     if (lacks) throw new Error(lacks)
@@ -33,7 +36,7 @@ export function FileJob({ office, purpose, lacks, fields, words, remarks, childr
     return office.plan(purpose, bytes, layout, { signal, onOpened })
   })
   const job = useJob()
-  const plan = review.result
+  const plan = useMemo(() => review.result && withNames(review.result, staff), [review.result])
   const planned = plan?.job
   const workers =
     planned && 'dismiss' in planned ? planned.dismiss.length : (plan?.review?.summary.workers ?? 0)
@@ -59,7 +62,7 @@ export function FileJob({ office, purpose, lacks, fields, words, remarks, childr
       <Mapping
         chosen={review.chosen}
         fields={fields(review.chosen?.outline)}
-        isOpen={Boolean(plan && !planned)}
+        isRefused={Boolean(plan && !planned)}
         onChange={review.relayout}
       />
       {plan && planned ? (
@@ -68,7 +71,14 @@ export function FileJob({ office, purpose, lacks, fields, words, remarks, childr
             <strong>{plan.fileName}</strong> has {plural(workers, 'worker')}
             {plan.review && ' still to do'}.
           </p>
-          {plan.review && <Summary summary={plan.review.summary} />}
+          {plan.review && <Summary summary={plan.review.summary} job={planned} />}
+          {workers === 0 && 'pay' in planned && (
+            <Notice tone="warn">
+              Everyone in the file has had this pay already, so nobody will be paid now. If it is
+              new pay, cancel and change the {planned.pay.period.off_cycle ? 'reference' : 'period'}
+              .
+            </Notice>
+          )}
           {remarks?.(planned, workers)}
           <Approval
             review={plan.review}

@@ -1,7 +1,7 @@
 /** The employer's page for a firm that runs on payroll's Rust client. */
 
 import type { ComponentChildren } from 'preact'
-import { useEffect } from 'preact/hooks'
+import { useEffect, useState } from 'preact/hooks'
 import { isAddressEqual } from 'viem'
 import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
@@ -62,18 +62,20 @@ function Unlocking({ session, ...firm }: Visit) {
   )
 }
 
-function OpenBooks({ office, ask, summary }: Books) {
+function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'summary'>) {
   const { session } = office
   const readQuota = () => session.wallet.getQuota({ address: session.firm })
   const quota = usePoll(readQuota, POLL_MS, [session]).data
+  const [reloads, setReloads] = useState(0)
+  const reloadStaff = () => setReloads((count) => count + 1)
   const people = useLoad(
     (signal) =>
       Promise.all([office.ask('name', null, { signal }), office.ask('staff', null, { signal })]),
-    [summary.terms_version],
+    [summary.terms_version, reloads],
   )
   const runs = useLoad(() => ask('runs', null), [summary.runs])
   const [name, staff] = people.result ?? []
-  const books = { office, ask, summary, name, staff, runs: runs.result }
+  const books = { office, ask, summary, name, staff, runs: runs.result, reloadStaff }
   const columns = (left: ComponentChildren, right: ComponentChildren) => (
     <div class="columns">
       <div class="stack">{left}</div>

@@ -65,6 +65,7 @@ export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quo
     <Card title="Pay run" aside={template}>
       <FileJob
         office={office}
+        staff={staff}
         purpose={{ pay: { period, off_cycle: reference.trim() } }}
         lacks={period.trim() ? undefined : `Enter the period first, such as ${example}.`}
         fields={fields}

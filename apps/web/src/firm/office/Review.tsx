@@ -5,6 +5,7 @@ import { formatCount, microsOf } from '../../format.ts'
 import type { Finding, Review } from '../../payroll/rules.ts'
 import { Amount } from '../../ui/Amount.tsx'
 import { Notice } from '../../ui/parts.tsx'
+import type { Job } from '../types.ts'
 
 const DETAILS_SHOWN = 10
 const SEVERITIES = {
@@ -13,7 +14,7 @@ const SEVERITIES = {
   refusal: { tone: 'bad', word: 'Wrong' },
 } as const
 
-export function Summary({ summary }: Pick<Review, 'summary'>) {
+export function Summary({ summary, job }: Pick<Review, 'summary'> & { job: Job }) {
   if (summary.kind === 'raises')
     return (
       <Figures
@@ -35,10 +36,15 @@ export function Summary({ summary }: Pick<Review, 'summary'>) {
   }
   const { period, year, salaries, bonuses, total, treasury } = summary
   const days = period?.dates ? `${period.dates.first} to ${period.dates.last}` : period?.name
+  const payday = 'pay' in job ? job.pay : undefined
+  const reimburses = payday?.rows.some(
+    ({ value: { amounts } }) => 'items' in amounts && microsOf(amounts.items.reimbursement) > 0n,
+  )
+  const totalLabel = reimburses ? 'Gross pay and reimbursements' : 'Gross pay'
   const lines = {
     // Itemised and off-cycle pay have no salary to set the rest apart from.
     ...(microsOf(salaries) > 0n && { Salaries: microsOf(salaries), Bonuses: microsOf(bonuses) }),
-    'Gross pay': microsOf(total),
+    [totalLabel]: microsOf(total),
     'Treasury now': microsOf(treasury),
     'Treasury afterwards': microsOf(treasury) - microsOf(total),
   }
@@ -47,7 +53,13 @@ export function Summary({ summary }: Pick<Review, 'summary'>) {
       <p>
         It is for <strong>{days ?? 'a period with no name'}</strong>, in tax year {year}.
       </p>
-      <Figures lines={lines} total="Gross pay" />
+      {payday?.period.off_cycle && (
+        <Notice tone="warn">
+          This is off-cycle pay, with the reference "{payday.period.off_cycle}". It includes no
+          salary.
+        </Notice>
+      )}
+      <Figures lines={lines} total={totalLabel} />
     </>
   )
 }

@@ -96,7 +96,7 @@ function Register({ office, summary, period }: Books & { period: PayPeriod }) {
     const gross = formatMicros(microsOf(line.lines.gross))
     const note = prompt(`Take back ${gross} from ${nameOf(line)}? Tell them why:`)
     if (note === null) return
-    const done = `The payment to ${nameOf(line)} is reversed.`
+    const done = `The payment of ${gross} to ${nameOf(line)} is reversed.`
     const order = { job: { reverse: { period, worker: line.worker, note } } }
     job.start((watch) => carryOut(office, order, watch, done))
   }

@@ -13,14 +13,17 @@ import { Action, nameOf, People } from './People.tsx'
 
 const dollars = (amount: string) => formatMicros(microsOf(amount))
 
-export function StaffCard({ office, summary, staff }: Books) {
+export function StaffCard({ office, summary, staff, reloadStaff }: Books) {
   const [employed, former] = useMemo(
     () => [true, false].map((is) => staff?.filter((it) => it.is_employed === is) ?? []),
     [staff],
   ) as [StaffMember[], StaffMember[]]
   const job = useJob()
   const ask = (question: string, order: Order, done: string) =>
-    confirm(question) && job.start((watch) => carryOut(office, order, watch, done))
+    confirm(question) &&
+    job.start((watch) =>
+      carryOut(office, order, watch, done).finally(() => 'close_debt' in order && reloadStaff()),
+    )
   const dismiss = (it: StaffMember) =>
     ask(
       `Dismiss ${nameOf(it)} (${getAddress(it.worker)})? Send any final pay first.`,
@@ -42,7 +45,7 @@ export function StaffCard({ office, summary, staff }: Books) {
         return [name, getAddress(worker), salary, limit ?? '']
       })
       downloadCsv('staff.csv', [['name', 'address', 'salary', 'limit'], ...rows])
-      return 'staff.csv is saved. To change terms, edit it and drop it here.'
+      return 'staff.csv is saved. To change terms, edit it and drop it on “Raises and other changes”.'
     })
   const termsOf = async ({ worker }: StaffMember, signal: AbortSignal) => {
     const [[salary, limit] = ['0']] = await office.ask('terms', [worker], { signal })
@@ -144,6 +147,7 @@ export function StaffFileCards({ office, staff }: Books) {
       <Card title="Hire">
         <FileJob
           office={office}
+          staff={staff}
           purpose={{ hire: { takes_back: takesBack } }}
           fields={termFields}
           words={HIRING}
@@ -161,7 +165,13 @@ export function StaffFileCards({ office, staff }: Books) {
         </FileJob>
       </Card>
       <Card title="Raises and other changes">
-        <FileJob office={office} purpose={{ terms: null }} fields={termFields} words={CHANGING} />
+        <FileJob
+          office={office}
+          staff={staff}
+          purpose={{ terms: null }}
+          fields={termFields}
+          words={CHANGING}
+        />
       </Card>
       <Card title="Dismissals">
         <FileJob

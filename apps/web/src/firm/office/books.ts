@@ -10,6 +10,8 @@ export type Books = {
   name?: string
   staff?: StaffMember[]
   runs?: Run[]
+  /** For a closed debt, which is the one change of the staff that the summary does not show. */
+  reloadStaff: () => void
 }
 
 /** What the cards of somebody who is not the employer need. */

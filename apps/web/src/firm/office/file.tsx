@@ -82,19 +82,23 @@ export function FilePicker(props: {
 type MappingProps = {
   chosen?: Chosen
   fields: Field[]
-  isOpen: boolean
+  isRefused: boolean
   onChange: (layout: Layout) => void
 }
 
-export function Mapping({ chosen, fields, isOpen, onChange }: MappingProps) {
+export function Mapping({ chosen, fields, isRefused, onChange }: MappingProps) {
   if (!chosen) return null
   const { layout, outline } = chosen
   const { sheets, header, columns } = outline
   if (sheets.length + header.length === 0) return null
+  const required = REQUIRED.filter(
+    (it) => fields.includes(it) && (it !== 'bonus' || columns.net === undefined),
+  )
+  const mayHelp = sheets.length > 1 || required.some((it) => columns[it] === undefined)
   const choose = (field: Field, column: string) =>
     onChange({ ...layout, columns: { ...layout.columns, [field]: column } })
   return (
-    <details open={isOpen || Object.keys(layout).length > 0}>
+    <details open={(isRefused && mayHelp) || Object.keys(layout).length > 0}>
       <summary>How the file is read</summary>
       <div class="fields">
         {sheets.length > 1 && (
@@ -123,8 +127,8 @@ export function Mapping({ chosen, fields, isOpen, onChange }: MappingProps) {
                 value={columns[field] === undefined ? '' : `#${columns[field] + 1}`}
                 onChange={(event) => choose(field, event.currentTarget.value)}
               >
-                <option value="" disabled={REQUIRED.includes(field)}>
-                  {REQUIRED.includes(field) ? 'Choose…' : 'No column'}
+                <option value="" disabled={required.includes(field)}>
+                  {required.includes(field) ? 'Choose…' : 'No column'}
                 </option>
                 {[...header.entries()].map(([i, name]) => (
                   <option key={i} value={`#${i + 1}`}>
