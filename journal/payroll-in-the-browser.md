@@ -22,7 +22,7 @@ A wallet asks for each transaction, so 63 batches cannot come from it. The contr
 
 | Option | Why not |
 |---|---|
-| A relayer on the network | It needs somebody to pay strangers' gas, and a limit on them. A worker without gas still needs it. |
+| A relayer on the network | It needs somebody to pay strangers' gas, and a limit on them. |
 | A random key for each tab | Its gas is lost with the tab, unless the key is stored. |
 | **The reader key, which is derived at sign-in** | Chosen. Any browser finds its gas again, and the contract lets it do the chores that need no approval. |
 
@@ -72,3 +72,54 @@ The tests are in `apps/web/test`. `story`, `keys`, `faults` and `guards` stand f
 | `everyday`: a slow clerk with MetaMask; `large-blocks` | `sample`; `large-blocks` on a new firm. |
 | `links`: a headroom that is not the firm's own | The old page no longer opens a headroom. A new firm's comes from code that the network has released, and is not checked again. |
 | `units`, `statements`: keys, fingerprints and files as on the command line | There is one implementation. `story` has each client read what the other paid. |
+
+### An independent check of that table
+
+A review that had not written the change read each deleted or changed test against its counterpart, and then ran the change, which nobody had. The table was right about fingerprints, rests, abandoning, rejected inputs, files and the tests that only moved. It was too generous in these rows, which now have tests. Those without a file's name are in `meanwhile.test.ts`.
+
+| The old test held | The claimed counterpart | Found |
+|---|---|---|
+| An advance is drawn | `guards`, which had never run | **No advance could be drawn on the page.** The credit's version came as a hexadecimal text, and never equalled the request's number. |
+| A review waits until a dismissal, a hire or a run is final | "Reads only the final block", with no test | **Lost.** By reading, that is the cause and not the cure: a worker whom another clerk had just dismissed counted as hired, and a reversed one as paid. A review now waits while the firm's summary at the head differs from the final one. |
+| A receipt of an abandoned fork is read again | None | **Lost.** A reversal failed on one. The host now holds a receipt against the final hash. |
+| The page asks before it repeats an advance that a pay has repaid | Given up on purpose | Restored. It costs one question a month, and somebody who is unsure of an advance over a payday would otherwise draw two. |
+| A hire file lies open during a dismissal or a change of rates; a hire leaves the present staff alone | Tests of other changes | Held. |
+| "Final" is said only of a final block; headroom returns only with a final pay | A unit test of the receipt | Held. |
+| Pruned and damaged logs are done without, "slow down" is not, and no range of blocks is searched | None | Held. |
+| The wallet changes its account during a run | None | Held: an approval that another key signs pays nobody. |
+| A block's state is gone after 150 reads | 50,000 staff, on a ledger that kept it | Held, with that ledger in `faults`. |
+| Nothing is offered under a limit above the salary | None | Held. Both clients refuse to set such terms, so the test alters the ledger's answer. |
+| A rejected proof of an advance | A changed digit, which now only fails the input's tag | Held, once the test in `guards` gave the input a new tag. |
+
+Two stay without a counterpart. A prover that is faulty in the page itself would have its input counted as zero, unnamed. And a headroom that a lying ledger has swapped is opened, for the worker alone; the firm then refuses the request.
+
+The pages also took a proxy from an upgraded network's founding registry for a firm, which the command line refuses. `genuine.test.ts` holds that now.
+
+## An advance without gas
+
+The contract relays a worker's signed calls, and the command line had `--payer`, but the page only said whom to ask for gas.
+
+| Option | Why not |
+|---|---|
+| A code that the worker gives to anybody with gas | The best for a worker with one account. But a first advance is four transactions, each made from the result of the last, so the client would have to be split in two. Not built. |
+| **Another account of the same wallet** | Chosen, as the equal of `--payer`. The client is unchanged, and the host names another sender. |
+
+## Three months from the clerk's guide
+
+A model that had not built the pages wrote 70 steps from `docs/employers.md` and the pages that it links, ran them in Chromium, and read what each card then said. It had read the pages' source before, so it was no true newcomer.
+The firm had three salaried workers, an hourly one and a late hire. The mistakes were a limit above the salary, a short treasury, a reused reference, a bonus with a zero too many, a line that did not add up, a raise dropped on "Hire", last month's period, somebody left out, a forgotten bonus, overpaid hours, a dismissal before the final pay, and a new year while pay was due.
+
+Each was refused or could be corrected. The five workers' gross pay for the year and the treasury of $11,015.08 equalled the sums of the files. The clerk stumbled on these:
+
+| Stumble | Now |
+|---|---|
+| The reference stays in its box, and the review did not say that a file was off-cycle. Next month's salaries could have gone unpaid. | The review says so. |
+| So does the period. February's file under January's period had "0 workers still to do", and a green button. | The review says that nobody will be paid, and why. |
+| Reviews named people only by their addresses. | They give the name too. |
+| A closed debt stayed listed as owed, since closing changes no version. | The list is read again. |
+| A review's "Gross pay" included reimbursements, and differed from the totals'. | Its label says so. |
+| Any refusal unfolded up to 15 menus of columns. | They unfold when a column or a sheet is missing. |
+| A bad reference was called a period's name, and the exported staff was to be dropped "here". | Reworded. |
+| The guide did not say that the file to fill in lists hourly staff, how to pay part of a month, or what to do after an early dismissal. | It does. |
+
+Still awkward: a firm with hourly staff ticks "left out" for its first file of each month, and the totals are by run, not by period.
