@@ -85,7 +85,9 @@ test('earlier payslips are listed on request, down to the first', async () => {
 })
 
 test("the employer's page shows the whole firm, and searches no block from before it was opened", async () => {
-  await payroll(`grant-auditor ${privateKeyToAddress(net.sample.auditor.key)} --run ${LATEST_RUN}`)
+  await payroll(
+    `grant-auditor ${privateKeyToAddress(net.sample.auditor.key)} --run ${LATEST_RUN} --yes`,
+  )
   const opened = await finalHeight()
   const [page, calls] = await load('/#/employer', net.sample.employer)
   await see(card(page, 'Staff'), `${net.sample.workers.length} workers`)
