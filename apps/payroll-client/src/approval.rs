@@ -1,10 +1,11 @@
 //! Steps, and the one signature that approves them all (`Approvals.sol`).
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_primitives::{Address, B256, Bytes, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Message, Network,
     abi::{Approvals, Contract},
     message::PayrollApproval,
     secret::Secret,
@@ -12,14 +13,15 @@ use crate::{
 
 /// Calls that take effect together, in one transaction.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Step {
+pub struct Step {
+    /// Each is a call of the firm.
     pub calls: Vec<Bytes>,
     /// From a formula, since an estimate would run a large batch several times more. `None` for a small call.
     pub gas: Option<u64>,
 }
 
 impl Step {
-    pub fn of(call: impl SolCall, gas: Option<u64>) -> Self {
+    pub(crate) fn of(call: impl SolCall, gas: Option<u64>) -> Self {
         Self { calls: vec![call.abi_encode().into()], gas }
     }
 }
@@ -65,10 +67,37 @@ impl Prepared {
 
     /// The calldata and the gas of each step, which anyone may send to the firm.
     pub fn transactions(&self, signatures: [Bytes; 2]) -> impl Iterator<Item = (Bytes, Option<u64>)> {
-        let (tree, it) = (Tree::new(&self.steps), &self.proposal);
-        let approval =
-            Approvals::Approval { steps: it.root, termsVersion: it.terms_version, expiresAt: it.expires_at };
-        (0..).zip(&self.steps).map(move |(index, Step { calls, gas })| {
+        Approval::new(&self.steps, self.proposal.terms_version, self.proposal.expires_at)
+            .transactions(signatures)
+    }
+}
+
+/// Steps under their root, which is what the officers sign.
+pub struct Approval<'a> {
+    steps: &'a [Step],
+    tree: Tree,
+    signed: PayrollApproval,
+}
+
+impl<'a> Approval<'a> {
+    /// It holds while the firm's terms have this version, and until a time in Unix seconds.
+    pub fn new(steps: &'a [Step], terms_version: u64, expires_at: u64) -> Self {
+        let tree = Tree::new(steps);
+        let signed =
+            PayrollApproval { steps: tree.root(), termsVersion: terms_version, expiresAt: expires_at };
+        Self { steps, tree, signed }
+    }
+
+    /// What to sign.
+    pub fn message(&self, network: &Network, firm: Address) -> Message {
+        Message::new(network, firm, &self.signed)
+    }
+
+    /// The calldata and the gas of each step, given the employer's signature and any second approver's.
+    pub fn transactions(self, signatures: [Bytes; 2]) -> impl Iterator<Item = (Bytes, Option<u64>)> {
+        let Self { steps, tree, signed: PayrollApproval { steps: root, termsVersion, expiresAt } } = self;
+        let approval = Approvals::Approval { steps: root, termsVersion, expiresAt };
+        (0..).zip(steps).map(move |(index, Step { calls, gas })| {
             let step = Approvals::Step { index, proof: tree.proof(index as usize), calls: calls.clone() };
             let call =
                 Contract::executeCall { approval: approval.clone(), signatures: signatures.clone(), step };

@@ -9,13 +9,15 @@ use crate::{Network, Plaintext, abi::Period};
 /// What a worker's entry keeps of a payment's inputs.
 pub(crate) type Digest = FixedBytes<25>;
 
-pub(crate) fn pay(period: &Period, account: Address) -> Address {
+/// For a bonus, or a line of an itemised payment.
+pub fn pay(period: &Period, account: Address) -> Address {
     let days =
         if period.offCycle.is_zero() { u32::from(period.first) << 16 | u32::from(period.last) } else { 0 };
     derive(keccak256((days, period.offCycle).abi_encode()), account)
 }
 
-pub(crate) fn terms(account: Address) -> Address {
+/// For a salary or a limit.
+pub fn terms(account: Address) -> Address {
     derive(B256::right_padding_from(b"terms"), account)
 }
 
@@ -23,7 +25,8 @@ pub(crate) fn profile(account: Address) -> Address {
     derive(B256::right_padding_from(b"profile"), account)
 }
 
-pub(crate) fn worker(account: Address) -> Address {
+/// For all that a worker encrypts.
+pub fn worker(account: Address) -> Address {
     derive(B256::right_padding_from(b"worker"), account)
 }
 
@@ -31,7 +34,8 @@ pub(crate) fn firm() -> Address {
     derive(B256::right_padding_from(b"firm"), Address::ZERO)
 }
 
-pub(crate) fn deposit(key: B256) -> Address {
+/// For the deposit with this idempotency key.
+pub fn deposit(key: B256) -> Address {
     derive(keccak256(key), Address::ZERO)
 }
 

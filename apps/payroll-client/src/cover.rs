@@ -16,10 +16,14 @@ const SLACK_LIMBS: u8 = 6;
 const LIMB_BOUND: u64 = 1 << 18;
 
 /// That what `net_rate` leaves of `pay` covers as much of `limit` as it truly does.
-pub(crate) struct Claim {
+pub struct Claim {
+    /// The worker.
     pub account: Address,
+    /// A handle, and what it holds.
     pub pay: (B256, Cents),
+    /// Likewise.
     pub limit: (B256, Cents),
+    /// In basis points.
     pub net_rate: u16,
     /// The input of an itemised net, and its period. `None` for the present salary.
     pub net: Option<(Bytes, abi::Period)>,
@@ -48,6 +52,24 @@ impl Claim {
         };
         (slack, (0..SLACK_LIMBS.into()).map(limb).collect())
     }
+
+    /// What its prover encrypts, each with its width. `carries` is [`Host::carries`].
+    pub fn values(&self, carries: impl FnOnce(&[i64], u64) -> Option<Vec<u64>>) -> Option<Vec<(u64, u8)>> {
+        let (slack, limbs) = self.difference();
+        let carries = carries(&limbs, LIMB_BOUND)?.into_iter();
+        Some(carries.map(|it| (it, SLACK_LIMBS - 1)).chain([(slack, SLACK_LIMBS)]).collect())
+    }
+
+    /// The call that makes it, from the inputs of those values.
+    pub fn call(self, mut inputs: Vec<Bytes>) -> Contract::claimCoverCall {
+        let cover = abi::Cover { share: self.share(), netRate: self.net_rate };
+        let (pay, period) = self.net.unwrap_or_default();
+        Contract::claimCoverCall {
+            account: self.account,
+            claim: abi::Claim { pay: self.pay.0, limit: self.limit.0, cover },
+            proof: CoverProof { pay, period, slack: inputs.pop().unwrap_or_default(), carries: inputs },
+        }
+    }
 }
 
 impl<H: Host> Firm<H> {
@@ -58,16 +80,8 @@ impl<H: Host> Firm<H> {
         if claim.net_rate == 0 || known >= share {
             return Ok(());
         }
-        let (slack, limbs) = claim.difference();
-        let carries = self.host.carries(&limbs, LIMB_BOUND).ok_or(Error::TooLarge)?;
-        let values = carries.into_iter().map(|it| (it, SLACK_LIMBS - 1)).chain([(slack, SLACK_LIMBS)]);
-        let mut carries = self.encrypt(prover, values).await?;
-        let (net, period) = claim.net.unwrap_or_default();
-        let call = Contract::claimCoverCall {
-            account: claim.account,
-            claim: abi::Claim { pay, limit, cover: abi::Cover { share, netRate: claim.net_rate } },
-            proof: CoverProof { pay: net, period, slack: carries.pop().unwrap_or_default(), carries },
-        };
+        let values = claim.values(|limbs, bound| self.host.carries(limbs, bound)).ok_or(Error::TooLarge)?;
+        let call = claim.call(self.encrypt(prover, values).await?);
         let logs = self.send_as(signer, call).await?;
         let claimed = events::<Contract::CoverClaimed>(self.address(), &logs).next();
         let (check, signatures) = self.zero(claimed.map(|it| it.check)).await?;

@@ -7,7 +7,7 @@
 
 pub mod abi;
 mod approval;
-mod bindings;
+pub mod bindings;
 mod cover;
 mod employer;
 mod error;
@@ -21,7 +21,8 @@ mod secret;
 mod statement;
 mod worker;
 
-pub use approval::{Prepared, Proposal};
+pub use approval::{Approval, Prepared, Proposal, Step};
+pub use cover::Claim;
 pub use employer::{Employer, Paid, Progress, Sent, StaffMember, YearLine};
 pub use error::Error;
 pub use firm::{Firm, Founding};

@@ -89,7 +89,7 @@ struct Receipt {
 impl Native {
     /// `timeout` is for each decryption, and each wait for a transaction.
     pub fn new(client: Client, keys: Keys, timeout: Duration) -> Self {
-        let signature = keys.own.sign(Message::sign_in(&network_of(&client)).digest);
+        let signature = keys.own.sign(Message::sign_in(&network_of(client.network())).digest);
         let reader = Identity::from_secret(&reader_secret(signature.0.as_slice()).0)
             .expect("nearly every hash is a key");
         let (pool, sender) = (Semaphore::new(TRANSACTIONS_IN_POOL), OnceCell::new());
@@ -231,7 +231,7 @@ impl Native {
 
 impl Host for Native {
     fn network(&self) -> Network {
-        network_of(self.client())
+        network_of(self.client().network())
     }
 
     fn sender(&self) -> Address {
@@ -354,8 +354,9 @@ impl Host for Native {
     }
 }
 
-fn network_of(client: &Client) -> Network {
-    let (chain_id, at) = (client.network().chain_id, client.network().contracts);
+/// What payroll's client needs to know of a network.
+pub fn network_of(network: &veilpay_protocol::Network) -> Network {
+    let (chain_id, at) = (network.chain_id, network.contracts);
     Network {
         chain_id,
         executor: at.executor,

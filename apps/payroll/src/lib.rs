@@ -4,6 +4,7 @@
 //! so whatever was interrupted is resumed by asking for it again. A call that changes the firm returns once
 //! the change is final, or with [`Error::Unknown`] if it cannot tell in time.
 
+mod approving;
 pub mod contract;
 pub mod cover;
 mod debt;
@@ -21,13 +22,14 @@ mod rejection;
 mod statement;
 mod worker;
 
+pub use approving::approve;
 pub use debt::Debt;
 pub use employer::{Employer, Outcome, PayOptions, PayPlan, Progress};
 pub use error::Error;
 pub use fingerprint::FingerprintKey;
 pub use firm::Firm;
 pub use founding::Founding;
-pub use host::{Keys, Native};
+pub use host::{Keys, Native, network_of};
 pub use idempotency::When;
 pub use payslips::Payslips;
 pub use rejection::Rejection;

@@ -9,14 +9,12 @@ use veilpay_payroll_rules::{Cents, sheet::Row};
 use super::Employer;
 use crate::{
     Error, Host, HostError, Job, Names, NewTerms, PayPeriod, Payday, Proposal,
-    abi::{Contract, Officers, Posting::Payment, Staffing},
+    abi::{Contract, Officers, Period, Posting::Payment, Staffing},
     approval::Step,
     bindings::{self, plaintexts},
     firm::in_parallel,
     job::{Inputs, amount},
 };
-
-const DEPOSIT_LIMBS: u8 = 6;
 
 // Measured in contracts/test/payroll/Costs.t.sol, and rounded up. Every step fits Ethereum's cap of 2^24.
 const STEP_GAS: u64 = 1_200_000;
@@ -33,6 +31,32 @@ struct Batching {
 impl Batching {
     fn gas(&self, workers: usize) -> Option<u64> {
         Some(STEP_GAS + self.gas_each * workers as u64)
+    }
+}
+
+impl Step {
+    /// The width of a deposit.
+    pub const DEPOSIT_LIMBS: u8 = 6;
+    /// The most workers that one step hires without their names.
+    pub const HIRES: usize = TERMS.workers;
+    /// The most regular payments that one step makes.
+    pub const PAYMENTS: usize = REGULAR.workers;
+
+    /// Adds to the treasury, or replaces it.
+    pub fn deposit(key: B256, cents: Bytes, is_whole: bool) -> Self {
+        Self::of(Contract::depositCall { idempotencyKey: key, cents, isWhole: is_whole }, None)
+    }
+
+    /// Hires workers, and raises the version of the terms by one.
+    pub fn hire(hires: Vec<Staffing::Terms>) -> Self {
+        let gas = TERMS.gas(hires.len());
+        Self::of(Contract::hireCall { hires, paidUntil: 0 }, gas)
+    }
+
+    /// Makes payments of one kind.
+    pub fn pay(period: Period, is_itemised: bool, label: u32, payments: Vec<Payment>) -> Self {
+        let gas = if is_itemised { ITEMISED } else { REGULAR }.gas(payments.len());
+        Self::of(Contract::payCall { period, isItemised: is_itemised, label, payments }, gas)
     }
 }
 
@@ -111,9 +135,9 @@ impl<H: Host> Employer<H> {
         if block != 0 {
             return if reference.is_empty() { Err(Error::NeedsReference { block }) } else { Ok(Vec::new()) };
         }
-        let value = (cents.within(DEPOSIT_LIMBS)?.0, DEPOSIT_LIMBS);
+        let value = (cents.within(Step::DEPOSIT_LIMBS)?.0, Step::DEPOSIT_LIMBS);
         let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
-        Ok(vec![Step::of(Contract::depositCall { idempotencyKey: key, cents, isWhole: is_whole }, None)])
+        Ok(vec![Step::deposit(key, cents, is_whole)])
     }
 
     async fn staff_steps(
@@ -144,9 +168,7 @@ impl<H: Host> Employer<H> {
         let step = |batch: &[(Staffing::Terms, Option<Staffing::NewProfile>)]| {
             let terms = batch.iter().map(|(terms, _)| terms.clone()).collect();
             let mut step = match is_hire {
-                true => {
-                    Step::of(Contract::hireCall { hires: terms, paidUntil: 0 }, batching.gas(batch.len()))
-                }
+                true => Step { gas: batching.gas(batch.len()), ..Step::hire(terms) },
                 false => Step::of(Contract::setTermsCall { changes: terms }, batching.gas(batch.len())),
             };
             let profiles: Vec<_> = batch.iter().filter_map(|(_, profile)| profile.clone()).collect();
@@ -192,13 +214,9 @@ impl<H: Host> Employer<H> {
 
         let mut steps = Vec::new();
         for (payments, is_itemised, batching) in [(regular, false, REGULAR), (itemised, true, ITEMISED)] {
-            steps.extend(payments.chunks(batching.workers).map(|batch| {
-                let (period, label, payments) = (period.clone(), payday.label, batch.to_vec());
-                Step::of(
-                    Contract::payCall { period, isItemised: is_itemised, label, payments },
-                    batching.gas(batch.len()),
-                )
-            }));
+            let step =
+                |batch: &[Payment]| Step::pay(period.clone(), is_itemised, payday.label, batch.to_vec());
+            steps.extend(payments.chunks(batching.workers).map(step));
         }
         Ok(steps)
     }
