@@ -10,31 +10,79 @@ use rand::seq::SliceRandom;
 use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 use veilpay_chain::{Sender, Tag, Tx, Watcher};
+use veilpay_cipher::{InputContext, input_len, input_width, testing::retagged};
 use veilpay_client::{Bucket, Quotas};
 use veilpay_localnet::deployment::{self, CommitteeFile};
-use veilpay_payroll::contract::{self, DEFAULT_BATCH, Hire, Rates};
+use veilpay_payroll::{approve, network_of};
+use veilpay_payroll_client::abi::{Rates, Staffing::Terms};
+use veilpay_payroll_client::{Founding, Step, bindings};
+use veilpay_payroll_rules::AMOUNT_LIMBS;
 use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
-/// An encrypted amount with its proof.
-const INPUT_BYTES: usize = 992;
 const RATES: Rates = Rates { federal: 2_200, state: 500, social: 620, retirement: 400 };
-const NET_RATE: u16 = 10_000 - RATES.federal - RATES.state - RATES.social - RATES.retirement;
+const CREATION_GAS: u64 = 3_000_000;
+const DEPOSIT_GAS: u64 = 1_000_000;
 const FOUNDED_AT_ONCE: usize = 4_000;
 /// An account sends one transaction after another, so several hand out the gas money.
 const BANKERS: usize = 16;
 const HIRING_AT_ONCE: usize = 2_000;
+/// One approval hires so many, which are all in memory until they are sent.
+const HIRES_PER_APPROVAL: usize = 256 * Step::HIRES;
+
+pub struct Firm {
+    pub employer: Sender,
+    pub address: Address,
+    key: Arc<Identity>,
+    network: Arc<Network>,
+}
 
 /// The workers of one transaction.
 pub struct Batch {
-    pub employer: Sender,
-    pub payroll: Address,
+    pub firm: Arc<Firm>,
+    pub terms_version: u64,
     pub workers: Vec<Address>,
 }
 
-pub fn noise() -> Bytes {
-    let mut bytes = vec![0; INPUT_BYTES];
-    rand::thread_rng().fill_bytes(&mut bytes);
-    bytes.into()
+impl Firm {
+    /// As long as a ciphertext with its proof. The contract checks only its tag.
+    pub fn noise(&self, sender: Address, limbs: u8) -> Bytes {
+        let mut bytes = vec![0; noise_len(limbs)];
+        rand::thread_rng().fill_bytes(&mut bytes);
+        let (chain_id, executor) = (self.network.chain_id, self.network.contracts.executor.into());
+        let context = InputContext { chain_id, executor, app: self.address.into(), sender: sender.into() };
+        retagged(&bytes, limbs, &context).into()
+    }
+
+    pub fn approve(&self, terms_version: u64, steps: &[Step]) -> Vec<Tx> {
+        approve(&self.network, &self.key, self.address, terms_version, u64::MAX, steps)
+    }
+
+    async fn hire(&self, staff: &[Address]) -> Result<()> {
+        let terms = |&account: &Address| Terms {
+            account,
+            salary: self.noise(bindings::terms(account), AMOUNT_LIMBS),
+            limit: Bytes::new(),
+        };
+        let mut terms_version = 0;
+        for part in staff.chunks(HIRES_PER_APPROVAL) {
+            let step = |some: &[Address]| Step::hire(some.iter().map(terms).collect());
+            let (steps, mut sent) = (Vec::from_iter(part.chunks(Step::HIRES).map(step)), Vec::new());
+            for tx in self.approve(terms_version, &steps) {
+                sent.push(self.employer.send(tx).await?);
+            }
+            for pending in sent {
+                pending.included().await?;
+            }
+            terms_version += steps.len() as u64;
+        }
+        Ok(())
+    }
+}
+
+/// The size of an input of format 2, which is the other one of this width.
+fn noise_len(limbs: u8) -> usize {
+    let is_it = |&len: &usize| len != input_len(limbs) && input_width(len) == Some(limbs);
+    (0..).step_by(8).find(is_it).expect("each format has every width")
 }
 
 /// A power law, as real firms have: three in four have under ten workers, and the largest up to a twentieth of all.
@@ -54,28 +102,42 @@ pub async fn set_up(
     sizes: &[usize],
     rng: &mut ChaCha8Rng,
 ) -> Result<Vec<Batch>> {
-    let network = deploy(funder, rng).await?;
+    let network = Arc::new(deploy(funder, rng).await?);
     let quotas = Quotas::new(funder.rpc().clone(), &network);
     let gas_money = funder.rpc().balance(funder.address(), Tag::Head).await?
         / U256::from(2 * (sizes.len() + 2 * BANKERS));
-    let mut accounts = watchers.iter().cycle().map(|it| Sender::new(it, Arc::new(Identity::generate(rng))));
-    let bankers: Vec<_> = accounts.by_ref().take(BANKERS).collect();
+    let account = |watcher| {
+        let key = Arc::new(Identity::generate(rng));
+        (Sender::new(watcher, key.clone()), key)
+    };
+    let mut accounts = watchers.iter().cycle().map(account);
+    let bankers: Vec<_> = accounts.by_ref().take(BANKERS).map(|(sender, _)| sender).collect();
     let capital = gas_money * U256::from(sizes.len() / BANKERS + 2);
     try_join_all(bankers.iter().map(|banker| give(funder, banker, capital))).await?;
-    let found = |(employer, banker): (Sender, &Sender)| {
+    let found = |((employer, key), banker): ((Sender, Arc<Identity>), &Sender)| {
         let ample = Bucket { capacity_ms: 1 << 40, refill_ms_per_s: 1_000 };
-        let (payroll, creation) =
-            contract::deploy(&network.contracts, employer.address(), RATES, 2027, B256::ZERO);
-        let (quota, sponsorship) = (quotas.set_quota(employer.address(), ample), quotas.sponsor(payroll));
+        let founding = Founding {
+            rates: RATES,
+            year: 2027,
+            reader: key.address(),
+            predecessor: None,
+            reference: String::new(),
+        };
+        let (address, creation) = founding.creation(&network_of(&network), key.address());
+        let creation = Tx::raw(network.contracts.app_registry, creation).gas(CREATION_GAS);
+        let (quota, sponsorship) = (quotas.set_quota(employer.address(), ample), quotas.sponsor(address));
         let (funder, banker) = (funder.clone(), banker.clone());
+        let firm = Firm { employer: employer.clone(), address, key, network: network.clone() };
         let founded = tokio::spawn(async move {
             let quota = funder.send(quota).await?;
             give(&banker, &employer, gas_money).await?;
             quota.included().await?;
             employer.send(sponsorship).await?;
             employer.send(creation).await?;
-            employer.send(contract::fund(payroll, B256::repeat_byte(1), noise())).await?.included().await?;
-            anyhow::Ok((employer, payroll))
+            let cents = firm.noise(bindings::deposit(B256::ZERO), Step::DEPOSIT_LIMBS);
+            let deposit = Step { gas: Some(DEPOSIT_GAS), ..Step::deposit(B256::ZERO, cents, false) };
+            employer.send(firm.approve(0, &[deposit]).remove(0)).await?.included().await?;
+            anyhow::Ok(Arc::new(firm))
         });
         async { founded.await? }
     };
@@ -83,22 +145,21 @@ pub async fn set_up(
     let founding = stream::iter(employers).map(found).buffered(FOUNDED_AT_ONCE);
     let firms: Vec<_> = founding.try_collect().await.context("cannot found the firms")?;
 
-    let mut batches = Vec::new();
-    for ((employer, payroll), &size) in firms.into_iter().zip(sizes) {
+    let (mut batches, mut staffs) = (Vec::new(), Vec::new());
+    for (firm, &size) in firms.into_iter().zip(sizes) {
         let staff: Vec<_> = (0..size).map(|_| Address::from(rng.r#gen::<[u8; 20]>())).collect();
+        let terms_version = size.div_ceil(Step::HIRES) as u64;
         let batch =
-            |workers: &[Address]| Batch { employer: employer.clone(), payroll, workers: workers.into() };
-        batches.extend(staff.chunks(DEFAULT_BATCH).map(batch));
+            |workers: &[Address]| Batch { firm: firm.clone(), terms_version, workers: workers.into() };
+        batches.extend(staff.chunks(Step::PAYMENTS).map(batch));
+        staffs.push((firm, staff));
     }
     batches.shuffle(rng);
-    let hire = |batch: &Batch| {
-        let hires = batch.workers.iter().map(|&worker| Hire { worker, salary: noise(), limit: Bytes::new() });
-        let (employer, tx) =
-            (batch.employer.clone(), contract::hire(batch.payroll, NET_RATE, hires.collect()));
-        let hired = tokio::spawn(async move { employer.send(tx).await?.included().await.map(drop) });
-        async { anyhow::Ok(hired.await??) }
+    let hire = |(firm, staff): (Arc<Firm>, Vec<Address>)| {
+        let hired = tokio::spawn(async move { firm.hire(&staff).await });
+        async { hired.await? }
     };
-    stream::iter(&batches)
+    stream::iter(staffs)
         .map(hire)
         .buffer_unordered(HIRING_AT_ONCE)
         .try_collect::<()>()

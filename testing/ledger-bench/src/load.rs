@@ -3,17 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::{Address, B256, Bytes};
+use alloy_sol_types::SolEvent;
 use anyhow::{Context, Result, ensure};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use veilpay_payroll::contract::{self, Payroll};
+use veilpay_payroll_client::abi::{Contract::Paid, Period, Posting::Payment};
+use veilpay_payroll_client::{Step, bindings};
+use veilpay_payroll_rules::AMOUNT_LIMBS;
 
-use crate::firms::{Batch, noise};
+use crate::firms::Batch;
 use crate::followers::Followers;
 
 /// Flat out, so many payments wait at once: more than two blocks hold.
 const IN_FLIGHT: usize = 40_000;
+const JANUARY_2027: Period = Period { first: 20_819, last: 20_849, offCycle: B256::ZERO };
 
 pub struct Outcome {
     pub payments: usize,
@@ -32,7 +37,7 @@ pub async fn pay(
 ) -> Result<Outcome> {
     let in_flight = Arc::new(Semaphore::new(rate.map_or(IN_FLIGHT, |_| Semaphore::MAX_PERMITS)));
     let (start, mut payments, mut tasks) = (Instant::now(), 0, JoinSet::new());
-    for Batch { employer, payroll, workers } in batches {
+    for Batch { firm, terms_version, workers } in batches {
         let permit = in_flight.clone().acquire_many_owned(workers.len() as u32).await?;
         let due =
             rate.map_or_else(Instant::now, |rate| start + Duration::from_secs_f64(payments as f64 / rate));
@@ -41,10 +46,17 @@ pub async fn pay(
         }
         payments += workers.len();
         tasks.spawn(async move {
-            let tx = contract::pay(payroll, 1, workers.iter().map(|&worker| (worker, noise())));
-            let receipt = employer.send(tx.tip_at_least(tip_wei)).await?.included().await?;
+            let payment = |&account: &Address| {
+                let bonus = firm.noise(bindings::pay(&JANUARY_2027, account), AMOUNT_LIMBS);
+                Payment { account, inputs: vec![bonus], sums: Vec::new(), note: Bytes::new() }
+            };
+            // One approval for a whole run would need all of the run's inputs in memory.
+            let step = Step::pay(JANUARY_2027, false, 1, workers.iter().map(payment).collect());
+            let tx = firm.approve(terms_version, &[step]).remove(0);
+            let receipt = firm.employer.send(tx.tip_at_least(tip_wei)).await?.included().await?;
             drop(permit);
-            let paid = contract::events::<Payroll::Paid>(payroll, &receipt.logs).map(|paid| paid.worker);
+            let paid = receipt.logs.iter().filter(|log| log.address == firm.address);
+            let paid = paid.filter_map(|log| Paid::decode_log_data(&log.data).ok()).map(|paid| paid.account);
             ensure!(
                 paid.eq(workers.iter().copied()),
                 "{} paid other workers than it named",
