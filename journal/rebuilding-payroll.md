@@ -41,7 +41,7 @@ The guess was that replaying takes 12,000 gas an entry. It takes 28,000, so clie
 
 ### Gas
 
-`forge test --mc FirmCostsTest -vv` gives these. The firm has 30 workers in batches of 25 and 5, which is the mean of `payday-wide`. Calldata, the approval and opening the run are included. The benchmark itself still pays through the old contract.
+`forge test --mc FirmCostsTest -vv` gives these. The firm has 30 workers in batches of 25 and 5, which is the mean of `payday-wide`. Calldata, the approval and opening the run are included. [The benchmark](the-benchmark-on-the-new-payroll.md) has since measured it too.
 
 | For each worker | Gas |
 |---|---|

@@ -1,18 +1,33 @@
 //! The contracts that the load runs on: each firm's payroll, and one workbench for all the rest.
 
-use alloy_primitives::{Address, B256, Log, hex};
-use alloy_sol_types::{SolEvent, SolValue};
+use alloy_primitives::{Address, B256, Bytes, Log, hex};
+use alloy_sol_types::{SolCall, SolEvent, SolValue};
 use veilpay_chain::Tx;
-use veilpay_payroll::contract::{self, Payroll};
-use veilpay_protocol::{Contracts, Handle};
+use veilpay_payroll::network_of;
+use veilpay_payroll_client::{
+    Founding, Step,
+    abi::{self, Contract, Period, Posting::Payment},
+};
+use veilpay_protocol::{Handle, Identity, Network};
 
 use crate::{
     model::{Entry, Payslip},
     population::{Population, Rates},
 };
 
-/// Any year will do: a scenario never starts another.
-const YEAR: u16 = 2027;
+const FIRST_YEAR: u16 = 2027;
+/// Its first of January.
+const FIRST_DAY: u16 = 20_819;
+/// Runs are approved long before they are due.
+const NEVER: u64 = u64::MAX;
+
+// Limits, with room to spare. An estimate cannot see what is still on its way, and would turn a cheat away early.
+const CREATION_GAS: u64 = 3_000_000;
+const CALL_GAS: u64 = 1_000_000;
+/// Enough to check a byte of the key nodes' signatures, of which there may be any number.
+const GAS_PER_BYTE: u64 = 120;
+/// For a worker's sums, which the contract works out from each earlier payment of the year.
+const GAS_PER_EARLIER_PAYMENT: u64 = 32_000;
 
 alloy_sol_types::sol!(Workbench, "../../contracts/artifacts/Workbench.abi.json");
 
@@ -27,53 +42,107 @@ pub fn deploy_workbench(decryption: Address) -> Tx {
     Tx::create([code.expect("the artifact is hex"), decryption.abi_encode()].concat())
 }
 
-pub fn deploy_payroll(on: &Contracts, employer: Address, rates: Rates, salt: B256) -> (Address, Tx) {
+/// A firm whose employer is also its reader, in a tax year that lasts for all of its `runs`.
+pub fn found(on: &Network, employer: Address, rates: Rates, runs: usize, salt: B256) -> (Address, Tx) {
     let [federal, state, social, retirement] = rates;
-    contract::deploy(on, employer, contract::Rates { federal, state, social, retirement }, YEAR, salt)
+    let founding = Founding {
+        rates: abi::Rates { federal, state, social, retirement },
+        year: FIRST_YEAR + (runs / 365) as u16,
+        reader: employer,
+        predecessor: None,
+        reference: salt.to_string(),
+    };
+    let (firm, creation) = founding.creation(&network_of(on), employer);
+    (firm, Tx::raw(on.contracts.app_registry, creation).gas(CREATION_GAS))
 }
 
-/// The contract numbers runs from 1, and the schedule from 0.
-pub fn run_number(run: usize) -> u32 {
-    run as u32 + 1
+/// A new firm's deposit, and then the hiring of all its staff, under one approval.
+pub fn staff(
+    on: &Network,
+    employer: &Identity,
+    firm: Address,
+    deposit: Bytes,
+    hires: Vec<abi::Staffing::Terms>,
+) -> Vec<Tx> {
+    let deposit = Step { gas: Some(CALL_GAS), ..Step::deposit(B256::ZERO, deposit, false) };
+    let hires = hires.chunks(Step::HIRES).map(|some| Step::hire(some.to_vec()));
+    veilpay_payroll::approve(
+        on,
+        employer,
+        firm,
+        0,
+        NEVER,
+        &Vec::from_iter([deposit].into_iter().chain(hires)),
+    )
+}
+
+/// Batches of pay under one approval, in a firm that has hired `staff` workers and changed nothing else.
+pub fn approve(on: &Network, employer: &Identity, firm: Address, staff: usize, batches: &[Step]) -> Vec<Tx> {
+    veilpay_payroll::approve(on, employer, firm, staff.div_ceil(Step::HIRES) as u64, NEVER, batches)
+}
+
+/// Each run of the schedule pays for one day.
+pub fn period(run: usize) -> Period {
+    let day = FIRST_DAY + run as u16;
+    Period { first: day, last: day, offCycle: B256::ZERO }
+}
+
+/// Regular payments, from each worker's account and bonus.
+///
+/// The contract numbers runs as they reach it, which a reorganization can change. So each payment's note has the
+/// schedule's number, for readers in other processes. The first run's notes are empty.
+pub fn batch(run: usize, bonuses: impl Iterator<Item = (Address, Bytes)>) -> Step {
+    let note: Bytes = run.to_be_bytes().into_iter().skip_while(|&byte| byte == 0).collect();
+    let payment =
+        |(account, bonus)| Payment { account, inputs: vec![bonus], sums: Vec::new(), note: note.clone() };
+    let payments: Vec<_> = bonuses.map(payment).collect();
+    let replay_gas = GAS_PER_EARLIER_PAYMENT * (run * payments.len()) as u64;
+    let step = Step::pay(period(run), false, run as u32 + 1, payments);
+    Step { gas: step.gas.map(|gas| gas + replay_gas), ..step }
+}
+
+/// A call of a firm that needs no approval.
+pub fn call(firm: Address, call: &impl SolCall) -> Tx {
+    raw_call(firm, call.abi_encode().into())
+}
+
+pub fn raw_call(firm: Address, data: Bytes) -> Tx {
+    let gas = CALL_GAS + GAS_PER_BYTE * data.len() as u64;
+    Tx::raw(firm, data).gas(gas).known_widths()
 }
 
 pub fn event<E: SolEvent>(log: &Log) -> Option<E> {
     (log.topics().first() == Some(&E::SIGNATURE_HASH)).then(|| E::decode_log_data(&log.data).ok())?
 }
 
-/// What a log of this firm's payroll means for the model.
-pub fn payroll_entry(population: &Population, firm: usize, log: &Log) -> Option<Entry> {
-    let run_of = |number: u32| number.wrapping_sub(1) as usize;
-    if let Some(Payroll::Paid { run, worker, payslip, .. }) = event(log) {
-        let payslip = Box::new(Payslip {
-            amounts: payslip.amounts.handles(),
-            balance: Handle(payslip.balance),
-            year_to_date: payslip.yearToDate.handles(),
-            bonus_to_date: Handle(payslip.bonusToDate),
-        });
-        Some(Entry::Paid { worker: population.worker_at(worker)?, run: run_of(run), payslip })
-    } else if let Some(Payroll::BatchPaid { run, workersPaid, totals, treasury, .. }) = event(log) {
-        let (run, workers_paid) = (run_of(run), workersPaid as usize);
-        Some(Entry::BatchPaid {
+/// What a log of this firm's payroll means for the model. `run` is that of the latest payment, whose batch's books follow it.
+pub fn payroll_entry(population: &Population, firm: usize, log: &Log, run: &mut usize) -> Option<Entry> {
+    if let Some(Contract::Paid { account, payslip, note, .. }) = event(log) {
+        *run = note.iter().fold(0, |run, &byte| run << 8 | usize::from(byte));
+        let payslip = Box::new(Payslip(<[B256; _]>::try_from(payslip).ok()?.map(Handle)));
+        Some(Entry::Paid { worker: population.worker_at(account)?, run: *run, payslip })
+    } else if let Some(Contract::Booked { payments, books, .. }) = event(log) {
+        let [totals @ .., treasury] = <[B256; 7]>::try_from(books).ok()?.map(Handle);
+        Some(Entry::Booked {
             firm,
-            run,
-            workers_paid,
-            totals: Box::new(totals.handles()),
-            treasury: Handle(treasury),
+            run: *run,
+            payments: payments as usize,
+            totals: Box::new(totals),
+            treasury,
         })
+    } else if let Some(Contract::Funded { treasury, .. }) = event(log) {
+        Some(Entry::Funded { firm, treasury: Handle(treasury) })
     } else {
-        let Payroll::AdvanceSettled { worker, draw, .. } = event(log)?;
-        Some(Entry::AdvanceSettled { worker: population.worker_at(worker)?, draw: Handle(draw) })
+        let Contract::AdvanceSettled { account, draw, .. } = event(log)?;
+        Some(Entry::AdvanceSettled { worker: population.worker_at(account)?, draw: Handle(draw) })
     }
 }
 
 /// The list in which the payroll granted an entry's amounts.
 pub fn granted_list(entry: &Entry) -> Option<Vec<Handle>> {
     match entry {
-        Entry::Paid { payslip: slip, .. } => {
-            Some([&slip.amounts[..], &[slip.balance], &slip.year_to_date, &[slip.bonus_to_date]].concat())
-        }
-        Entry::BatchPaid { totals, treasury, .. } => Some([&totals[..], &[*treasury]].concat()),
-        Entry::AdvanceSettled { .. } => None,
+        Entry::Paid { payslip, .. } => Some(payslip.0.to_vec()),
+        Entry::Booked { totals, treasury, .. } => Some([&totals[..], &[*treasury]].concat()),
+        Entry::Funded { .. } | Entry::AdvanceSettled { .. } => None,
     }
 }

@@ -108,8 +108,7 @@ impl Lead<'_> {
         if !attacks.is_empty() {
             self.sampler.attackers();
         }
-        indexer.counter.lock().restart();
-        indexer.attack_counter.lock().restart();
+        indexer.counters().into_iter().for_each(|counter| counter.lock().restart());
         // Before the start, and before any block can bring work, but late enough for the pad to be on.
         tokio::time::sleep_until(clock.instant(0.0) - 3 * POLL).await;
         let probes = target.probes(scenario.faultless(Role::Operator));
@@ -131,6 +130,7 @@ impl Lead<'_> {
             (measured.operations, measured.best_effort) = (counter.operations, counter.best_effort);
             measured.drained_at_s = (counter.backlog() == 0).then_some(recorded_at_s);
         }
+        measured.funding_operations = indexer.funding_counter.lock().operations.total();
         attacks.played().await;
         if scenario.attacks.is_empty() {
             // A quorum can finish before the slowest operator does, and that one owes its pad too.

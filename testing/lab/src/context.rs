@@ -1,7 +1,10 @@
 //! What every part of the load shares: the people, the clock, the ways into the network, and the records.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -39,6 +42,7 @@ pub struct LoadContext {
     pub waits: Waits,
     pub plaintexts: Plaintexts,
     pub gas: GasMeter,
+    pub funding_reads: AtomicU64,
     /// Only the lead of a network that the benchmark has started runs it, since that takes a gateway's key.
     pub probe: DirectProbe,
     /// What the flood's strangers have asked of key nodes.
@@ -71,6 +75,7 @@ impl LoadContext {
             waits: Waits::default(),
             plaintexts: Plaintexts::default(),
             gas: GasMeter::default(),
+            funding_reads: AtomicU64::default(),
             probe: DirectProbe::default(),
             asks: RigAsks::default(),
             delays: Delays::default(),
@@ -163,6 +168,7 @@ impl LoadContext {
         self.load.wait().await;
         Offered {
             plaintexts: self.plaintexts.counts(),
+            funding_reads: self.funding_reads.load(Relaxed),
             cpu_s,
             peak_rss_mb: Usage::own().peak_rss_mb,
             lateness_s: *self.lateness_s.lock(),

@@ -12,12 +12,13 @@ use veilpay_scenario::Role;
 
 use crate::{
     context::LoadContext,
+    fixtures::Fixtures,
     indexer::ChainIndexer,
     load::Load,
     measure::{Offered, Sampler, clients_cpu_s, waits_file},
     model::miscounted,
     progress::Progress,
-    setup::{Finalizing, Fixtures},
+    setup::Finalizing,
 };
 
 const POLL: Duration = Duration::from_millis(100);

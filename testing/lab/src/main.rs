@@ -14,6 +14,7 @@ mod clock;
 mod commit;
 mod context;
 mod costs;
+mod fixtures;
 mod generator;
 mod indexer;
 mod load;

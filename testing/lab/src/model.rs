@@ -19,22 +19,24 @@ const MICROS_PER_CENT: i128 = 10_000;
 /// Gross, federal, state, social, retirement and net.
 pub type Split<T> = [T; 6];
 pub const NET: usize = 5;
+// Where a payslip has its other handles.
+const BALANCE: usize = 6;
+const YEAR_TO_DATE: usize = 7;
+const BONUS_TO_DATE: usize = 13;
+const BONUS: usize = 14;
 
 /// A payroll contract's word that something happened.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Entry {
     Paid { worker: usize, run: usize, payslip: Box<Payslip> },
-    BatchPaid { firm: usize, run: usize, workers_paid: usize, totals: Box<Split<Handle>>, treasury: Handle },
+    Booked { firm: usize, run: usize, payments: usize, totals: Box<Split<Handle>>, treasury: Handle },
+    Funded { firm: usize, treasury: Handle },
     AdvanceSettled { worker: usize, draw: Handle },
 }
 
+/// The list that a worker is granted for a regular payment.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Payslip {
-    pub amounts: Split<Handle>,
-    pub balance: Handle,
-    pub year_to_date: Split<Handle>,
-    pub bonus_to_date: Handle,
-}
+pub struct Payslip(pub [Handle; BONUS + 1]);
 
 impl Entry {
     pub fn firm(&self, population: &Population) -> usize {
@@ -42,7 +44,7 @@ impl Entry {
             Self::Paid { worker, .. } | Self::AdvanceSettled { worker, .. } => {
                 population.workers[worker].firm
             }
-            Self::BatchPaid { firm, .. } => firm,
+            Self::Booked { firm, .. } | Self::Funded { firm, .. } => firm,
         }
     }
 }
@@ -50,7 +52,8 @@ impl Entry {
 impl Payslip {
     /// The 13 amounts other than the net pay.
     pub fn rest_of_statement(&self) -> Vec<Handle> {
-        [&self.amounts[..NET], &self.year_to_date, &[self.balance, self.bonus_to_date]].concat()
+        [&self.0[..NET], &self.0[YEAR_TO_DATE..BONUS_TO_DATE], &[self.0[BALANCE], self.0[BONUS_TO_DATE]]]
+            .concat()
     }
 }
 
@@ -87,8 +90,8 @@ fn expected(handle: Handle, value: i128, what: &str) -> Record {
     Record::Expected { handle: B256::from(handle), value, what: what.into() }
 }
 
-fn each_expected(handles: Split<Handle>, values: Split<i128>, what: &str) -> impl Iterator<Item = Record> {
-    handles.into_iter().zip(values).map(move |(handle, value)| expected(handle, value, what))
+fn each_expected(handles: &[Handle], values: Split<i128>, what: &str) -> impl Iterator<Item = Record> {
+    handles.iter().zip(values).map(move |(&handle, value)| expected(handle, value, what))
 }
 
 pub fn miscounted(text: String) -> Record {
@@ -121,10 +124,13 @@ impl ReferenceModel {
         match *entry {
             Entry::Paid { worker, run, ref payslip } => self.pay(worker, run, payslip),
             Entry::AdvanceSettled { worker, draw } => self.settle(worker, draw).into_iter().collect(),
-            Entry::BatchPaid { firm, run, ref totals, treasury, .. } => {
+            Entry::Funded { firm, treasury } => {
+                vec![expected(treasury, self.treasuries[firm], "a treasury after its funding")]
+            }
+            Entry::Booked { firm, run, ref totals, treasury, .. } => {
                 let sums = self.totals.get(&(firm, run)).copied().unwrap_or_default();
                 let treasury = expected(treasury, self.treasuries[firm], "a treasury");
-                each_expected(**totals, sums, "a run's total").chain([treasury]).collect()
+                each_expected(&**totals, sums, "a run's total").chain([treasury]).collect()
             }
         }
     }
@@ -151,10 +157,11 @@ impl ReferenceModel {
         add(&mut account.year_to_date, amounts);
         add(self.totals.entry((terms.firm, run)).or_default(), split(cents, rates, 0));
         self.treasuries[terms.firm] -= amounts[0];
-        each_expected(payslip.amounts, amounts, "a payslip")
-            .chain(each_expected(payslip.year_to_date, account.year_to_date, "a year to date"))
-            .chain([expected(payslip.balance, account.balance, "a balance")])
-            .chain([expected(payslip.bonus_to_date, account.bonus_cents.into(), "a year's bonuses")])
+        each_expected(&payslip.0, amounts, "a payslip")
+            .chain(each_expected(&payslip.0[YEAR_TO_DATE..], account.year_to_date, "a year to date"))
+            .chain([expected(payslip.0[BALANCE], account.balance, "a balance")])
+            .chain([expected(payslip.0[BONUS_TO_DATE], account.bonus_cents.into(), "a year's bonuses")])
+            .chain([expected(payslip.0[BONUS], bonus_cents.into(), "a bonus")])
             .collect()
     }
 
@@ -164,7 +171,6 @@ impl ReferenceModel {
         };
         let account = self.accounts.entry(worker).or_default();
         account.owed_cents += cents;
-        account.balance += i128::from(cents) * MICROS_PER_CENT;
         let (owed, limit) = (account.owed_cents, self.population.workers[worker].limit_cents.unwrap_or(0));
         (owed > limit)
             .then(|| miscounted(format!("worker {worker} owes {owed} cents, with a limit of {limit}")))
@@ -181,12 +187,7 @@ mod tests {
     }
 
     fn paid(worker: usize, run: usize) -> Entry {
-        let payslip = Payslip {
-            amounts: [1, 2, 3, 4, 5, 6].map(handle),
-            balance: handle(7),
-            year_to_date: [handle(8); 6],
-            bonus_to_date: handle(9),
-        };
+        let payslip = Payslip(std::array::from_fn(|place| handle(place as u8)));
         Entry::Paid { worker, run, payslip: Box::new(payslip) }
     }
 

@@ -8,7 +8,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tokio::sync::oneshot;
 use veilpay_checker::{Record, Recorder};
 use veilpay_client::{Client, EncryptedInput};
-use veilpay_payroll::contract::AMOUNT_LIMBS;
+use veilpay_payroll_rules::AMOUNT_LIMBS;
 
 /// Bonuses are proved minutes ahead, and must not take the cores from those who verify payslips.
 const BULK_NICENESS: i32 = 5;
@@ -43,10 +43,16 @@ impl Prover {
         input
     }
 
+    /// Proves a few values, each with its width, for which somebody is waiting.
+    pub async fn inputs(&self, values: Vec<(Destination, u64, u8)>) -> Vec<Bytes> {
+        self.run(|it| values.into_iter().map(|(to, value, limbs)| it.prove(to, value, limbs).bytes).collect())
+            .await
+    }
+
     /// Proves amounts on all cores.
-    pub async fn amounts(&self, to: Destination, cents: Vec<u64>) -> Vec<EncryptedInput> {
+    pub async fn amounts(&self, cents: Vec<(Destination, u64)>) -> Vec<EncryptedInput> {
         let (prover, (done, result)) = (self.clone(), oneshot::channel());
-        let prove = move |cents| prover.prove(to, cents, AMOUNT_LIMBS);
+        let prove = move |(to, cents)| prover.prove(to, cents, AMOUNT_LIMBS);
         self.bulk.spawn_fifo(move || drop(done.send(cents.into_par_iter().map(prove).collect())));
         result.await.expect("a panic in the pool ends the process")
     }

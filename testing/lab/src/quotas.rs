@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use veilpay_chain::Sender;
 use veilpay_client::{Bucket, Prices, Quotas, Work};
-use veilpay_payroll::contract::PAYMENT;
 use veilpay_protocol::Identity;
 use veilpay_scenario::{Attack, Pad};
 
@@ -33,7 +32,7 @@ fn for_the_run(population: &Population) -> Vec<(Address, Bucket)> {
     let ample = |work: Work| once(prices.cost_ms(work).saturating_mul(MULTIPLE).max(1));
     let firm = |(index, work): (usize, Work)| {
         let firm = &population.firms[index];
-        let batch_ms = prices.cost_ms(PAYMENT * firm.workers.len().min(scenario.pay.batch));
+        let batch_ms = prices.cost_ms(load::PAYMENT * firm.workers.len().min(scenario.pay.batch));
         // Every pay transaction runs dry, and the next finds enough to pay for what was left over.
         let short = Bucket { capacity_ms: batch_ms * 3 / 4, refill_ms_per_s: batch_ms * 3 / 4 };
         (firm.employer.address(), if index < scenario.firms.short_of_quota { short } else { ample(work) })
@@ -97,10 +96,11 @@ mod tests {
         let quotas = for_the_run(&population);
         let (firms, owner) = quotas.split_at(population.firms.len());
         let [pay, chain, hot, credit] =
-            [2 * 2000 * 280, 50 + 5000 * 5, 150 * 20 * 5, 160 * 2 * (2 * 135 + 35)];
+            [2 * 2000 * 280, 50 + 5000 * 5, 150 * 20 * 5, 160 * 2 * (2 * 135 + 30)];
         let covers = 320 * (7 * 5 + 5 * 25 + 3 * 50);
+        let funding = 2 * 120 * (9 * 5 + 5 * 25 + 5 * 50);
         let total_ms: u64 = firms.iter().map(|(_, bucket)| bucket.capacity_ms).sum();
-        assert_eq!(total_ms, 2 * (pay + chain + hot + credit + covers));
+        assert_eq!(total_ms, 2 * (pay + funding + chain + hot + credit + covers));
         assert_eq!(owner, [(population.owner().address(), once(2 * 160 * 50))], "the bad inputs");
     }
 

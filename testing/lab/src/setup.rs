@@ -15,25 +15,28 @@ use tokio::{
     sync::Semaphore,
     task::{JoinSet, block_in_place},
 };
-use veilpay_chain::{SendError, Sender, Tag, Tx};
+use veilpay_chain::{Receipt, SendError, Sender, Tag, Tx};
 use veilpay_localnet::deployment::fund;
-use veilpay_payroll::contract::{self, FUNDING_LIMBS, Hire, MAX_BATCH};
-use veilpay_protocol::{Address, Handle};
+use veilpay_payroll_client::{Step, abi::Staffing::Terms, bindings};
+use veilpay_protocol::Address;
 
 use crate::{
     apps::{self, Apps, Workbench},
     context::LoadContext,
+    fixtures::{Fixtures, STORED_AMOUNTS},
     indexer::ChainIndexer,
     load,
+    measure::GasMeter,
     population::{Firm, Worker},
     prover::{Destination, Prover, bytes_of},
     quotas::Registrar,
 };
 
-/// The README asks for at least 1,000 distinct handles.
-const STORED_AMOUNTS: usize = 1024;
+const STORED_AT_ONCE: usize = 200;
 /// Firms that hire at once: enough to keep every core proving.
 const AT_ONCE: usize = 64;
+/// One approval covers a firm's hiring, so all its salaries are proved before any is sent. A shard holds so many, or one firm's.
+const SALARIES_HELD: usize = 131_072;
 /// Each deployment waits for a block. Over all shards, these fill a few.
 const DEPLOYED_AT_ONCE: usize = 1024;
 /// Inputs that are sent and in no block yet, over all shards. They fill two blocks, and an eighth of the ledger's pool.
@@ -50,21 +53,6 @@ pub struct Opening {
     salt: B256,
     /// What each shard has been given for its people's gas.
     gas_money_wei: U256,
-}
-
-/// All that set-up leaves for the load to use.
-pub struct Fixtures {
-    pub apps: Apps,
-    pub prover: Prover,
-    pub indexer: Arc<ChainIndexer>,
-    /// The workbench's stored amounts. Only the lead knows these and the next.
-    pub amounts: Vec<Handle>,
-    /// The first balance of each `[[hot]]` account.
-    pub openings: Vec<Handle>,
-}
-
-pub fn pick_amount(rng: &mut impl Rng) -> u16 {
-    rng.gen_range(0..STORED_AMOUNTS as u16)
 }
 
 /// Gives each shard its gas money and every sponsor its quota, and deploys the workbench.
@@ -92,8 +80,9 @@ pub async fn open(ctx: &LoadContext, funder: &Sender, registrar: Option<&Registr
 /// Returns once all of this shard's set-up is on its way.
 pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures, Finalizing)> {
     let (population, Opening { from_block, workbench, salt, gas_money_wei }) = (&ctx.population, opening);
-    let deployment =
-        |firm: &Firm| apps::deploy_payroll(&ctx.network.contracts, firm.employer.address(), firm.rates, salt);
+    let deployment = |firm: &Firm| {
+        apps::found(&ctx.network, firm.employer.address(), firm.rates, population.scenario.pay.runs, salt)
+    };
     let payrolls = block_in_place(|| population.firms.par_iter().map(|firm| deployment(firm).0).collect());
     let apps = Apps { workbench, payrolls };
     let indexer = Arc::new(ChainIndexer::new(population.clone(), ctx.network.contracts, &apps));
@@ -105,8 +94,9 @@ pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures,
         let ((address, tx), employer) =
             (deployment(&population.firms[index]), ctx.sender(&population.firms[index].employer));
         // First, so that the constructor's operations are covered too.
-        employer.send(ctx.client.quotas().sponsor(address)).await?;
-        employer.send(tx).await?.included().await.map(drop)
+        let sponsorship = employer.send(ctx.client.quotas().sponsor(address)).await?;
+        ctx.gas.founded(&*employer.send(tx).await?.included().await?);
+        sponsorship.included().await.map(|receipt| ctx.gas.founded(&receipt))
     };
     let deployed = stream::iter(population.own_firms()).map(deploy);
     let deployed =
@@ -115,12 +105,17 @@ pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures,
 
     let prover = Prover::new(ctx.client.clone(), ctx.recorder.clone())?;
     let mut fixtures = Fixtures { apps, prover, indexer, amounts: Vec::new(), openings: Vec::new() };
-    let finalizing = Finalizing::new((INPUTS_IN_FLIGHT / population.shard.count).max(2 * MAX_BATCH));
+    let finalizing =
+        Finalizing::new(ctx.clone(), (INPUTS_IN_FLIGHT / population.shard.count).max(STORED_AT_ONCE));
     if population.shard.is_lead() {
         stock_workbench(ctx, &mut fixtures, &finalizing).await.context("cannot store the amounts")?;
     }
     let workbench_users: HashSet<_> = load::firms_at_the_workbench(population).collect();
-    let staff = |firm| staff(ctx, &fixtures, firm, workbench_users.contains(&firm), &finalizing);
+    let held = Semaphore::new(SALARIES_HELD);
+    let staff = async |firm: usize| {
+        let _held = held.acquire_many(population.firms[firm].workers.len().min(SALARIES_HELD) as u32).await?;
+        staff(ctx, &fixtures, firm, workbench_users.contains(&firm), &finalizing).await
+    };
     let firms = stream::iter(population.own_firms()).map(staff);
     firms.buffer_unordered(AT_ONCE).try_collect::<()>().await.context("cannot hire")?;
     Ok((fixtures, finalizing))
@@ -128,23 +123,40 @@ pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures,
 
 /// Set-up's transactions that are not final yet.
 pub struct Finalizing {
+    ctx: Arc<LoadContext>,
     /// Each gives the number of its block.
     transactions: Mutex<JoinSet<Result<u64, SendError>>>,
     inputs_in_flight: Arc<Semaphore>,
 }
 
 impl Finalizing {
-    fn new(inputs_in_flight: usize) -> Self {
-        Self { transactions: Mutex::default(), inputs_in_flight: Arc::new(Semaphore::new(inputs_in_flight)) }
+    fn new(ctx: Arc<LoadContext>, inputs_in_flight: usize) -> Self {
+        Self {
+            ctx,
+            transactions: Mutex::default(),
+            inputs_in_flight: Arc::new(Semaphore::new(inputs_in_flight)),
+        }
     }
 
     async fn send(&self, sender: &Sender, tx: Tx, inputs: usize) -> Result<()> {
+        self.send_metered(sender, tx, inputs, |_, _| ()).await
+    }
+
+    async fn send_metered(
+        &self,
+        sender: &Sender,
+        tx: Tx,
+        inputs: usize,
+        meter: fn(&GasMeter, &Receipt),
+    ) -> Result<()> {
         let permit = self.inputs_in_flight.clone().acquire_many_owned(inputs as u32).await?;
-        let pending = sender.send(tx).await?;
+        let (pending, ctx) = (sender.send(tx).await?, self.ctx.clone());
         self.transactions.lock().spawn(async move {
             pending.included().await?;
             drop(permit);
-            Ok(pending.finalized().await?.block.number)
+            let receipt = pending.finalized().await?;
+            meter(&ctx.gas, &receipt);
+            Ok(receipt.block.number)
         });
         Ok(())
     }
@@ -196,12 +208,13 @@ async fn stock_workbench(ctx: &LoadContext, fixtures: &mut Fixtures, finalizing:
         return Ok(());
     }
     let mut rng = ctx.population.rng("amounts");
-    let cents = (0..STORED_AMOUNTS + scenario.hots.len()).map(|_| rng.gen_range(0..1_000_000)).collect();
-    let mut amounts = fixtures.prover.amounts(to, cents).await;
+    let cents =
+        (0..STORED_AMOUNTS + scenario.hots.len()).map(|_| (to, rng.gen_range(0..1_000_000))).collect();
+    let mut amounts = fixtures.prover.amounts(cents).await;
     let openings = amounts.split_off(STORED_AMOUNTS);
     fixtures.amounts = amounts.iter().map(|input| input.handle).collect();
     fixtures.openings = openings.iter().map(|input| input.handle).collect();
-    for inputs in bytes_of(amounts).chunks(MAX_BATCH) {
+    for inputs in bytes_of(amounts).chunks(STORED_AT_ONCE) {
         let tx = Tx::call(to.app, &Workbench::storeCall { inputs: inputs.to_vec() });
         finalizing.send(&owner, tx, inputs.len()).await?;
     }
@@ -221,27 +234,30 @@ async fn staff(
     finalizing: &Finalizing,
 ) -> Result<()> {
     let firm = &ctx.population.firms[index];
-    let (employer, funding_cents) = (ctx.sender(&firm.employer), firm.funding_cents);
-    let to = Destination { app: fixtures.apps.payrolls[index], sender: employer.address() };
-    let funding = fixtures.prover.run(move |prover| prover.prove(to, funding_cents, FUNDING_LIMBS)).await;
+    let (employer, app) = (ctx.sender(&firm.employer), fixtures.apps.payrolls[index]);
     if uses_workbench {
         finalizing.send(&employer, ctx.client.quotas().sponsor(fixtures.apps.workbench), 0).await?;
     }
-    finalizing.send(&employer, contract::fund(to.app, funding.handle.0, funding.bytes), 1).await?;
+    let to = Destination { app, sender: bindings::deposit(B256::ZERO) };
+    let deposit = fixtures.prover.inputs(vec![(to, firm.funding_cents, Step::DEPOSIT_LIMBS)]).await.remove(0);
 
-    let net_rate = 10_000 - firm.rates.iter().sum::<u16>();
-    for workers in ctx.population.workers[firm.workers.clone()].chunks(MAX_BATCH) {
-        let limits = workers.iter().filter_map(|worker| worker.limit_cents);
-        let cents: Vec<_> = workers.iter().map(|worker| worker.salary_cents).chain(limits).collect();
-        let (inputs, mut salaries) = (cents.len(), bytes_of(fixtures.prover.amounts(to, cents).await));
-        let mut limits = salaries.split_off(workers.len()).into_iter();
-        let hire = |(worker, salary): (&Worker, _)| Hire {
-            worker: worker.identity().address(),
-            salary,
-            limit: worker.limit_cents.and_then(|_| limits.next()).unwrap_or_default(),
-        };
-        let hires = workers.iter().zip(salaries).map(hire).collect();
-        finalizing.send(&employer, contract::hire(to.app, net_rate, hires), inputs).await?;
+    let workers = &ctx.population.workers[firm.workers.clone()];
+    let terms = |worker: &Worker| {
+        let to = Destination { app, sender: bindings::terms(worker.identity().address()) };
+        [Some(worker.salary_cents), worker.limit_cents].into_iter().flatten().map(move |cents| (to, cents))
+    };
+    let mut inputs =
+        bytes_of(fixtures.prover.amounts(workers.iter().flat_map(terms).collect()).await).into_iter();
+    let hire = |worker: &Worker| Terms {
+        account: worker.identity().address(),
+        salary: inputs.next().unwrap_or_default(),
+        limit: worker.limit_cents.and_then(|_| inputs.next()).unwrap_or_default(),
+    };
+    let hires = workers.iter().map(hire).collect();
+    let mut steps = block_in_place(|| apps::staff(&ctx.network, &firm.employer, app, deposit, hires));
+    finalizing.send_metered(&employer, steps.remove(0), 1, GasMeter::founded).await?;
+    for (step, hired) in steps.into_iter().zip(workers.chunks(Step::HIRES)) {
+        finalizing.send_metered(&employer, step, hired.len(), GasMeter::hired).await?;
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! The benchmark against a network that it did not start. Needs the `veilpay` binary to be built.
 
+mod funding;
+
 use std::{fs, path::Path, process::Stdio, time::SystemTime};
 
 use serde_json::Value;
@@ -61,9 +63,9 @@ async fn a_run_that_starts_at_a_given_time_leaves_a_history_that_gives_a_clean_r
     assert!(lab(dir, "check history --report merged.json").status().await.unwrap().success());
 
     let report: Value = serde_json::from_slice(&fs::read(dir.join("merged.json")).unwrap()).unwrap();
-    let counts =
-        ["payslip", "statement", "firm_total", "flood"].map(|class| &report["wait_s"][class]["count"]);
-    assert_eq!(counts, [14, 14, 6, 21]);
+    let counts = ["payslip", "statement", "firm_total", "funded", "flood"]
+        .map(|class| &report["wait_s"][class]["count"]);
+    assert_eq!(counts, [14, 14, 6, 6, 21]);
     // The first flood requests can only be for what set-up made.
     assert!((1..=21).contains(&report["wait_s"]["old_value"]["count"].as_u64().unwrap()));
     let faults = report["faults"].as_array().unwrap();
@@ -73,9 +75,13 @@ async fn a_run_that_starts_at_a_given_time_leaves_a_history_that_gives_a_clean_r
     assert_eq!(gas("payments"), 14.0);
     assert_eq!(gas("requests"), 0.0, "payslips and statements skip the ledger");
     assert!(gas("pay_transactions") > 14.0 * 200_000.0, "a payment alone takes more");
-    assert_eq!(report["gas_per_payment"], ((gas("pay_transactions") + gas("requests")) / 14.0).round());
-    assert_eq!(report["operations"], 14 * 27);
-    assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 21);
+    assert!(gas("funding_transactions") > 3.0 * 300_000.0, "each firm funds at least once");
+    let all_gas = gas("pay_transactions") + gas("funding_transactions") + gas("funding_requests");
+    assert_eq!(report["gas_per_payment"], (all_gas / 14.0).round());
+    assert!(report["gas_per_hire"].as_f64() > Some(200_000.0));
+    let (operations, reads) = funding::counts(&report, 3, 2);
+    assert_eq!(report["operations"], 14 * 27 + operations);
+    assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 21 + reads);
     assert_eq!(report["operator"]["count"], 4);
     assert!(dir.join("merged.svg").exists());
 }

@@ -1,6 +1,8 @@
 //! A run on many machines, each of which is an address of the loopback. Needs the `veilpay` binary to be built.
 #![cfg(target_os = "linux")]
 
+mod funding;
+
 use std::{fs, path::Path, time::Duration};
 
 use serde_json::Value;
@@ -79,12 +81,13 @@ async fn machines_that_each_play_their_part_give_one_clean_report_even_once_the_
 
     let report =
         assert_clean(lab(dir, "spread status plan --wait-s 900"), &dir.join("0/logs/report.json")).await;
-    let counts = ["payslip", "cold_payslip", "statement", "firm_total", "chain_sum", "flood"];
-    assert_eq!(counts.map(|class| &report["wait_s"][class]["count"]), [14, 1, 14, 6, 3, 21]);
+    let counts = ["payslip", "cold_payslip", "statement", "firm_total", "funded", "chain_sum", "flood"];
+    assert_eq!(counts.map(|class| &report["wait_s"][class]["count"]), [14, 1, 14, 6, 6, 3, 21]);
     // The first flood requests can only be for what set-up made.
     assert!((1..=21).contains(&report["wait_s"]["old_value"]["count"].as_u64().unwrap()));
-    assert_eq!(report["operations"], 14 * 27 + 3 * 6);
-    assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 3 + 21);
+    let (operations, reads) = funding::counts(&report, 3, 2);
+    assert_eq!(report["operations"], 14 * 27 + 3 * 6 + operations);
+    assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 3 + 21 + reads);
     assert!(report["checked"]["shares"].as_u64() >= Some(3 * 262), "{}", report["checked"]);
     assert!(report["gas_per_payment"].as_f64() > Some(200_000.0));
     assert!(report["operator"]["count"] == 3 && report["operator"]["owed_pad_s"].as_f64() > Some(0.0));

@@ -24,6 +24,7 @@ fn a_short_storm_breaks_no_promise() {
     let report: Value = serde_json::from_slice(&fs::read(report).unwrap()).unwrap();
     assert_eq!(report["wait_s"]["payslip"]["count"], 144);
     assert_eq!(report["wait_s"]["cold_payslip"]["count"], 3);
+    assert_eq!(report["wait_s"]["funded"]["count"], 48);
     // Each of the twelve runs of the firms that are short of quota ends with at least one such payment.
     assert!(report["best_effort_operations"].as_u64().unwrap() >= 12 * 27, "{report:#}");
     let planned: Scenario = fs::read_to_string(scenario).unwrap().parse().unwrap();

@@ -16,7 +16,8 @@ use tokio::{
     task::block_in_place,
     time::{Instant, sleep},
 };
-use veilpay_chain::{LogBlock, RawLog, Start, follow_logs};
+use veilpay_chain::{LogBlock, RawLog, Start, TxLog, follow_logs};
+use veilpay_payroll_client::abi::Contract;
 use veilpay_protocol::{BatchId, ChainUpdate, Contracts, Event, Handle, abi::Executor};
 
 use self::{counter::BlockSummary, readable::Readable, sightings::Changes};
@@ -36,11 +37,15 @@ const POLL: Duration = Duration::from_millis(50);
 const STANDSTILL: Duration = Duration::from_secs(300);
 /// A payment's 27, and a salary.
 const HANDLES_PER_PAYMENT: usize = 28;
+/// At most: a funding's 19, and a firm's own 7.
+const HANDLES_PER_RUN: usize = 26;
 
 pub struct ChainIndexer {
     pub sightings: Sightings,
     /// The operations of the payrolls and the workbench.
     pub counter: Mutex<OperationCounter>,
+    /// Those of them that prove a treasury.
+    pub funding_counter: Mutex<OperationCounter>,
     pub attack_counter: Mutex<OperationCounter>,
     pub model: Mutex<ReferenceModel>,
     pub readable: RwLock<Readable>,
@@ -61,14 +66,13 @@ struct NotFinal {
 
 impl ChainIndexer {
     pub fn new(population: Arc<Population>, contracts: Contracts, apps: &Apps) -> Self {
-        let payments = if population.shard.is_lead() {
-            population.workers.len() * population.scenario.pay.runs
-        } else {
-            0
-        };
+        let each_run =
+            population.workers.len() * HANDLES_PER_PAYMENT + population.firms.len() * HANDLES_PER_RUN;
+        let handles = if population.shard.is_lead() { each_run * population.scenario.pay.runs } else { 0 };
         Self {
             sightings: Sightings::default(),
-            counter: Mutex::new(OperationCounter::expecting(payments * HANDLES_PER_PAYMENT)),
+            counter: Mutex::new(OperationCounter::expecting(handles)),
+            funding_counter: Mutex::default(),
             attack_counter: Mutex::new(OperationCounter::listing()),
             model: Mutex::new(ReferenceModel::new(population.clone())),
             readable: RwLock::default(),
@@ -106,6 +110,11 @@ impl ChainIndexer {
         Ok(())
     }
 
+    /// The one that says how far the ledger is final comes last.
+    pub fn counters(&self) -> [&Mutex<OperationCounter>; 3] {
+        [&self.attack_counter, &self.funding_counter, &self.counter]
+    }
+
     pub async fn finalized_through(&self, block: u64) {
         while self.counter.lock().finalized < block {
             sleep(POLL).await;
@@ -132,10 +141,17 @@ impl ChainIndexer {
 
     fn commit(&self, ctx: &LoadContext, block: &LogBlock) -> Result<NotFinal> {
         let (number, mut seen) = (block.header.number, NotFinal::default());
-        let [mut honest, mut hostile] = [(); 2].map(|()| BlockSummary::new(number, Instant::now()));
-        for log in block.logs.iter().map(|log| &log.log) {
+        let [mut honest, mut funding, mut hostile] =
+            [(); 3].map(|()| BlockSummary::new(number, Instant::now()));
+        let (mut last_run, mut last_program) = (0, None);
+        for TxLog { transaction, log } in &block.logs {
             if let Some(&firm) = self.firm_of.get(&log.address) {
-                self.see_payroll(firm, log, &mut seen);
+                ctx.gas.seen_at_a_firm(*transaction);
+                if let Some(entry) = apps::payroll_entry(&self.population, firm, log, &mut last_run) {
+                    self.see_payroll(entry, &mut seen);
+                } else if apps::event::<Contract::FundingRequested>(log).is_some() {
+                    last_program.iter().for_each(|program| funding.push(program));
+                }
             } else if log.address == self.workbench
                 && let Some((subject, handles)) = workbench_sighting(log)
             {
@@ -151,6 +167,7 @@ impl ChainIndexer {
                 Some(Event::Program(program)) => {
                     let is_honest = program.app == self.workbench || self.firm_of.contains_key(&program.app);
                     if is_honest { &mut honest } else { &mut hostile }.push(&program);
+                    last_program = Some(program);
                 }
                 Some(Event::Recorded { batch, .. }) => seen.recorded.push(batch),
                 Some(Event::Requested(request)) => {
@@ -160,7 +177,9 @@ impl ChainIndexer {
             }
         }
         self.readable.write().commit(&seen.recorded);
-        for (counter, mut summary) in [(&self.attack_counter, hostile), (&self.counter, honest)] {
+        for (counter, mut summary) in
+            [(&self.attack_counter, hostile), (&self.funding_counter, funding), (&self.counter, honest)]
+        {
             summary.recorded.clone_from(&seen.recorded);
             counter.lock().commit(summary);
         }
@@ -170,8 +189,7 @@ impl ChainIndexer {
     fn revert(&self, block: NotFinal) {
         self.sightings.revert(block.changes);
         self.readable.write().revert(&block.recorded);
-        self.counter.lock().revert();
-        self.attack_counter.lock().revert();
+        self.counters().into_iter().for_each(|counter| counter.lock().revert());
     }
 
     fn finalize(&self, ctx: &LoadContext, number: u64, block: NotFinal) {
@@ -184,13 +202,11 @@ impl ChainIndexer {
             block.grants,
             &mut self.population.rng(&format!("ranks/{number}")),
         );
-        self.counter.lock().finalize();
-        self.attack_counter.lock().finalize();
+        self.counters().into_iter().for_each(|counter| counter.lock().finalize());
     }
 
-    fn see_payroll(&self, firm: usize, log: &Log, seen: &mut NotFinal) {
+    fn see_payroll(&self, entry: Entry, seen: &mut NotFinal) {
         let population = &*self.population;
-        let Some(entry) = apps::payroll_entry(population, firm, log) else { return };
         let grant = apps::granted_list(&entry);
         if let Entry::Paid { worker, run, ref payslip } = entry
             && population.shard.plays_reader(worker)
@@ -213,13 +229,13 @@ impl ChainIndexer {
     fn payroll_sighting(&self, entry: &Entry) -> Option<(Subject, Vec<Handle>)> {
         match *entry {
             Entry::Paid { worker, run, ref payslip } => {
-                Some((Subject::Payslip { worker, run }, vec![payslip.amounts[NET]]))
+                Some((Subject::Payslip { worker, run }, vec![payslip.0[NET]]))
             }
-            Entry::BatchPaid { firm, run, workers_paid, ref totals, treasury } => {
-                let is_complete = workers_paid >= self.population.firms[firm].workers.len();
+            Entry::Booked { firm, run, payments, ref totals, treasury } => {
+                let is_complete = payments >= self.population.firms[firm].workers.len();
                 is_complete.then(|| (Subject::Totals { firm, run }, [&totals[..], &[treasury]].concat()))
             }
-            Entry::AdvanceSettled { .. } => None,
+            Entry::Funded { .. } | Entry::AdvanceSettled { .. } => None,
         }
     }
 }

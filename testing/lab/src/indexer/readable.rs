@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use alloy_primitives::Log;
+use alloy_primitives::{Log, map::B256Set};
 use rand::Rng;
 use tokio::time::Instant;
 use veilpay_protocol::{
@@ -27,7 +27,7 @@ struct GrantEvent {
     reader: Arc<Identity>,
     handles: Box<[Handle]>,
     is_for_ever: bool,
-    /// Payroll grants a handle in the transaction that makes it, so this is the handles' block too.
+    /// The handles' block too, except that a funded treasury is older than its grant.
     block: u64,
 }
 
@@ -90,8 +90,9 @@ impl Readable {
     }
 
     pub fn finalize(&mut self, number: u64, mut grants: Vec<Grant>, rng: &mut impl Rng) {
-        // A salary has two readers, and still only one rank.
-        grants.dedup_by_key(|grant| grant.handle());
+        // A salary or a bonus has two readers, and still only one rank.
+        let mut ranked = B256Set::default();
+        grants.retain(|grant| ranked.insert(grant.handle().0));
         grants.into_iter().for_each(|grant| self.grants.insert(grant, rng));
         self.finalized = number;
     }

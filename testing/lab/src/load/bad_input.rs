@@ -10,11 +10,11 @@ use veilpay_cipher::{
     InputContext, InputKey,
     testing::{out_of_range_input, retagged},
 };
-use veilpay_payroll::contract::AMOUNT_LIMBS;
+use veilpay_payroll_rules::AMOUNT_LIMBS;
 use veilpay_protocol::{Input, Network, Operation};
 use veilpay_scenario::Stream;
 
-use crate::{apps::Workbench, context::LoadContext, measure::Class, prover::Destination, setup::Fixtures};
+use crate::{apps::Workbench, context::LoadContext, fixtures::Fixtures, measure::Class, prover::Destination};
 
 const TAG_BYTES: usize = 8;
 const GAS: u64 = 400_000;

@@ -1,35 +1,43 @@
 //! The payslip reader who starts with nothing but a key, the network file and the firm's address.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 use veilpay_client::Client;
-use veilpay_payroll::{Error, Payslips};
-use veilpay_protocol::{Address, Identity};
+use veilpay_payroll::{Keys, Native};
+use veilpay_payroll_client::{Firm, Worker};
+use veilpay_protocol::{Address, Handle, Identity};
 
 use super::reading::{PAUSE, Person};
 use crate::{context::LoadContext, indexer::Watch};
 
 /// Does what `veilpay payslip` does before it asks for plaintext: it makes connections of its own, checks the
-/// network and the firm, and finds the payment on the ledger. It starts when a block shows `payslip`, and starts
-/// anew after a failure, as a person would run the command again.
+/// network and the firm, and finds the payment on the ledger. That command sees only final payments, so it starts when
+/// `payslip` is final, and starts anew after a failure, as a person would run it again.
 pub async fn arrive(
     ctx: &LoadContext,
     identity: &Arc<Identity>,
     payroll: Address,
-    run: u32,
     payslip: &Watch,
 ) -> Person {
+    payslip.final_at().await;
     loop {
-        payslip.seen().await;
         let attempt = async {
             let client = Client::connect(ctx.network.clone()).await?;
-            let paid = Payslips::at(&client, payroll, identity.clone()).await?.find(Some(run)).await?;
-            Ok::<_, Error>((client, paid.payslip.handles().to_vec()))
+            let keys = Keys { own: identity.clone(), wallet: None, payer: None };
+            let host = Native::new(client.clone(), keys, Duration::MAX);
+            host.read_one_block();
+            let firm = Firm::open(host, payroll).await?;
+            let worker = Worker::open(firm, identity.address()).await?;
+            anyhow::Ok((client, worker.postings(ctx.population.scenario.pay.runs).await?))
         };
         match attempt.await {
             // Its requests enter the history like everyone's, for the very handles that it has found.
-            Ok((client, found)) if payslip.grant().as_ref() == Some(&found) => {
+            Ok((client, found))
+                if found.iter().any(|it| {
+                    payslip.grant() == Some(it.handles().iter().copied().map(Handle).collect())
+                }) =>
+            {
                 return ctx.person(identity).through(client);
             }
             Ok(_) => {}

@@ -2,28 +2,24 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use rand::Rng;
 use tokio::{
     sync::{Mutex, OnceCell},
     time::{sleep, timeout_at},
 };
-use veilpay_chain::{Pending, SendError, Status, Tag};
-use veilpay_payroll::{
-    Cents, Rate,
-    contract::{self, Payroll},
-    cover::{Claim, Term},
+use veilpay_chain::{Pending, RpcError, SendError, Status, Tag};
+use veilpay_client::carry_inputs;
+use veilpay_payroll_client::{
+    Claim,
+    abi::{Contract, Credit::AdvanceRequest},
+    bindings,
 };
+use veilpay_payroll_rules::{Cents, Rate};
 use veilpay_protocol::{Handle, Identity, abi::Committees::UnknownSigner};
 
-use crate::{
-    context::LoadContext,
-    measure::Class,
-    prover::{Destination, bytes_of},
-    setup::Fixtures,
-};
+use crate::{apps, context::LoadContext, fixtures::Fixtures, measure::Class, prover::Destination};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A draw may go stale because a pay restores the headroom. More failures than pays can explain are an error.
@@ -66,7 +62,7 @@ pub async fn play(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>) -> Result<()> 
                 identity: worker.identity().clone(),
                 to: Destination {
                     app: fixtures.apps.payrolls[worker.firm],
-                    sender: worker.identity().address(),
+                    sender: bindings::worker(worker.identity().address()),
                 },
                 salary_cents: worker.salary_cents,
                 limit_cents: worker.limit_cents.unwrap_or(0),
@@ -128,6 +124,7 @@ impl Borrower {
         for attempt in 0..self.ctx.population.scenario.pay.runs + SPARE_ATTEMPTS {
             let settled_at_s = async {
                 let turn = self.turn.lock().await;
+                self.repayment_funded().await;
                 let (credit, cents) = self.credit().await;
                 let (wanted, due_s) = (share_of(cents), (attempt == 0).then_some(due_s));
                 let settlement = self.draw(&credit, wanted, cents - wanted, due_s).await?;
@@ -143,14 +140,24 @@ impl Borrower {
             }
             return Ok(());
         }
-        bail!("the honest draws of {} are refused again and again", self.to.sender)
+        bail!("the honest draws of {} are refused again and again", self.identity.address())
     }
 
     /// The present headroom, and the cents that it holds.
-    async fn credit(&self) -> (Payroll::creditOfReturn, u64) {
-        let credit = self.view(Payroll::creditOfCall { account: self.to.sender }).await;
+    async fn credit(&self) -> (Contract::creditOfReturn, u64) {
+        let credit = self.view(Contract::creditOfCall { account: self.identity.address() }).await;
         let cents = self.remainders.lock().get(&Handle(credit.headroom)).copied();
         (credit, cents.unwrap_or(self.limit_cents))
+    }
+
+    /// After a pay has repaid a debt, nothing can be drawn until that pay is funded.
+    async fn repayment_funded(&self) {
+        let call = Contract::checkCreditCall { account: self.identity.address() };
+        while let Err(RpcError::Reverted(revert)) = self.ctx.rpc().call(self.to.app, &call, Tag::Latest).await
+            && revert.is::<Contract::RepaymentDue>()
+        {
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     async fn view<C: SolCall>(&self, call: C) -> C::Return {
@@ -165,24 +172,25 @@ impl Borrower {
     /// Proves that the net salary covers the limit, as every worker must before its first draw. Gives the time.
     async fn prove_cover(&self) -> Result<f64> {
         let (ctx, to) = (&self.ctx, self.to);
-        let record = self.view(Payroll::workerOfCall { account: to.sender }).await;
+        let account = self.identity.address();
+        let record = self.view(Contract::workerOfCall { account }).await;
         let claim = Claim {
-            worker: to.sender,
-            salary: Term { handle: record.salary, cents: Cents(self.salary_cents) },
-            new_salary: Bytes::new(),
-            limit: Term { handle: record.limit, cents: Cents(self.limit_cents) },
+            account,
+            pay: (record.salary, Cents(self.salary_cents)),
+            limit: (record.worker.limit, Cents(self.limit_cents)),
             net_rate: self.net_rate,
+            net: None,
         };
-        let values = claim.inputs();
-        let inputs =
-            self.fixtures.prover.run(move |it| values.map(|(value, limbs)| it.prove(to, value, limbs))).await;
-        let claimed =
-            ctx.send(&self.identity, contract::claim_cover(to.app, &claim, bytes_of(inputs.into()))).await;
+        let values = claim.values(carry_inputs).context("a cover has no carries")?;
+        let values = values.into_iter().map(|(value, limbs)| (to, value, limbs)).collect();
+        let inputs = self.fixtures.prover.inputs(values).await;
+        let claimed = ctx.send(&self.identity, apps::call(to.app, &claim.call(inputs))).await;
         let receipt = claimed.included().await?;
-        let event = contract::events::<Payroll::CoverClaimed>(to.app, &receipt.logs).next();
+        let event = receipt.logs.iter().find_map(apps::event::<Contract::CoverClaimed>);
         let check = Handle(event.expect("a claim that succeeds names its check").check);
         loop {
-            let confirmation = contract::confirm_cover(to.app, check, ctx.read_public(check).await);
+            let (_, signatures) = ctx.read_public(check, drop).await;
+            let confirmation = apps::call(to.app, &Contract::confirmCoverCall { check: check.0, signatures });
             match ctx.send(&self.identity, confirmation).await.included().await {
                 // The key nodes changed while it was on its way. A person would run the command again.
                 Err(SendError::Reverted(revert)) if revert.is::<UnknownSigner>() => {}
@@ -195,7 +203,7 @@ impl Borrower {
     /// settlement once it is in a block.
     async fn draw(
         &self,
-        credit: &Payroll::creditOfReturn,
+        credit: &Contract::creditOfReturn,
         cents: u64,
         left_cents: u64,
         due_s: Option<f64>,
@@ -205,9 +213,16 @@ impl Borrower {
             tokio::join!(prover.amount(self.to, cents), prover.amount(self.to, left_cents));
         self.remainders.lock().insert(remainder.handle, left_cents);
         self.fixtures.indexer.model.lock().drawing(draw.handle, cents);
-        // Every draw is a new one, and so is its handle.
-        let tx =
-            contract::request_advance(self.to.app, draw.handle.0, credit, draw.bytes, remainder.bytes).once();
+        let request = AdvanceRequest {
+            account: self.identity.address(),
+            // Every draw is a new one, and so is its handle.
+            idempotencyKey: draw.handle.0,
+            creditVersion: credit.creditVersion,
+            headroom: credit.headroom,
+            draw: draw.bytes,
+            remainder: remainder.bytes,
+        };
+        let tx = apps::call(self.to.app, &Contract::requestAdvanceCall { request }).once();
         let requested = match due_s {
             Some(due_s) => ctx.send_due(&self.identity, tx, due_s).await,
             None => ctx.send(&self.identity, tx).await,
@@ -215,17 +230,18 @@ impl Borrower {
 
         let attested = async {
             let receipt = requested.included().await?;
-            let event = contract::events::<Payroll::AdvanceRequested>(self.to.app, &receipt.logs).next();
+            let event = receipt.logs.iter().find_map(apps::event::<Contract::AdvanceRequested>);
             let check = Handle(event.expect("a draw that succeeds names its check").check);
-            Ok::<_, SendError>((check, ctx.read_public(check).await))
+            Ok::<_, SendError>((check.0, ctx.read_public(check, drop).await.1))
         };
         let undone = async {
             requested.finalized().await?;
             std::future::pending().await
         };
         let (check, signatures) = tokio::select! { done = attested => done, failed = undone => failed }?;
-        let settlement =
-            ctx.send(&self.identity, contract::settle_advance(self.to.app, check, signatures)).await;
+        let settlement = ctx
+            .send(&self.identity, apps::call(self.to.app, &Contract::settleAdvanceCall { check, signatures }))
+            .await;
         settlement.included().await?;
         Ok(settlement)
     }

@@ -7,6 +7,7 @@ mod bad_input;
 mod cold;
 mod credit;
 mod flood;
+mod funding;
 mod pay;
 mod reading;
 mod revoke;
@@ -15,12 +16,18 @@ mod sums;
 use std::sync::Arc;
 
 use veilpay_client::Work;
-use veilpay_payroll::contract::{ADVANCE_REQUEST, ADVANCE_SETTLEMENT, COVER, PAYMENT};
 use veilpay_scenario::{Scenario, Stream};
 
 pub use self::reading::PAUSE;
-use crate::{context::LoadContext, population::Population, setup::Fixtures};
+use crate::{context::LoadContext, fixtures::Fixtures, population::Population};
 
+pub const PAYMENT: Work = Work { adds: 21, muls: 5, inputs: 1 };
+/// The largest firm's. A small one has fewer carries.
+const FUNDING: Work = Work { adds: 9, muls: 5, inputs: 5 };
+const ADVANCE_REQUEST: Work = Work { adds: 2, muls: 1, inputs: 2 };
+const ADVANCE_SETTLEMENT: Work = Work { adds: 1, muls: 1, inputs: 0 };
+/// A claim that the present salary covers a limit.
+const COVER: Work = Work { adds: 7, muls: 5, inputs: 3 };
 const INPUT: Work = Work { adds: 0, muls: 0, inputs: 1 };
 const ADDITION: Work = Work { adds: 1, muls: 0, inputs: 0 };
 
@@ -28,8 +35,11 @@ const ADDITION: Work = Work { adds: 1, muls: 0, inputs: 0 };
 /// paying again is no more work. Audits and floods compute nothing.
 pub fn work_of_firms(population: &Population) -> Vec<Work> {
     let scenario = &population.scenario;
-    let mut all: Vec<_> =
-        population.firms.iter().map(|firm| PAYMENT * firm.workers.len() * scenario.pay.runs).collect();
+    let mut all: Vec<_> = population
+        .firms
+        .iter()
+        .map(|firm| (PAYMENT * firm.workers.len() + FUNDING) * scenario.pay.runs)
+        .collect();
     let chains =
         sums::chains(population).into_iter().map(|chain| (chain.firm, INPUT + ADDITION * chain.picks.len()));
     let deposits =

@@ -1,52 +1,81 @@
-//! Pay runs: employers pay, workers open their payslips, and employers read their totals.
+//! Pay runs: employers approve, pay and fund them, workers open their payslips, and employers read their totals.
 
-use std::{sync::Arc, thread::available_parallelism};
+use std::{collections::HashMap, sync::Arc, thread::available_parallelism, vec};
 
-use anyhow::Result;
-use futures::{StreamExt, stream};
-use tokio::sync::mpsc;
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::spawn_blocking,
+};
 use veilpay_chain::{SendError, Tx};
-use veilpay_payroll::contract;
+use veilpay_payroll_client::bindings;
 use veilpay_scenario::PayTransaction;
 
-use super::cold;
+use super::{
+    cold,
+    funding::{self, Runs},
+};
 use crate::{
     apps,
     context::LoadContext,
+    fixtures::Fixtures,
     indexer::{Subject, Watch},
     measure::Class,
     prover::{Destination, bytes_of},
-    setup::Fixtures,
 };
 
-/// Bonuses that a shard proves ahead of their time, at 1 KB each. That is five minutes of a whole payday.
+/// Bonuses that a shard proves for runs that have not begun, beside those of its largest run. Each takes 1 KB.
+/// That is five minutes of a whole payday.
 const BONUSES_AHEAD: usize = 65_536;
 
 /// One payslip reader in so many starts cold.
 const COLD_EVERY: usize = 50;
 
-pub struct ProvedRuns(mpsc::Receiver<(PayTransaction, Tx)>);
+/// A run's transactions, and its room among the bonuses that are proved ahead.
+type Approved = (Vec<Tx>, OwnedSemaphorePermit);
+
+pub struct ProvedRuns {
+    schedule: Vec<PayTransaction>,
+    /// In the order in which they begin.
+    approved: mpsc::UnboundedReceiver<Approved>,
+}
 
 /// Returns once the window is full or every bonus is proved. The rest are proved as the window moves.
+///
+/// One approval covers every ciphertext of a run, so all are proved before its first batch is sent.
 pub async fn prove_ahead(ctx: &Arc<LoadContext>, fixtures: &Arc<Fixtures>) -> ProvedRuns {
-    let mut all = ctx.population.scenario.pay_transactions();
-    all.retain(|pay| ctx.population.plays_firm(pay.firm));
-    let bonuses: usize = all.iter().map(|pay| pay.workers.len()).sum();
-    let window = (BONUSES_AHEAD * all.len()).div_ceil(bonuses.max(1));
-    let (proved, queue) = mpsc::channel(window.clamp(1, all.len().max(1)));
+    let mut schedule = ctx.population.scenario.pay_transactions();
+    schedule.retain(|pay| ctx.population.plays_firm(pay.firm));
+    let (mut runs, mut places) = (Vec::<Vec<_>>::new(), HashMap::new());
+    for pay in &schedule {
+        let place = *places.entry((pay.firm, pay.run)).or_insert(runs.len());
+        runs.resize_with(places.len(), Vec::new);
+        runs[place].push(pay.clone());
+    }
+    let room = |run: &[PayTransaction]| run.iter().map(|pay| pay.workers.len()).sum::<usize>();
+    let ahead = BONUSES_AHEAD + runs.iter().map(|run| room(run)).max().unwrap_or(0);
+    let in_window = |so_far: &mut usize, run: &Vec<_>| {
+        *so_far += room(run);
+        (*so_far <= ahead).then_some(())
+    };
+    let (at_first, window) = (runs.iter().scan(0, in_window).count(), Arc::new(Semaphore::new(ahead)));
+
+    let (proved, approved) = mpsc::unbounded_channel();
     let (filled, is_filled) = tokio::sync::oneshot::channel::<()>();
     let (of, fixtures) = (ctx.clone(), fixtures.clone());
     ctx.spawn_service(async move {
-        let mut filled = Some(filled);
+        let (mut filled, mut count) = ((at_first != 0).then_some(filled), 0);
         let cores = available_parallelism().map_or(1, usize::from);
-        let prove = |pay: PayTransaction| async {
-            let tx = transaction(&of, &fixtures, &pay).await;
-            (pay, tx)
+        let prove = |run: Vec<PayTransaction>| async {
+            let permit = window.clone().acquire_many_owned(room(&run) as u32).await?;
+            anyhow::Ok((approve(&of, &fixtures, run).await?, permit))
         };
-        let mut ready = stream::iter(all).map(prove).buffered(cores);
-        while let Some(next) = ready.next().await {
-            filled.take_if(|_| proved.capacity() == 0);
-            if proved.send(next).await.is_err() {
+        let mut ready = stream::iter(runs).map(prove).buffered(cores);
+        while let Some(next) = ready.try_next().await? {
+            count += 1;
+            filled.take_if(|_| count == at_first);
+            if proved.send(next).is_err() {
                 break;
             }
         }
@@ -54,32 +83,68 @@ pub async fn prove_ahead(ctx: &Arc<LoadContext>, fixtures: &Arc<Fixtures>) -> Pr
     });
     // Nothing is ever sent: the sender is dropped.
     let _ = is_filled.await;
-    ProvedRuns(queue)
+    ProvedRuns { schedule, approved }
 }
 
-/// The transaction with fresh inputs. It is sent once: if a reorganization drops it, another is made.
-async fn transaction(ctx: &LoadContext, fixtures: &Fixtures, pay: &PayTransaction) -> Tx {
-    let (population, payroll) = (&ctx.population, fixtures.apps.payrolls[pay.firm]);
-    let to = Destination { app: payroll, sender: population.firms[pay.firm].employer.address() };
-    let cents = population.paid_by(pay).map(|worker| population.bonus_cents(worker, pay.run)).collect();
-    let bonuses = bytes_of(fixtures.prover.amounts(to, cents).await);
-    let workers = population.paid_by(pay).map(|worker| population.workers[worker].identity().address());
-    contract::pay(payroll, apps::run_number(pay.run), workers.zip(bonuses)).once()
+/// Batches of one run, with fresh inputs and one approval. Each is sent once: if a reorganization drops it, another is made.
+async fn approve(
+    ctx: &Arc<LoadContext>,
+    fixtures: &Fixtures,
+    batches: Vec<PayTransaction>,
+) -> Result<Vec<Tx>> {
+    let (population, firm) = (&ctx.population, batches[0].firm);
+    let (app, account) =
+        (fixtures.apps.payrolls[firm], |worker: usize| population.workers[worker].identity().address());
+    let prove = |pay: PayTransaction| async move {
+        let to = |worker| Destination { app, sender: bindings::pay(&apps::period(pay.run), account(worker)) };
+        let cents =
+            population.paid_by(&pay).map(|worker| (to(worker), population.bonus_cents(worker, pay.run)));
+        let bonuses = bytes_of(fixtures.prover.amounts(cents.collect()).await);
+        apps::batch(pay.run, population.paid_by(&pay).map(account).zip(bonuses))
+    };
+    // Only a few wait for the provers, so that one which is made again does not queue behind a whole run.
+    let steps: Vec<_> = stream::iter(batches).map(prove).buffered(2).collect().await;
+    let ctx = ctx.clone();
+    let sign = move || {
+        let firm = &ctx.population.firms[firm];
+        apps::approve(&ctx.network, &firm.employer, app, firm.workers.len(), &steps)
+    };
+    Ok(spawn_blocking(sign).await?.into_iter().map(Tx::once).collect())
 }
 
 pub async fn play_employers(
     ctx: Arc<LoadContext>,
     fixtures: Arc<Fixtures>,
-    ProvedRuns(mut proved): ProvedRuns,
+    mut proved: ProvedRuns,
 ) -> Result<()> {
-    while let Some((pay, tx)) = proved.recv().await {
-        ctx.until(pay.due_s).await;
-        if pay.ends_run {
-            let totals = fixtures.indexer.sightings.watch(Subject::Totals { firm: pay.firm, run: pay.run });
-            let employer = ctx.population.firms[pay.firm].employer.clone();
-            ctx.spawn(ctx.clone().read_when_seen(Class::FirmTotal, pay.due_s, employer, totals));
+    let (mut unsent, mut firms) = (HashMap::<_, vec::IntoIter<Tx>>::new(), HashMap::<_, Arc<Runs>>::new());
+    for pay in proved.schedule {
+        let PayTransaction { due_s, firm, run, .. } = pay;
+        let (runs, mut room) = (firms.entry(firm).or_default().clone(), None);
+        if pay.workers.start == 0 {
+            let (transactions, permit) = proved.approved.recv().await.context("a run was not proved")?;
+            unsent.insert((firm, run), transactions.into_iter());
+            room = Some(permit);
         }
-        ctx.spawn(land(ctx.clone(), fixtures.clone(), pay, tx));
+        ctx.until(due_s).await;
+        if room.is_some() {
+            runs.begin(ctx.population.firms[firm].workers.len());
+        }
+        let tx = unsent.get_mut(&(firm, run)).and_then(Iterator::next).context("a batch was not proved")?;
+        if pay.ends_run {
+            unsent.remove(&(firm, run));
+            let totals = fixtures.indexer.sightings.watch(Subject::Totals { firm, run });
+            let employer = ctx.population.firms[firm].employer.clone();
+            ctx.spawn(ctx.clone().read_when_seen(Class::FirmTotal, due_s, employer, totals));
+            let (of, fixtures, runs) = (ctx.clone(), fixtures.clone(), runs.clone());
+            ctx.spawn(async move {
+                let wait = of.waits.begin(Class::Funded, due_s);
+                funding::fund(&of, &fixtures, firm, run, &runs).await?;
+                of.waits.end(wait, of.now_s());
+                Ok(())
+            });
+        }
+        ctx.spawn(land(ctx.clone(), fixtures.clone(), pay, tx, runs));
     }
     Ok(())
 }
@@ -107,18 +172,26 @@ pub async fn play_workers(
     Ok(())
 }
 
-/// Paying again is safe even if the dropped bytes resurface: the contract pays nobody twice in one run.
-async fn land(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, pay: PayTransaction, tx: Tx) -> Result<()> {
+/// Paying again is safe even if the dropped bytes resurface: the contract pays nobody twice for one period.
+async fn land(
+    ctx: Arc<LoadContext>,
+    fixtures: Arc<Fixtures>,
+    pay: PayTransaction,
+    tx: Tx,
+    runs: Arc<Runs>,
+) -> Result<()> {
     let employer = &ctx.population.firms[pay.firm].employer;
     let mut pending = ctx.send_due(employer, tx, pay.due_s).await;
     loop {
         match pending.finalized().await {
             Ok(receipt) => {
                 ctx.gas.paid(&receipt, pay.workers.len());
+                runs.finalized(pay.workers.len(), receipt.block.number);
                 return Ok(());
             }
             Err(SendError::Dropped) => {
-                pending = ctx.send(employer, transaction(&ctx, &fixtures, &pay).await).await;
+                let again = approve(&ctx, &fixtures, vec![pay.clone()]).await?.remove(0);
+                pending = ctx.send(employer, again).await;
             }
             Err(error) => {
                 return Err(anyhow::Error::new(error).context(format!("firm {} cannot pay", pay.firm)));
@@ -150,7 +223,7 @@ async fn open(ctx: Arc<LoadContext>, fixtures: Arc<Fixtures>, payment: Payment) 
     let (identity, payroll) = (worker.identity(), fixtures.apps.payrolls[worker.firm]);
     let person = match is_cold {
         // Boxed, or every reader's task would be as large as a cold one's.
-        true => Box::pin(cold::arrive(&ctx, identity, payroll, apps::run_number(run), &net)).await,
+        true => Box::pin(cold::arrive(&ctx, identity, payroll, &net)).await,
         false => ctx.person(identity),
     };
 

@@ -151,18 +151,35 @@ impl LoadContext {
         Ok(())
     }
 
-    /// The key nodes' signatures on the value of a publicly decryptable handle. Whether that is owed depends
+    /// Each limb of handles whose grants are final.
+    pub async fn read_limbs(&self, reader: &Arc<Identity>, handles: &[Handle]) -> Decrypted {
+        let client = self.in_bulk(&self.person(reader)).client;
+        loop {
+            let request = client.decrypt(reader, handles).unfolded().grants([]).timeout(Duration::MAX);
+            let id = request.id();
+            self.asked(id, reader.address(), handles, true);
+            let answer = request.await;
+            self.outcome(id, answer.as_ref());
+            match answer {
+                Ok(decrypted) => return decrypted,
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+    }
+
+    /// The value of a publicly decryptable handle, with the key nodes' signatures. Whether that is owed depends
     /// on a transaction that may yet be dropped, so the ledger decides.
-    pub async fn read_public(&self, handle: Handle) -> Bytes {
+    pub async fn read_public(&self, handle: Handle, on_request: impl Fn(RequestId)) -> (i128, Bytes) {
         let client = self.client.separate();
         loop {
             let request = client.decrypt_public(&[handle]).timeout(Duration::MAX);
             let id = request.id();
             self.asked(id, request.request().request.reader, &[handle], false);
+            on_request(id);
             let attested = request.await;
             self.outcome(id, attested.as_ref().map(|attested| &attested.decrypted));
-            match attested.map(|mut attested| attested.signatures.pop()) {
-                Ok(Some(signatures)) => return signatures,
+            match attested.map(|mut attested| (attested.decrypted.values.pop(), attested.signatures.pop())) {
+                Ok((Some(opened), Some(signatures))) => return (opened.value, signatures),
                 _ => sleep(PAUSE).await,
             }
         }

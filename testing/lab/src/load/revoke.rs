@@ -16,9 +16,9 @@ use super::reading::PAUSE;
 use crate::{
     apps::Workbench,
     context::LoadContext,
+    fixtures::{Fixtures, pick_amount},
     indexer::Subject,
     measure::Class,
-    setup::{Fixtures, pick_amount},
 };
 
 const HANDLES_IN_A_GRANT: usize = 2;

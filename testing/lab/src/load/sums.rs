@@ -12,11 +12,11 @@ use veilpay_scenario::Stream;
 use crate::{
     apps::Workbench,
     context::LoadContext,
+    fixtures::{Fixtures, pick_amount},
     indexer::{Subject, Watch},
     measure::Class,
     population::Population,
     prover::Destination,
-    setup::{Fixtures, pick_amount},
 };
 
 const LINKS_IN_A_TRANSACTION: usize = 1000;

@@ -1,4 +1,4 @@
-//! The gas that payments cost: their own transactions, and their part of those that carry requests.
+//! The gas that payments cost: their approved steps, their funding, and their part of the transactions that carry requests.
 
 use alloy_primitives::{Address, B256, Bytes, U64, map::B256Set};
 use alloy_sol_types::{SolCall, SolValue};
@@ -16,19 +16,31 @@ pub struct PaymentGas {
     /// Payments in final blocks.
     pub payments: u64,
     pub pay_transactions: u64,
+    /// Those that failed too.
+    pub funding_transactions: u64,
+    /// For the checks of fundings, which are always put on the ledger.
+    pub funding_requests: f64,
     /// For payslips and statements.
     pub requests: f64,
+    /// Set-up's is reported beside that of payments. This is for creating firms, and their deposits.
+    pub founding: u64,
+    pub hiring: u64,
 }
 
 impl PaymentGas {
     pub fn add(&mut self, other: Self) {
         self.payments += other.payments;
         self.pay_transactions += other.pay_transactions;
+        self.funding_transactions += other.funding_transactions;
+        self.funding_requests += other.funding_requests;
         self.requests += other.requests;
+        self.founding += other.founding;
+        self.hiring += other.hiring;
     }
 
     pub fn per_payment(&self) -> f64 {
-        (self.pay_transactions as f64 + self.requests) / self.payments.max(1) as f64
+        ((self.pay_transactions + self.funding_transactions) as f64 + self.funding_requests + self.requests)
+            / self.payments.max(1) as f64
     }
 }
 
@@ -38,8 +50,10 @@ pub struct GasMeter(Mutex<Metered>);
 #[derive(Default)]
 struct Metered {
     gas: PaymentGas,
-    pay_transactions: B256Set,
+    /// Those of any shard. They carry no request, so they need not be read.
+    firms_transactions: B256Set,
     requests: B256Set,
+    funding_requests: B256Set,
     last_pay_block: u64,
     /// The first block, on any fork, in which one of the requests was seen.
     first_request_block: Option<u64>,
@@ -62,10 +76,32 @@ impl GasMeter {
     /// Counts a pay transaction that is final.
     pub fn paid(&self, receipt: &Receipt, payments: usize) {
         let mut metered = self.0.lock();
-        metered.pay_transactions.insert(receipt.transaction);
         metered.last_pay_block = metered.last_pay_block.max(receipt.block.number);
         metered.gas.pay_transactions += receipt.gas_used;
         metered.gas.payments += payments as u64;
+    }
+
+    /// Counts a transaction of a funding that is final.
+    pub fn funded(&self, receipt: &Receipt) {
+        let mut metered = self.0.lock();
+        metered.last_pay_block = metered.last_pay_block.max(receipt.block.number);
+        metered.gas.funding_transactions += receipt.gas_used;
+    }
+
+    pub fn founded(&self, receipt: &Receipt) {
+        self.0.lock().gas.founding += receipt.gas_used;
+    }
+
+    pub fn hired(&self, receipt: &Receipt) {
+        self.0.lock().gas.hiring += receipt.gas_used;
+    }
+
+    pub fn seen_at_a_firm(&self, transaction: B256) {
+        self.0.lock().firms_transactions.insert(transaction);
+    }
+
+    pub fn requested_for_funding(&self, id: RequestId) {
+        self.0.lock().funding_requests.insert(id);
     }
 
     /// Notes a request for a payslip or a statement.
@@ -76,13 +112,13 @@ impl GasMeter {
     /// Notes that a block has an event about a request, whoever made it.
     pub fn seen_on_ledger(&self, id: &RequestId, block: u64) {
         let mut metered = self.0.lock();
-        if metered.requests.contains(id) {
+        if metered.requests.contains(id) || metered.funding_requests.contains(id) {
             metered.first_request_block =
                 Some(metered.first_request_block.map_or(block, |first| first.min(block)));
         }
     }
 
-    /// Payslips normally skip the ledger, and then none of its blocks need be searched.
+    /// No block up to this one need be searched.
     pub fn last_block_without_requests(&self) -> u64 {
         self.0.lock().first_request_block.map_or(u64::MAX, |first| first - 1)
     }
@@ -94,41 +130,46 @@ impl GasMeter {
     /// Finds the requests in the final blocks after `start_block`. It reads transactions and not events,
     /// because a request that a second gateway submits again costs gas and emits nothing.
     pub async fn total(&self, rpc: &Rpc, network: &Network, start_block: u64) -> Result<PaymentGas> {
-        let metered = std::mem::take(&mut *self.0.lock());
+        let mut metered = std::mem::take(&mut *self.0.lock());
         if start_block == u64::MAX {
             return Ok(metered.gas);
         }
-        let (mut header, mut requests) = (rpc.header(Tag::Finalized).await?, 0.0);
+        let mut header = rpc.header(Tag::Finalized).await?;
         while header.number > start_block {
-            requests += metered.request_gas(rpc, network, header.transactions).await?;
+            metered.add_requests(rpc, network, header.transactions).await?;
             header = rpc.header(Tag::Hash(header.parent)).await?;
         }
-        Ok(PaymentGas { requests, ..metered.gas })
+        Ok(metered.gas)
     }
 }
 
 impl Metered {
-    async fn request_gas(&self, rpc: &Rpc, network: &Network, mut hashes: Vec<B256>) -> Result<f64> {
-        hashes.retain(|hash| !self.pay_transactions.contains(hash));
-        let mut gas = 0.0;
+    async fn add_requests(&mut self, rpc: &Rpc, network: &Network, mut hashes: Vec<B256>) -> Result<()> {
+        hashes.retain(|hash| !self.firms_transactions.contains(hash));
         for hashes in hashes.chunks(CALLS_IN_A_BATCH) {
             let params = hashes.iter().map(|hash| json!([hash])).collect();
             let (mut params_of_ours, mut shares) = (Vec::new(), Vec::new());
             for sent in rpc.batch::<Transaction>("eth_getTransactionByHash", params).await? {
                 let sent = sent.context("a final transaction is missing")?;
-                let is_ours = |request: &_| self.requests.contains(&id_of(request, network));
-                let is_submission = sent.to == Some(network.contracts.decryption);
-                if is_submission && let Some(share) = share_of_call_data(&sent.input, is_ours) {
+                if sent.to != Some(network.contracts.decryption) {
+                    continue;
+                }
+                let share = [&self.requests, &self.funding_requests].map(|ours| {
+                    share_of_call_data(&sent.input, |request| ours.contains(&id_of(request, network)))
+                });
+                if share != [None; 2] {
                     params_of_ours.push(json!([sent.hash]));
                     shares.push(share);
                 }
             }
             let receipts = rpc.batch::<GasReceipt>("eth_getTransactionReceipt", params_of_ours).await?;
-            for (receipt, share) in receipts.into_iter().zip(shares) {
-                gas += receipt.context("a final receipt is missing")?.gas_used.to::<u64>() as f64 * share;
+            for (receipt, [payslips, fundings]) in receipts.into_iter().zip(shares) {
+                let gas = receipt.context("a final receipt is missing")?.gas_used.to::<u64>() as f64;
+                self.gas.requests += gas * payslips.unwrap_or(0.0);
+                self.gas.funding_requests += gas * fundings.unwrap_or(0.0);
             }
         }
-        Ok(gas)
+        Ok(())
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Measurements {
     pub operations: Operations,
     /// Those of them that no quota covered.
     pub best_effort: Operations,
+    /// Those of them that prove a treasury.
+    pub funding_operations: u64,
     /// When the last checkpoint was recorded, unless some never was.
     pub drained_at_s: Option<f64>,
     /// What all key nodes were asked, the rig's own asks included.
@@ -79,6 +81,8 @@ pub struct Offered {
     #[serde(skip)]
     pub waits: Vec<Wait>,
     pub gas: PaymentGas,
+    /// The requests of fundings that were answered, each for one handle.
+    pub funding_reads: u64,
     /// All that it sent is in the blocks up to this one.
     pub finalized: u64,
     /// For each tenth of a second.
@@ -117,6 +121,7 @@ impl Measurements {
             ended_s: 0.0,
             operations: Operations::default(),
             best_effort: Operations::default(),
+            funding_operations: 0,
             drained_at_s: None,
             asks: 0,
             injections: Vec::new(),
@@ -160,6 +165,7 @@ impl Measurements {
 impl Offered {
     fn merge(&mut self, other: Self) {
         self.gas.add(other.gas);
+        self.funding_reads += other.funding_reads;
         self.plaintexts.resize(self.plaintexts.len().max(other.plaintexts.len()), 0);
         self.plaintexts.iter_mut().zip(other.plaintexts).for_each(|(sum, count)| *sum += count);
         self.cpu_s += other.cpu_s;

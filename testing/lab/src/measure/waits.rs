@@ -25,6 +25,8 @@ pub enum Class {
     /// The payslips whose readers started cold.
     ColdPayslip,
     FirmTotal,
+    /// A run's funding is final.
+    Funded,
     ChainSum,
     Hot,
     Flood,
@@ -47,6 +49,7 @@ impl Class {
             Self::SmallFirmPayslip => "small_firm_payslip",
             Self::ColdPayslip => "cold_payslip",
             Self::FirmTotal => "firm_total",
+            Self::Funded => "funded",
             Self::ChainSum => "chain_sum",
             Self::Hot => "hot",
             Self::Flood => "flood",
@@ -58,7 +61,7 @@ impl Class {
         }
     }
 
-    /// Whether each wait of this class is a request of its own, and not a second view of one.
+    /// Whether each wait of this class is a request of its own, and neither a second view of one nor a series of them.
     pub fn is_request(self) -> bool {
         !matches!(
             self,
@@ -67,7 +70,13 @@ impl Class {
                 | Self::ColdPayslip
                 | Self::OldValue
                 | Self::Inclusion
+                | Self::Funded
         )
+    }
+
+    /// Whether a wait of this class that never ends is a violation.
+    pub fn is_owed(self) -> bool {
+        self.is_request() || self == Self::Funded
     }
 }
 

@@ -50,6 +50,10 @@ pub struct Report {
     recovery_s: f64,
     asks_per_request: f64,
     gas_per_payment: f64,
+    /// Spent in set-up, and so not counted for a payment.
+    gas_per_hire: f64,
+    gas_per_firm: f64,
+    funding: Funding,
     committee_changes: usize,
     faults: Vec<Fault>,
     returns: Vec<resources::Return>,
@@ -75,6 +79,15 @@ pub struct Report {
     node_peak_rss_mb: Option<f64>,
     harness: Harness,
     resources: resources::Resources,
+}
+
+/// Funding's part of the figures.
+#[derive(Debug, Serialize)]
+struct Funding {
+    operations: u64,
+    /// A treasury, and then the check of its proof.
+    reads: u64,
+    gas_per_payment: f64,
 }
 
 /// A fault on one node, or a reorganization, with its times on the scenario's clock.
@@ -167,7 +180,7 @@ pub fn write_unchecked(history: &Path, file: &Path) -> Result<Report> {
 /// The checker sees only requests that were sent, and trusts a denial that the grants on the ledger bear
 /// out. A worker whose payment never showed, or who was never granted its payslip, is still owed an answer.
 fn count_open_waits(measured: &Measurements, verdict: &mut Verdict) {
-    let is_open = |wait: &&Wait| wait.class.is_request() && wait.ended_s.is_none();
+    let is_open = |wait: &&Wait| wait.class.is_owed() && wait.ended_s.is_none();
     let open = measured.offered.waits.iter().filter(is_open).count() as u64;
     let count = match measured.scenario.quorum_at_end() {
         true => &mut verdict.violations.unanswered,
@@ -208,7 +221,7 @@ fn missing_faults(
 
 fn asks_per_request(Measurements { asks, offered, .. }: &Measurements) -> f64 {
     let requests = offered.waits.iter().filter(|wait| wait.class.is_request()).count();
-    asks.saturating_sub(offered.rig_asks) as f64 / requests.max(1) as f64
+    asks.saturating_sub(offered.rig_asks) as f64 / (requests as u64 + offered.funding_reads).max(1) as f64
 }
 
 fn bottlenecks(offered: &Offered) -> Vec<String> {
@@ -238,6 +251,7 @@ impl Report {
             at_s: on_clock(injection.at_unix_s),
             healed_s: injection.healed_unix_s.map(on_clock),
         });
+        let each = |gas: u64, count: u64| (gas as f64 / count.max(1) as f64).round();
         let operator = Operator::mean(measured);
         let errors = offered
             .errors
@@ -274,6 +288,16 @@ impl Report {
             recovery_s: rounded(recovery_s(measured)),
             asks_per_request: rounded(asks_per_request(measured)),
             gas_per_payment: offered.gas.per_payment().round(),
+            gas_per_hire: each(offered.gas.hiring, scenario.firms.workers as u64),
+            gas_per_firm: each(offered.gas.founding, scenario.firms.count as u64),
+            funding: Funding {
+                operations: measured.funding_operations,
+                reads: offered.funding_reads,
+                gas_per_payment: each(
+                    offered.gas.funding_transactions + offered.gas.funding_requests as u64,
+                    offered.gas.payments,
+                ),
+            },
             committee_changes: measured.injections.iter().filter(|it| it.is_committee_change()).count(),
             faults: faults.collect(),
             attack: attacks::total(measured),

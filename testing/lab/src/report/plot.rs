@@ -16,8 +16,9 @@ const FAULT_ROW_HEIGHT: f64 = 15.0;
 const MAX_POINTS: f64 = 400.0;
 const FAULT_COLOUR: &str = "#c44e52";
 
-const CLASSES: [(Class, &str); 10] = [
+const CLASSES: [(Class, &str); 11] = [
     (Class::Inclusion, "#8c8c8c"),
+    (Class::Funded, "#b5bd61"),
     (Class::Credit, "#937860"),
     (Class::Flood, "#64b5cd"),
     (Class::OldValue, "#2a7f8f"),

@@ -77,9 +77,10 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
-            "{:.1} asks for each request; {:.0} gas for each payment; {} faults inflicted; recovery {} s",
+            "{:.1} asks for each request; {:.0} gas for each payment, and {:.0} for each hire; {} faults inflicted; recovery {} s",
             self.asks_per_request,
             self.gas_per_payment,
+            self.gas_per_hire,
             self.faults.len(),
             seconds(self.recovery_s)
         )?;

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, B256, Bytes};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::{Rng, SeedableRng};
@@ -15,15 +15,19 @@ use tokio::time::sleep;
 use veilpay_chain::{Sender, Tx};
 use veilpay_client::Client;
 use veilpay_localnet::Localnet;
-use veilpay_payroll::contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, Rates};
+use veilpay_payroll_client::{Step, abi::Staffing::Terms, bindings};
+use veilpay_payroll_rules::AMOUNT_LIMBS;
 use veilpay_protocol::Identity;
 
 use super::POLL;
+use crate::apps;
 
 const WORKERS_PER_FIRM: usize = 500;
 pub const BATCH: usize = 100;
 pub const OPERATIONS_PER_PAYMENT: u64 = 27;
-pub const OPERATIONS_PER_FIRM: u64 = WORKERS_PER_FIRM as u64 * OPERATIONS_PER_PAYMENT;
+pub const OPERATIONS_PER_RUN: u64 = WORKERS_PER_FIRM as u64 * OPERATIONS_PER_PAYMENT;
+/// Its salaries, and its first run.
+pub const OPERATIONS_PER_FIRM: u64 = WORKERS_PER_FIRM as u64 + OPERATIONS_PER_RUN;
 const FIRMS_AT_ONCE: usize = 8;
 /// The load waits while this many of its operations are not computed, so that memory shows history, not a queue.
 const MAX_AHEAD: u64 = 200_000;
@@ -46,7 +50,7 @@ pub struct Payday {
 
 /// Proves the hiring and the first pay run of each firm, and gives the employers gas.
 pub async fn found(net: &Localnet, client: &Client, firms: usize, seed: u64) -> Result<Vec<Payday>> {
-    eprintln!("proving {} bonuses", firms * WORKERS_PER_FIRM);
+    eprintln!("proving {} salaries and as many bonuses", firms * WORKERS_PER_FIRM);
     let prove = |index| first_payday(client, &mut ChaCha8Rng::seed_from_u64(seed << 32 | index as u64));
     let prove_all = || (0..firms).into_par_iter().map(prove).collect::<Result<Vec<_>>>();
     let paydays = tokio::task::block_in_place(prove_all)?;
@@ -56,39 +60,43 @@ pub async fn found(net: &Localnet, client: &Client, firms: usize, seed: u64) -> 
 
 fn first_payday(client: &Client, rng: &mut ChaCha8Rng) -> Result<Payday> {
     let identity = Arc::new(Identity::generate(rng));
-    let rates = Rates { federal: 1800, state: 520, social: 765, retirement: 400 };
-    let contracts = &client.network().contracts;
-    let (payroll, create) = contract::deploy(contracts, identity.address(), rates, 2027, Default::default());
+    let (payroll, create) =
+        apps::found(client.network(), identity.address(), [1800, 520, 765, 400], 2, B256::ZERO);
     let workers = (0..WORKERS_PER_FIRM).map(|_| Address::new(rng.r#gen())).collect();
     let mut employer = Employer { identity, payroll, workers, gross_micros: 0 };
 
-    let funding = employer.input(client, 1 << 40, FUNDING_LIMBS)?;
-    let mut transactions = vec![create, contract::fund(payroll, Default::default(), funding)];
-    let (salary, run) =
-        (employer.input(client, SALARY_CENTS, AMOUNT_LIMBS)?, employer.pay_run(client, 1, rng)?);
-    for (workers, pay) in employer.workers.chunks(BATCH).zip(run) {
-        let hires =
-            workers.iter().map(|&worker| Hire { worker, salary: salary.clone(), limit: Bytes::new() });
-        transactions.extend([contract::hire(payroll, 0, hires.collect()), pay]);
-    }
+    let deposit = employer.input(client, bindings::deposit(B256::ZERO), 1 << 40, Step::DEPOSIT_LIMBS)?;
+    let hire = |&account: &Address| {
+        let salary = employer.input(client, bindings::terms(account), SALARY_CENTS, AMOUNT_LIMBS)?;
+        Ok(Terms { account, salary, limit: Bytes::new() })
+    };
+    let hires = employer.workers.iter().map(hire).collect::<Result<_>>()?;
+    let mut transactions = vec![create];
+    transactions.extend(apps::staff(client.network(), &employer.identity, payroll, deposit, hires));
+    transactions.extend(employer.pay_run(client, 0, rng)?);
     Ok(Payday { employer, transactions })
 }
 
 impl Employer {
     /// One transaction for each [`BATCH`] of workers.
-    pub fn pay_run(&mut self, client: &Client, run: u32, rng: &mut impl Rng) -> Result<Vec<Tx>> {
+    pub fn pay_run(&mut self, client: &Client, run: usize, rng: &mut impl Rng) -> Result<Vec<Tx>> {
         let mut payments = Vec::new();
         self.gross_micros = 0;
         for &worker in &self.workers {
             let bonus_cents = rng.gen_range(0..100_000);
             self.gross_micros += i128::from(SALARY_CENTS + bonus_cents) * 10_000;
-            payments.push((worker, self.input(client, bonus_cents, AMOUNT_LIMBS)?));
+            payments.push((
+                worker,
+                self.input(client, bindings::pay(&apps::period(run), worker), bonus_cents, AMOUNT_LIMBS)?,
+            ));
         }
-        Ok(payments.chunks(BATCH).map(|batch| contract::pay(self.payroll, run, batch.to_vec())).collect())
+        let batches: Vec<_> =
+            payments.chunks(BATCH).map(|batch| apps::batch(run, batch.iter().cloned())).collect();
+        Ok(apps::approve(client.network(), &self.identity, self.payroll, self.workers.len(), &batches))
     }
 
-    fn input(&self, client: &Client, cents: u64, limbs: u8) -> Result<Bytes> {
-        Ok(client.encrypt_blocking(cents, limbs, self.payroll, self.identity.address())?.bytes)
+    fn input(&self, client: &Client, sender: Address, cents: u64, limbs: u8) -> Result<Bytes> {
+        Ok(client.encrypt_blocking(cents, limbs, self.payroll, sender)?.bytes)
     }
 }
 

@@ -24,17 +24,19 @@ use tokio::{
 use veilpay_client::Client;
 use veilpay_localnet::{Localnet, NodeId, Options, Plan};
 use veilpay_node::{Peer, usage::Usage};
-use veilpay_payroll::Firm;
+use veilpay_payroll::{Keys, Native};
+use veilpay_payroll_client::Firm;
 
 use self::firms::{Employer, OPERATIONS_PER_FIRM, offer};
 use crate::commit;
 
 const OPERATOR: NodeId = NodeId::operator(0);
+const READ_PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, clap::Args)]
 pub struct SoakArgs {
-    /// Firms of 500 workers. The default makes 40.5 million operations
+    /// Firms of 500 workers. The default makes 42 million operations, salaries included
     #[arg(long, default_value_t = 3000)]
     firms: usize,
     /// The operator's threads
@@ -70,7 +72,7 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
         (restart(&net, NodeId::LEDGER, operations).await?, restart(&net, OPERATOR, operations).await?);
 
     for employer in samples {
-        check_gross(&net, &client, &employer).await?;
+        check_gross(&client, &employer).await?;
     }
     net.stop().await;
     let report = json!({
@@ -81,10 +83,12 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
     Ok(fs::write(&args.report, format!("{report:#}\n"))?)
 }
 
-async fn check_gross(net: &Localnet, client: &Client, employer: &Employer) -> Result<()> {
-    let firm = Firm::open(client, net.watcher(), employer.payroll).await?;
-    let (gross, right) =
-        (firm.totals(&employer.identity, None).await?.amounts.gross.0, employer.gross_micros);
+async fn check_gross(client: &Client, employer: &Employer) -> Result<()> {
+    let keys = Keys { own: employer.identity.clone(), wallet: None, payer: None };
+    let firm = Firm::open(Native::new(client.clone(), keys, READ_PATIENCE), employer.payroll).await?;
+    let latest = firm.summary().await?.runs.to();
+    let totals = veilpay_payroll_client::Employer::new(firm).totals(latest).await?;
+    let (gross, right) = (totals.lines.gross.0, employer.gross_micros);
     ensure!(gross == right, "a firm's gross is {gross} and should be {right}");
     Ok(())
 }

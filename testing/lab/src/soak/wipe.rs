@@ -30,7 +30,7 @@ use veilpay_scenario::{Pad, PadMode};
 
 use super::{
     OPERATOR, POLL, check_gross,
-    firms::{self, BATCH, Employer, OPERATIONS_PER_FIRM, OPERATIONS_PER_PAYMENT, Payday},
+    firms::{self, BATCH, Employer, OPERATIONS_PER_FIRM, OPERATIONS_PER_PAYMENT, OPERATIONS_PER_RUN, Payday},
     status, usage,
 };
 use crate::commit;
@@ -101,7 +101,7 @@ pub async fn run(args: &WipeArgs) -> Result<()> {
     let (first, last) = votes.first().zip(votes.last()).context("no payment came after the wipe")?;
     let done = status(&net).await?;
     let peak_rss_mb = usage(&net, OPERATOR).peak_rss_mb.round();
-    try_join_all(employers.iter().take(3).map(|employer| check_gross(&net, &client, employer))).await?;
+    try_join_all(employers.iter().take(3).map(|employer| check_gross(&client, employer))).await?;
     net.kill(SILENT);
     net.stop().await;
 
@@ -120,7 +120,7 @@ pub async fn run(args: &WipeArgs) -> Result<()> {
 
 /// Of firms drawn from the whole history, enough to last until after the wipe.
 fn second_runs(client: &Client, history: &[Payday], seed: u64) -> Result<Vec<Payday>> {
-    let firms = ((BEFORE_WIPE_S + AFTER_WIPE_S) * OPERATIONS_PER_S).div_ceil(OPERATIONS_PER_FIRM) as usize;
+    let firms = ((BEFORE_WIPE_S + AFTER_WIPE_S) * OPERATIONS_PER_S).div_ceil(OPERATIONS_PER_RUN) as usize;
     ensure!(
         firms <= history.len(),
         "the history must have {} operations",
@@ -128,7 +128,7 @@ fn second_runs(client: &Client, history: &[Payday], seed: u64) -> Result<Vec<Pay
     );
     let drawn = history.choose_multiple(&mut ChaCha8Rng::seed_from_u64(seed), firms);
     let pay = |mut employer: Employer| {
-        let transactions = employer.pay_run(client, 2, &mut rand::thread_rng())?;
+        let transactions = employer.pay_run(client, 1, &mut rand::thread_rng())?;
         Ok(Payday { employer, transactions })
     };
     let employers: Vec<_> = drawn.map(|payday| payday.employer.clone()).collect();

@@ -1,0 +1,193 @@
+//! Funding: once its runs are final, an employer proves that the treasury covers them, through the shipped client.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use alloy_primitives::{Address, B256, Bytes, Log};
+use anyhow::{Result, anyhow};
+use tokio::{
+    sync::{Mutex, watch},
+    time::sleep,
+};
+use veilpay_chain::{SendError, Status, Tag};
+use veilpay_payroll::{Keys, Native};
+use veilpay_payroll_client::{
+    Employer, Error, Firm, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog,
+};
+use veilpay_protocol::{Handle, Identity};
+
+use super::reading::PAUSE;
+use crate::{
+    apps,
+    context::LoadContext,
+    fixtures::Fixtures,
+    prover::{Destination, Prover},
+};
+
+/// How far one firm's runs have come.
+#[derive(Default)]
+pub struct Runs {
+    progress: watch::Sender<Progress>,
+    /// How many are funded. Whoever holds it is funding.
+    funded: Mutex<usize>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    begun: usize,
+    /// Payments of those runs that are not final, be they sent or not.
+    open: usize,
+    /// That of the employer's latest final transaction.
+    block: u64,
+}
+
+impl Runs {
+    pub fn begin(&self, payments: usize) {
+        self.progress.send_modify(|it| (it.begun, it.open) = (it.begun + 1, it.open + payments));
+    }
+
+    pub fn finalized(&self, payments: usize, block: u64) {
+        self.progress.send_modify(|it| (it.open, it.block) = (it.open - payments, it.block.max(block)));
+    }
+}
+
+/// Returns once the firm's `run` is funded for good.
+///
+/// A proof is of the whole treasury, and any payment voids it. So a run that is not funded when the next begins is
+/// funded together with that one.
+pub async fn fund(
+    ctx: &Arc<LoadContext>,
+    fixtures: &Fixtures,
+    firm: usize,
+    run: usize,
+    runs: &Arc<Runs>,
+) -> Result<()> {
+    let (mut funded, mut progress) = (runs.funded.lock().await, runs.progress.subscribe());
+    while *funded <= run {
+        let begun = progress.wait_for(|it| it.open == 0).await?.begun;
+        let employer = ctx.population.firms[firm].employer.clone();
+        let keys = Keys { own: employer.clone(), wallet: None, payer: None };
+        let native = Native::new(ctx.client.clone(), keys, Duration::MAX);
+        let (ctx, prover, runs) = (ctx.clone(), fixtures.prover.clone(), runs.clone());
+        let clerk = Clerk { ctx, prover, native, employer, runs, begun };
+        let attempt = async {
+            let employer = Employer::new(Firm::open(clerk, fixtures.apps.payrolls[firm]).await?);
+            employer.fund().await?;
+            Ok(employer.firm().summary().await?.fundedRuns.to::<usize>())
+        };
+        match attempt.await {
+            Ok(count) => *funded = count,
+            Err(error @ (Error::Host(_) | Error::Refused(_))) => {
+                tracing::debug!(%error, "a funding has failed; trying again")
+            }
+            Err(error) => return Err(anyhow!("firm {firm} cannot fund its runs: {error}")),
+        }
+        if *funded <= run {
+            sleep(PAUSE).await;
+        }
+    }
+    Ok(())
+}
+
+/// The shipped host, except that inputs, requests and gas enter the benchmark's records.
+#[derive(Clone)]
+struct Clerk {
+    ctx: Arc<LoadContext>,
+    prover: Prover,
+    native: Native,
+    employer: Arc<Identity>,
+    runs: Arc<Runs>,
+    /// The runs that it is to fund.
+    begun: usize,
+}
+
+impl Host for Clerk {
+    fn network(&self) -> Network {
+        self.native.network()
+    }
+
+    fn sender(&self) -> Address {
+        self.native.sender()
+    }
+
+    fn now(&self) -> u64 {
+        self.native.now()
+    }
+
+    fn random(&self) -> B256 {
+        self.native.random()
+    }
+
+    fn carries(&self, limbs: &[i64], bound: u64) -> Option<Vec<u64>> {
+        self.native.carries(limbs, bound)
+    }
+
+    async fn is_firm(&self, address: Address) -> Result<bool, HostError> {
+        self.native.is_firm(address).await
+    }
+
+    /// The endpoint may be a moment behind the one that reported a transaction as final.
+    async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError> {
+        let (rpc, block) = (self.ctx.client.rpc(), self.runs.progress.borrow().block);
+        while !rpc.header(Tag::Finalized).await.is_ok_and(|header| header.number >= block) {
+            sleep(PAUSE).await;
+        }
+        self.native.view(to, calls).await
+    }
+
+    async fn logs(
+        &self,
+        block: u64,
+        address: Address,
+        topics: Vec<Option<B256>>,
+    ) -> Result<Vec<TxLog>, HostError> {
+        self.native.logs(block, address, topics).await
+    }
+
+    async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError> {
+        self.native.receipt(transaction).await
+    }
+
+    async fn send(&self, to: Address, data: Bytes, _: Option<u64>) -> Result<Vec<Log>, HostError> {
+        let pending = self.ctx.send(&self.employer, apps::raw_call(to, data)).await;
+        let outcome = pending.finalized().await;
+        if let Status::Final(receipt) = pending.status() {
+            self.ctx.gas.funded(&receipt);
+            self.runs.finalized(0, receipt.block.number);
+        }
+        match outcome {
+            Ok(receipt) => Ok(receipt.logs.clone()),
+            Err(SendError::Reverted(revert)) => Err(HostError::Reverted(revert.data)),
+            Err(error) => Err(HostError::Other(error.into())),
+        }
+    }
+
+    async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {
+        self.native.sign(signer, message).await
+    }
+
+    async fn encrypt(&self, app: Address, values: Vec<Plaintext>) -> Result<Vec<Bytes>, HostError> {
+        let values = values.iter().map(|it| (Destination { app, sender: it.sender }, it.value, it.limbs));
+        Ok(self.prover.inputs(values.collect()).await)
+    }
+
+    async fn open(&self, _: Address, handles: &[B256], _: Opening) -> Result<Vec<Opened>, HostError> {
+        // This treasury may be from the middle of that run, and funding it would cut the run in two.
+        if self.runs.progress.borrow().begun != self.begun {
+            return Err(HostError::Other("another run has begun".into()));
+        }
+        let handles: Vec<_> = handles.iter().copied().map(Handle).collect();
+        let opened = self.ctx.read_limbs(&self.employer, &handles).await.values.into_iter();
+        self.ctx.funding_reads.fetch_add(1, Relaxed);
+        Ok(opened.map(|it| Opened { value: it.value, limbs: it.limbs.unwrap_or_default() }).collect())
+    }
+
+    async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError> {
+        let attested =
+            self.ctx.read_public(Handle(handle), |id| self.ctx.gas.requested_for_funding(id)).await;
+        self.ctx.funding_reads.fetch_add(1, Relaxed);
+        Ok(attested)
+    }
+}
