@@ -30,7 +30,7 @@ pub struct Claim {
 }
 
 impl Claim {
-    pub fn is_whole(&self) -> bool {
+    pub(crate) fn is_whole(&self) -> bool {
         self.net_rate != 0 && self.share() == Rate::WHOLE.0
     }
 

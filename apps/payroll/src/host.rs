@@ -210,8 +210,11 @@ impl Native {
         try_join_all(alone).await
     }
 
-    /// A job takes dozens of reads, so a short outage must not end it.
-    async fn patiently<T>(&self, read: impl AsyncFn() -> Result<T, RpcError>) -> Result<T, RpcError> {
+    /// A job takes dozens of reads, so a short outage must not end it. With `AsyncFn`, no caller could be spawned.
+    async fn patiently<T, F: Future<Output = Result<T, RpcError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, RpcError> {
         let deadline = Instant::now() + self.0.timeout.min(OUTAGE);
         loop {
             match read().await {
@@ -257,7 +260,7 @@ impl Host for Native {
             Ok(_) | Err(ClientError::UnverifiedApp(_)) => return Ok(false),
             Err(error) => return Err(failure(error)),
         }
-        let read = async || {
+        let read = || async {
             self.client().rpc().read_state("eth_getCode", json!(address), self.final_block().await?).await
         };
         let code: Bytes = self.patiently(read).await.map_err(failure)?;
@@ -275,8 +278,7 @@ impl Host for Native {
         if let Some(Some(known)) = self.with_snapshot(|it| it.outputs.get(&question).cloned()) {
             return Ok(known);
         }
-        let outputs =
-            self.patiently(async || self.call_each(to, &question.1).await).await.map_err(failure)?;
+        let outputs = self.patiently(|| self.call_each(to, &question.1)).await.map_err(failure)?;
         self.with_snapshot(|it| it.outputs.insert(question, outputs.clone()));
         Ok(outputs)
     }
@@ -288,7 +290,7 @@ impl Host for Native {
         topics: Vec<Option<B256>>,
     ) -> Result<Vec<TxLog>, HostError> {
         let rpc = self.client().rpc();
-        let read = async || {
+        let read = || async {
             let filter = json!([{ "blockHash": rpc.final_header(block).await?.hash, "address": address, "topics": topics }]);
             until_found(|| rpc.request("eth_getLogs", filter.clone())).await
         };
@@ -297,10 +299,7 @@ impl Host for Native {
 
     async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError> {
         let read = || self.client().rpc().request("eth_getTransactionReceipt", json!([transaction]));
-        self.patiently(async || until_found(read).await)
-            .await
-            .map(|Receipt { logs }| logs)
-            .map_err(of_history)
+        self.patiently(|| until_found(read)).await.map(|Receipt { logs }| logs).map_err(of_history)
     }
 
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
