@@ -1,45 +1,14 @@
-//! The command line.
+//! The options that several commands share.
 
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use clap::{Args, Parser};
-use veilpay_adversary::FrontArgs;
+use clap::Args;
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::Scenario;
 
-use crate::{
-    costs::CostsArgs,
-    soak::{SoakArgs, wipe::WipeArgs},
-    spread,
-    start::StartArgs,
-};
-
-/// Veilpay's payday benchmark and promise checker.
-#[derive(Debug, Parser)]
-#[command(
-    version,
-    after_help = "Exit codes: 0 all is well, 1 a violation or an incomplete run, 2 it could not run, \
-                  3 no violation but not everything could be checked, 4 a spread run is still going."
-)]
-pub enum Command {
-    /// Play a scenario, check every answer, and write the report
-    Bench(BenchArgs),
-    /// Check a saved history, and write its report again
-    Check(CheckArgs),
-    /// Play a scenario on many machines
-    #[command(subcommand)]
-    Spread(spread::Command),
-    /// Measure each role's processor time for a payslip, a statement and an old value
-    Costs(CostsArgs),
-    /// Stand before one node, record what leaves it, and make it misbehave
-    Front(FrontArgs),
-    /// Put a whole payday through the ledger and one unpadded operator, to see whether cost grows with history
-    Soak(SoakArgs),
-    /// Wipe an operator under payday's load after a long history, and time its return
-    Wipe(WipeArgs),
-}
+use crate::start::StartArgs;
 
 #[derive(Debug, Args)]
 pub struct BenchArgs {

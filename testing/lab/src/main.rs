@@ -19,6 +19,7 @@ mod generator;
 mod indexer;
 mod load;
 mod measure;
+mod milestone;
 mod model;
 mod population;
 mod progress;
@@ -38,13 +39,41 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
+use veilpay_adversary::FrontArgs;
 use veilpay_node::process;
 
-use crate::args::{BenchArgs, CheckArgs, Command};
+use crate::args::{BenchArgs, CheckArgs};
+use crate::costs::CostsArgs;
 use crate::report::Outcome;
+use crate::soak::{SoakArgs, wipe::WipeArgs};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Veilpay's payday benchmark and promise checker.
+#[derive(Debug, Parser)]
+#[command(
+    version,
+    after_help = "Exit codes: 0 all is well, 1 a violation or an incomplete run, 2 it could not run, \
+                  3 no violation but not everything could be checked, 4 a spread run is still going."
+)]
+enum Command {
+    /// Play a scenario, check every answer, and write the report
+    Bench(BenchArgs),
+    /// Check a saved history, and write its report again
+    Check(CheckArgs),
+    /// Play a scenario on many machines
+    #[command(subcommand)]
+    Spread(spread::Command),
+    /// Measure each role's processor time for a payslip, a statement and an old value
+    Costs(CostsArgs),
+    /// Stand before one node, record what leaves it, and make it misbehave
+    Front(FrontArgs),
+    /// Put a whole payday through the ledger and one unpadded operator, to see whether cost grows with history
+    Soak(SoakArgs),
+    /// Wipe an operator under payday's load after a long history, and time its return
+    Wipe(WipeArgs),
+}
 
 #[tokio::main]
 async fn main() -> ExitCode {

@@ -21,7 +21,8 @@ use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
 use crate::{
     context::LoadContext,
     measure::{Offered, Probe, Sampled, Sampler, on_runtime, role_of},
-    records::{Finished, LEAD, Milestone, Records, Remote},
+    milestone::Milestone,
+    records::{Finished, LEAD, Records, Remote},
     spread::{
         LEDGER_WRITER,
         plan::{FUNDER, Plan, REGISTRAR, Remotes},

@@ -12,8 +12,8 @@ use veilpay_protocol::{
 };
 
 use crate::{
-    indexer::{ChainIndexer, Cost, Operations},
-    measure::Probe,
+    indexer::ChainIndexer,
+    measure::{Cost, Operations, Probe},
 };
 
 const CALLS_AT_ONCE: usize = 2;

@@ -2,44 +2,10 @@
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use veilpay_protocol::{BatchId, Handle, Operation, Program, Tier};
-use veilpay_scenario::Pad;
+use veilpay_protocol::{BatchId, Handle, Program, Tier};
 
-/// Distinct finalized handles, by what they cost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Operations {
-    pub adds: u64,
-    pub muls: u64,
-    pub inputs: u64,
-}
-
-impl Operations {
-    pub fn add(&mut self, cost: Cost) {
-        match cost {
-            Cost::Add => self.adds += 1,
-            Cost::Mul => self.muls += 1,
-            Cost::Input => self.inputs += 1,
-        }
-    }
-
-    pub fn total(&self) -> u64 {
-        self.adds + self.muls + self.inputs
-    }
-
-    pub fn pad_s(&self, pad: &Pad) -> f64 {
-        (self.adds as f64 * pad.add_ms + self.muls as f64 * pad.mul_ms + self.inputs as f64 * pad.input_ms)
-            / 1e3
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum Cost {
-    Add,
-    Mul,
-    Input,
-}
+use crate::measure::{Cost, Operations};
 
 /// What one block holds for the counter.
 pub struct BlockSummary {
@@ -59,16 +25,6 @@ impl BlockSummary {
         let tier = program.tier();
         self.operations
             .extend(program.computations.iter().map(|it| (it.result, Cost::of(&it.operation), tier)));
-    }
-}
-
-impl Cost {
-    fn of(operation: &Operation) -> Self {
-        match operation {
-            Operation::Input(_) => Self::Input,
-            Operation::Mul(..) | Operation::Fold(_) => Self::Mul,
-            Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) | Operation::Constant(_) => Self::Add,
-        }
     }
 }
 
@@ -170,7 +126,7 @@ impl OperationCounter {
 
 #[cfg(test)]
 mod tests {
-    use veilpay_protocol::{B256, Computation, ProgramId};
+    use veilpay_protocol::{B256, Computation, Operation, ProgramId};
 
     use super::*;
 

@@ -22,7 +22,7 @@ use veilpay_protocol::{BatchId, ChainUpdate, Contracts, Event, Handle, abi::Exec
 
 use self::{counter::BlockSummary, readable::Readable, sightings::Changes};
 pub use self::{
-    counter::{Cost, OperationCounter, Operations},
+    counter::OperationCounter,
     readable::Grant,
     sightings::{Sightings, Subject, Watch},
 };

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::indexer::Operations;
+use super::operations::Operations;
 
 /// The name of the threads on which attackers verify their answers.
 pub const ATTACKER_THREADS: &str = "attacker";

@@ -6,6 +6,7 @@ mod attacks;
 mod delays;
 mod gas;
 mod json_lines;
+mod operations;
 mod operators;
 mod plaintexts;
 mod samples;
@@ -28,12 +29,13 @@ pub use self::{
     attacks::{ATTACKER_THREADS, AttackCounts, AttackOutcome, Attacked, Fates},
     delays::{Delays, Job, on_runtime},
     gas::{GasMeter, PaymentGas},
+    operations::{Cost, Operations},
     operators::{OperatorWork, Probe, Reading, read_all},
     plaintexts::{Plaintexts, busiest_rate_per_s, rates_per_s},
     samples::{CLIENTS, FAULTY_OPERATOR, Metric, Sample, Sampled, Sampler, Values, clients_cpu_s, role_of},
     waits::{Class, NEVER_S, Percentiles, Wait, Waits},
 };
-use crate::{indexer::Operations, records::Milestone};
+use crate::milestone::Milestone;
 
 const MAIN_FILE: &str = "bench.json";
 const WAITS_ENDING: &str = ".waits.jsonl";

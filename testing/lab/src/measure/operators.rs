@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use veilpay_node::{Peer, usage::Usage};
 use veilpay_scenario::{Pad, PadMode};
 
-use crate::indexer::Operations;
+use super::operations::Operations;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 

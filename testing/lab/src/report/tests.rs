@@ -4,9 +4,11 @@ use veilpay_scenario::{Attack, AttackKind, FaultKind};
 
 use super::*;
 use crate::{
-    indexer::Operations,
-    measure::{AttackCounts, AttackOutcome, Attacked, Fates, Metric, Offered, Sample, waits_file},
-    records::{Milestone, Records},
+    measure::{
+        AttackCounts, AttackOutcome, Attacked, Fates, Metric, Offered, Operations, Sample, waits_file,
+    },
+    milestone::Milestone,
+    records::Records,
 };
 
 /// Ten payments, of which one operator adopted one, and one payslip that never opened.

@@ -10,7 +10,8 @@ use super::plan::Plan;
 use crate::{
     clock::unix_s,
     measure::{Metric, Sample},
-    records::{Milestone, Remote},
+    milestone::Milestone,
+    records::Remote,
     report::Outcome,
 };
 
