@@ -287,6 +287,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [Reads without votes: lists and paths](lists-and-paths.md) | 2027-01-08 | |
 | [A quarter of payday, and two more ways to collapse](a-quarter-of-payday.md) | 2027-01-05 | |
 | [A benchmark for the whole payday](a-benchmark-for-the-whole-payday.md) | 2027-01-08 | |
+| [The benchmark on the new payroll](the-benchmark-on-the-new-payroll.md) | 2027-01-08 | |
 | [A gateway that finishes before it begins](gate.md) | 2027-01-05 | |
 | [Reads that wait without asking again](reads-that-cannot-collapse.md) | 2027-01-05 | Its account of overload is superseded by [gate](gate.md) and [a-quarter-of-payday](a-quarter-of-payday.md) |
 | [Attacking the read path](attacking-the-read-path.md) | 2027-01-05 | |
