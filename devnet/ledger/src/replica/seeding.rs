@@ -44,7 +44,7 @@ impl Lender {
         let view = chain.view();
         let source = Arc::new(Source::new(view.index().clone(), view.log().clone())?);
         let manifest = source.manifest.clone();
-        if manifest.log_bytes >= FROM_LOG_BYTES {
+        if is_worth_copying(&manifest) {
             *self.0.lock() = Some((source, Instant::now()));
         }
         Ok(manifest)
@@ -70,6 +70,11 @@ impl Lender {
     }
 }
 
+/// However large block 0 is, a replica that got no more would still be empty, and ask again.
+fn is_worth_copying(manifest: &Manifest) -> bool {
+    manifest.block > 0 && manifest.log_bytes >= FROM_LOG_BYTES
+}
+
 /// Fails with [`MustReopen`] once a snapshot is saved.
 pub async fn seed(
     chain: &Chain,
@@ -79,8 +84,8 @@ pub async fn seed(
 ) -> anyhow::Result<()> {
     let asks =
         (0..).zip(peers).map(|(at, peer)| ask(peer, Request::Manifest).map_ok(move |it| (at, it)).boxed());
-    let first = select_ok(asks).await.map(|(first, _)| first);
-    let Ok((quickest, Manifest { log_bytes: FROM_LOG_BYTES.., .. })) = first else {
+    let first = select_ok(asks).await.ok().map(|(first, _)| first);
+    let Some((quickest, _)) = first.filter(|(_, manifest)| is_worth_copying(manifest)) else {
         return Ok(());
     };
     for peer in peers.iter().cycle().skip(quickest).take(peers.len()) {

@@ -164,6 +164,21 @@ async fn an_empty_replica_takes_a_snapshot_unless_both_others_are_damaged_and_th
     assert!(!took_a_snapshot(&network, 2) && !network.site.path("2/snapshot.unfinished").exists());
 }
 
+/// Such a snapshot leaves the replica as empty as it was.
+#[tokio::test]
+async fn an_empty_replica_joins_a_young_chain_whose_block_0_alone_is_worth_a_snapshot() {
+    let site = Site::new();
+    let mut genesis: Value = serde_json::from_slice(&fs::read(site.path("genesis.json")).unwrap()).unwrap();
+    let noise = || B256::from(rand::random::<[u8; 32]>()).to_string();
+    genesis["alloc"][COUNTER.to_string()]["storage"] = (0..80_000).map(|_| (noise(), noise())).collect();
+    fs::write(site.path("genesis.json"), genesis.to_string()).unwrap();
+    let mut network = Network::with_a_stopped_clock(site).await;
+    let [_, follower, _] = network.seats().await;
+    network.wipe(follower);
+    network.start(follower);
+    network.clients[follower].ready().await;
+}
+
 /// The file must never be made anew: it stands for what nodes have stored. Block 2 has three creations, in two chunks.
 #[tokio::test]
 async fn a_stored_log_with_a_block_in_chunks_stays_readable() {

@@ -14,6 +14,8 @@ pub use crate::link::Passage;
 /// Long enough for many ticks and for an election, when a test has to see that nothing happens.
 pub const A_WHILE: Duration = Duration::from_secs(2);
 pub const SECRET: &str = "what only the replicas know";
+const BLOCK_MS: u64 = 20;
+const STOPPED_BLOCK_MS: u64 = 3_600_000;
 
 pub struct Network {
     pub processes: [Option<Process>; 3],
@@ -28,19 +30,19 @@ pub struct Network {
 
 impl Network {
     pub async fn new() -> Self {
-        Self::launch(Site::new(), false).await
+        Self::launch(Site::new(), false, BLOCK_MS).await
     }
 
     /// With a [`Link`] from each replica to each other.
     pub async fn with_links() -> Self {
-        Self::launch(Site::new(), true).await
+        Self::launch(Site::new(), true, BLOCK_MS).await
     }
 
     #[cfg(target_os = "linux")]
     pub async fn with_disks_that_can_hang() -> Self {
         let site = Site::new();
         site.build_library("hung_disk");
-        Self::launch(site, false).await
+        Self::launch(site, false, BLOCK_MS).await
     }
 
     /// `library` is `frozen_disk` or `slow_disk`.
@@ -48,23 +50,28 @@ impl Network {
     pub async fn with_disks_from(library: &str) -> Self {
         let site = Site::new();
         site.build_library(library);
-        Self::launch(site, false).await
+        Self::launch(site, false, BLOCK_MS).await
     }
 
     /// With links too.
     pub async fn with_clocks_that_can_be_fast() -> Self {
         let site = Site::new();
         site.build_library("fast_clock");
-        Self::launch(site, true).await
+        Self::launch(site, true, BLOCK_MS).await
     }
 
-    async fn launch(site: Site, is_linked: bool) -> Self {
+    /// As after [`Self::stop_the_clock`].
+    pub async fn with_a_stopped_clock(site: Site) -> Self {
+        Self::launch(site, false, STOPPED_BLOCK_MS).await
+    }
+
+    async fn launch(site: Site, is_linked: bool, block_ms: u64) -> Self {
         let [addrs, controls] = [(); 2].map(|()| [(); 3].map(|()| free_addr()));
         let clients = addrs.map(Client::new);
         std::fs::write(site.path("secret"), SECRET).unwrap();
         let links = is_linked.then(|| [(); 3].map(|()| clients.each_ref().map(Link::to)));
         let mut network =
-            Self { processes: Default::default(), site, addrs, controls, clients, block_ms: 20, links };
+            Self { processes: Default::default(), site, addrs, controls, clients, block_ms, links };
         (0..3).for_each(|seat| network.start(seat));
         network.ready().await;
         network
@@ -201,7 +208,7 @@ impl Network {
 
     /// From now on there is a block only when a replica begins to lead.
     pub async fn stop_the_clock(&mut self) {
-        self.block_ms = 3_600_000;
+        self.block_ms = STOPPED_BLOCK_MS;
         (0..3).for_each(|seat| self.kill(seat));
         (0..3).for_each(|seat| self.start(seat));
         self.ready().await;
