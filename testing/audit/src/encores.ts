@@ -1,6 +1,6 @@
 /** More faults, added by a second reviewer. They come after the acts, which each seed plays as it did before. */
 
-import { appendFile, readFile, rm, writeFile } from 'node:fs/promises'
+import { appendFile, readdir, readFile, rm, writeFile } from 'node:fs/promises'
 import { join } from 'node:path'
 import type { Hex } from 'viem'
 import { type Act, outage, reorg, type Stage, unmask } from './acts.ts'
@@ -162,8 +162,9 @@ export const ENCORES: { [name: string]: Act } = {
 
     await cluster.kill(ledgers, 'tear')
     for (const data of ledgers.map(({ dir }) => join(dir, 'data'))) {
-      const log = join(data, 'blocks.log')
-      await appendFile(log, (await readFile(log)).subarray(0, 24))
+      const later = (await readdir(data)).filter((name) => /^blocks\.\d+\.log$/.test(name))
+      const torn = (await readFile(join(data, 'blocks.log'))).subarray(0, 24)
+      await appendFile(join(data, later.sort().at(-1) ?? 'blocks.log'), torn)
       await rm(join(data, 'index'), { recursive: true })
     }
     cluster.restore()

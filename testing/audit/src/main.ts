@@ -16,6 +16,7 @@ import { emptyRecord, now, type RunRecord } from './record.ts'
 import { Cluster, type Member } from './rig/cluster.ts'
 import { CHECKOUT, deploy } from './rig/deploy.ts'
 import { accountOf } from './rig/identity.ts'
+import { STORES } from './stores.ts'
 import { CLASSES, subscribe } from './stream.ts'
 import { SUCCESSION } from './succession.ts'
 import { Dice, hex, must, range, sha256, sleep, unhex, until } from './util.ts'
@@ -121,7 +122,7 @@ async function play(record: RunRecord, root: string) {
     .sample(Object.entries(ACTS))
     .concat(
       dice.sample(Object.entries(ENCORES)),
-      Object.entries({ ...BROKEN_STREAMS, ...SUCCESSION }),
+      Object.entries({ ...BROKEN_STREAMS, ...SUCCESSION, ...STORES }),
     )) {
     say(name)
     cluster.note(name)

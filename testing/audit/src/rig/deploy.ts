@@ -76,6 +76,7 @@ export async function deploy(
       VEILPAY,
       'ledger',
       '--data=data',
+      '--segment-mb=1',
       `--listen=${host}:${ledger.port}`,
       ...genesis,
       `--control=${control}`,
