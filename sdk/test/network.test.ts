@@ -16,7 +16,7 @@ import {
 } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, describe, expect, onTestFinished, test, vi } from 'vitest'
-import type { HiddenLimb } from '../src/cipher/decode.ts'
+import { wasm } from '../src/cipher/wasm.ts'
 import { type Engine, inlineEngine } from '../src/engine.ts'
 import {
   AccessDeniedError,
@@ -227,12 +227,13 @@ describe('with honest gateways', () => {
     const steps: number[] = []
     const engine: Engine = (name, job, options) => {
       if (name !== 'decodeLimbs') return inlineEngine(name, job, options)
-      // The steps follow from how far is searched, as the tests of crates/cipher show.
-      const reaches = (job as HiddenLimb[][])
-        .flat()
-        .map(({ bound, expected = bound }) => Math.min(Number(bound), Number(expected)))
-      steps.push(reaches.reduce((sum, reach) => sum + reach))
-      return inlineEngine(name, job, options)
+      // The steps follow from how far the cipher is told to search, as the tests of crates/cipher show.
+      const decode = vi.spyOn(wasm, 'decode')
+      const result = inlineEngine(name, job, options)
+      const reaches = decode.mock.calls.flatMap(([, expected]) => [...expected])
+      steps.push(Number(reaches.reduce((sum, reach) => sum + reach)))
+      decode.mockRestore()
+      return result
     }
     const reader = owner().extend(veilActions({ network: net.network, engine }))
     const inputs = await Promise.all(

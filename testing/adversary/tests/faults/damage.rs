@@ -121,7 +121,11 @@ async fn no_damage_to_its_flushed_tables_makes_an_operator_lose_a_program_that_w
 
     let (mut rng, mut failures) = (StdRng::seed_from_u64(seed), Vec::new());
     let is_flushed = |kind: &Path| kind.starts_with("store/keyspaces/1");
-    for (_, files) in by_kind(&pristine).into_iter().filter(|(kind, _)| is_flushed(kind)) {
+    let flushed: Vec<_> = by_kind(&pristine).into_iter().filter(|(kind, _)| is_flushed(kind)).collect();
+    for folder in ["tables", "blobs"] {
+        assert!(flushed.iter().any(|(kind, _)| kind.ends_with(folder)), "no {folder} would be damaged");
+    }
+    for (_, files) in flushed {
         for damage in [Damage::ZeroedPage, Damage::FlippedBit, Damage::LostTail, Damage::LostFile] {
             let file = files.choose(&mut rng).unwrap();
             let at = damage_a_copy(&pristine, &data, file, damage, &mut rng);
