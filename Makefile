@@ -63,9 +63,10 @@ payroll-under-faults: programs tools
 	failed=0; for seed in $(SEED); do for run in "" --further "--further --first-release"; do \
 		VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/payroll-under-faults/main.py $$seed $$run || failed=1; done; done; exit $$failed
 
-# Takes from the ledger's disks whatever was not synced, first with one node and then with three.
+# Takes from the ledger's disks whatever was not synced, with one node and with three, and during snapshots and backups.
 powercut: programs
 	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py power --nodes $$nodes || exit 1; done
+	for play in snapshot backup; do VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/powercut/powercut.py $$play --noise 20000 --reorganize || exit 1; done
 
 # Feeds our decoders for FUZZ_S seconds, guided by coverage. It needs a C++ compiler.
 FUZZ_S ?= 300
