@@ -75,7 +75,8 @@ fn is_caused_by(error: &(dyn Error + 'static), codes: &[Errno]) -> bool {
 
 fn how_to_mend_the_log(is_alone: bool) -> &'static str {
     if is_alone {
-        "copy that part of blocks.log back from a backup, where it is at the same place"
+        "copy that part of the log back from a backup of this folder's own files, where it is at the same place. \
+         One that `ledger backup` made has other bytes: bring it up to date if this node runs, and restore it"
     } else {
         "start this replica on an empty folder, and keep this one until it has copied the chain"
     }
