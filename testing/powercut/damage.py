@@ -18,11 +18,19 @@ def read(path):
     return pathlib.Path(path).read_bytes() if os.path.exists(path) else None
 
 
+def segments(folder: str) -> list:
+    """The files of the block log, in order."""
+    return glob.glob(f"{folder}/blocks.log") + sorted(glob.glob(f"{folder}/blocks.*.log"))
+
+
 def damage(rng, folder):
     """Each kind of file is as likely as any other. Returns the kind, the way, and the place."""
     kinds = collections.defaultdict(list)
     for path in sorted(filter(os.path.isfile, glob.glob(f"{folder}/**", recursive=True))):
-        kinds[re.sub(r"(?<!keyspaces/)\d+", "N", path[len(folder) + 1:])].append(path)
+        kind = re.sub(r"(?<!keyspaces/)\d+", "N", path[len(folder) + 1:])
+        if path in segments(folder):
+            kind = "blocks.log" if path == segments(folder)[-1] else "blocks.earlier"
+        kinds[kind].append(path)
     # The block log is the one file that cannot be rebuilt, so it gets three times the share.
     kind = rng.choice(sorted(kinds) + ["blocks.log"] * 2 * ("blocks.log" in kinds))
     path = rng.choice(kinds[kind])
@@ -66,9 +74,9 @@ def questions(rig, node):
 def start_and_judge(rig, node, calls, answers, harms):
     """Only damage to the block log, or to the file that says how long it is, excuses a refusal or an error."""
     # A replica whose log is merely shorter has an older disk, and must start on it.
-    is_shorter = lambda way: len(rig.nodes) > 1 and way in ["lost file", "lost tail"]
-    is_excused = any(kind.startswith("blocks.") and not is_shorter(way) for kind, way, _ in harms)
-    log_bytes = read(f"{node.data}/blocks.log")
+    is_shorter = lambda kind, way: len(rig.nodes) > 1 and kind == "blocks.log" and way in ["lost file", "lost tail"]
+    is_excused = any(kind.startswith("blocks.") and not is_shorter(kind, way) for kind, way, _ in harms)
+    log_bytes = list(map(read, segments(node.data)))
     for outcome in ["", "crashes once, then "]:
         goal = node.finalized + 2
         node.start()
@@ -76,7 +84,7 @@ def start_and_judge(rig, node, calls, answers, harms):
         if not node.has_exited():
             break
         if any(advice in node.log() for advice in ADVICE):
-            if not is_excused or read(f"{node.data}/blocks.log") != log_bytes:
+            if not is_excused or list(map(read, segments(node.data))) != log_bytes:
                 raise Broken(f"it refused without need, or changed its log first: {node.log()[-300:]}")
             return outcome + "refuses"
         print(f"    exit {node.process.returncode}: {node.log()[-300:]}", flush=True)
@@ -117,8 +125,9 @@ parser.add_argument("--rounds", type=int, default=100)
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--files", type=int, default=1, help="how many to damage in each round")
 parser.add_argument("--tables", type=int, default=2, help="how many the index has before the first round")
+parser.add_argument("--noise", type=int, default=0, help="bytes that a transaction logs; the log is then in segments of 1 MiB")
 args, tally = parser.parse_args(), collections.Counter()
-with Rig(args.nodes, args.seed, slots=1_000, can_lose_power=False) as rig:
+with Rig(args.nodes, args.seed, slots=1_000, can_lose_power=False, noise_bytes=args.noise) as rig:
     try:
         for node in rig.nodes:
             node.start()
