@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{ANY_PORT, address_of};
+use crate::relay::{ANY_PORT, address_of};
 
 /// A ledger node, or whatever stands before one.
 pub struct Backend {

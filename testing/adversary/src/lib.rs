@@ -26,6 +26,7 @@ mod intruder;
 mod leader;
 mod manifest;
 mod relay;
+mod reply;
 mod rig;
 mod saboteur;
 mod schedule;

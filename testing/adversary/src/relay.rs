@@ -1,7 +1,7 @@
 //! A TCP relay on one of a node's links, for the faults that need not understand the bytes.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -18,6 +18,13 @@ const READ_BYTES: usize = 64 << 10;
 /// Reads that one direction may hold back. Beyond that the sender waits, as it would for a full window.
 const READS_IN_FLIGHT: usize = 4096;
 const ACCEPT_QUEUE: u32 = 4096;
+/// Proxies never restart, so unlike nodes they can take whatever port the kernel gives.
+pub const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+pub fn address_of(url: &str) -> Result<SocketAddr> {
+    let addresses = reqwest::Url::parse(url)?.socket_addrs(|| None);
+    addresses.ok().and_then(|all| all.first().copied()).with_context(|| format!("cannot resolve {url}"))
+}
 
 /// Which end of the link the faulty node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! Puts fronts and relays around the nodes of a planned network.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
@@ -21,12 +21,10 @@ use crate::conduct::Switch;
 use crate::endpoint::{self, Backend};
 use crate::front::{self, Guard, Notebook};
 use crate::intruder::RigAsks;
-use crate::relay::{self, Link};
+use crate::relay::{self, ANY_PORT, Link, address_of};
 
 /// Pesterers call as fast as they are answered, and must not take the machine from the nodes.
 const PESTER_THREADS: usize = 2;
-/// Proxies never restart, so unlike nodes they can take whatever port the kernel gives.
-pub const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 /// The faults that each node must be made ready for. No other link pays for a relay.
 pub type Exposure = BTreeMap<NodeId, Vec<FaultKind>>;
@@ -240,9 +238,4 @@ fn withholds(kinds: &[FaultKind]) -> bool {
 
 pub fn loses_packets(kinds: &[FaultKind]) -> bool {
     kinds.iter().any(|kind| matches!(kind, FaultKind::Cut | FaultKind::Slow))
-}
-
-pub fn address_of(url: &str) -> Result<SocketAddr> {
-    let addresses = reqwest::Url::parse(url)?.socket_addrs(|| None);
-    addresses.ok().and_then(|all| all.first().copied()).with_context(|| format!("cannot resolve {url}"))
 }

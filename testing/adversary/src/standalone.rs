@@ -22,8 +22,7 @@ use crate::conduct::{Conduct, Switch};
 use crate::front::{self, Guard, Notebook};
 use crate::injection::{Injected, InjectionLog};
 use crate::intruder::RigAsks;
-use crate::relay::{self, Link};
-use crate::rig::{ANY_PORT, address_of};
+use crate::relay::{self, ANY_PORT, Link, address_of};
 
 /// Stands before one operator, key node or gateway, records what leaves it, and can make it misbehave.
 #[derive(Clone, Debug, clap::Args)]

@@ -13,7 +13,7 @@ use veilpay_protocol::gateway::{
 };
 
 use super::lie_operator::forgery;
-use crate::front::Reply;
+use crate::reply::Reply;
 
 const EXCUSES: [ProblemKind; 5] = [
     ProblemKind::Denied,

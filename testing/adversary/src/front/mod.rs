@@ -39,6 +39,7 @@ use wants::SignedRequests;
 
 use crate::behaviour::{Signer, lie_gateway, stall::Staller, withhold};
 use crate::conduct::{Conduct, Switch};
+use crate::reply::Reply;
 
 /// What the front knows about its node's calls.
 pub enum Guard {
@@ -96,11 +97,6 @@ impl Notebook {
             clock_error_ms,
         }
     }
-}
-
-pub struct Reply {
-    pub status: StatusCode,
-    pub body: Bytes,
 }
 
 /// A call, and the node's reply on its way out.

@@ -122,7 +122,7 @@ mod tests {
     use veilpay_protocol::{B256, Committee, Identity, KeyNodeInfo, OperatorInfo, Seat};
 
     use super::*;
-    use crate::rig::ANY_PORT;
+    use crate::relay::ANY_PORT;
 
     #[tokio::test]
     async fn sixteen_calls_are_open_at_each_peer_and_each_that_ends_is_replaced() {
