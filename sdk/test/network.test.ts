@@ -225,11 +225,11 @@ describe('with honest gateways', () => {
   test('a private read takes the same steps whatever the amount', async () => {
     const values = [0n, 4_000n, 4_000_000n, 0xffff_ffffn]
     const steps: number[] = []
-    const engine: Engine = (name, job, options) => {
+    const engine: Engine = async (name, job, options) => {
       if (name !== 'decodeLimbs') return inlineEngine(name, job, options)
-      // The steps follow from how far the cipher is told to search, as the tests of crates/cipher show.
+      // The steps follow from how far the cipher is told to search, as the tests of crates/client show.
       const decode = vi.spyOn(wasm, 'decode')
-      const result = inlineEngine(name, job, options)
+      const result = await inlineEngine(name, job, options)
       const reaches = decode.mock.calls.flatMap(([, expected]) => [...expected])
       steps.push(Number(reaches.reduce((sum, reach) => sum + reach)))
       decode.mockRestore()
