@@ -1,0 +1,59 @@
+# Checking the new stores
+
+An independent review of 9290e92f: the rebuilt operator, the read path, and the ledger's snapshots, segments and backups. It wrote none of that code.
+
+**No run lost confirmed data, gave a wrong value or leaked one. But no run showed that every read ends in time,** because the audit was starved of processor time.
+
+## What is promised
+
+| Of | Promise | Held here by |
+|---|---|---|
+| Snapshots | An empty replica catches up before it votes or answers, and believes no byte unchecked (L3, L7, L8, L21). | `powercut.py snapshot`, and a new act of the audit |
+| Segments | A final block survives a power cut, and damage is never a silently shorter chain (L1, L11). | `--noise` in `powercut.py` and `damage.py`, and the audit |
+| Backups | One holds all that was final when it began, and a restore is whole or absent (L22). | `powercut.py backup` |
+| Parallel execution | A block is what running its transactions one by one gives (L20). | The counter that all of `powercut`'s senders share |
+| Packs | Every final handle keeps one ciphertext, through lost, old and damaged disks (B2, B4, B14, B15, O1, O2, O5, O16). | The audit, with a new act |
+| A returning operator | It votes in bounded time (O7). | Nothing. See the third finding. |
+| Lists and paths | A share leaves only for an accepted ciphertext and an allowed reader, once that is final (B3, B5 to B7, B11, R1, R2). | The audit |
+| Reads | Each ends in its value, and a lying key node is named (B9, R9, R11, R12). | The audit's `answered` and `named`, which failed |
+| Standbys | Two leaders never cost a right answer (O15). | Reading only |
+
+Before, `powercut` wrote too little for a snapshot, and neither rig used segments, made a backup or damaged a pack.
+
+## The runs
+
+All had six cores, on a machine of 32 with a load of 50 to 500. They ran the release build of 9290e92f, but for the first, which ran its debug build. So none had the fixes below.
+
+| Run | Seed | Reached | Result |
+|---|---|---|---|
+| `powercut.py snapshot --noise 20000 --reorganize`, 150 s | 90701 | 31 snapshots, 25 of them under a power cut; 134 reorganizations | Held. |
+| `powercut.py backup --noise 20000 --reorganize`, 100 s | 90702 | 22 backups and restores, 9 backups cut short, 96 reorganizations | Held. |
+| `damage.py --nodes 1 --noise 10000 --tables 0`, 80 rounds | 90703 | 16 rounds in the last segment, 6 in earlier ones | Held. |
+| The audit, three ledger nodes | [90711](../results/audit/9290e92f-90711.txt) | 126,948 operations, 393,945 shares, 661 faults of nodes, a snapshot at each replica, over 1,700 repaired packs | **Failed** `answered` (4,620) and `named` (2). The other 12 checks were kept. The three doctored records for `named` were missed, since it had failed already. The output names the commit of the rig. |
+| The audit, one ledger node | 90712 | | PENDING |
+
+In 90711, the SDK had been handed nine shares for 4,602 of the 4,620 reads that timed out. The other 18 were not traced. Reads waited up to 80 s inside the audit before their request was even sent, and the shares mostly came within seconds of that.
+In 90712 the audit's main thread had run for 387 s of the first 720, and waited for a core for 293 s more, while its cipher threads were nearly idle. That is [the known starving](checks-of-the-first-release.md).
+It explains the failures, but does not show that they would go on a quiet machine.
+
+## Findings
+
+1. [`snapshot-of-block-0`](bugs/snapshot-of-block-0.md): with a large genesis, an empty replica never got ready. Fixed.
+2. A lone node with a damaged record said to copy those bytes from a backup. But `ledger backup` makes a log with its own salt and offsets. Following the advice left the log damaged, and restoring the updated backup gave every block.
+   The message and the manual now say so. No test holds the words.
+3. An operator that had lost its newest file of packs gave no vote for 91 s, where those that had lost their tables or catalog took under 4 s. It must read the packs that its index lacks before it can look anything up, and it repairs them one at a time, a few a second.
+   On a quiet network those can be tens of thousands. It costs only time, and an empty folder is the quicker start.
+
+Suspected, and not so: that a standby could take another process's partial sum for its own, since names follow from contents; and that a snapshot which ends inside a reorganization would be refused its next entry, since known blocks are skipped.
+
+## The tests that had changed
+
+| Test | Verdict |
+|---|---|
+| The scheduler's `random.rs` | As strict. Only the new case may compute a value twice. Its check of proofs now sees the archive in memory, and the store's own tests hold the real one. |
+| The scheduler's `order.rs` | As strict. |
+| 365ff40f, damaged tables | As strict. Its new test would have passed with nothing to damage, and now fails then. |
+| The ledger's eight burners | As strict: they still ask for all of every block. |
+| The SDK's "same steps" | **Weaker.** It worked out the reach by itself, and so held nothing of `decodeLimbs`. It now reads what the cipher is really given. The Rust client's test counts the steps. |
+| `widths.test.ts` | Only gained cases. |
+| The audit's verdicts | As strict, but that `right` takes nine signers of any one epoch, and not only of the one that sat at the time. |
