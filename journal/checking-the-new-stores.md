@@ -30,7 +30,7 @@ All had six cores, on a machine of 32 with a load of 50 to 500. They ran the rel
 | `powercut.py backup --noise 20000 --reorganize`, 100 s | 90702 | 22 backups and restores, 9 backups cut short, 96 reorganizations | Held. |
 | `damage.py --nodes 1 --noise 10000 --tables 0`, 80 rounds | 90703 | 16 rounds in the last segment, 6 in earlier ones | Held. |
 | The audit, three ledger nodes | [90711](../results/audit/9290e92f-90711.txt) | 126,948 operations, 393,945 shares, 661 faults of nodes, a snapshot at each replica, over 1,700 repaired packs | **Failed** `answered` (4,620) and `named` (2). The other 12 checks were kept. The three doctored records for `named` were missed, since it had failed already. The output names the commit of the rig. |
-| The audit, one ledger node | 90712 | | PENDING |
+| The audit, one ledger node | 90712 | 18 of its 20 acts | No verdict: it was starved, and had not ended. |
 
 In 90711, the SDK had been handed nine shares for 4,602 of the 4,620 reads that timed out. The other 18 were not traced. Reads waited up to 80 s inside the audit before their request was even sent, and the shares mostly came within seconds of that.
 In 90712 the audit's main thread had run for 387 s of the first 720, and waited for a core for 293 s more, while its cipher threads were nearly idle. That is [the known starving](checks-of-the-first-release.md).
