@@ -140,10 +140,19 @@ impl<H: Host> Worker<H> {
             block if reference.is_empty() => return Err(Error::NeedsReference { block }),
             _ => return Ok(false),
         }
-        match self.draw(&worker, cents, key).await {
-            // Anyone may settle a request, and another process may have made the same one.
-            Err(Error::Refused(_) | Error::OverLimit { .. }) if done_at().await? != 0 => Ok(false),
-            drawn => drawn.map(|()| true),
+        loop {
+            let terms = firm.summary().await?.termsVersion;
+            match self.draw(&worker, cents, key).await {
+                // Anyone may settle a request, and another process may have made the same one.
+                Err(Error::Refused(_) | Error::OverLimit { .. }) if done_at().await? != 0 => {
+                    return Ok(false);
+                }
+                // The proof was for terms that have changed since, and the new ones may cover as much.
+                Err(Error::Refused(
+                    Refusal::LimitNotCovered(_) | Refusal::DebtInInstalments(_) | Refusal::StaleTerms(_),
+                )) if firm.summary().await?.termsVersion != terms => {}
+                drawn => return drawn.map(|()| true),
+            }
         }
     }
 

@@ -174,7 +174,7 @@ async fn a_deposit_that_is_repeated_before_it_is_final_is_not_refused_on_a_stale
     assert_eq!(repeat.json()["when"], "before");
 }
 
-fn calls<C: SolCall>(params: &Value) -> bool {
+pub fn calls<C: SolCall>(params: &Value) -> bool {
     params.to_string().contains(&hex::encode(C::SELECTOR))
 }
 

@@ -1,13 +1,14 @@
 //! What a ledger's endpoint, an onlooker or an impostor can try.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
 use alloy_primitives::{Address, B256, Bytes, hex};
 use alloy_sol_types::{SolCall, SolValue, sol};
 use serde_json::Value;
+use tokio::task::block_in_place;
 use veilpay_chain::{SendError, Tag, Tx};
 use veilpay_payroll_client::{Founding, Network, abi::Contract};
 use veilpay_protocol::code_name;
@@ -16,8 +17,11 @@ use super::{Desk, assert_shows};
 use crate::{
     employer::Office,
     proxy::Handling,
-    repeats::{held_up, route, run_on},
-    support::search::{Search, ledger_as_text},
+    repeats::{calls, held_up, route, run_on},
+    support::{
+        network::eventually,
+        search::{Search, ledger_as_text},
+    },
 };
 
 sol! {
@@ -146,4 +150,29 @@ async fn no_name_note_or_amount_is_in_the_clear_and_a_proxy_of_other_code_is_no_
     for line in ["payroll show", "advance 1"] {
         desk.run("ann", line).await.failed(3, "not a genuine payroll");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_raise_during_the_proof_for_a_first_advance_does_not_refuse_it() {
+    let (desk, [ann, _]) = Desk::staffed().await;
+    desk.net.fund(&[ann]).await.unwrap();
+    let office = Office::from(desk);
+    let (is_proving, is_raised) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+    let (proving, raised) = (is_proving.clone(), is_raised.clone());
+    route(&office, "slow.toml", move |_, params| {
+        if calls::<Contract::confirmCoverCall>(params) {
+            proving.get_or_init(|| ());
+            block_in_place(|| raised.wait());
+        }
+        Handling::Forward
+    })
+    .await;
+    let (drawn, raise) = tokio::join!(run_on(&office, "slow.toml", "ann", "advance 300"), async {
+        eventually("the proof is on its way", async || is_proving.get().copied()).await;
+        let raise = office.run("boss", &format!("payroll salary {ann} 6000")).await;
+        is_raised.get_or_init(|| ());
+        raise
+    });
+    raise.succeeded();
+    assert_shows(&drawn.json(), &[("/drawn", "300.00"), ("/headroom", "700.00")]);
 }
