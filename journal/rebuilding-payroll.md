@@ -81,3 +81,36 @@ The new tests are in `contracts/test/payroll/`. Their stand-in for the operators
 
 `deposit` is the only call that takes a number on trust, and a token replaces it. `finalizeFunding` is where payees are credited, from the normalized books of the runs that it funds. The balance sums net pay alone, so `collect` can credit its funded part.
 `AdvanceSettled` and `InstalmentsReturned` are the two places where a worker gets money outside a payslip. Limits are not yet set aside from the treasury. The limit of 420,000 leaves 79,000 a payment for all this.
+
+## The switch
+
+`payroll create` and the sample now make new firms. The hidden `--first-release` is for tests of the firms that users still have.
+The commands of `b170554`'s README ran as written on a new firm. So did 61 more from its manual, on a firm of each kind, and their exit codes and JSON were compared. Every amount agreed but two:
+`balance` no longer holds advances, and `totals --run` covers the run's whole period. The changelog has each difference. The second was not in it, and would have made a script count a run and its rest twice.
+
+The command line lacked three things. `dismiss-file` needs `--yes`, because a hire file reads as a list of leavers too. `name` serves a firm that a script created without one.
+`sponsor` matters after a change of keys: the old key could stop paying, and nothing could then name another.
+
+### What an independent review found
+
+| Finding | Outcome |
+|---|---|
+| An approval's steps run in any order, so a reversal could follow its new pay. | The contract does allow that within one approval: the pay is skipped, and then the old one is reversed. No client made such a job, but `Job::Calls` could hold it, so that is now a single call. In every other job each step is about other workers or runs. Across approvals the reversal's new version voids both an early pay and a late copy of itself (`test_aReversalAndItsNewPayNeverSwapPlaces`). |
+| The reader's key alone can fund. | Kept, since asking the officers would cost a further prompt for each run. It pays only what they approved and the treasury covers (`test_aReaderAlonePaysJustWhatWasApprovedAndCovered`). The harm is that a hold ends early, after which a mistake must be recovered from later pay. The threat model says so. **Decide this again once funding moves a token.** |
+| A new firm must come from the present app registry. | One from the founding registry believes the founding key nodes for ever. The command line refused it already, and now has a test. The pages did not. |
+| No test has a new firm warned of its quota, and then paid. | `clerks/quotas.rs` does. It passed without a change. |
+
+### Under faults
+
+Each run had seed 64460, which was new, and a development build, on eight cores that builds and other tests were using too.
+
+| Run | Commands | Result |
+|---|---|---|
+| Usual hazards | 3,554 | All 14 checks held. It did not yet replay calls of over 65 KB, such as a first hire. |
+| `--further` | 3,408 | **Failed** `founded_in_reorganizations`, twice. |
+
+Both failures were advances, refused because "the credit limit is above what the salary leaves", which was false. The check's name misled: no reorganization was needed.
+A raise became final while the worker was proving that the old salary covered the limit, so the request met a salary with no proof. The client now proves again if the terms have changed.
+
+The test changed in two ways. Names may now span two lines, so that doubtful file hides a worker in such a cell. Long calls cannot be an argument of `cast`.
+Skipping them was the first answer, which an independent review found less strict, so `raw.py` signs and sends them itself.
