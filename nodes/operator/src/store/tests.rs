@@ -370,3 +370,30 @@ fn a_pack_of_a_block_that_the_ledger_no_longer_has_is_not_taken_for_the_new_bloc
     store.save_all().unwrap();
     assert_eq!([1, 2].map(|number| store.packs().complete(batch(number)).unwrap().is_some()), [true, false]);
 }
+
+/// If this fails, the stores of a release no longer open. Raise the catalog's format, and write a migration.
+#[test]
+fn the_files_of_values_have_the_bytes_of_format_1() {
+    let folder = tempfile::tempdir().unwrap();
+    let (values, network) = (folder.path().join("values"), alloy_primitives::keccak256("a network"));
+    let mut header = veilpay_protocol::wire::encode(&(1u8, network, 7u64));
+    header.resize(120, 0);
+    record::append_checksum(&mut header, 0, 0);
+    fs::create_dir(&values).and_then(|()| fs::write(values.join("catalog"), header)).unwrap();
+    let store = open(folder.path());
+    fill(&store, 0..4);
+    put(&store, 4, 1200..1210);
+    store.0.loose.write().unwrap();
+
+    let line = |path: &PathBuf| {
+        let hash = alloy_primitives::keccak256(fs::read(path).ok()?);
+        Some(format!("{} {}", path.strip_prefix(&values).unwrap().display(), &hash.to_string()[..18]))
+    };
+    let pinned = [
+        "catalog 0x610ba10b0cf9ff0b",
+        "index/0-4-1204-6 0x85900ba5b087c46c",
+        "loose/7 0xa4db6ae4d1732b82",
+        "segments/0 0xa01de39a2c0488d8",
+    ];
+    assert_eq!(Vec::from_iter(paths(&values).iter().filter_map(line)), pinned);
+}
