@@ -1,4 +1,6 @@
 //! Writes a damaged pack again, from what is left of it and from peers.
+//!
+//! A lost file damages thousands of packs, which are found one by one. So no repair may wait for a timer.
 
 use std::{
     convert::Infallible,
@@ -19,20 +21,23 @@ use crate::{
     store::{Damaged, Record},
 };
 
-const POLL: Duration = Duration::from_millis(100);
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
+/// A peer that gives a pack this quickly is asked first for the next. A slower one must not set the pace.
+const QUICK: Duration = Duration::from_millis(20);
 /// For peers that are all starting at once. If none has given anything by then, the pack must be computed again.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub async fn run(operator: &Operator) -> io::Result<Infallible> {
+    let mut quick_peer = None;
     loop {
         match operator.store.packs().next_damaged() {
-            Some(damaged) => repair(operator, damaged).await?,
-            None => sleep(POLL).await,
+            Some(damaged) => repair(operator, damaged, &mut quick_peer).await?,
+            None => operator.store.packs().damage_found().await,
         }
     }
 }
 
-async fn repair(operator: &Operator, damaged: Damaged) -> io::Result<()> {
+async fn repair(operator: &Operator, damaged: Damaged, quick_peer: &mut Option<usize>) -> io::Result<()> {
     let (batch, contracts) = (damaged.batch(), operator.ctx.network.contracts);
     let block =
         until_answered(|| operator.rpc.final_block(batch.block.number, contracts, operator.scope())).await;
@@ -42,7 +47,7 @@ async fn repair(operator: &Operator, damaged: Damaged) -> io::Result<()> {
     let store = operator.store.clone();
     let intact = spawn_blocking(move || store.packs().salvage(&damaged)).await?;
     let mut values = intact.into_iter().map(|record| (record.handle, record.ciphertext)).collect();
-    fetch_missing(operator, batch, &manifest, &mut values).await;
+    fetch_missing(operator, batch, &manifest, &mut values, quick_peer).await;
 
     let record = |it: &&Computation| {
         let ciphertext = values.remove(&it.result)?;
@@ -65,24 +70,29 @@ async fn fetch_missing(
     batch: CompleteBatch,
     manifest: &[&Computation],
     values: &mut HashMap<Handle, Bytes>,
+    quick_peer: &mut Option<usize>,
 ) {
     let others = operator.peers.iter().enumerate().filter(|&(index, _)| index != operator.index);
     let mut helped_at = Instant::now();
-    for (turn, (_, peer)) in others.cycle().skip(rand::random::<usize>() % operator.peers.len()).enumerate() {
+    let start = quick_peer.take().unwrap_or_else(|| rand::random::<usize>() % operator.peers.len());
+    for (turn, (place, (_, peer))) in others.enumerate().cycle().skip(start).enumerate() {
         let missing: Vec<_> =
             manifest.iter().map(|it| it.result).filter(|it| !values.contains_key(it)).collect();
         let Some(first) = manifest.iter().position(|it| missing.first() == Some(&it.result)) else { return };
         if turn > operator.peers.len() && helped_at.elapsed() > PATIENCE {
             return;
         }
+        if turn > 0 && turn % operator.peers.len() == 0 {
+            sleep(BETWEEN_ROUNDS).await;
+        }
+        let asked_at = Instant::now();
         let take = async |right: Vec<Computed>| {
             helped_at = if right.is_empty() { helped_at } else { Instant::now() };
             values.extend(right.into_iter().map(|it| (it.handle, it.ciphertext)));
         };
         let first_page = (first / veilpay_protocol::checkpoint::PAGE_ENTRIES) as u32;
         let mut search = PageSearch::new(Gap { batch: batch.id(), root: batch.root, missing }, first_page);
-        if copy(peer, &mut search, take).await.is_err() {
-            sleep(POLL).await;
-        }
+        let is_copied = copy(peer, &mut search, take).await.is_ok();
+        *quick_peer = (is_copied && asked_at.elapsed() < QUICK).then_some(place);
     }
 }

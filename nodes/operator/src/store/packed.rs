@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, io, path::Path, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::Notify;
 use veilpay_protocol::{
     B256, BatchId, BlockId, Handle, Tier,
     checkpoint::{InclusionProof, ManifestPage},
@@ -31,6 +32,7 @@ pub struct Packed {
     integrity: Integrity,
     health: Mutex<Health>,
     changed: Condvar,
+    damage_found: Notify,
 }
 
 #[derive(Default)]
@@ -57,7 +59,8 @@ impl Packed {
         let catalog = Catalog::open(folder, network)?;
         let index = Index::open(&folder.join("index"), catalog.seed, catalog.len())?;
         let segments = Segments::open(&folder.join("segments"), catalog.seed, catalog.last())?;
-        Ok(Self { catalog, index, segments, integrity, health: Mutex::default(), changed: Condvar::new() })
+        let (health, changed, damage_found) = Default::default();
+        Ok(Self { catalog, index, segments, integrity, health, changed, damage_found })
     }
 
     pub fn complete(&self, batch: BatchId) -> io::Result<Option<CompleteBatch>> {
@@ -169,6 +172,11 @@ impl Packed {
         self.health.lock().damaged.last_key_value().map(|(&number, &pack)| Damaged { number, pack })
     }
 
+    /// Returns at once if damage was found since the last call. Only one task may wait.
+    pub async fn damage_found(&self) {
+        self.damage_found.notified().await;
+    }
+
     pub fn salvage(&self, damaged: &Damaged) -> Vec<Record> {
         self.segments.salvage(&damaged.pack)
     }
@@ -230,6 +238,7 @@ impl Packed {
         let pack = self.pack(number)?;
         if self.health.lock().damaged.insert(number, pack).is_none() {
             tracing::error!(%error, "a pack is damaged, and is being repaired; check the disk");
+            self.damage_found.notify_one();
         }
         self.changed
             .wait_while(&mut self.health.lock(), |it| it.damaged.contains_key(&number) && !it.is_closed);

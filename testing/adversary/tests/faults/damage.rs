@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
@@ -134,6 +134,48 @@ async fn no_damage_to_its_flushed_tables_makes_an_operator_lose_a_program_that_w
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// An operator votes only once it has read its newest packs, and a quiet network has a great many small ones.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_many_small_packs_of_a_lost_segment_are_repaired_without_a_pause_though_a_peer_is_down() {
+    const PACKS: u32 = 400;
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { key_nodes: 1, key_threshold: 1, gateways: 1, block_ms: 25, ..Options::small() };
+    let net = Plan::new(dir.path().join("net"), options).unwrap().start().await.unwrap();
+    let user = User::join(&net, Recorder::create(&dir.path().join("history"), "test").unwrap()).await;
+    let (mut sent, mut blocks) = (Vec::new(), Vec::new());
+    for constant in 0..u64::from(PACKS) {
+        let code = [1, 1].into_iter().chain(constant.to_be_bytes()).collect();
+        let call = runCall { code, operands: Default::default(), inputs: Vec::new(), isSponsored: true };
+        let tx = Tx::call(net.network().contracts.executor, &call).gas(5_000_000);
+        sent.push(user.sender.send(tx).await.unwrap());
+        sleep(Duration::from_millis(30)).await;
+    }
+    for pending in &sent {
+        blocks.push(pending.finalized().await.unwrap().block.number);
+    }
+    blocks.dedup();
+    let has_all =
+        async || status(&net).await.is_some_and(|it| it.recorded_through > blocks[blocks.len() - 1]);
+    eventually("it is all recorded", has_all).await;
+    let (peer, mut truth) = (callers(&net, NodeId::operator(1)), Vec::new());
+    for &block in &blocks {
+        truth.push(batch_at(&peer[0], BatchId::new(block, Tier::Covered)).await);
+    }
+    net.terminate(OPERATOR).await;
+    net.kill(NodeId::operator(2));
+    fs::remove_file(net.plan().node(OPERATOR).data_dir().join("values/segments/0")).unwrap();
+
+    net.start(OPERATOR).unwrap();
+    let repaired = || log(&net).matches("a pack is repaired").count();
+    eventually("the repairs begin", async || repaired() > 0).await;
+    let start = Instant::now();
+    eventually("every pack is repaired", async || repaired() >= truth.len()).await;
+    let each = start.elapsed() / truth.len() as u32;
+    eprintln!("{} packs, {each:?} each", truth.len());
+    assert!(each < Duration::from_millis(40));
+    assert_eq!(timeout(PATIENCE, watch(&net, &truth, true)).await.unwrap().unwrap(), "kept");
 }
 
 /// Returns the offset.
