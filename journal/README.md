@@ -304,6 +304,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [Tasks, their order, and a standby](operator-tasks.md) | 2027-01-08 | |
 | [The store: loose values and packs](operator-store.md) | 2027-01-08 | |
 | [An operator returns in seconds](catching-up.md) | 2027-01-05 | |
 | [Attacking an operator's return](attacking-the-return.md) | 2027-01-05 | |

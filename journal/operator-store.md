@@ -46,6 +46,12 @@ a repair is the copying that existed already, and reorganizations never touch an
 - **A reader waits for a repair.** Returning an error would have given each of five callers its own retry.
 - **Loose values are dropped by their block.** One whose block is neither on the chain nor waiting to be packed is left over. That replaced the list of each undecided block's handles, 32 bytes written for every operation.
 
+## A lost segment
+
+An independent review found that an operator whose newest segment was lost repaired about 6 packs a second, and did not vote meanwhile. Each repair waited 100 ms for a poll, and as long again for each peer that was down.
+It now begins at once, pauses only after a round of all peers, and first asks the peer that was quick last time. On a busy machine, 396 small packs took 11 ms each with one peer of three down.
+Cutting the catalog back might be quicker still, but the store would then claim fewer blocks, which its test of damage forbids. Repairs still go one at a time, so tens of thousands take minutes.
+
 ## Tests that were replaced
 
 The store's unit tests about rows have counterparts on packs, and one more damages every file in four ways. The campaign on real processes now draws from the new kinds of file.
