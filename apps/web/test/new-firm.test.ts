@@ -141,6 +141,7 @@ test('a worker opens her payslip with one signature, sees the correction, and ta
   })
   expect(prompts).toEqual(['eth_signTypedData_v4'])
   await see(page, 'Crumb & Co · Zoë Müller')
+  expect(await page.getByRole('link', { name: /^0x/ }).getAttribute('href')).toMatch(/0x\w{64}/)
   await press(page, 'List earlier')
   await page.getByLabel('Pay run').selectOption({ label: '2027-01-01 · run 1 · reversal' })
   await see(page, 'took this payment back')

@@ -1,5 +1,5 @@
 import { useState } from 'preact/hooks'
-import { lookUpLink } from '../network/HandleCard.tsx'
+import { HandleLink } from '../network/HandleCard.tsx'
 import { grantOf, type Payslip } from '../payroll/payslips.ts'
 import { linesOf } from '../payroll/statement.ts'
 import type { Session } from '../session.ts'
@@ -99,12 +99,7 @@ export function PayslipCard({ session, worker, vault, onEarlier }: Props) {
         headings={['This run', 'Year to date']}
         columns={[payslip.amounts, payslip.yearToDate].map((column) => linesOf(column, vault.get))}
       />
-      <p class="muted">
-        The ledger knows this net pay only as{' '}
-        <a href={lookUpLink(payslip.amounts.net)} target="_blank" rel="noreferrer">
-          {payslip.amounts.net.slice(0, 12)}…
-        </a>
-      </p>
+      <HandleLink net={payslip.amounts.net} />
       <div class="row">
         <button
           type="button"

@@ -33,7 +33,7 @@ const POSITIONS: Record<HandleStage, [step: number, detail: string]> = {
 
 const TIMEOUT_MS = 20_000
 
-export const lookUpLink = (handle: Handle) => `#/network/${handle}`
+const lookUpLink = (handle: Handle) => `#/network/${handle}`
 
 export const linkedHandle = () => location.hash.split('/')[2] ?? ''
 
@@ -108,5 +108,16 @@ function Journey({ site: { ledger, network }, handle }: { site: Site; handle: Ha
       )}
       <Failure error={error} />
     </>
+  )
+}
+
+export function HandleLink({ net }: { net: Handle }) {
+  return (
+    <p class="muted">
+      The ledger knows this net pay only as{' '}
+      <a href={lookUpLink(net)} target="_blank" rel="noreferrer">
+        {net.slice(0, 12)}…
+      </a>
+    </p>
   )
 }

@@ -2,6 +2,7 @@ import type { Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { getAddress, isAddressEqual } from 'viem'
 import { exactDollars, formatMicros, microsOf } from '../../format.ts'
+import { HandleLink } from '../../network/HandleCard.tsx'
 import { Amount } from '../../ui/Amount.tsx'
 import { DecryptionSteps } from '../../ui/DecryptionSteps.tsx'
 import { useLoad, useTask } from '../../ui/hooks.ts'
@@ -132,6 +133,7 @@ function Slip(props: SlipProps) {
       <Failure error={task.error} />
       {task.busy && <DecryptionSteps progress={task.status} />}
       {slip && <Figures slip={slip} />}
+      {slip && <HandleLink net={posting.net} />}
       {slip && !isTakenBack && (
         <div class="row">
           <button type="button" onClick={() => setIsOnPaper(true)}>
