@@ -68,3 +68,7 @@ Each statement had waited over a minute, so its reader had called all three gate
 | **A key node gives each gateway a head start on the next** | Chosen. The reader hangs up meanwhile, and the other copies never leave. |
 
 A fixed 300 ms would be too short in such a crowd, and would slow every quick read behind a bad gateway. So the head start is a twentieth of the wait, up to 2.5 s. Two bad gateways then cost a late read a tenth more.
+
+**Statements miss for want of slots.** The scheduler's model, which has no overhead and no flood, gives 73 s where `ideal.py` gives 55. On 95 slots it gives 82, and on 100 it gives 53.
+The real slots were 99.5 to 99.7% busy in the rush, and their pads overshot by 0.2%. That is about 6 s more, and the crowds above add a few.
+I guessed that the 120,000 extra additions of totals that are summed in parallel made the first gap. They do not: without them the model gives 72.6 s, and `national`'s slowest totals go from 65 s to 187. Chains and advances together cost one second.
