@@ -108,9 +108,12 @@ Each run had seed 64460, which was new, and a development build, on eight cores 
 |---|---|---|
 | Usual hazards | 3,554 | All 14 checks held. It did not yet replay calls of over 65 KB, such as a first hire. |
 | `--further` | 3,408 | **Failed** `founded_in_reorganizations`, twice. |
+| `--further --first-release` | 4,840 | All held. |
+| `--further`, after the fix below | 3,405 | All held. |
 
 Both failures were advances, refused because "the credit limit is above what the salary leaves", which was false. The check's name misled: no reorganization was needed.
 A raise became final while the worker was proving that the old salary covered the limit, so the request met a salary with no proof. The client now proves again if the terms have changed.
+A seed does not fix timing, so `a_raise_during_the_proof_for_a_first_advance_does_not_refuse_it` forces that order.
 
 The test changed in two ways. Names may now span two lines, so that doubtful file hides a worker in such a cell. Long calls cannot be an argument of `cast`.
-Skipping them was the first answer, which an independent review found less strict, so `raw.py` signs and sends them itself.
+Skipping them was the first answer, which an independent review found less strict, so `raw.py` signs and sends them itself. In the first run after that, 25 replays of a first hire ran, with no effect.
