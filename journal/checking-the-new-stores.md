@@ -30,11 +30,14 @@ All had six cores, on a machine of 32 with a load of 50 to 500. They ran the rel
 | `powercut.py backup --noise 20000 --reorganize`, 100 s | 90702 | 22 backups and restores, 9 backups cut short, 96 reorganizations | Held. |
 | `damage.py --nodes 1 --noise 10000 --tables 0`, 80 rounds | 90703 | 16 rounds in the last segment, 6 in earlier ones | Held. |
 | The audit, three ledger nodes | [90711](../results/audit/9290e92f-90711.txt) | 126,948 operations, 393,945 shares, 661 faults of nodes, a snapshot at each replica, over 1,700 repaired packs | **Failed** `answered` (4,620) and `named` (2). The other 12 checks were kept. The three doctored records for `named` were missed, since it had failed already. The output names the commit of the rig. |
-| The audit, one ledger node | 90712 | 18 of its 20 acts | No verdict: it was starved, and had not ended. |
+| The audit, one ledger node | [90712](../results/audit/9290e92f-90712.txt) | Every act | **Failed** `answered` (4,060), `recovers` (1,287) and `named` (2). The other 11 checks were kept. |
 
 In 90711, the SDK had been handed nine shares for 4,602 of the 4,620 reads that timed out. The other 18 were not traced. Reads waited up to 80 s inside the audit before their request was even sent, and the shares mostly came within seconds of that.
 In 90712 the audit's main thread had run for 387 s of the first 720, and waited for a core for 293 s more, while its cipher threads were nearly idle. That is [the known starving](checks-of-the-first-release.md).
-It explains the failures, but does not show that they would go on a quiet machine.
+It is the likely cause, but nothing shows that these failures would go on a quiet machine.
+
+In 90712 the audit also took three minutes to restart the network after a power loss, and users who gave up on receipts count against `recovers`. Of 3,865 reads that timed out, 2,795 had been handed nine shares.
+All 13 key nodes ended on a SIGHUP at 101 s, just as the shell that had started the run ended. Its sender was not traced.
 
 ## Findings
 
@@ -42,7 +45,7 @@ It explains the failures, but does not show that they would go on a quiet machin
 2. A lone node with a damaged record said to copy those bytes from a backup. But `ledger backup` makes a log with its own salt and offsets. Following the advice left the log damaged, and restoring the updated backup gave every block.
    The message and the manual now say so. No test holds the words.
 3. An operator that had lost its newest file of packs gave no vote for 91 s, where those that had lost their tables or catalog took under 4 s. It must read the packs that its index lacks before it can look anything up, and it repairs them one at a time, a few a second.
-   On a quiet network those can be tens of thousands. It costs only time, and an empty folder is the quicker start.
+   On a quiet network those can be tens of thousands. It costs only time. Repairs have since been made quicker, which this review did not check.
 
 Suspected, and not so: that a standby could take another process's partial sum for its own, since names follow from contents; and that a snapshot which ends inside a reorganization would be refused its next entry, since known blocks are skipped.
 
