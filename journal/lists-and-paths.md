@@ -72,3 +72,8 @@ A fixed 300 ms would be too short in such a crowd, and would slow every quick re
 **Statements miss for want of slots.** The scheduler's model, which has no overhead and no flood, gives 73 s where `ideal.py` gives 55. On 95 slots it gives 82, and on 100 it gives 53.
 The real slots were 99.5 to 99.7% busy in the rush, and their pads overshot by 0.2%. That is about 6 s more, and the crowds above add a few.
 I guessed that the 120,000 extra additions of totals that are summed in parallel made the first gap. They do not: without them the model gives 72.6 s, and `national`'s slowest totals go from 65 s to 187. Chains and advances together cost one second.
+
+## The next question for many machines
+
+**Does the head start cure the old values, and does the quarter hold through the payroll that new firms get?** One machine cannot say: it has no wire to fill, and `payday-local` uses all its cores.
+The whole payday should not be tried on a contract that has run only in small scenarios.
