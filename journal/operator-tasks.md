@@ -61,12 +61,16 @@ Tasks, packs and batched proofs were measured only together, so only the study's
 
 | `make bench-operator`, one run each | Operations a second | Slots busy | us | Peak MB | Failover |
 |---|---|---|---|---|---|
-| Before 1c30e742, when slots still did arithmetic of their own | 151,248 | **0.983** | **167** | 1,200 | |
-| 8c8fcccf at a tenth of the scale, under `perf` on a busy machine | 15,121 | 0.993 | 54 | 242 | 1.4 s |
+| Before 1c30e742, on a processor that was not noted | 151,248 | **0.983** | **167** | 1,200 | |
+| 8c8fcccf at a tenth of the scale, with eight lanes, under `perf` on a busy machine | 15,121 | 0.993 | 54 | 242 | 1.4 s |
+| 13e5b93c at full scale, without lanes, on 32 cores that ran nothing else | **138,915** | **0.913** | **179** | 1,406 | 1.7 s |
 
 Of those 54 us the workers took 24, the coordinator 23 and NATS 7. The profile is flat: Keccak is 7% of the coordinator, switching threads about 13%, and no other function above 3%. So nothing more was tuned.
 
-`payday-local` was run on seeds 35983 to 35985, the two commits in turn, on 32 AMD EPYC cores that ran nothing else. Waits are p99, in seconds.
+Without lanes the coordinator took 22 us and NATS 5, much the same, but the workers took 152. That is 21 cores of arithmetic, and a slot that waits is charged for its arithmetic.
+We first took the fall from 167 to 54 for the gain of 1c30e742. The last row suggests that it was the processor's, so that commit's own gain is unknown.
+
+`payday-local` was run on seeds 35983 to 35985, the two commits in turn, on 32 AMD EPYC cores that ran nothing else. Whether they had AVX-512 IFMA was not noted. Waits are p99, in seconds.
 
 | | Payslip | Statement | Totals | Old value | us | Cores: operators, key nodes |
 |---|---|---|---|---|---|---|
@@ -78,5 +82,6 @@ No run had a violation. All six filled the machine and named the benchmark a bot
 
 ## What is left
 
-- Under `payday-local` an operator takes 137 us, against 54 by itself. There it also serves 13 key nodes and a flood, and signs with 19 peers. That run was not profiled.
+- Under `payday-local` an operator takes 137 us, against 54 by itself. There it also serves 13 key nodes and a flood, and signs with 19 peers. That run was not profiled, and may have had no lanes.
+- The benchmark has not run at full scale with lanes. Without them it misses three limits.
 - `few-look`, `rush`, `rush-mixed`, `deep-chains`, `overload`, `outage`, `hostile-tenants` and `payday-small` were not timed on fresh seeds for this entry.
