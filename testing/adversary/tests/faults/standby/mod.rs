@@ -120,6 +120,8 @@ async fn no_blow_to_a_leader_or_to_a_standby_that_takes_over_costs_a_value_or_a_
         emit_constants(&scene, &is_over)
     );
 
+    // It follows the last constants, so the checker is not called before those can have their checkpoints.
+    compute_and_read().await;
     let sums = sums.into_inner();
     for machine in &site.machines {
         has_all(machine, &sums).await;
