@@ -60,3 +60,26 @@ Suspected, and not so: that a standby could take another process's partial sum f
 | The SDK's "same steps" | **Weaker.** It worked out the reach by itself, and so held nothing of `decodeLimbs`. It now reads what the cipher is really given. The Rust client's test counts the steps. |
 | `widths.test.ts` | Only gained cases. |
 | The audit's verdicts | As strict, but that `right` takes nine signers of any one epoch, and not only of the one that sat at the time. |
+
+## The last changes
+
+An independent review of 1f33b434, by reading alone. It built and ran nothing. **No test is weaker, and no change loses, leaks or mints anything.**
+
+| Change | Verdict |
+|---|---|
+| The standby's test | The old one was wrong. Only block 283's constants were unresolved. That block was final at 289, and the saved ledger ended at 290. So that run shows neither a loss nor their later acceptance. Now a sum follows the last constants, and both machines must have recorded all up to it. A loss or a lasting stall still fails. |
+| The simulator's archive | The old one was wrong. The real store has compared the whole block since 2470716a. No check changed. |
+| A late answer goes to one gateway first | Sound. An answer is held only after its release, so none leaves early. It is dropped only if its want is cancelled or replaced, or its stream ends. Held answers are outside the pool's bound, but a stream that does not read gets no more credit. Strangers take no place in the order. |
+| `direct-frozen-view.patch` | It plants the same bug, and applies. |
+| The token's spends | Sound. A spend settles only while the balance is the handle that it was proved against, and settling replaces that handle. Only the owner can bring a handle back, and it then has the same value. The tests now try both orders, and old spends too. |
+| `Committees.sol` | Sound. Before there is a key, the new roster deals and its threshold counts. Once there is one, nothing differs. |
+| The SDK's "same steps", and the flushed tables | Stricter. |
+| Repairs without a timer | Sound. No wake-up is lost, and rounds still pause. The new test allows 40 ms a pack by the clock, so a busy machine may fail it. |
+| The page's spoiled proof | As strict. It now mends the input's tag, so that the proof itself is what is rejected. |
+| The page's 50,000 staff | Stricter. It makes 400 calls, and a block now answers only 150. |
+| `calls.test.ts` | As strict. Only its setup changed. |
+
+Two documents are out of date:
+
+- A heading in `docs/reads.md` says that two bad gateways cost 0.6 s unless the third has a queue. After a wait of 50 s for operators they now cost 5 s, though the third is idle. The text below it is right.
+- [`page-review-never-ends-on-a-thin-link`](bugs/page-review-never-ends-on-a-thin-link.md) names a deleted test. The test of 50,000 staff took its place.
