@@ -11,7 +11,7 @@
 
 **Cost.** Two more round trips for each 100 workers. A link that cannot carry 100 records while a state lasts still fails.
 
-**Test.** `apps/web/test/large-files.test.ts`, which failed without the fix.
+**Test.** `apps/web/test/large-files.test.ts`, which failed without the fix. The test of 50,000 staff on the pages has since taken its place.
 
 **Attack.** An independent tester reran the case once: the review ended in 32 s. In a file of 205, rejected salaries at places 100, 101 and 205 were each named with the right line, and once they were corrected the run's totals were right. Two workers were hired and dismissed again between the page's first and second hundred: the hire was refused, and took neither back. Nothing new was found.
 
