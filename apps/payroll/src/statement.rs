@@ -135,7 +135,8 @@ pub struct LatestRun {
     pub is_latest_run_abandoned: bool,
 }
 
-fn write_row(
+/// One line of a statement's table.
+pub fn write_row(
     f: &mut fmt::Formatter<'_>,
     label: &str,
     cells: impl IntoIterator<Item: fmt::Display>,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::Result;
 use serde::{Serialize, Serializer};
-use veilpay_payroll::{Micros, Native, Rate};
+use veilpay_payroll::{Micros, Native, Rate, write_row};
 use veilpay_payroll_client::{Firm, Lines, Names, PayPeriod};
 use veilpay_protocol::Address;
 
@@ -159,16 +159,6 @@ impl Summary {
 
 fn without_repaid<S: Serializer>(lines: &Lines, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_map(shown(*lines))
-}
-
-fn write_row(
-    f: &mut fmt::Formatter<'_>,
-    label: &str,
-    cells: impl IntoIterator<Item: fmt::Display>,
-) -> fmt::Result {
-    write!(f, "{label:<18}")?;
-    cells.into_iter().try_for_each(|cell| write!(f, "{cell:>22}"))?;
-    writeln!(f)
 }
 
 fn write_lines(f: &mut fmt::Formatter<'_>, columns: &[Lines]) -> fmt::Result {
