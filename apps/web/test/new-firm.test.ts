@@ -67,7 +67,7 @@ test('an employer creates a firm, deposits once, hires by name with one approval
   prompts.length = 0
   const staff = [
     'name,address,salary,limit',
-    `Zoë Müller,${zoe.address},4000,500`,
+    `Zoë Müller,${zoe.address},4000,800`,
     ...OTHERS.map((it, i) => `"=1+${i}, <b>Baker</b>",${it.address},1000,`),
   ]
   expect(await apply(page, 'Hire', staff)).toContain('is hired')
@@ -79,9 +79,9 @@ test('an employer creates a firm, deposits once, hires by name with one approval
   await see(card(page, 'Staff'), '=1+0, <b>Baker</b>')
   await page.getByRole('searchbox').fill('muller')
   await press(page, 'Show salary: Zoë Müller')
-  await see(card(page, 'Staff'), '$5,000.00, limit $500.00')
+  await see(card(page, 'Staff'), '$5,000.00, limit $800.00')
   const saved = await savedBy(page, () => press(page, 'Export the staff'))
-  expect(saved.split('\n')[1]).toBe(`Zoë Müller,${zoe.address},5000.00,500.00`)
+  expect(saved.split('\n')[1]).toBe(`Zoë Müller,${zoe.address},5000.00,800.00`)
 })
 
 test('a file is refused by its lines, and other columns can be chosen', async () => {
@@ -150,19 +150,19 @@ test('a worker opens her payslip with one signature, sees the correction, and ta
   expect(await overflow(page)).toBe(0)
 
   await press(page, 'Show headroom')
-  await page.getByLabel('Amount of the advance').fill('500.01')
-  expect(await act(page, 'Advance', 'Take advance')).toContain('more than the $500.00')
-  await page.getByLabel('Amount of the advance').fill('83.17')
-  expect(await act(page, 'Advance', 'Take advance')).toContain('$83.17 advanced')
+  await page.getByLabel('Amount of the advance').fill('800.01')
+  expect(await act(page, 'Advance', 'Take advance')).toContain('more than the $800.00')
+  await page.getByLabel('Amount of the advance').fill('683.17')
+  expect(await act(page, 'Advance', 'Take advance')).toContain('$683.17 advanced')
   await press(page, 'Show what I owe')
-  await see(page, 'You owe $83.17')
+  await see(page, 'You owe $683.17')
 })
 
 test('an itemised payslip repays the advance, which neither its paper nor the register shows', async () => {
   const { page } = await office()
   const file = [
     'address,hours,rate,gross,federal,garnishment,reimbursement,net',
-    `${zoe.address},40,$25,1000,150,50,45.10,800`,
+    `${zoe.address},40,$25,1000,150,50,645.10,800`,
   ]
   await choosePay(page, '2027-02', file)
   await see(page, 'Gross pay and reimbursements')
@@ -171,12 +171,12 @@ test('an itemised payslip repays the advance, which neither its paper nor the re
   await see(card(page, 'Totals'), '2027-02-01 to')
   await press(page, "Open the period's register")
   const register = await savedBy(page, () => press(page, 'Export the register'))
-  expect(register).toContain(',2,1000.00,150.00,0.00,0.00,0.00,50.00,0.00,45.10,845.10\n')
+  expect(register).toContain(',2,1000.00,150.00,0.00,0.00,0.00,50.00,0.00,645.10,1445.10\n')
 
   const worker = (await phone()).page
   expect(await openPayslip(worker, '2027-02-01 to')).toMatchObject({
     'Gross pay': ['$1,000.00', '$6,900.00'],
-    'Advances repaid': ['-$83.17', '-$83.17'],
+    'Advances repaid': ['-$683.17', '-$683.17'],
     'Net pay': ['$761.93', '$4,467.13'],
   })
   await see(worker, '40 hours at $25')
@@ -185,8 +185,8 @@ test('an itemised payslip repays the advance, which neither its paper nor the re
   const printed = await worker.locator('body').innerText()
   await worker.emulateMedia({ media: 'screen' })
   for (const paper of [printed, await savedBy(worker, () => press(worker, 'Save'))]) {
-    expect(paper).toMatch(/Crumb &(amp;)? Co.*Zoë Müller.*2027-02-01 to 2027-02-28.*845\.10/s)
-    expect(paper).not.toMatch(/advance|761\.93|83\.17/i)
+    expect(paper).toMatch(/Crumb &(amp;)? Co.*Zoë Müller.*2027-02-01 to 2027-02-28.*1,445\.10/s)
+    expect(paper).not.toMatch(/advance|761\.93|683\.17/i)
   }
 })
 
@@ -203,7 +203,7 @@ test('off-cycle pay has no salary and happens once, and a paid bonus is recovere
   expect(await act(page, 'Treasury', 'Release what is due')).toContain('is paid')
   const lowered = ['address,gross,federal,net,bonus', `${zoe.address},750,112.50,637.50,-250`]
   expect(await pay(page, '2027-03', lowered)).toContain('final and due')
-  await see(card(page, 'Treasury'), '$60,054.90')
+  await see(card(page, 'Treasury'), '$59,454.90')
   const worker = (await phone()).page
   expect((await openPayslip(worker, '2027-03-01 to'))['Gross pay']).toEqual([
     '$750.00',
@@ -232,11 +232,11 @@ test('the employer gets year-end statements, and starts the next year', async ()
   await see(card(page, title), '33 workers had pay in 2027')
   const lines = (await savedBy(page, () => press(page, 'Export the statements'))).split('\n')
   expect(lines[1]).toBe(
-    `Zoë Müller,${zoe.address},2027,13000.00,2737.50,562.50,697.50,450.00,50.00,0.00,45.10,8547.60`,
+    `Zoë Müller,${zoe.address},2027,13000.00,2737.50,562.50,697.50,450.00,50.00,0.00,645.10,9147.60`,
   )
   await press(page, 'Statement: Zoë')
   expect(await savedBy(page, () => press(card(page, title), 'Save'))).toMatch(
-    /Year-end statement.*Zoë Müller.*8,547\.60/s,
+    /Year-end statement.*Zoë Müller.*9,147\.60/s,
   )
   await choosePay(page, '2028-01', january('0'))
   await see(card(page, 'Pay run'), /Wrong.*2027/)
@@ -284,8 +284,8 @@ test('outsiders read only what is granted, until it is taken back, and the worke
 test('a dismissal holds and shows the debt, which must be closed before a new hire', async () => {
   const worker = (await phone()).page
   await press(worker, 'Show headroom')
-  await worker.getByLabel('Amount of the advance').fill('83.17')
-  expect(await act(worker, 'Advance', 'Take advance')).toContain('$83.17 advanced')
+  await worker.getByLabel('Amount of the advance').fill('683.17')
+  expect(await act(worker, 'Advance', 'Take advance')).toContain('$683.17 advanced')
 
   const { page } = await office()
   await turnTo(page, 'Staff')
@@ -295,12 +295,12 @@ test('a dismissal holds and shows the debt, which must be closed before a new hi
   expect(await apply(page, 'Dismissals', leavers)).toContain('is dismissed')
   await see(card(page, 'Staff'), '2 workers')
   await press(page, 'Show debt: Zoë')
-  await see(card(page, 'Staff'), 'Owes $83.17')
+  await see(card(page, 'Staff'), 'Owes $683.17')
   const again = ['name,address,salary', `Zoë Müller,${zoe.address},4000`]
   await drop(page, 'Hire', again)
   await see(page, 'left a debt')
   expect(await act(page, 'Staff', 'Close debt: Zoë')).toContain('is closed')
-  await page.getByText('Owes $83.17').waitFor({ state: 'detached' })
+  await page.getByText('Owes $683.17').waitFor({ state: 'detached' })
   await drop(page, 'Hire', again)
   await see(page, 'was dismissed')
   await page.getByLabel('are coming back').check()
@@ -331,7 +331,8 @@ test('in all of that, no name, amount or key left the browser or was stored', ()
   const sent = browser.traffic.map(({ text }) => text).join('\n')
   for (const call of ['eth_sendRawTransaction', '/v1/decrypt', '/v1/claims'])
     expect(sent).toContain(call)
-  const micros = [9_137_210_000n, 14_137_210_000n, 83_170_000n, 3_705_200_000n, 761_930_000n]
+  // Each has five hex digits of cents. This traffic holds one in 30 of those with four, by chance, beside zeros.
+  const micros = [9_137_210_000n, 14_137_210_000n, 683_170_000n, 3_705_200_000n, 761_930_000n]
   expect(findLeaks(sent, { micros, keys: [boss.key, zoe.key] })).toEqual([])
   const { ledger, gateways, registrarUrl = [] } = net.network
   const origins = (urls: string[]) => [...new Set(urls.map((url) => new URL(url).origin))]
