@@ -38,7 +38,7 @@ The figures are those of the study's prototypes, each by itself. The shipped cha
 
 ## A quarter of payday
 
-[The question](a-benchmark-for-the-whole-payday.md#the-question-for-many-machines) was whether a rush that meets the flood holds its limits on gateways of two cores. One emulated run of `9290e92f`, on 39 machines with 105 cores, through the first release's payroll contract:
+[The question](a-benchmark-for-the-whole-payday.md#the-question-for-many-machines) was whether a rush that meets the flood holds its limits on gateways of two cores. [One emulated run](../results/lists-and-paths/payday-quarter-9290e92f.json) of `9290e92f`, on 39 machines with 105 cores, through the first release's payroll contract:
 
 | p99, in seconds | Payslip | Small firms | Statement | Totals | Advances | Old value |
 |---|---|---|---|---|---|---|
@@ -77,3 +77,31 @@ I guessed that the 120,000 extra additions of totals that are summed in parallel
 
 **Does the head start cure the old values, and does the quarter hold through the payroll that new firms get?** One machine cannot say: it has no wire to fill, and `payday-local` uses all its cores.
 The whole payday should not be tried on a contract that has run only in small scenarios.
+
+**It does not cure them.** [One run](../results/payday-quarter.json) of `a4080668`, on the same layout and seed, had no violation:
+
+| p99, in seconds | Payslip | Statement | Totals | Advances | Old value | Funded | Drain | Gas a payment |
+|---|---|---|---|---|---|---|---|---|
+| `9290e92f` | 8.22 | **91** | 91 | 22 | **5.3** | | 26 | 416,394 |
+| `a4080668` | 8.35 | **99** | 93 | **32** | **11.3** | 120 | 25 | 299,988 |
+
+The head start did what it was for. In the same spell, a gateway received about 16 KB more for each statement that was opened, where it had received about 50.
+But the hosts were crowded. Two of the three gateways lost 0.53 and 0.62 s to other tenants for each second that they worked, and those two were near 0.9 busy through most of the flood, with or without statements.
+Stolen time was not recorded in the first run, and the report counts it as busy. So these two runs cannot tell how much of the loss is the hosts', the new contract's or the head start's.
+
+Either way a gateway of two cores has too little slack, and bytes are much of its load. Over the run, one gateway:
+
+| | Measured | Target |
+|---|---|---|
+| Processor time for a request, of any kind | about 0.95 ms, of which 0.27 in the kernel | 0.2 to 0.35 |
+| Sent to readers | 10 GB | |
+| Sent to key nodes | 8 GB | |
+| The tunnel between the machines | 0.4 of the gateway's own time again | |
+
+What to try next, in this order:
+
+1. **Replies that are not hex.** The study dropped that for 1 to 4% of a gateway's time, and did not count the wire. It would halve the 10 GB.
+2. **Nine answers first,** and no ciphertexts again in a later line. A statement's reader is sent up to 13.
+3. **A smaller want.** Each of 9 to 13 key nodes gets the request with its grant's list, the ciphertext and the path.
+
+`national` was not tried: at these costs its 20,000 reads a second would take about 27 cores of gateways, and it has 24.
