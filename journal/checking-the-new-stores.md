@@ -83,3 +83,8 @@ Two documents are out of date:
 
 - A heading in `docs/reads.md` says that two bad gateways cost 0.6 s unless the third has a queue. After a wait of 50 s for operators they now cost 5 s, though the third is idle. The text below it is right.
 - [`page-review-never-ends-on-a-thin-link`](bugs/page-review-never-ends-on-a-thin-link.md) names a deleted test. The test of 50,000 staff took its place.
+
+## A false alarm of a leak
+
+The pages' search for leaks found the advance of $83.17 in one run. Its cents have four hex digits, and the traffic of a passing run held 3% of all such values, where random bytes meet padding. The advance is now $683.17, for which that is 0.2%.
+An independent review found no leak in the code, and the new test as strict. The failing run's traffic was not kept, so chance is likely but not proven.
