@@ -2,7 +2,7 @@
 
 An independent review of 9290e92f: the rebuilt operator, the read path, and the ledger's snapshots, segments and backups. It wrote none of that code.
 
-**No run lost confirmed data, gave a wrong value or leaked one. But no run showed that every read ends in time,** because the audit was starved of processor time.
+**No run lost confirmed data, gave a wrong value or leaked one. But no run showed that every read ends in time,** because the audit was starved of processor time. [Later runs](#on-a-quiet-machine) did.
 
 ## What is promised
 
@@ -88,3 +88,17 @@ Two documents are out of date:
 
 The pages' search for leaks found the advance of $83.17 in one run. Its cents have four hex digits, and the traffic of a passing run held 3% of all such values, where random bytes meet padding. The advance is now $683.17, for which that is 0.2%.
 An independent review found no leak in the code, and the new test as strict. The failing run's traffic was not kept, so chance is likely but not proven.
+
+## On a quiet machine
+
+These ran after the last fixes, and each seed was run once.
+
+| Run | Seed | Result |
+|---|---|---|
+| The audit, three ledger nodes | [91301](../results/audit/7ab2f379-91301.txt) | All 15 checks were kept: 4,711 reads through 663 faults of nodes. |
+| The audit, one ledger node | [91302](../results/audit/7ab2f379-91302.txt) | All were kept: 4,105 reads through 640 faults. |
+| The simulator | 20,000 to 29,999 | Passed. |
+| The simulator, with changes of members | 30,000 to 31,999 | Passed. |
+| `storm` | [34269](../results/85dd1616/storm.json) | No violation. |
+
+`make mutants`, the default runs of `make powercut`, and `payroll-under-faults` were not repeated.
