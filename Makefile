@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-networks test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
+.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -84,12 +84,15 @@ fuzz-lanes:
 time-lanes:
 	cargo run --release -p veilpay-lanes --example timing
 
-# What starts no network runs beside the build.
+# Tests on a network mostly wait for blocks, and use under half of the cores. A small machine needs the rest for bursts.
+CORES := $(shell nproc)
+SIDE_BY_SIDE := $(shell [ $(CORES) -ge 24 ] && echo -j)
+
+# What starts no network runs beside the build. Nothing is built again (-o) once tests are using it.
 test:
 	$(MAKE) -j -Otarget lint test-contracts test-alerts test-record check-web test-programs
-	$(MAKE) test-networks
-
-test-networks: test-rust test-web test-nginx
+	$(MAKE) -k $(SIDE_BY_SIDE) -o check-web -o test-programs test-rust test-web
+	$(MAKE) test-nginx
 
 lint:
 	cargo fmt --all --check
@@ -118,7 +121,7 @@ ifneq ($(shell command -v cargo-nextest),)
 	VEILPAY_LANES=0 cargo nextest run --locked --workspace -E 'package(veilpay-cipher)'
 	cargo test --locked --workspace --doc
 else
-	cargo test --locked --workspace --no-fail-fast -- --test-threads=$$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 ))
+	cargo test --locked --workspace --no-fail-fast -- --test-threads=$$(( ($(CORES) + 7) / 8 ))
 	VEILPAY_LANES=0 cargo test --locked -p veilpay-cipher
 endif
 
@@ -131,7 +134,7 @@ check-web: pages
 
 test-web: tools check-web test-programs
 	tools/chromium.sh
-	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npm test
+	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npx vitest run
 
 test-nginx: tools test-programs
 	deploy/nginx/test.sh target/debug/veilpay
