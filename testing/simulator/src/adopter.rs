@@ -8,8 +8,9 @@ use veilpay_protocol::{BatchId, Digest, Handle, Tier, checkpoint::ManifestPage};
 use veilpay_scheduler::{PageSearch, Round};
 
 use crate::{
-    operator::FORGERY,
-    world::{Counted, Node, World},
+    counts::Counted,
+    state::{Node, operator::FORGERY},
+    world::World,
 };
 
 /// What a peer gave of one batch. A manifest here has only one page.

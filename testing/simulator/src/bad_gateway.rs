@@ -3,70 +3,26 @@
 //! It never backs off. In the storm it also names false blocks, forges, cancels, stops reading, overdraws its credit,
 //! and comes back on the stream of another class or as a stranger.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, seq::SliceRandom};
 use veilpay_keynode::Caller;
 use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
-use veilpay_protocol::{B256, Class, RequestId, SignedRequest};
+use veilpay_protocol::{B256, RequestId, SignedRequest};
 
 use crate::{
-    stream::End,
-    world::{Counted, GATEWAYS, World},
+    counts::Counted,
+    state::{
+        GATEWAYS,
+        bad_gateway::{BadGateway, Stream, Way},
+    },
+    world::World,
 };
 
 /// It has a seat of its own, after the honest gateways.
 const SEAT: Caller = Caller::Gateway(GATEWAYS);
 /// A refusal changes only with the chain, and checking the same signatures at every tick would be most of a run's time.
 const LONGEST_PAUSE_MS: u64 = 4000;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Way {
-    OnLedger,
-    Direct,
-}
-
-pub struct BadGateway {
-    /// Every request that anyone has signed, and whether the signer is the reader that it names.
-    pub signed: BTreeMap<RequestId, (SignedRequest, bool)>,
-    /// It cancels all that it wants, and keeps its streams.
-    pub has_given_up: bool,
-    /// The classes of which it opens streams.
-    pub classes: Vec<Class>,
-    /// The ids of those, by their one-time keys.
-    ids: HashMap<B256, RequestId>,
-    /// Every request on any fork, and where it was seen last.
-    placed: BTreeMap<RequestId, u64>,
-    /// By key node. Each way has its own stream, so that an answer shows which way it came.
-    streams: Vec<BTreeMap<Way, Stream>>,
-    answered: BTreeSet<(usize, RequestId, Way)>,
-}
-
-struct Stream {
-    end: End<WantShares, Shares>,
-    credit: i64,
-    /// When to ask for each request again. That is never, while it is wanted.
-    next_ms: BTreeMap<RequestId, u64>,
-    is_from_storm: bool,
-}
-
-impl BadGateway {
-    pub fn new(key_nodes: usize) -> Self {
-        let (signed, ids, placed, answered) = Default::default();
-        let streams = (0..key_nodes).map(|_| BTreeMap::new()).collect();
-        Self { signed, has_given_up: false, classes: Class::ALL.into(), ids, placed, streams, answered }
-    }
-
-    pub fn id_if_genuine(&self, signed: &SignedRequest) -> Option<RequestId> {
-        let id = self.ids[&signed.request.public_key];
-        let (original, is_genuine) = &self.signed[&id];
-        (*is_genuine && original == signed).then_some(id)
-    }
-
-    pub fn has_every_answer(&self, id: RequestId, way: Way) -> bool {
-        (0..self.streams.len()).all(|key_node| self.answered.contains(&(key_node, id, way)))
-    }
-}
 
 impl World {
     pub fn overhear(&mut self, signed: SignedRequest, is_genuine: bool) {

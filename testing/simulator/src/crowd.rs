@@ -4,10 +4,7 @@ use rand::Rng;
 use veilpay_protocol::{Address, Computation, Event, Grantor, Operation, PermanentGrant, Program, Request};
 use veilpay_scheduler::plain;
 
-use crate::{
-    ledger::Transaction,
-    world::{Counted, World},
-};
+use crate::{counts::Counted, ledger::Transaction, world::World};
 
 /// At 40 limbs each, these are twice what a gateway takes for a backlog. Best effort has little credit.
 const READS: u64 = 200;

@@ -1,75 +1,22 @@
 //! A gateway's shell around the real pool.
 
-use std::collections::BTreeMap;
-
 use rand::Rng;
 use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Fetch, Screening, Verdict, Verdicts};
-use veilpay_gateway::{RequestPool, Settings};
 use veilpay_keynode::Caller;
+use veilpay_protocol::Class;
 use veilpay_protocol::gateway::DecryptCall;
-use veilpay_protocol::stream::{Shares, WantShares};
-use veilpay_protocol::{BlockId, ChainUpdate, Class, Network, PerClass, RequestId};
 
 use crate::{
+    counts::Counted,
     ledger::Transaction,
-    session::Line,
+    state::{
+        Node,
+        gateway::{OpenCall, SimGateway},
+        session::Line,
+    },
     stream::End,
-    view::View,
-    world::{Counted, Node, World},
+    world::World,
 };
-
-pub struct SimGateway {
-    pub view: View,
-    pub pool: RequestPool,
-    pub is_tiny: bool,
-    is_ready: bool,
-    head: u64,
-    /// The calls whose requests have not arrived yet.
-    connections: Vec<End<Line, DecryptCall>>,
-    callers: BTreeMap<RequestId, Vec<OpenCall>>,
-    key_nodes: PerClass<Vec<Option<End<WantShares, Shares>>>>,
-    /// Each with the block that it goes into.
-    batches: Vec<(u64, Batch)>,
-}
-
-struct OpenCall {
-    end: End<Line, DecryptCall>,
-    cursor: Cursor,
-    /// It looks only when the pool says so, so that a lost wake-up leaves it waiting.
-    has_news: bool,
-}
-
-impl SimGateway {
-    /// Some gateways have hardly any memory, since reaching a bound must cost only time.
-    pub fn new(network: &Network, start: BlockId, rng: &mut impl Rng, now_ms: u64) -> Self {
-        let tiny = Settings { open_limbs: 1024, grants: 8, ..Settings::default() };
-        let is_tiny = rng.gen_bool(0.3);
-        let mut pool = RequestPool::new(network, if is_tiny { tiny } else { Settings::default() });
-        pool.on_chain(&ChainUpdate::Finalize(start), now_ms);
-        Self {
-            view: View::new(start),
-            pool,
-            is_tiny,
-            is_ready: false,
-            head: start.number,
-            connections: Vec::new(),
-            callers: BTreeMap::new(),
-            key_nodes: PerClass::new(|_| network.key_nodes.iter().map(|_| None).collect()),
-            batches: Vec::new(),
-        }
-    }
-
-    pub fn follow(&mut self, update: &ChainUpdate, now_ms: u64) {
-        self.pool.on_chain(update, now_ms);
-        if let ChainUpdate::Commit(block) = update {
-            self.head = block.number;
-        }
-        let head = self.head;
-        for (_, batch) in self.batches.extract_if(.., |(block, _)| *block <= head) {
-            self.pool.on_landed(batch, now_ms);
-        }
-    }
-}
 
 impl World {
     pub fn gateway_follows_ledger(&mut self, index: usize) {

@@ -12,10 +12,13 @@ use veilpay_protocol::{
 use veilpay_scheduler::Stage;
 
 use crate::{
-    bad_gateway::Way,
-    key_node::Ways,
-    operator::SimOperator,
-    world::{Conduct, Counted, World},
+    counts::Counted,
+    state::{
+        bad_gateway::Way,
+        key_node::Ways,
+        operator::{Conduct, SimOperator},
+    },
+    world::World,
 };
 
 /// By then operators have cleared away what was abandoned before the last operation or reorganization.

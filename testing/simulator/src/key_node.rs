@@ -1,82 +1,28 @@
 //! A key node's shell.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_chain::Want::Final;
-use veilpay_keynode::{Action, Bounds, Caller, KeyNode, SubscriberId, WantChecker};
+use veilpay_keynode::{Action, Caller, KeyNode};
 use veilpay_protocol::{
-    B256, BatchId, Class, Digest, Handle, Network, PerClass, RequestId, Signature,
+    B256, BatchId, Class, Digest, Handle, Signature,
     checkpoint::{InclusionProof, ProvedValue},
-    stream::{Results, Shares, Want, WantResults, WantShares},
+    stream::{Shares, Want, WantShares},
     wire::Answer,
 };
 
 use crate::{
-    ledger::Ledger,
-    operator::FORGERY,
+    counts::Counted,
+    state::{
+        Node,
+        key_node::{SimKeyNode, Subscriber},
+        operator::FORGERY,
+    },
     stream::End,
-    view::View,
-    world::{Counted, Node, World},
+    world::World,
 };
-
-pub struct SimKeyNode {
-    pub view: View,
-    pub machine: KeyNode,
-    pub subscribers: Vec<Subscriber>,
-    pub operators: PerClass<Vec<Option<End<WantResults, Results>>>>,
-    /// It gives credit as usual, and keeps its answers.
-    pub withholds: bool,
-    checker: WantChecker,
-    pub bounds: Bounds,
-    /// Until then it hears of no block, and goes on answering.
-    frozen_until_ms: u64,
-}
-
-/// A key node's end of a stream of wants.
-pub struct Subscriber {
-    /// The credit of the first push, and what the subscriber has left.
-    pub window: Option<i64>,
-    pub credit: i64,
-    id: SubscriberId,
-    caller: Caller,
-    end: End<Shares, WantShares>,
-    asked: HashMap<RequestId, Ways>,
-}
-
-/// How a stream has asked for a request. A forged one has not been asked for directly.
-#[derive(Clone, Copy, Default)]
-pub struct Ways {
-    pub on_ledger: bool,
-    pub direct: bool,
-}
-
-impl SimKeyNode {
-    /// Some key nodes have hardly any memory, since reaching a bound must cost only time.
-    pub fn new(network: &Network, index: usize, ledger: &Ledger, rng: &mut impl Rng) -> Self {
-        let tiny = Bounds {
-            waiting_handles: 24,
-            answered_handles: 24,
-            ciphertexts: 8,
-            digests: 8,
-            grants: 8,
-            ..Bounds::default()
-        };
-        let bounds = if rng.gen_bool(0.3) { tiny } else { Bounds { ciphertexts: 1024, ..Bounds::default() } };
-        Self {
-            view: View::new(ledger.tips().finalized),
-            machine: KeyNode::new(network, index, bounds, ledger.tips().finalized, 0),
-            subscribers: Vec::new(),
-            operators: PerClass::new(|_| network.operators.iter().map(|_| None).collect()),
-            withholds: false,
-            checker: WantChecker::new(Arc::new(network.clone())),
-            bounds,
-            frozen_until_ms: 0,
-        }
-    }
-}
 
 impl World {
     pub fn key_node_tick(&mut self, index: usize) {

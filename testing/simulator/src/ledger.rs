@@ -8,18 +8,13 @@ use std::{
 
 use alloy_primitives::keccak256;
 use bytes::Bytes;
-use rand::{Rng, seq::SliceRandom};
 use veilpay_chain::Tips;
 use veilpay_protocol::{
     Address, B256, BatchId, Block, Digest, Event, Handle, RequestId, SignedRequest, Vote,
 };
 use veilpay_scheduler::plain;
 
-use crate::{
-    access::AccessList,
-    quotas::Quotas,
-    world::{Counted, World},
-};
+use crate::{access::AccessList, quotas::Quotas};
 
 pub const FINALITY_BLOCKS: usize = 6;
 
@@ -108,7 +103,7 @@ impl Ledger {
         handles.map(|handle| Vote { handle, digest: Digest::of(&self.ciphertext(handle)) }).collect()
     }
 
-    fn produce(&mut self, mut transactions: Vec<Transaction>, now_ms: u64) {
+    pub fn produce(&mut self, mut transactions: Vec<Transaction>, now_ms: u64) {
         let number = self.chain.len() as u64;
         let mut exist: HashSet<_> = self.handles.iter().copied().collect();
         transactions.retain(|transaction| {
@@ -155,7 +150,7 @@ impl Ledger {
         self.list_handles();
     }
 
-    fn unwind(&mut self, depth: usize) -> Vec<Vec<Transaction>> {
+    pub fn unwind(&mut self, depth: usize) -> Vec<Vec<Transaction>> {
         let keep = (self.chain.len().saturating_sub(depth)).max(self.finalized + 1);
         self.last_reorganized = self.tips().head.number;
         self.chain.truncate(keep);
@@ -188,43 +183,5 @@ fn execute(transaction: &Transaction, access: &mut AccessList, block: &mut Block
                 block.events.extend(access.submit(*id, signed, block.number, block.timestamp));
             }
         }
-    }
-}
-
-impl World {
-    pub fn ledger_tick(&mut self) {
-        if self.strikes(0.2) {
-            self.reorganize();
-        }
-        if self.is_stormy() {
-            self.offer_load();
-        }
-        let transactions = std::mem::take(&mut self.ledger.mempool);
-        self.ledger.produce(transactions, self.now_ms);
-    }
-
-    /// Replays, shuffles, drops, or drops and sends again later.
-    fn reorganize(&mut self) {
-        self.counts.add(Counted::Reorganizations, 1);
-        self.endpoint.maybe_cut_off(&self.ledger);
-        let mut blocks = self.ledger.unwind(self.rng.gen_range(1..=FINALITY_BLOCKS));
-        let fate = self.rng.gen_range(0..4);
-        if fate > 0 {
-            let mut loose: Vec<_> = blocks.iter_mut().flat_map(std::mem::take).collect();
-            match fate {
-                1 => {
-                    loose.shuffle(&mut self.rng);
-                    for transaction in loose {
-                        blocks.choose_mut(&mut self.rng).expect("it came from one").push(transaction);
-                    }
-                }
-                2 => {
-                    let delay_ms = self.rng.gen_range(0..16_000);
-                    self.after(delay_ms, move |world| world.ledger.mempool.extend(loose));
-                }
-                _ => {}
-            }
-        }
-        blocks.into_iter().for_each(|transactions| self.ledger.produce(transactions, self.now_ms));
     }
 }

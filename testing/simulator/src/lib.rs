@@ -10,7 +10,9 @@
 mod access;
 mod adopter;
 mod bad_gateway;
+mod blocks;
 mod catch_up;
+mod counts;
 mod crowd;
 mod endpoint;
 mod gateway;
@@ -23,6 +25,7 @@ mod operator;
 mod quotas;
 mod readers;
 mod session;
+mod state;
 mod straggler;
 mod stream;
 mod succession;
@@ -30,6 +33,7 @@ mod view;
 mod votes;
 mod world;
 
+pub use counts::{Counted, Counts};
 pub use straggler::{Mishap, served_payslips_ahead_of_a_new_one, work_ahead_of_a_straggler};
 pub use succession::run_with_changes;
-pub use world::{Counted, Counts, run};
+pub use world::run;

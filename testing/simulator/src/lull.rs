@@ -6,7 +6,7 @@ use veilpay_protocol::{
 };
 use veilpay_scheduler::plain;
 
-use crate::{gateway::SimGateway, ledger::Transaction, world::World};
+use crate::{ledger::Transaction, state::gateway::SimGateway, world::World};
 
 /// Longer than any node's longest pause between two tries.
 const SILENCE_MS: u64 = 20_000;

@@ -2,108 +2,19 @@
 
 use bytes::Bytes;
 use rand::Rng;
-use veilpay_protocol::{
-    B256, BatchId, BlockId, ChainUpdate, Event, Handle, Identity, Network, PerClass, Tier,
-    checkpoint::Endorsement,
-};
-use veilpay_scheduler::{
-    Capacity, Costs, Engine, LanePolicy, MemoryArchive, Policy, Recording, Stage, Subscriptions, plain,
-};
+use veilpay_protocol::{B256, BatchId, ChainUpdate, Event, Handle, PerClass, Tier, checkpoint::Endorsement};
+use veilpay_scheduler::{Stage, Subscriptions, plain};
 
 use crate::{
-    catch_up::{Process, Start},
+    counts::Counted,
     ledger::Transaction,
-    view::View,
-    votes::VoteStream,
-    world::{Conduct, Counted, Node, World},
+    state::{
+        Node,
+        catch_up::{Process, Start},
+        operator::{Conduct, Disk, GENESIS, SimOperator, boot},
+    },
+    world::World,
 };
-
-const GENESIS: BlockId = BlockId { number: 0, hash: B256::ZERO };
-const COSTS: Costs = Costs { add_us: 20_000, mul_us: 100_000, input_us: 0 };
-/// What all liars say that every ciphertext is.
-pub const FORGERY: Bytes = Bytes::from_static(b"forgery");
-
-#[derive(Clone, Default)]
-struct Disk {
-    archive: MemoryArchive,
-    settled: Option<BlockId>,
-}
-
-pub struct SimOperator {
-    pub identity: Identity,
-    pub conduct: Conduct,
-    pub view: View,
-    pub engine: Engine<MemoryArchive>,
-    pub recording: Recording,
-    pub process: Process,
-    pub subscriptions: PerClass<Subscriptions>,
-    pub streams: Vec<VoteStream>,
-    slots: u64,
-    ageing_blocks: u64,
-    /// States that a crash can fall back to, from the empty disk on.
-    disks: Vec<Disk>,
-}
-
-impl SimOperator {
-    pub fn new(
-        network: &Network,
-        index: usize,
-        identity: Identity,
-        conduct: Conduct,
-        slots: u64,
-        ageing_blocks: u64,
-    ) -> Self {
-        let (engine, recording) = boot(network, index, slots, ageing_blocks, Disk::default());
-        Self {
-            identity,
-            conduct,
-            view: View::new(GENESIS),
-            engine,
-            recording,
-            process: Process::new(network, index, None, Start::Chosen),
-            subscriptions: PerClass::new(|class| Subscriptions::new(network, class)),
-            streams: Vec::new(),
-            slots,
-            ageing_blocks,
-            disks: vec![Disk::default()],
-        }
-    }
-
-    /// It takes effect at the next start.
-    pub fn hand_seat_to(&mut self, newcomer: Identity) {
-        (self.identity, self.disks) = (newcomer, vec![Disk::default()]);
-    }
-}
-
-fn boot(
-    network: &Network,
-    index: usize,
-    slots: u64,
-    ageing_blocks: u64,
-    mut disk: Disk,
-) -> (Engine<MemoryArchive>, Recording) {
-    disk.archive.packing_delay = index % 3;
-    // Half of the operators have room for only a few best-effort programs.
-    let best_effort_window_bytes = if slots.is_multiple_of(2) { 4000 } else { 1 << 20 };
-    let policy = Policy {
-        long_chain_ms: 500,
-        ageing_blocks,
-        total_lane: LanePolicy { after_blocks: 5, ..Policy::default().total_lane },
-        best_effort_window_bytes,
-        look_ups_per_block: [0, 4, 256][slots as usize % 3],
-        ..Policy::default()
-    };
-    (
-        Engine::new(
-            disk.archive,
-            disk.settled.unwrap_or(GENESIS).number,
-            Capacity { slots, costs: COSTS },
-            policy,
-        )
-        .unwrap(),
-        Recording::new(network, index, disk.settled),
-    )
-}
 
 impl World {
     pub fn operator_tick(&mut self, index: usize) {

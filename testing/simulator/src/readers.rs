@@ -3,28 +3,7 @@
 use rand::{Rng, seq::SliceRandom};
 use veilpay_protocol::{Address, Event, Grantor, Handle, Identity, PermanentGrant, Program, Request, Via};
 
-use crate::{ledger::Transaction, session::Read, world::World};
-
-const PEOPLE: usize = 3;
-
-pub struct Readers {
-    pub reads: Vec<Read>,
-    pub people: Vec<Identity>,
-    /// What each person has been sent, on any fork or none: lists for ever, and single handles for a while.
-    lists: Vec<Vec<Vec<Handle>>>,
-    loans: Vec<Vec<Handle>>,
-}
-
-impl Readers {
-    pub fn new(rng: &mut (impl Rng + rand::CryptoRng)) -> Self {
-        Self {
-            reads: Vec::new(),
-            people: (0..PEOPLE).map(|_| Identity::generate(rng)).collect(),
-            lists: vec![Vec::new(); PEOPLE],
-            loans: vec![Vec::new(); PEOPLE],
-        }
-    }
-}
+use crate::{ledger::Transaction, state::readers::PEOPLE, world::World};
 
 impl World {
     /// Grants some of a transaction's results for ever, and often marks them, as a payment does.

@@ -3,42 +3,20 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rand::Rng;
-use veilpay_client::Hedge;
-use veilpay_protocol::gateway::{DecryptCall, DecryptUpdate, Problem, ProblemKind, Stage};
-use veilpay_protocol::{RequestId, SignedRequest};
+use veilpay_protocol::SignedRequest;
+use veilpay_protocol::gateway::{DecryptCall, DecryptUpdate, Problem, ProblemKind};
 
 use crate::{
-    stream::End,
-    world::{Counted, GATEWAYS, World},
+    counts::Counted,
+    state::{
+        GATEWAYS,
+        session::{Read, Session},
+    },
+    world::World,
 };
 
 /// Whoever is rightly refused tries again, since a grant may yet come.
 const PAUSE_AFTER_REFUSAL_MS: u64 = 2000;
-
-pub type Line = Result<DecryptUpdate, Problem>;
-
-pub struct Read {
-    pub id: RequestId,
-    pub signed: SignedRequest,
-    /// The key nodes whose answers a gateway has brought.
-    pub have: BTreeSet<u8>,
-    /// Dropping it hangs up.
-    pub session: Option<Session>,
-}
-
-pub struct Session {
-    /// What each gateway last said on its open call.
-    pub stages: [Option<Stage>; GATEWAYS],
-    calls: [Option<End<DecryptCall, Line>>; GATEWAYS],
-    hedge: Hedge,
-    start_ms: u64,
-}
-
-impl Session {
-    fn at(start_ms: u64) -> Self {
-        Self { stages: Default::default(), calls: Default::default(), hedge: Hedge::new(GATEWAYS), start_ms }
-    }
-}
 
 impl World {
     pub fn start_read(&mut self, signed: SignedRequest) {

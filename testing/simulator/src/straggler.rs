@@ -9,8 +9,9 @@ use veilpay_scheduler::{Policy, plain};
 use crate::{
     ledger::Transaction,
     load::request,
-    operator::SimOperator,
-    world::{Conduct, STORM_MS, World},
+    state::operator::{Conduct, SimOperator},
+    stream::STORM_MS,
+    world::World,
 };
 
 /// A hundred seconds of work, all of it requested.

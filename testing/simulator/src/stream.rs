@@ -5,8 +5,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::world::STORM_MS;
-
+pub const STORM_MS: u64 = 40_000;
 /// How long an end may take to notice that the other has gone in silence.
 const SILENCE_MS: u64 = 15_000;
 

@@ -6,8 +6,11 @@ use rand::{Rng, seq::index::sample};
 use veilpay_protocol::{Committee, Event, Identity, Network};
 
 use crate::{
+    counts::{Counted, Counts},
     ledger::Transaction,
-    world::{Counted, Counts, Node, STORM_MS, World, play},
+    state::Node,
+    stream::STORM_MS,
+    world::{World, play},
 };
 
 /// A [`run`](crate::run) whose storm has up to three changes.

@@ -1,46 +1,12 @@
 //! How each node follows the ledger: the real follower, fed by calls that may be late, lost or repeated.
 
-use veilpay_chain::{FollowError, Follower};
-use veilpay_protocol::{BlockId, ChainUpdate};
+use veilpay_chain::FollowError;
+use veilpay_protocol::ChainUpdate;
 
-use crate::world::{Node, World};
-
-pub struct View {
-    pub follower: Follower,
-    pub restarts: u64,
-    /// The lowest head that the ledger has named to this process.
-    lowest_head: Option<u64>,
-    /// It has once been as high as that.
-    pub has_reached_head: bool,
-    /// Until then the node is down, paused or cut off.
-    pub away_until_ms: u64,
-}
-
-impl View {
-    pub fn new(after: BlockId) -> Self {
-        Self {
-            follower: Follower::new(after),
-            restarts: 0,
-            lowest_head: None,
-            has_reached_head: false,
-            away_until_ms: 0,
-        }
-    }
-
-    pub fn restart(&mut self, after: BlockId) {
-        self.follow_after(after);
-        self.restarts += 1;
-    }
-
-    pub fn follow_after(&mut self, after: BlockId) {
-        (self.follower, self.lowest_head, self.has_reached_head) = (Follower::new(after), None, false);
-    }
-
-    /// A follower that has not heard from the ledger knows of no newer head than its own.
-    pub fn is_at_head(&self) -> bool {
-        self.lowest_head.is_some() && self.follower.is_at_head()
-    }
-}
+use crate::{
+    state::{Node, view::View},
+    world::World,
+};
 
 impl World {
     pub fn view(&mut self, node: Node) -> &mut View {

@@ -4,20 +4,15 @@ use rand::Rng;
 use veilpay_keynode::CheckedVotes;
 use veilpay_protocol::stream::{Results, WantResults};
 use veilpay_protocol::{B256, Class, Digest, Handle, SignedVotes, Vote};
-use veilpay_scheduler::SubscriptionId;
 
 use crate::{
-    operator::FORGERY,
-    stream::End,
-    world::{Counted, Node, World},
+    counts::Counted,
+    state::{
+        Node,
+        operator::{FORGERY, VoteStream},
+    },
+    world::World,
 };
-
-/// An operator's end of a key node's stream.
-pub struct VoteStream {
-    pub class: Class,
-    pub id: SubscriptionId,
-    end: End<Results, WantResults>,
-}
 
 impl World {
     /// A key node's turn on its stream of one class to one operator.

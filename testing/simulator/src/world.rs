@@ -1,6 +1,6 @@
 //! The clock, the network, and the plan of one run.
 
-use std::{cell::Cell, collections::BTreeMap, iter::Sum, rc::Rc};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -9,106 +9,29 @@ use veilpay_protocol::{
 };
 
 use crate::{
-    bad_gateway::BadGateway,
+    counts::{Counted, Counts},
     endpoint::{Calls, Endpoint},
-    gateway::SimGateway,
-    key_node::SimKeyNode,
     ledger::Ledger,
-    operator::SimOperator,
-    readers::Readers,
-    stream::Wire,
+    state::{
+        GATEWAYS, Node,
+        bad_gateway::BadGateway,
+        gateway::SimGateway,
+        key_node::SimKeyNode,
+        operator::{Conduct, SimOperator},
+        readers::Readers,
+    },
+    stream::{STORM_MS, Wire},
 };
 
 const BLOCK_MS: u64 = 1000;
 const TICK_MS: u64 = 250;
 const GATEWAY_TICK_MS: u64 = 50;
-pub const STORM_MS: u64 = 40_000;
 const CALM_MS: u64 = 200_000;
 const CALL_TIMEOUT_MS: u64 = 3000;
 /// Far fewer than in production, so that work ages within a storm.
 const AGEING_BLOCKS: u64 = 10;
 /// Key nodes never hear from each other, so two of two, or of three, show as much as nine of thirteen.
 const KEY_THRESHOLD: usize = 2;
-/// Readers ask the first first, and hedge with the second.
-pub const GATEWAYS: usize = 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Counted {
-    Messages,
-    Reorganizations,
-    OperatorsReplaced,
-    KeyEpochs,
-    Crashes,
-    /// Of operators that had not caught up from the last one, by how far they had come.
-    CrashesBeforeStarting,
-    CrashesWhileSyncing,
-    CrashesWhileBackfilling,
-    BlocksSkipped,
-    OperandsOffered,
-    ForgedOperandsOffered,
-    VotesWhileBackfilling,
-    PromotedFromHistory,
-    Evaluated,
-    Adopted,
-    ForgeriesOffered,
-    ExtraAdds,
-    BestEffortAdopted,
-    Promoted,
-    Answers,
-    Lists,
-    ValuesBrought,
-    ForgedValuesBrought,
-    LiesCaught,
-    StaleCalls,
-    Freezes,
-    BrokenStreams,
-    Shed,
-    RateLimited,
-    PayslipsSealed,
-    ServedDirectly,
-    ServedByLedger,
-    ServedInACrowd,
-    /// Direct asks that got no answer, by the reason that alone stood in the way.
-    RefusedAsNotFinal,
-    RefusedAsRevocable,
-    /// The key node's own finalized block allowed it, by a grant that a later final block had revoked.
-    RefusedAsRevokedSince,
-}
-
-/// What happened, to show that runs reach what they are meant to test.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Counts(pub BTreeMap<Counted, u64>);
-
-impl Counts {
-    pub(crate) fn add(&mut self, what: Counted, count: u64) {
-        *self.0.entry(what).or_default() += count;
-    }
-}
-
-impl Sum for Counts {
-    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
-        let mut total = Self::default();
-        all.flat_map(|counts| counts.0).for_each(|(what, count)| total.add(what, count));
-        total
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Node {
-    Operator(usize),
-    Key(usize),
-    Gateway(usize),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Conduct {
-    Honest,
-    Lies,
-    Equivocates,
-    Withholds,
-    /// Lies in its votes and bytes, and only during the storm. One short of a quorum may do this.
-    Besieges,
-}
 
 type Happening = Box<dyn FnOnce(&mut World)>;
 

@@ -1,0 +1,34 @@
+//! One person's request, and its open calls.
+
+use std::collections::BTreeSet;
+
+use veilpay_client::Hedge;
+use veilpay_protocol::gateway::{DecryptCall, DecryptUpdate, Problem, Stage};
+use veilpay_protocol::{RequestId, SignedRequest};
+
+use crate::{state::GATEWAYS, stream::End};
+
+pub type Line = Result<DecryptUpdate, Problem>;
+
+pub struct Read {
+    pub id: RequestId,
+    pub signed: SignedRequest,
+    /// The key nodes whose answers a gateway has brought.
+    pub have: BTreeSet<u8>,
+    /// Dropping it hangs up.
+    pub session: Option<Session>,
+}
+
+pub struct Session {
+    /// What each gateway last said on its open call.
+    pub stages: [Option<Stage>; GATEWAYS],
+    pub calls: [Option<End<DecryptCall, Line>>; GATEWAYS],
+    pub hedge: Hedge,
+    pub start_ms: u64,
+}
+
+impl Session {
+    pub fn at(start_ms: u64) -> Self {
+        Self { stages: Default::default(), calls: Default::default(), hedge: Hedge::new(GATEWAYS), start_ms }
+    }
+}
