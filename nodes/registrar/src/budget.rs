@@ -1,0 +1,102 @@
+//! How many calls the relayer pays for. It has no clock or IO of its own.
+
+use std::{collections::HashSet, num::NonZeroUsize};
+
+use veilpay_fair::{TokenBucket, TokenBuckets};
+use veilpay_protocol::Address;
+
+/// A first advance takes four calls, and each later one two.
+const WORKER_CALLS_PER_DAY: u64 = 40;
+/// It takes this many sponsors to use up everyone's calls.
+const SPONSOR_SHARES: u64 = 10;
+/// A call costs as many tokens as a day has seconds, so that calls a day are tokens a second.
+const CALL: u64 = 86_400;
+pub const REMEMBERED: NonZeroUsize = NonZeroUsize::new(100_000).unwrap();
+
+/// By the address that was hired, since a worker can move to any number of others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Worker {
+    pub firm: Address,
+    pub account: Address,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Denial {
+    Busy,
+    UsedUp,
+}
+
+pub struct Budget {
+    everyone: TokenBucket,
+    sponsors: TokenBuckets<Address>,
+    workers: TokenBuckets<Worker>,
+    /// Until a call is in a block, its copies look as good, and anyone who sees it could use them up.
+    busy: HashSet<Worker>,
+}
+
+impl Budget {
+    pub fn new(calls_per_day: u64) -> Self {
+        let bucket = |calls: u64| TokenBucket::new(calls, calls.saturating_mul(CALL));
+        Self {
+            everyone: bucket(calls_per_day),
+            sponsors: TokenBuckets::new(bucket(calls_per_day / SPONSOR_SHARES), REMEMBERED),
+            workers: TokenBuckets::new(bucket(WORKER_CALLS_PER_DAY), REMEMBERED),
+            busy: HashSet::new(),
+        }
+    }
+
+    /// Charges one call. The worker gets no other until [`finish`](Self::finish).
+    pub fn begin(&mut self, sponsor: Address, worker: Worker, now_ms: u64) -> Result<(), Denial> {
+        if !self.everyone.has_any(now_ms)
+            || self.sponsors.wait_ms(&sponsor, now_ms) > 0
+            || self.workers.wait_ms(&worker, now_ms) > 0
+        {
+            return Err(Denial::UsedUp);
+        }
+        if !self.busy.insert(worker) {
+            return Err(Denial::Busy);
+        }
+        self.everyone.spend(CALL);
+        self.sponsors.spend(sponsor, CALL, now_ms);
+        self.workers.spend(worker, CALL, now_ms);
+        Ok(())
+    }
+
+    pub fn finish(&mut self, worker: Worker) {
+        self.busy.remove(&worker);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn worker(firm: u8, account: u8) -> Worker {
+        Worker { firm: Address::repeat_byte(firm), account: Address::repeat_byte(account) }
+    }
+
+    /// How many calls the worker gets before the first denial. Its firm is its own sponsor.
+    fn flood(budget: &mut Budget, worker: Worker, now_ms: u64) -> usize {
+        std::iter::from_fn(|| budget.begin(worker.firm, worker, now_ms).ok().map(|()| budget.finish(worker)))
+            .count()
+    }
+
+    #[test]
+    fn a_worker_a_sponsor_and_everyone_each_have_a_limit_that_returns_in_a_day() {
+        let mut budget = Budget::new(1_000);
+        for firm in 0..10 {
+            assert_eq!([0, 1, 2, 3].map(|it| flood(&mut budget, worker(firm, it), 0)), [40, 40, 20, 0]);
+        }
+        assert_eq!(flood(&mut budget, worker(10, 0), 0), 0);
+        assert_eq!(flood(&mut budget, worker(0, 0), 86_400_000), 40);
+    }
+
+    #[test]
+    fn copies_of_a_call_on_its_way_cost_its_worker_nothing() {
+        let (mut budget, ann) = (Budget::new(1_000), worker(0, 0));
+        budget.begin(ann.firm, ann, 0).unwrap();
+        (0..100).for_each(|_| assert_eq!(budget.begin(ann.firm, ann, 0), Err(Denial::Busy)));
+        budget.finish(ann);
+        assert_eq!(flood(&mut budget, ann, 0), 39);
+    }
+}

@@ -1,0 +1,177 @@
+//! Sends the calls that workers have signed, and pays for their gas. The firm checks each signature, so the
+//! relayer can only delay a call or drop it.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use alloy_primitives::{Address, B256, Bytes, Log};
+use alloy_sol_types::{SolEvent, SolInterface};
+use axum::http::StatusCode;
+use lru::LruCache;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::sync::OnceCell;
+use veilpay_chain::{RpcError, SendError, Sender, Tag, Tx};
+use veilpay_client::Client;
+use veilpay_payroll::{Keys, Native};
+use veilpay_payroll_client::{
+    Host,
+    abi::Contract::{AdvanceRequested, ContractCalls, CoverClaimed},
+};
+use veilpay_protocol::{Identity, Network};
+
+use crate::budget::{Budget, Denial, REMEMBERED, Worker};
+
+/// The most that one call may cost.
+const GAS: u64 = 2_000_000;
+
+#[derive(Deserialize)]
+pub struct Call {
+    to: Address,
+    data: Bytes,
+}
+
+/// After any of these but `Unknown`, the call has had no effect.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("it pays only for a worker's own calls to a genuine firm")]
+    NotPaidFor,
+    #[error("it pays only for firms that have a quota")]
+    NoQuota,
+    #[error("it has paid for as many calls as it may today")]
+    UsedUp,
+    #[error("another call of this worker is on its way")]
+    Busy,
+    #[error("the firm refused the call")]
+    Reverted,
+    #[error("it cannot send just now")]
+    Unavailable,
+    #[error("it lost track of the call")]
+    Unknown,
+}
+
+impl Refusal {
+    pub fn status(&self) -> StatusCode {
+        match self {
+            Self::NotPaidFor | Self::NoQuota => StatusCode::FORBIDDEN,
+            Self::UsedUp | Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Reverted => StatusCode::CONFLICT,
+            // Not 503, which a proxy also says of a call that it has passed on.
+            Self::Unavailable => StatusCode::FAILED_DEPENDENCY,
+            Self::Unknown => StatusCode::BAD_GATEWAY,
+        }
+    }
+}
+
+impl From<SendError> for Refusal {
+    fn from(error: SendError) -> Self {
+        match error {
+            SendError::Reverted(_) => Self::Reverted,
+            SendError::Dropped | SendError::Abandoned(_) | SendError::Halted(_) => Self::Unknown,
+            other => unavailable(other),
+        }
+    }
+}
+
+impl From<RpcError> for Refusal {
+    fn from(error: RpcError) -> Self {
+        SendError::from(error).into()
+    }
+}
+
+fn unavailable(error: impl std::fmt::Display) -> Refusal {
+    tracing::warn!(%error, "cannot relay a call");
+    Refusal::Unavailable
+}
+
+pub struct Relayer {
+    network: Arc<Network>,
+    identity: Arc<Identity>,
+    /// A client connects only once the network has its key.
+    host: OnceCell<Native>,
+    started: Instant,
+    budget: Mutex<Budget>,
+    /// The checks of relayed requests, by firm. Anyone may settle a check, so no other settlement is paid for.
+    unsettled: Mutex<LruCache<(Address, B256), Address>>,
+}
+
+impl Relayer {
+    pub fn new(network: Arc<Network>, identity: Arc<Identity>, calls_per_day: u64) -> Self {
+        Self {
+            network,
+            identity,
+            host: OnceCell::new(),
+            started: Instant::now(),
+            budget: Budget::new(calls_per_day).into(),
+            unsettled: LruCache::new(REMEMBERED).into(),
+        }
+    }
+
+    /// Gives the transaction's hash once it is in a block. It must not be cancelled, or its worker stays busy.
+    pub async fn relay(&self, sender: &Sender, Call { to: firm, data }: Call) -> Result<B256, Refusal> {
+        let (account, check) = self.subject_of(firm, &data).ok_or(Refusal::NotPaidFor)?;
+        let (worker, sponsor) = (Worker { firm, account }, self.sponsor_of(sender, firm).await?);
+        let tx = Tx::raw(firm, data).known_widths().gas(GAS);
+        // It checks the signature, so no stranger is charged to a worker.
+        sender.simulate(&tx, Tag::Head).await?;
+        let now_ms = self.started.elapsed().as_millis() as u64;
+        self.budget.lock().begin(sponsor, worker, now_ms).map_err(|denial| match denial {
+            Denial::Busy => Refusal::Busy,
+            Denial::UsedUp => Refusal::UsedUp,
+        })?;
+        let receipt = async { sender.send(tx).await?.included().await }.await;
+
+        let mut unsettled = self.unsettled.lock();
+        check.and_then(|check| unsettled.pop(&(firm, check)));
+        for check in receipt.iter().flat_map(|it| &it.logs).filter_map(check_in) {
+            unsettled.put((firm, check), account);
+        }
+        self.budget.lock().finish(worker);
+        Ok(receipt?.transaction)
+    }
+
+    /// The worker whom a call is for, and the check that it settles.
+    fn subject_of(&self, firm: Address, data: &[u8]) -> Option<(Address, Option<B256>)> {
+        let check = match ContractCalls::abi_decode(data).ok()? {
+            ContractCalls::relay(signed) => return Some((account_in(&signed.call)?, None)),
+            ContractCalls::settleAdvance(it) => it.check,
+            ContractCalls::confirmCover(it) => it.check,
+            _ => return None,
+        };
+        Some((*self.unsettled.lock().peek(&(firm, check))?, Some(check)))
+    }
+
+    /// Firms are free, so the budget goes by sponsor, whom the registrar has admitted.
+    async fn sponsor_of(&self, sender: &Sender, firm: Address) -> Result<Address, Refusal> {
+        let connect = || async {
+            let keys = Keys { own: self.identity.clone(), wallet: None, payer: None };
+            let client = Client::connect_through(sender.rpc().clone(), self.network.clone()).await;
+            client.map(|client| Native::new(client, keys, Duration::ZERO))
+        };
+        let host = self.host.get_or_try_init(connect).await.map_err(unavailable)?;
+        if !host.is_firm(firm).await.map_err(unavailable)? {
+            return Err(Refusal::NotPaidFor);
+        }
+        let quota = host.client().quotas().paying_for(firm).await?;
+        quota.filter(|it| it.bucket.capacity_ms > 0).map(|it| it.sponsor).ok_or(Refusal::NoQuota)
+    }
+}
+
+fn account_in(call: &[u8]) -> Option<Address> {
+    match ContractCalls::abi_decode(call).ok()? {
+        ContractCalls::requestAdvance(it) => Some(it.request.account),
+        ContractCalls::claimCover(it) => Some(it.account),
+        ContractCalls::setKeys(it) => Some(it.account),
+        ContractCalls::recover(it) => Some(it.account),
+        ContractCalls::reissue(it) => Some(it.payment.account),
+        ContractCalls::reissueYear(it) => Some(it.account),
+        _ => None,
+    }
+}
+
+fn check_in(log: &Log) -> Option<B256> {
+    let requested = AdvanceRequested::decode_log_data(&log.data).map(|it| it.check);
+    requested.or_else(|_| CoverClaimed::decode_log_data(&log.data).map(|it| it.check)).ok()
+}
