@@ -162,6 +162,16 @@ export class BadInputError extends VeilError {
   }
 }
 
+export class FaultyProverError extends VeilError {
+  override name = 'FaultyProverError'
+  constructor() {
+    super(
+      'This device encrypted an amount wrongly, and the network would count it as zero.',
+      'It was not sent. Try again, or use another device.',
+    )
+  }
+}
+
 export class WrongWidthError extends VeilError {
   override name = 'WrongWidthError'
   constructor(

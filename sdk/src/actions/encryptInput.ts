@@ -1,6 +1,11 @@
 import { type Address, bytesToHex, type Hex, hexToBytes } from 'viem'
 import type { Context } from '../context.ts'
-import { AccountRequiredError, ValueOutOfRangeError, WrongChainError } from '../errors.ts'
+import {
+  AccountRequiredError,
+  FaultyProverError,
+  ValueOutOfRangeError,
+  WrongChainError,
+} from '../errors.ts'
 import { type Handle, inputHandle, MAX_LIMBS } from '../handle.ts'
 import { inputSeedOf } from '../network.ts'
 
@@ -39,14 +44,19 @@ export async function encryptInput(
     throw new ValueOutOfRangeError(limbs)
 
   const context = { chainId: network.chainId, executor: network.contracts.executor, app, sender }
-  const job = {
+  const use = {
     publicKeys: await publicKeys(),
     inputSeed: inputSeedOf(network),
     context,
-    value,
     limbs,
-    randomness: seed && hexToBytes(seed),
   }
-  const input = bytesToHex(await engine('encryptInput', job))
+  const bytes = await engine('encryptInput', {
+    ...use,
+    value,
+    randomness: seed && hexToBytes(seed),
+  })
+  // The ledger would take an input whose proof fails, and the operators would count it as zero.
+  if (!(await engine('verifyInput', { ...use, input: bytes }))) throw new FaultyProverError()
+  const input = bytesToHex(bytes)
   return { input, handle: inputHandle(context, input, limbs), limbs }
 }
