@@ -60,6 +60,8 @@ pub enum Error {
     TooLarge,
     #[error("the network rejected a proof that this client made")]
     ProofRejected,
+    #[error("the ledger names a headroom that this firm does not hold, so it was not opened")]
+    ForeignHeadroom,
 }
 
 impl From<HostError> for Error {

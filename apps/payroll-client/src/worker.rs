@@ -215,7 +215,12 @@ impl<H: Host> Worker<H> {
             Err(error) => return Err(error),
         }
         let credit = self.firm.view(Contract::creditOfCall { account: self.account }).await?;
-        let headroom = self.firm.open_list(self.record().await?.reader, &[credit.headroom]).await?[0];
+        let reader = self.record().await?.reader;
+        // A request encrypts what is left of this value, so it must be none that another app keeps for the worker.
+        if !self.firm.has_granted(reader, &[credit.headroom]).await? {
+            return Err(Error::ForeignHeadroom);
+        }
+        let headroom = self.firm.open_list(reader, &[credit.headroom]).await?[0];
         Ok((credit, headroom))
     }
 

@@ -257,3 +257,22 @@ fn an_outage_lets_nothing_through_that_would_have_been_refused() {
     assert_eq!(verdict(PLAIN, "2027-W02"), Some(Refused));
     assert_eq!(verdict("address,bonus,hours\nANN,,160", "2027-02"), None);
 }
+
+#[test]
+fn a_line_with_another_workers_name_needs_a_yes_and_another_spelling_does_not() {
+    let staff = [(ANN, "Ann Lee".to_owned()), (BOB, "Bob Núñez".to_owned())].into();
+    for (header, ann, bob, verdict) in [
+        ("name", "Bob Núñez", "Ann Lee", NeedsYes),
+        ("Employee", "Annie", "\"LEE, ANN\"", NeedsYes),
+        ("Surname,First name", "Núñez,Bob", "Lee,Ann", NeedsYes),
+        ("Surname,First name", "Lee,Ann", "Núñez,Bob", Clean),
+        ("name", "", "Robert Nunez", Clean),
+        ("manager", "Bob Núñez", "Ann Lee", Clean),
+    ] {
+        let file = format!("{header},address,bonus\n{ann},{ANN},1\n{bob},{BOB},2");
+        let sheet = sheet::bonuses(file.as_bytes()).unwrap();
+        let mut review = review_pay(&sheet, &with(BOB, 400_000));
+        review.doubt_names(&sheet, &staff);
+        check(review, verdict, if verdict == Clean { &[] } else { &["line 3", "is called \"Ann Lee\""] });
+    }
+}

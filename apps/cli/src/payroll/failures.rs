@@ -18,7 +18,7 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         Host(HostError::Other(error)) => error.downcast_ref().map_or(Exit::Failed, exit_of),
         Host(HostError::Unknown(_)) => Exit::Unknown,
         Host(HostError::Reverted(reason)) if reason.is_empty() => Exit::Delayed,
-        Host(HostError::Pruned) | Unreadable(_) | TooLarge | ProofRejected => Exit::Failed,
+        Host(HostError::Pruned) | Unreadable(_) | TooLarge | ProofRejected | ForeignHeadroom => Exit::Failed,
         Stopped { cause, .. } => exit_of_firm(cause),
         Lines(_) | Amount(_) | LimitsAbovePay(_) | NotAFirm(_) | PeriodOutOfRange | TextTooLong(_) => {
             Exit::BadInput

@@ -91,7 +91,7 @@ impl<H: Host> Employer<H> {
                 .iter()
                 .map(|it| Employee { worker: it.account, salary: Some(salaries[&it.salary]) })
                 .collect(),
-            already_paid: served.into_iter().collect(),
+            already_paid: served.iter().copied().collect(),
             earlier: if is_ordinary { self.last_period(summary.runs.to()).await? } else { Vec::new() },
             contracts: Vec::new(),
         };
@@ -100,7 +100,16 @@ impl<H: Host> Employer<H> {
             worker,
             value: row.value.amounts.beyond_salary(),
         });
-        Ok(review_pay(&Sheet { rows: rows.collect(), unused, skipped }, &facts))
+        let mut sheet = Sheet { rows: rows.collect(), unused, skipped };
+        let mut review = review_pay(&sheet, &facts);
+        if sheet.unused.iter().any(|column| column.names.is_some()) {
+            sheet.rows.retain(|row| !served.contains(&row.worker));
+            review.doubt_names(
+                &sheet,
+                &self.staff().await?.into_iter().map(|it| (it.worker, it.name)).collect(),
+            );
+        }
+        Ok(review)
     }
 
     /// Only its length matters to a review, since the contract itself knows who has which days.

@@ -56,6 +56,8 @@ pub enum Finding {
     DaysSkipped { period: Period, previous: Period },
     /// The file names another period than the one that is to be paid.
     OtherPeriod { lines: Vec<Line> },
+    /// Lines that have the name of another worker than their address's.
+    OtherName { lines: Vec<Line> },
     /// Addresses that no key is likely to have, such as `0x00…01`.
     MadeUpAddress { lines: Vec<Line> },
     /// Contracts, which can open a payslip only if they are wallets.
@@ -72,6 +74,8 @@ pub enum Finding {
     UnusualAmount { lines: Vec<Line> },
     /// New workers who will be paid only their bonuses.
     ZeroSalary { lines: Vec<Line> },
+    /// The salaries that a file changes.
+    NewSalary { lines: Vec<Line> },
     /// Unused columns that hold no money.
     UnusedColumns { columns: Vec<String> },
     /// Titles, totals and the like.
@@ -97,13 +101,15 @@ impl Finding {
             | Self::ZeroPay { .. }
             | Self::DaysSkipped { .. }
             | Self::OtherPeriod { .. }
+            | Self::OtherName { .. }
             | Self::MadeUpAddress { .. }
             | Self::MaybeNoWallet { .. }
             | Self::NotOpened
             | Self::UnusualAmount { .. } => Severity::Doubt,
-            Self::ZeroSalary { .. } | Self::UnusedColumns { .. } | Self::SkippedLines { .. } => {
-                Severity::Note
-            }
+            Self::ZeroSalary { .. }
+            | Self::NewSalary { .. }
+            | Self::UnusedColumns { .. }
+            | Self::SkippedLines { .. } => Severity::Note,
         }
     }
 
@@ -118,6 +124,8 @@ impl Finding {
             | Self::MaybePaidForTheseDays { lines, .. }
             | Self::ZeroPay { lines }
             | Self::OtherPeriod { lines }
+            | Self::OtherName { lines }
+            | Self::NewSalary { lines }
             | Self::MadeUpAddress { lines }
             | Self::MaybeNoWallet { lines }
             | Self::UnusualAmount { lines }
@@ -220,6 +228,12 @@ impl fmt::Display for Finding {
                 previous.last, period.first
             ),
             Self::OtherPeriod { .. } => write!(f, "The file names another period."),
+            Self::OtherName { .. } => write!(
+                f,
+                "These lines have one worker's name and another's address, and pay goes by the address. Were only \
+                 some of the columns sorted?"
+            ),
+            Self::NewSalary { .. } => write!(f, "These salaries change."),
             Self::MadeUpAddress { .. } => write!(f, "These addresses look made up."),
             Self::MaybeNoWallet { .. } => {
                 write!(f, "Nobody can open the payslips of a contract that is not a wallet.")
@@ -231,7 +245,7 @@ impl fmt::Display for Finding {
             Self::ZeroSalary { .. } => write!(f, "These workers will be paid only their bonuses."),
             Self::SkippedLines { numbers } => {
                 let numbers: Vec<_> = numbers.iter().map(u64::to_string).collect();
-                write!(f, "Lines that were passed over as titles or totals: {}.", numbers.join(", "))
+                write!(f, "Passed over as a title or a total: line {}.", numbers.join(", line "))
             }
             Self::UnusedColumns { columns } => {
                 let names: Vec<_> = columns.iter().map(|name| format!("{name:?}")).collect();

@@ -33,7 +33,11 @@ pub fn review_raises(sheet: &Sheet<(Cents, Cents)>) -> Review {
     let large = |&Row { value: (old, new), .. }: &Row<_>| {
         is_unusual_raise(old, new).then(|| format!("goes from {old} to {new}"))
     };
+    let changed = |&Row { value: (old, new), .. }: &Row<(Cents, Cents)>| {
+        (old != new).then(|| format!("has {old}, and will have {new}"))
+    };
     let mut findings = unused(sheet.unused.iter());
+    findings.extend(about(&rows, changed, |lines| Finding::NewSalary { lines }));
     findings.extend(about(&rows, large, |lines| Finding::UnusualAmount { lines }));
     Review::new(Summary::Raises { workers: rows.len(), before, after }, findings)
 }

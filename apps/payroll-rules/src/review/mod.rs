@@ -2,6 +2,7 @@
 
 mod finding;
 mod hire;
+mod names;
 mod pay;
 
 use std::fmt;
@@ -82,7 +83,11 @@ impl Review {
     /// Adds a doubt about the rows whose addresses are among `contracts`, in a firm that can hire contract wallets.
     pub fn doubt_contracts<T>(&mut self, rows: &[Row<T>], contracts: &[Address]) {
         let remark = |row: &Row<T>| contracts.contains(&row.worker).then(|| "is a contract".into());
-        self.findings.extend(about(&Vec::from_iter(rows), remark, |lines| Finding::MaybeNoWallet { lines }));
+        self.add(about(&Vec::from_iter(rows), remark, |lines| Finding::MaybeNoWallet { lines }));
+    }
+
+    fn add(&mut self, finding: Option<Finding>) {
+        self.findings.extend(finding);
         self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity()));
     }
 

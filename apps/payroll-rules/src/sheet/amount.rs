@@ -29,11 +29,13 @@ impl Notation {
         }
     }
 
-    /// Also takes `-900` and `(900)`. An empty cell is zero.
+    /// Also takes `-900`, `900-` and `(900)`. An empty cell is zero.
     pub fn read_signed(self, cell: &str) -> Result<i32, String> {
         let text = without_dollars(cell);
-        let negated =
-            text.strip_prefix(['-', '−']).or(text.strip_prefix('(').and_then(|it| it.strip_suffix(')')));
+        let negated = text
+            .strip_prefix(['-', '−'])
+            .or(text.strip_suffix('-'))
+            .or(text.strip_prefix('(').and_then(|it| it.strip_suffix(')')));
         let (sign, cents) = match negated.filter(|rest| !rest.is_empty()) {
             _ if cell.is_empty() => return Ok(0),
             Some(rest) => (-1, self.read(rest)?),

@@ -13,7 +13,7 @@ pub(super) const ROWS_SEARCHED: usize = 50;
 const COLUMNS_NAMED: usize = 30;
 
 /// `Credit limit (USD)` becomes `creditlimit`. Any other unit stays, such as `%` or `€`.
-fn simplified(header: &str) -> String {
+pub(super) fn simplified(header: &str) -> String {
     let is_filler = |it: &char| it.is_whitespace() || "_-.:*()[]$".contains(*it);
     let letters: String = header.to_lowercase().chars().filter(|it| !is_filler(it)).collect();
     letters.trim_end_matches("inusd").trim_end_matches("usd").to_owned()

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{AMOUNT_LIMBS, Cents};
 
-const NAMES: &[Field] = &[Name, FirstName, LastName];
+pub(super) const NAMES: &[Field] = &[Name, FirstName, LastName];
 const HIRE: Form = Form { required: Some(Salary), amounts: &[Limit], texts: &[] };
 const REGULAR: Form = Form { required: Some(Bonus), amounts: &[], texts: &[] };
 /// Its bonus only says what part of the gross is one. That may be negative, so it is read apart.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::amount::Notation;
+use super::{amount::Notation, header::simplified, kinds::NAMES};
 use crate::Period;
 
 /// A header that ends in one of these words announces numbers that are no money.
@@ -44,15 +44,24 @@ pub struct Column {
     /// Each line on which it names a period.
     #[serde(default)]
     pub periods: Vec<(u64, Period)>,
+    /// If it holds names or parts of them, each line's.
+    #[serde(default)]
+    pub names: Option<Vec<(u64, String)>>,
 }
 
 impl Column {
     pub(crate) fn new(position: usize, header: &str) -> Self {
         let name = if header.is_empty() { format!("column {}", position + 1) } else { header.to_owned() };
-        Self { name, numbers: Vec::new(), periods: Vec::new() }
+        let header = simplified(header);
+        let has_names =
+            NAMES.iter().any(|it| it.is_called(&header)) || ["employee", "worker"].contains(&&*header);
+        Self { name, numbers: Vec::new(), periods: Vec::new(), names: has_names.then(Vec::new) }
     }
 
     pub(super) fn note(&mut self, line: u64, cell: &str, notation: Notation) {
+        if let Some(names) = &mut self.names {
+            names.push((line, cell.to_owned()));
+        }
         // A review compares salaries, and does not know the file's notation.
         let salary = (notation == Notation::Comma && self.is_salary()).then(|| notation.read(cell).ok());
         let cell = &salary.flatten().map_or_else(|| cell.to_owned(), |cents| cents.to_string());
