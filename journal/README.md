@@ -378,6 +378,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [Reviewing a run before it is sent](reviewing-a-run.md) | 2027-01-08 | |
 | [Rebuilding payroll](rebuilding-payroll.md) | 2027-01-08 | |
 | [Payroll in the browser](payroll-in-the-browser.md) | 2027-01-08 | |
+| [A newcomer runs three months of payroll](a-newcomer-runs-payroll.md) | 2027-01-08 | |
 | [The second review](second-review.md) | 2027-01-04 | |
 | [The third review](third-review.md) | 2027-01-05 | |
 | [Damaging the ledger's files at random](damaging-the-ledgers-files.md) | 2027-01-05 | |

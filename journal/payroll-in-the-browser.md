@@ -91,7 +91,7 @@ A review that had not written the change read each deleted or changed test again
 | Nothing is offered under a limit above the salary | None | Held. Both clients refuse to set such terms, so the test alters the ledger's answer. |
 | A rejected proof of an advance | A changed digit, which now only fails the input's tag | Held, once the test in `guards` gave the input a new tag. |
 
-Two stay without a counterpart. A prover that is faulty in the page itself would have its input counted as zero, unnamed. And a headroom that a lying ledger has swapped is opened, for the worker alone; the firm then refuses the request.
+Two more were lost, and were restored later. A faulty prover in the page had its input counted as zero, so the SDK now verifies each input that it makes, as the command line does. And a headroom that a lying ledger had swapped was opened, so the client now first checks that the firm granted it.
 
 The pages also took a proxy from an upgraded network's founding registry for a firm, which the command line refuses. `genuine.test.ts` holds that now.
 
@@ -101,8 +101,15 @@ The contract relays a worker's signed calls, and the command line had `--payer`,
 
 | Option | Why not |
 |---|---|
-| A code that the worker gives to anybody with gas | The best for a worker with one account. But a first advance is four transactions, each made from the result of the last, so the client would have to be split in two. Not built. |
-| **Another account of the same wallet** | Chosen, as the equal of `--payer`. The client is unchanged, and the host names another sender. |
+| A code that the worker gives to anybody with gas | A first advance is four transactions, each made from the result of the last, so the client would have to be split in two. Not built. |
+| Another account of the same wallet | Built first, and last in `793fc71d`. A worker who has no gas seldom has a second account that does. |
+| The employer sends each worker some gas | 21,000 gas and a gift for each worker, few of whom draw. Not built. |
+| Gateways relay | They would have to know payroll, and spend the gas that reads depend on. Not built. |
+| The firm refunds whoever relays | The fairest, but the firm would have to hold the ledger's coin, and somebody must still run a server. Not built. |
+| **The registrar's process relays** | Chosen. The pages already know its address, and its quotas already say which firms are welcome. |
+
+Three ways to drain it shaped its rules. `confirmCover` succeeds any number of times, so it settles only what it has itself requested, once. Copies of a signed call all pass a simulation until one is in a block, so a worker has one call on its way at a time. And a worker can recover to new addresses without end, so the budget goes by the address that was hired.
+The page does not believe the relayer: it holds the transaction that is named against the call that it posted.
 
 ## Three months from the clerk's guide
 

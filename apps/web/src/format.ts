@@ -61,6 +61,17 @@ export function parseDollars(text: string): string {
   return exactDollars(cents * MICROS_PER_CENT)
 }
 
+/** The same for a token, whose balance may have fractions of a cent. `1.250` may mean thousands, and is refused. */
+export function parseMicros(text: string): bigint {
+  const [, cents = text, rest = ''] = /^(.*\.\d\d)(\d{2,4})$/.exec(text.trim()) ?? []
+  const whole = parseCents(cents)
+  const micros = whole === undefined ? 0n : whole * MICROS_PER_CENT + BigInt(rest.padEnd(4, '0'))
+  if (micros > 0n) return micros
+  throw new Error(
+    'Enter an amount in dollars, such as 150 or 99.50. Give a fraction of a cent four to six decimals.',
+  )
+}
+
 export function parseYear(text: string): number {
   if (!/^\d{4}$/.test(text.trim())) throw new Error('Enter a year, such as 2027.')
   return Number(text)

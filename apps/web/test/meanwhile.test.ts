@@ -248,3 +248,46 @@ test('nothing is offered under a limit that is above what the salary leaves', as
   expect(await page.getByLabel('Amount of the advance').count()).toBe(0)
   await page.unrouteAll({ behavior: 'ignoreErrors' })
 })
+
+test("a headroom that is not the firm's own is not opened", async () => {
+  const { page, prompts } = await pageOf(worker(1))
+  // No genuine firm would say this, so the ledger's answer is changed on its way.
+  const call = { abi: firmAbi, functionName: 'creditOf' }
+  const data = encodeFunctionData({ ...call, args: [worker(1).address] })
+  const foreign = `0x${'ab'.repeat(25)}040000000000ff`
+  await alterReplies(page, ({ method, params }, reply) => {
+    if (method === 'eth_call' && params[0].data === data)
+      reply.result = encodeFunctionResult({ ...call, result: [0, foreign] })
+  })
+  await enter(page, net.sample.payroll, 'worker')
+  expect(await act(page, 'Advance', 'Show headroom')).toContain('does not hold')
+  expect(prompts).toEqual(['eth_requestAccounts'])
+  expect(await page.getByLabel('Amount of the advance').count()).toBe(0)
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
+})
+
+test('an input that a faulty prover makes is refused before the wallet is asked', async () => {
+  const { page, prompts } = await openOffice(personOf(net.sample.employer), net.sample.payroll)
+  // One bit of the next proof flips on its way out of the thread.
+  await page.evaluate(`{
+    const [post, data] = [Worker.prototype.postMessage, Object.getOwnPropertyDescriptor(MessageEvent.prototype, 'data')]
+    Worker.prototype.postMessage = function (job) {
+      post.call(this, job)
+      if (job.name !== 'encryptInput') return
+      const thread = this
+      Worker.prototype.postMessage = post
+      Object.defineProperty(MessageEvent.prototype, 'data', { get() {
+        const reply = data.get.call(this)
+        if (this.target !== thread || reply.id !== job.id) return reply
+        Object.defineProperty(MessageEvent.prototype, 'data', data)
+        reply.result[reply.result.length - 52] ^= 1
+        return reply
+      } })
+    }
+  }`)
+  const [before, file] = [await read('latest', 'summary'), wages(7)]
+  expect(await pay(page, '2027-02', file, 'spot')).toContain('encrypted an amount wrongly')
+  expect(prompts).toEqual([])
+  expect(await read('latest', 'summary')).toEqual(before)
+  expect(await pay(page, '2027-02', file, 'spot')).toContain('final and due')
+})

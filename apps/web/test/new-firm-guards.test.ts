@@ -46,6 +46,7 @@ import {
 import { net, startForFile } from './support/stage.ts'
 
 const SETTLE = toFunctionSelector('settleAdvance(bytes32,bytes)')
+const RELAY = '**/v1/relay'
 const DECLINE = "throw { code: 4001, message: 'User rejected the request.' }"
 const [boss, penniless] = [somebody(), somebody()]
 const BORROWERS = Array.from({ length: 5 }, somebody)
@@ -75,12 +76,8 @@ async function asWorker(who: Somebody, device = PHONE) {
   return { page, prompts }
 }
 
-async function askFor(page: Page, dollars: string, isPaidByAnother = false) {
+async function askFor(page: Page, dollars: string) {
   await press(page, 'Show headroom')
-  if (isPaidByAnother) {
-    await page.getByText('No gas?').click()
-    await page.getByLabel('The fees are paid by').selectOption({ index: 1 })
-  }
   await page.getByLabel('Amount of the advance').fill(dollars)
   return act(page, 'Advance', 'Take advance')
 }
@@ -187,33 +184,83 @@ test('with too few key nodes the page says so, and the payslip opens when they r
   await see(page, '$2,574.80')
 })
 
-test('an account without gas and a lost connection are called that', async () => {
-  const { page } = await asWorker(penniless)
+test('an account without gas or a relayer, and a lost connection, are called that', async () => {
+  const { page } = await pageOf(penniless, {}, PHONE)
+  await page.route('/network.json', async (route) => {
+    const json = { ...(await (await route.fetch()).json()), registrar_url: undefined }
+    await route.fulfill({ json })
+  })
+  await enter(page, firm, 'worker')
   expect(await askFor(page, '1')).toContain(`send gas to ${penniless.address}`)
   await page.context().setOffline(true)
   await see(page, 'The ledger cannot be reached')
 })
 
-test('a worker who has no gas takes an advance, which another account sends and cannot read', async () => {
-  const payer = somebody()
-  const page = await enter((await pageOf(penniless, { second: payer.key })).page, firm, 'worker')
-  expect(await askFor(page, '73.21', true)).toContain(`send gas to ${payer.address}`)
-  await giveGas(payer)
+test('a worker who has no gas takes an advance, which the relayer sends and cannot read', async () => {
+  const [{ page, prompts }, relayer] = [await asWorker(penniless), net.identityOf('registrar')]
+  const ledger = net.walletOf(boss.key)
+  const before = await ledger.getTransactionCount(relayer)
+  const hash = await ledger.sendTransaction({ to: boss.address })
+  for (const [answer, words] of [
+    [{ status: 429, body: 'it is spent' }, `send gas to ${penniless.address}`],
+    [{ status: 409 }, 'only the relayer says'],
+    [{ status: 503 }, 'relayer did not answer'],
+    [{ json: { hash } }, 'named another transaction'],
+  ] as const) {
+    await page.route(RELAY, (route) => route.fulfill(answer), { times: 1 })
+    expect(await askFor(page, '73.21')).toContain(words)
+  }
   expect(await act(page, 'Advance', 'Take advance')).toContain('$73.21 advanced')
   await press(page, 'Show headroom')
   await see(card(page, 'Advance'), '$926.79')
   await press(page, 'Show what I owe')
   await see(page, 'You owe $73.21')
 
-  const ledger = net.walletOf(boss.key)
+  expect(prompts).not.toContain('eth_sendTransaction')
   expect(await advancesOf(penniless)).toBe(1)
   expect(await ledger.getBalance(penniless)).toBe(0n)
   expect(await ledger.getTransactionCount(penniless)).toBe(0)
   // The proof of the limit and the request, each with its settlement.
-  expect(await ledger.getTransactionCount(payer)).toBe(4)
+  expect(await ledger.getTransactionCount(relayer)).toBe(before + 4)
   const [, headroom] = (await read('creditOf', penniless.address)) as [number, Hex]
-  const reading = net.walletOf(payer.key).extend(veilActions({ network: net.network }))
-  await expect(reading.decrypt({ handles: [headroom] })).rejects.toThrow(AccessDeniedError)
+  const reading = ledger.extend(veilActions({ network: net.network }))
+  await expect(reading.decrypt({ account: relayer, handles: [headroom] })).rejects.toThrow(
+    AccessDeniedError,
+  )
+})
+
+test("the relayer pays once for a call that is posted many times, and for no call but a worker's own", async () => {
+  const [{ page }, ledger] = [await asWorker(penniless), net.walletOf(boss.key)]
+  const sentSoFar = () =>
+    ledger.getTransactionCount({ ...net.identityOf('registrar'), blockTag: 'pending' })
+  const post = (call: { to: Address; data: Hex }) =>
+    fetch(`${net.network.registrarUrl}/v1/relay`, {
+      method: 'POST',
+      headers: { 'content-type': 'application/json' },
+      body: JSON.stringify(call),
+    }).then(({ status }) => status)
+  const [before, copy] = [await sentSoFar(), await plantedCopy(net, firm)]
+  const asked = page.waitForRequest(RELAY)
+  await page.route(RELAY, (route) => route.abort())
+  await page.getByLabel('Recovery address').fill(somebody().address)
+  await press(page, 'Name it')
+  const call = (await asked).postDataJSON()
+
+  expect(await post({ ...call, to: copy })).toBe(403)
+  const statuses = await Promise.all(Array.from({ length: 50 }, () => post(call)))
+  expect(statuses.filter((it) => it !== 429 && it !== 409)).toEqual([200])
+  expect(await post(call)).toBe(409)
+  // The firm would take this one any number of times.
+  const [proved] = await ledger.getContractEvents({
+    address: firm,
+    abi: firmAbi,
+    eventName: 'CoverProved',
+    fromBlock: net.network.deployedAt,
+  })
+  const { input } = await ledger.getTransaction({ hash: proved?.transactionHash as Hex })
+  for (const data of [input, toFunctionSelector('summary()'), '0x'] as const)
+    expect(await post({ to: firm, data })).toBe(403)
+  expect(await sentSoFar()).toBe(before + 1)
 })
 
 test.each([
@@ -264,15 +311,11 @@ test.each([
 
 test.each([
   { worker: BORROWERS[1] as Somebody, name: 'itself' },
-  { worker: penniless, name: 'another account', second: boss.key },
+  { worker: penniless, name: 'the relayer' },
 ])(
   'a wallet that signs at random, and loses a reply, does not draw twice: sent by $name',
-  async ({ worker, second }) => {
-    const page = await enter(
-      (await pageOf(worker, { signsAtRandom: true, second })).page,
-      firm,
-      'worker',
-    )
+  async ({ worker }) => {
+    const page = await enter((await pageOf(worker, { signsAtRandom: true })).page, firm, 'worker')
     await page.evaluate(`{
     const ask = window.askWallet
     window.askWallet = async (call) => {
@@ -281,7 +324,13 @@ test.each([
       return result
     }
   }`)
-    expect(await askFor(page, '1', Boolean(second))).toContain('outcome is unknown')
+    await page.route(RELAY, async (route) => {
+      const response = await route.fetch()
+      await (route.request().postDataJSON().data.startsWith(SETTLE)
+        ? route.abort()
+        : route.fulfill({ response }))
+    })
+    expect(await askFor(page, '1')).toContain('outcome is unknown')
     await card(page, 'Advance').getByRole('img', { name: 'encrypted' }).waitFor()
     expect(await act(page, 'Advance', 'Take advance')).toContain('nothing was drawn now')
     expect(await advancesOf(worker)).toBe(2)

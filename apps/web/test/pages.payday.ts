@@ -26,6 +26,8 @@ import { net, startForTest } from './support/stage.ts'
 
 const { WORKERS = '2000', REPORT = 'target/report.json', NETWORK = '', BROWSER_CORES } = process.env
 const LIMIT_MS = 3_600_000
+/** As many are hired by name and given raises, both timed. Any others are only hired. */
+const NAMED = 2000
 const READS_AT_ONCE = 32
 /** Gross, the four withholdings and net, in basis points. */
 const SHARES = [10_000n, 2200n, 500n, 620n, 400n, 6280n]
@@ -44,9 +46,13 @@ test('a payday in the browser', { timeout: LIMIT_MS }, async () => {
     salary: 300_000n + cents(600_000),
     bonus: cents(100_000),
   }))
-  const fileOf = (header: string, amount: (worker: (typeof staff)[number]) => bigint) => [
+  const fileOf = (
+    header: string,
+    amount: (worker: (typeof staff)[number]) => bigint,
+    workers = staff.slice(0, NAMED),
+  ) => [
     `address,${header}`,
-    ...staff.map((it) => `${it.account.address},${exactDollars(amount(it) * 10_000n)}`),
+    ...workers.map((it) => `${it.account.address},${exactDollars(amount(it) * 10_000n)}`),
   ]
   const boss = somebody()
   await giveGas(boss)
@@ -80,6 +86,14 @@ test('a payday in the browser', { timeout: LIMIT_MS }, async () => {
   const hire_s = await timed('is hired', () => apply(page, 'Hire', named))
   const raises = fileOf('salary', (it) => it.salary)
   const raise_s = await timed('are changed', () => apply(page, 'Raises and other changes', raises))
+  if (staff.length > NAMED)
+    await timed('is hired', () =>
+      apply(
+        page,
+        'Hire',
+        fileOf('salary', (it) => it.salary, staff.slice(NAMED)),
+      ),
+    )
 
   // A payday begins in a tab that has opened no salary yet.
   await page.reload()

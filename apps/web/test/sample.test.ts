@@ -9,6 +9,7 @@ import { card, press, see, tableOf } from './support/browser.ts'
 import { installMetaMask } from './support/metamask.ts'
 import { act, apply, outcomeOf, send, somebody, turnTo } from './support/office.ts'
 import { browser, net, startForFile } from './support/stage.ts'
+import './story/token.ts'
 
 async function signIn(path: string, { name }: Person) {
   const page = await browser.newPage()

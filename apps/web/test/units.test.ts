@@ -11,7 +11,7 @@ import {
 import { type Abi, type AbiParameter, encodeAbiParameters, type Hex } from 'viem'
 import { describe, expect, onTestFinished, test, vi } from 'vitest'
 import { artifact } from '../../../sdk/test/support/localnet.ts'
-import { parseCents } from '../src/format.ts'
+import { parseCents, parseMicros } from '../src/format.ts'
 import {
   extend,
   followOverview,
@@ -53,6 +53,16 @@ describe('amounts', () => {
     expect(good.map(parseCents)).toEqual([0n, 1250n, 7n, 123_456_789n])
     for (const bad of ['', '-1', '1.234', '1e3', '12,50', '1.', '0x10'])
       expect(parseCents(bad)).toBeUndefined()
+  })
+
+  test('of a token may have fractions of a cent, unless those could be thousands', () => {
+    expect(['$1,250.5', '0.000001', '7.1250'].map(parseMicros)).toEqual([
+      1_250_500_000n,
+      1n,
+      7_125_000n,
+    ])
+    for (const bad of ['', '0', '0.0000', '-1.0001', '1.250', '1.0000001', '1,5'])
+      expect(() => parseMicros(bad)).toThrow('Enter an amount')
   })
 })
 

@@ -17,6 +17,7 @@ import {
   parseAbiParameters,
   parseEventLogs,
   stringToHex,
+  UserRejectedRequestError,
   zeroAddress,
   zeroHash,
 } from 'viem'
@@ -116,6 +117,9 @@ export type MoveTokensParameters = WaitOptions & {
 
 type Order = Required<Pick<MoveTokensParameters, 'token' | 'kind' | 'amount' | 'to'>> & { key: Hex }
 
+/** The transactions that may move the money. */
+type Sent = { count: number }
+
 /** Each step is decided from a final block, so a movement that was cut short is simply begun again. */
 export async function moveTokens(
   context: Context,
@@ -127,31 +131,28 @@ export async function moveTokens(
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
   const order = { token, kind, amount, to, key: keccak256(stringToHex(reference)) }
   await untilItIsFinal(context, token, wait)
-  let isOpen = false
-  const onSending = () => {
-    isOpen = true
-  }
+  const sent: Sent = { count: 0 }
   let [balance, idleSteps]: [Handle | undefined, number] = [undefined, 0]
   try {
     for (;;) {
       const state = await wait.forLedger(() => finalState(context, token, order.key))
       if (state.done.kind !== 0) {
         const isSame = await isAsOrdered(context, order, state, wait)
-        if (isSame) return { wasDoneBefore: !isOpen }
-        isOpen = false
+        if (isSame) return { wasDoneBefore: sent.count === 0 }
+        sent.count = 0
         throw new TokenRefusedError('this reference was used for another amount, recipient or kind')
       }
       idleSteps = state.available[0] === balance ? idleSteps + 1 : 0
       balance = state.available[0]
       if (idleSteps > MAX_IDLE_STEPS) throw new TransactionFailedError()
       const step = kind === 'wrap' ? wrap : spend
-      await step(context, order, state, wait, onSending).catch((error: unknown) => {
+      await step(context, order, state, wait, sent).catch((error: unknown) => {
         if (!isOvertaken(error)) throw error
       })
       await wait.forWallet(untilHeadIsFinal(context.ledger, wait.signal))
     }
   } catch (error) {
-    if (!isOpen) throw error
+    if (sent.count === 0) throw error
     throw new TransactionUnknownError('repeat the movement with the same reference')
   }
 }
@@ -194,13 +195,13 @@ async function wrap(
   { token, key, to, amount }: Order,
   { plain, allowed }: State,
   wait: Wait,
-  onSending: () => void,
+  sent: Sent,
 ) {
   if (plain < amount) throw new TokenRefusedError('the balance is too small')
   // Some assets change an allowance only from zero.
   for (const next of allowed >= amount ? [] : allowed === 0n ? [amount] : [0n, amount])
     await send(context, token.asset, 'approve', [token.address, next], wait)
-  await send(context, token.address, 'wrap', [key, to, amount], wait, onSending)
+  await send(context, token.address, 'wrap', [key, to, amount], wait, sent)
 }
 
 /** Takes the pending credits in if they are needed, and otherwise spends. */
@@ -209,7 +210,7 @@ async function spend(
   { token, kind, key, to, amount }: Order,
   { available, pending }: State,
   wait: Wait,
-  onSending: () => void,
+  sent: Sent,
 ) {
   const values = await open(context, [...available, ...pending], wait)
   if (sum(values) < amount) throw new TokenRefusedError('the balance is too small')
@@ -225,7 +226,7 @@ async function spend(
       ? (['unwrap', amount] as const)
       : (['confidentialTransfer', (await encryptInput(context, secret)).input] as const)
   const args = [key, to, given, { balance, rest, carries }]
-  const { logs } = await send(context, token.address, functionName, args, wait, onSending)
+  const { logs } = await send(context, token.address, functionName, args, wait, sent)
 
   const { check } = at(parseEventLogs({ abi: tokenAbi, eventName: 'SpendRequested', logs }), 0).args
   const { signatures } = await decryptPublic(context, { handle: check }, wait)
@@ -244,7 +245,7 @@ async function send(
   functionName: string,
   args: readonly unknown[],
   wait: Wait,
-  onSending?: () => void,
+  sent: Sent = { count: 0 },
 ) {
   const { client, ledger } = context
   // Without its result, since some assets give none.
@@ -254,10 +255,19 @@ async function send(
   const abi = [...tokenAbi, ...approve] as Abi
   const call = { account: ownerOf(context), address, abi, functionName, args, gas: GAS }
   await wait.forLedger(() => simulateContract(ledger, call))
-  onSending?.()
+  sent.count++
   return wait.forWallet(
     transact(ledger, (options) =>
-      writeContract(client, { ...call, ...options, chain: client.chain }),
+      writeContract(client, { ...call, ...options, chain: client.chain }).catch(
+        (error: unknown) => {
+          if (
+            error instanceof BaseError &&
+            error.walk((it) => it instanceof UserRejectedRequestError)
+          )
+            sent.count--
+          throw error
+        },
+      ),
     ),
   )
 }

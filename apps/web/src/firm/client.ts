@@ -10,6 +10,7 @@ import type { Session, Visitor } from '../session.ts'
 import { hostOf, type Keys, type Watch } from './host.ts'
 import { Opener } from './opener.ts'
 import { callAt } from './refusals.ts'
+import { needsRelayer } from './relayer.ts'
 import { Sender } from './sender.ts'
 import type { OfAnyone, OfEmployer, OfWorker, Plan, Purpose } from './types.ts'
 
@@ -33,11 +34,14 @@ const asking =
     call: typeof wasm.as_anyone,
     keys: Keys,
     firm: Address,
+    relayable: (keyof Requests)[] = [],
   ) =>
   <Name extends keyof Requests>(name: Name, argument: Requests[Name][0], watch?: Watch) =>
-    answer<Requests[Name][1]>(() =>
-      call(hostOf(keys, watch), firm, JSON.stringify({ [name]: argument })),
-    )
+    answer<Requests[Name][1]>(async () => {
+      const isRelayed =
+        relayable.includes(name) && (await needsRelayer(keys.visitor).catch(() => false))
+      return call(hostOf({ ...keys, isRelayed }, watch), firm, JSON.stringify({ [name]: argument }))
+    })
 
 export type AskAnyone = ReturnType<typeof asAnyone>
 export type AskWorker = ReturnType<typeof asWorker>
@@ -48,7 +52,12 @@ export const asAnyone = (session: Session) =>
 
 /** A contract wallet cannot sign a read, and so has a `reader`. */
 export const asWorker = (session: Session, reader?: LocalAccount) =>
-  asking<OfWorker>(wasm.as_worker, keysOf(session, reader), session.firm)
+  asking<OfWorker>(wasm.as_worker, keysOf(session, reader), session.firm, [
+    'advance',
+    'set_keys',
+    'recover',
+    'payslip',
+  ])
 
 /** For an officer who reads nothing, and only signs. */
 export const asSigner = (session: Session) =>

@@ -11,6 +11,7 @@ import {
 import {
   type Address,
   BlockNotFoundError,
+  concat,
   type Hash,
   type Hex,
   isAddressEqual,
@@ -19,21 +20,20 @@ import {
   toHex,
 } from 'viem'
 import { explain } from '../explain.ts'
-import { finalReceipt, reasonOf, sent, UnknownOutcomeError } from '../payroll/contract.ts'
+import { finalReceipt, reasonOf, sent, UnknownOutcomeError, unknown } from '../payroll/contract.ts'
 import { isFirm } from '../payroll/genuine.ts'
 import { isLost, logsIn } from '../payroll/logs.ts'
 import type { Visitor } from '../session.ts'
 import { COPY_LIMB } from '../ui/vault.ts'
 import type { Opener, OpenWatch } from './opener.ts'
 import { callAt, estimate, Reverted, revertDataOf } from './refusals.ts'
+import { ANYONE, relay } from './relayer.ts'
 import type { Errand, Sender, Transaction } from './sender.ts'
 
 export type Steps = { done: number; total: number }
 export type Watch = OpenWatch & {
   /** Nothing more is encrypted, signed or sent after it, but what was sent is awaited. */
   stop?: AbortSignal
-  /** Another account of the wallet. It sends what the visitor signs, and pays the fees. */
-  payer?: Address
   /** Called with the width of each list of values that was encrypted. */
   onEncrypted?: (limbs: number) => void
   onOpened?: (count: number) => void
@@ -45,8 +45,14 @@ export type Watch = OpenWatch & {
   onSteps?: (steps: Steps) => void
 }
 
-/** Without a `sender` the wallet sends, and without a `reader` it reads. */
-export type Keys = { visitor: Visitor; opener: Opener; reader?: LocalAccount; sender?: Sender }
+/** Without a `sender` the wallet sends, unless `isRelayed`, and without a `reader` it reads. */
+export type Keys = {
+  visitor: Visitor
+  opener: Opener
+  reader?: LocalAccount
+  sender?: Sender
+  isRelayed?: boolean
+}
 
 const CODES_AT_ONCE = 500
 
@@ -59,11 +65,11 @@ function replyTo(error: unknown) {
 const toJson = (value: unknown) =>
   JSON.stringify(value ?? null, (_, it) => (typeof it === 'bigint' ? `${it}` : it))
 
-export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch = {}) {
+export function hostOf({ visitor, opener, reader, sender, isRelayed }: Keys, watch: Watch = {}) {
   const { stop, signal, onProgress } = watch
   const { ledger, wallet, network } = visitor
   const { executor, decryption, appRegistry, releases } = network.contracts
-  const from = sender?.account.address ?? watch.payer ?? visitor.address
+  const from = sender?.account.address ?? (isRelayed ? ANYONE : visitor.address)
   const errand: Errand = { stop: AbortSignal.any([stop ?? [], signal ?? []].flat()), stepsLeft: 0 }
 
   function accountOf(address: Address) {
@@ -75,10 +81,25 @@ export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch =
     errand.stop.throwIfAborted()
     // A wallet would not pass on the contract's reason.
     await estimate(ledger, { from, to, data })
-    const account = watch.payer ?? wallet.account
-    const send = () =>
-      wallet.sendTransaction({ account, to, data, gas, dataSuffix: uniqueSuffix() })
-    return finalReceipt(visitor, await sent({ ...visitor, address: from }, send))
+    const send = () => wallet.sendTransaction({ to, data, gas, dataSuffix: uniqueSuffix() })
+    return finalReceipt(visitor, await sent(visitor, send))
+  }
+  async function sendByRelayer({ to, data }: Transaction) {
+    errand.stop.throwIfAborted()
+    await estimate(ledger, { from, to, data })
+    const input = concat([data, uniqueSuffix()])
+    const hash = await relay(visitor, to, input)
+    if (!hash) {
+      await estimate(ledger, { from, to, data })
+      return unknown(new Error('only the relayer says that the firm refused it'))
+    }
+    const receipt = await finalReceipt(visitor, hash)
+    // The relayer is not trusted, and could name any transaction that succeeded.
+    const named = await untilFound(() =>
+      ledger.getTransaction({ hash: receipt.transactionHash }),
+    ).catch(unknown)
+    const isOurs = named.input === input && named.to && isAddressEqual(named.to, to)
+    return isOurs ? receipt : unknown(new Error('the relayer named another transaction'))
   }
   const view = (to: Address, calls: Hex[], from?: Address) =>
     callAt(
@@ -137,7 +158,8 @@ export function hostOf({ visitor, opener, reader, sender }: Keys, watch: Watch =
     async send(to: Address, data: Hex, gas: number | null) {
       watch.beforeSending?.(data)
       const transaction = { to, data, gas: gas === null ? undefined : BigInt(gas) }
-      const receipt = await (sender?.send(transaction, errand) ?? sendByWallet(transaction))
+      const receipt = await (sender?.send(transaction, errand) ??
+        (isRelayed ? sendByRelayer : sendByWallet)(transaction))
       if (receipt.status === 'success') {
         watch.onSent?.(data)
         return receipt.logs

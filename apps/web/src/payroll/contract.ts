@@ -10,6 +10,7 @@ import {
   waitForReceipt,
 } from '@veilpay/sdk'
 import {
+  type Address,
   BaseError,
   ContractFunctionExecutionError,
   ContractFunctionRevertedError,
@@ -112,6 +113,12 @@ async function confirmRefusal({ ledger }: Visitor, refused: ContractFunctionExec
   throw new Error('The ledger changed in the meantime. Nothing was sent, so try again.')
 }
 
+export const noGas = (account: Address, cause?: unknown): Error =>
+  new Error(
+    `Your account cannot pay the ledger's fee. Ask whoever runs the network to send gas to ${account}, and then try again.`,
+    { cause },
+  )
+
 /** Only what stops a transaction before it is sent is a refusal. Any other error may hide a success. */
 async function explainUnsent(session: Visitor, error: unknown): Promise<never> {
   if (!(error instanceof BaseError)) return unknown(error)
@@ -124,10 +131,7 @@ async function explainUnsent(session: Visitor, error: unknown): Promise<never> {
     throw new Error(isOther ? `${words}\nThe account is ${subject}.` : words, { cause: error })
   }
   if (/insufficient funds|exceeds allowance \(0\)/i.test(error.message))
-    throw new Error(
-      `Your account cannot pay the ledger's fee. Ask whoever runs the network to send gas to ${session.address}, and then try again.`,
-      { cause: error },
-    )
+    throw noGas(session.address, error)
   const isEarly = (e: unknown) =>
     e instanceof UserRejectedRequestError || e instanceof EstimateGasExecutionError
   if (error.walk(isEarly)) throw error

@@ -57,8 +57,6 @@ export type Quirks = {
   signsAtRandom?: boolean
   /** The key acts through this `Wallet` contract, whose address the page is given. */
   contract?: Hex
-  /** The key of a second account that it offers. */
-  second?: Hex
 }
 
 /** Gives the page a wallet whose key stays in this process. Returns the prompts that it showed. */
@@ -73,12 +71,11 @@ export async function installWallet(
   const prompts: string[] = []
   type Call = {
     method: string
-    params: [{ from: Hex; to: Hex; data: Hex; gas?: Hex; value?: Hex }, string]
+    params: [{ to: Hex; data: Hex; gas?: Hex; value?: Hex }, string]
   }
   await page.exposeFunction('askWallet', async ({ method, params }: Call) => {
     if (method === 'eth_chainId') return numberToHex(net.network.chainId)
-    const second = quirks.second && net.walletOf(quirks.second)
-    if (method === 'eth_accounts') return [address].concat(second?.account.address ?? [])
+    if (method === 'eth_accounts') return [address]
     prompts.push(method)
     if (method === 'eth_requestAccounts') return [address]
     if (
@@ -89,13 +86,13 @@ export async function installWallet(
       return toHex(randomBytes(65))
     if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
-    const { from, to, data, gas, value } = params[0]
+    const { to, data, gas, value } = params[0]
     if (quirks.contract) {
       const args = [to, hexToBigInt(value ?? '0x0'), data ?? '0x']
       const { abi } = artifact('Wallet')
       return wallet.writeContract({ address, abi, functionName: 'execute', args })
     }
-    return (second?.account.address === from ? second : wallet).sendTransaction({
+    return wallet.sendTransaction({
       to,
       data,
       gas: gas && hexToBigInt(gas),

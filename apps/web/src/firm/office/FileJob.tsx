@@ -1,5 +1,5 @@
 import type { ComponentChildren } from 'preact'
-import { useMemo, useState } from 'preact/hooks'
+import { useEffect, useMemo, useState } from 'preact/hooks'
 import { formatCount, plural } from '../../format.ts'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { Failure, Notice } from '../../ui/parts.tsx'
@@ -19,6 +19,8 @@ type Props = {
   lacks?: string
   fields: (outline?: Outline) => Field[]
   words: { label: string; columns: string; action: string; done: string }
+  /** The words for a job that is done hold only until this changes. */
+  holdsFor?: number
   /** More to know before approving. */
   remarks?: (job: Job, workers: number) => ComponentChildren
   /** What is filled in before the file is chosen. */
@@ -27,7 +29,7 @@ type Props = {
 
 /** From a file, by way of its review, to one approval. */
 export function FileJob(props: Props) {
-  const { office, staff, purpose, lacks, fields, words, remarks, children } = props
+  const { office, staff, purpose, lacks, fields, words, holdsFor, remarks, children } = props
   const [opened, setOpened] = useState(0)
   const review = useFileReview(async (bytes, layout, { signal }) => {
     if (lacks) throw new Error(lacks)
@@ -36,6 +38,9 @@ export function FileJob(props: Props) {
     return office.plan(purpose, bytes, layout, { signal, onOpened })
   })
   const job = useJob()
+  useEffect(() => {
+    if (job.result === words.done) job.reset()
+  }, [holdsFor])
   const plan = useMemo(() => review.result && withNames(review.result, staff), [review.result])
   const planned = plan?.job
   const workers =
@@ -82,7 +87,7 @@ export function FileJob(props: Props) {
           {remarks?.(planned, workers)}
           <Approval
             review={plan.review}
-            action={words.action}
+            action={workers === 0 && 'pay' in planned ? 'Approve, and pay nobody' : words.action}
             onSend={send}
             onCancel={review.reset}
           />
@@ -99,6 +104,11 @@ export function FileJob(props: Props) {
       ) : (
         <>
           {children}
+          {review.chosen && Boolean(review.error) && (
+            <button type="button" disabled={Boolean(lacks)} onClick={review.again}>
+              Review {review.chosen.fileName} again
+            </button>
+          )}
           <FilePicker {...words} onPick={pick} />
         </>
       )}

@@ -3,11 +3,12 @@ import { useState } from 'preact/hooks'
 import { getAddress } from 'viem'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { downloadCsv } from '../../ui/download.ts'
-import { Card } from '../../ui/parts.tsx'
+import { Card, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Job } from '../types.ts'
 import type { Books } from './books.ts'
 import { FileJob } from './FileJob.tsx'
+import { PayLines } from './PayLines.tsx'
 import { payments, QuotaWarning } from './QuotaCard.tsx'
 
 const ITEMS: Field[] = [
@@ -63,6 +64,7 @@ export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quo
   )
   return (
     <Card title="Pay run" aside={template}>
+      {staff?.length === 0 && <Notice tone="idle">Hire somebody first, under “Staff”.</Notice>}
       <FileJob
         office={office}
         staff={staff}
@@ -70,7 +72,13 @@ export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quo
         lacks={period.trim() ? undefined : `Enter the period first, such as ${example}.`}
         fields={fields}
         words={WORDS}
-        remarks={(job, workers) => <QuotaWarning quota={quota} work={workOf(job, workers)} />}
+        holdsFor={summary.funded_runs}
+        remarks={(job, workers) => (
+          <>
+            {'pay' in job && workers > 0 && <PayLines rows={job.pay.rows} staff={staff} />}
+            <QuotaWarning quota={quota} work={workOf(job, workers)} />
+          </>
+        )}
       >
         <div class="fields">
           <TextField

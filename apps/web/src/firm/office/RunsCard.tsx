@@ -109,7 +109,7 @@ function Register({ office, summary, period }: Books & { period: PayPeriod }) {
   return (
     <>
       <div class="row apart">
-        <h3>{busy ? 'Opening the register…' : 'Register: gross pay'}</h3>
+        <h3>{busy ? 'Opening the register…' : 'Register'}</h3>
         <button type="button" disabled={busy || !result} onClick={save}>
           Export the register
         </button>
@@ -118,7 +118,11 @@ function Register({ office, summary, period }: Books & { period: PayPeriod }) {
       <People people={result ?? []} label="Search the register">
         {(line) => (
           <>
-            <Amount micros={microsOf(line.lines.gross)} />
+            {(['gross', 'net'] as const).map((it) => (
+              <span key={it}>
+                <span class="muted">{it}</span> <Amount micros={microsOf(line.lines[it])} />
+              </span>
+            ))}
             {line.run > summary.funded_runs && (
               <Action
                 verb="Reverse"

@@ -7,6 +7,8 @@ import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { percentsOf, RateFields } from './RateFields.tsx'
 
+const COINS = new Intl.NumberFormat('en-US', { maximumSignificantDigits: 3 })
+
 export function FirmCard({ office, summary, name }: Books) {
   const [typedName, setName] = useState<string>()
   const [typedRates, setRates] = useState<string[]>()
@@ -63,7 +65,8 @@ export function GasCard({ office: { session, sender }, summary }: Books) {
       <p>
         This page sends from a key of its own, so that a whole run takes one approval. Your wallet
         gives that key its gas, and can open it from any browser.
-        {wei !== undefined && ` It has ${formatEther(wei - (wei % 10n ** 14n))} left.`}
+        {wei !== undefined &&
+          ` It has ${COINS.format(Number(formatEther(wei)))} of the ledger's coin left.`}
       </p>
       <div class="row">
         <button type="button" disabled={job.busy} onClick={giveBack}>

@@ -35,6 +35,8 @@ export function useFileReview<Plan>(
       setChosen({ fileName, bytes, layout, outline: outlineOf(bytes, layout) })
       return { ...(await review(bytes, layout, { onProgress, signal })), fileName }
     })
+  const relayout = (layout: Layout) =>
+    chosen && start(chosen.fileName, async () => chosen.bytes, layout)
   return {
     ...task,
     chosen,
@@ -50,8 +52,8 @@ export function useFileReview<Plan>(
         )
       start(file.name, read, {})
     },
-    relayout: (layout: Layout) =>
-      chosen && start(chosen.fileName, async () => chosen.bytes, layout),
+    relayout,
+    again: () => chosen && relayout(chosen.layout),
     reset() {
       setChosen(undefined)
       task.reset()

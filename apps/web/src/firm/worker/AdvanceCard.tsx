@@ -1,5 +1,5 @@
 import { useState } from 'preact/hooks'
-import { type Address, decodeFunctionData, type Hex, parseAbi, toFunctionSelector } from 'viem'
+import { decodeFunctionData, type Hex, parseAbi, toFunctionSelector } from 'viem'
 import { explain } from '../../explain.ts'
 import { formatMicros, microsOf, parseDollars } from '../../format.ts'
 import { Amount } from '../../ui/Amount.tsx'
@@ -8,7 +8,6 @@ import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Watch } from '../host.ts'
 import type { Account } from './account.ts'
-import { PayerChooser } from './PayerChooser.tsx'
 
 const WHOLE = 10_000n
 const abi = parseAbi([
@@ -66,11 +65,10 @@ async function draw(ask: Account['ask'], dollars: string, version: number, how: 
   })
 }
 
-function Drawing({ session, ask, record }: Account) {
+function Drawing({ ask, record }: Account) {
   const credit = useTask<{ dollars: string; version: number }>()
   const advance = useTask<string>()
   const [text, setText] = useState('')
-  const [payer, setPayer] = useState<Address>()
   const seen = credit.result
   const show = () => {
     setText('')
@@ -88,7 +86,7 @@ function Drawing({ session, ask, record }: Account) {
         : now?.has_repaid && 'Your last advance went through, and your pay has repaid it.'
       if (earlier && !confirm(`${earlier} Take another ${amount}?`))
         throw new Error('Nothing more was drawn.')
-      const isNew = await draw(ask, dollars, seen?.version ?? -1, { signal, payer })
+      const isNew = await draw(ask, dollars, seen?.version ?? -1, { signal })
       setText('')
       credit.reset()
       return isNew
@@ -116,7 +114,6 @@ function Drawing({ session, ask, record }: Account) {
       {seen && !advance.busy && (
         <>
           <TextField label="Amount of the advance" value={text} onInput={setText} />
-          <PayerChooser session={session} payer={payer} onChoose={setPayer} />
           <button type="button" class="primary" onClick={take}>
             Take advance
           </button>

@@ -5,6 +5,7 @@ import { getAddress, isAddressEqual, type LocalAccount } from 'viem'
 import { isContract } from '../../payroll/rules.ts'
 import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
+import { TokenCard } from '../../token/TokenCard.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { ReadersCard } from '../../ui/ReadersCard.tsx'
@@ -34,6 +35,7 @@ export function PayPage({ session }: { session: Session }) {
             This firm has not hired you. Give your employer this address:{' '}
             <code>{session.address}</code>
           </Notice>
+          <TokenCard visitor={session} />
           <RecoverCard ask={ask} />
         </div>
       ) : isAddressEqual(record.owner, session.address) ? (
@@ -103,6 +105,7 @@ function Cards(account: Account) {
         <PayslipCard {...account} />
         <div class="stack">
           <AdvanceCard {...account} />
+          <TokenCard visitor={session} />
           <ReadersCard session={session} history={historyOf(account)} />
           <RecoveryAddressCard {...account} />
         </div>

@@ -1,0 +1,42 @@
+/** For a worker who has no gas: the network's relayer sends what the worker signs. */
+
+import { type Address, type Hash, type Hex, isHash } from 'viem'
+import { unknown } from '../payroll/contract.ts'
+import type { Visitor } from '../session.ts'
+
+/** Stands for the relayer in a simulation. A firm takes a relayed call from anyone. */
+export const ANYONE: Address = '0x000000000000000000000000000000000000dEaD'
+/** More than the four transactions of a first advance take. */
+const ENOUGH_GAS = 4_000_000n
+const TIMEOUT_MS = 240_000
+const REVERTED = 409
+
+export async function needsRelayer({ network, ledger, address }: Visitor): Promise<boolean> {
+  if (!network.registrarUrl) return false
+  const [wei, price] = await Promise.all([ledger.getBalance({ address }), ledger.getGasPrice()])
+  return wei <= ENOUGH_GAS * price
+}
+
+/** Gives the hash of a transaction that is in a block, or nothing if the firm refused the call. */
+export async function relay(
+  { network, address }: Visitor,
+  to: Address,
+  data: Hex,
+): Promise<Hash | undefined> {
+  const response = await fetch(`${network.registrarUrl}/v1/relay`, {
+    method: 'POST',
+    headers: { 'content-type': 'application/json' },
+    body: JSON.stringify({ to, data }),
+    redirect: 'error',
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  }).catch(() => undefined)
+  if (response?.status === REVERTED) return undefined
+  if (response && !response.ok && response.status < 500)
+    throw new Error(
+      `You have no gas, and the network's relayer did not send this: ${await response.text()}. Try again later, or ask whoever runs the network to send gas to ${address}.`,
+    )
+  const hash = (await response?.json().catch(() => undefined))?.hash
+  return isHash(hash)
+    ? hash
+    : unknown(new Error("you have no gas, and the network's relayer did not answer"))
+}

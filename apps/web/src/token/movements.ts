@@ -1,0 +1,76 @@
+/**
+ * Moving tokens from a page, which stores nothing. An account's movements are numbered, and each takes the number
+ * that was next when its user was shown the balance. So a repeat, in whatever tab, moves nothing more.
+ */
+
+import {
+  type MoveTokensParameters,
+  readNewest,
+  type Token,
+  TokenRefusedError,
+  TransactionUnknownError,
+} from '@veilpay/sdk'
+import { type Address, erc20Abi, keccak256, parseAbi, stringToHex } from 'viem'
+import { noGas } from '../payroll/contract.ts'
+import type { Visitor } from '../session.ts'
+
+const abi = parseAbi([
+  'function movementOf(address account, bytes32 key) view returns (uint8 kind)',
+])
+
+const referenceOf = (number: number) => `page-${number}`
+
+async function isUsed({ ledger, address }: Visitor, token: Token, number: number) {
+  const args = [address, keccak256(stringToHex(referenceOf(number)))] as const
+  const call = { address: token.address, abi, functionName: 'movementOf', args } as const
+  return (
+    (await readNewest(ledger, 'finalized', (at) => ledger.readContract({ ...call, ...at }))) !== 0
+  )
+}
+
+/** Read it before the balance, so that it is never the newer of the two. */
+export async function nextNumber(holder: Visitor, token: Token): Promise<number> {
+  let [used, free] = [0, 1]
+  while (await isUsed(holder, token, free)) [used, free] = [free, 2 * free]
+  while (free - used > 1) {
+    const middle = (used + free) / 2
+    if (await isUsed(holder, token, middle)) used = middle
+    else free = middle
+  }
+  return free
+}
+
+export const plainBalance = ({ ledger }: Visitor, token: Token, owner: Address): Promise<bigint> =>
+  readNewest(ledger, 'finalized', (at) =>
+    ledger.readContract({
+      address: token.asset,
+      abi: erc20Abi,
+      functionName: 'balanceOf',
+      args: [owner],
+      ...at,
+    }),
+  )
+
+export type Movement = Omit<MoveTokensParameters, 'reference'> & { number: number }
+
+/** Says whether this call moved the money, or an earlier one. */
+export async function move(holder: Visitor, { number, ...movement }: Movement): Promise<boolean> {
+  if ((await holder.ledger.getBalance({ address: holder.address })) === 0n)
+    throw noGas(holder.address)
+  try {
+    return !(await holder.wallet.moveTokens({ ...movement, reference: referenceOf(number) }))
+      .wasDoneBefore
+  } catch (cause) {
+    if (cause instanceof TransactionUnknownError)
+      throw new Error(
+        'This is not finished, and may still go through. Press the same button again to finish it: the money moves only once.',
+        { cause },
+      )
+    if (cause instanceof TokenRefusedError && (await isUsed(holder, movement.token, number)))
+      throw new Error(
+        'Another payment of yours went through meanwhile, so this one was not made. Look at your balance again.',
+        { cause },
+      )
+    throw cause
+  }
+}
