@@ -22,7 +22,7 @@ use veilpay_reads::Marks;
 
 use crate::gate::{Full, Gate, Turn};
 use crate::ledger::LedgerAction;
-use crate::pool::{Action, Call, Cursor, POLL_MS, Signature, Status, queued_ms, too_many};
+use crate::pool::{Action, Call, Cursor, Lane, POLL_MS, Signature, Status, queued_ms, too_many};
 use crate::{RequestPool, Settings};
 
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ pub struct Gateway {
 struct State {
     pool: RequestPool,
     callers: HashMap<RequestId, watch::Sender<News>>,
-    key_nodes: BTreeMap<(Class, usize), Outbox<WantShares>>,
+    key_nodes: BTreeMap<(Lane, usize), Outbox<WantShares>>,
 }
 
 /// What wakes the callers of an open request: its class, once it has one, or at last why it was refused.
@@ -104,9 +104,9 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().poll_forever());
         tasks.spawn(self.clone().publish_forever());
-        for class in Class::ALL {
+        for lane in Lane::ALL {
             for key_node in 0..self.key_nodes.len() {
-                tasks.spawn(self.clone().follow_key_node(key_node, class));
+                tasks.spawn(self.clone().follow_key_node(key_node, lane));
             }
         }
         tasks
@@ -217,28 +217,28 @@ impl Gateway {
                     }
                 }
                 pool.poll(now_ms);
-                for (&(class, key_node), outbox) in key_nodes.iter() {
-                    outbox.fill(|| pool.next_message(key_node, class));
+                for (&(lane, key_node), outbox) in key_nodes.iter() {
+                    outbox.fill(|| pool.next_message(key_node, lane));
                 }
             });
         }
     }
 
-    async fn follow_key_node(self: Arc<Self>, key_node: usize, class: Class) -> Infallible {
+    async fn follow_key_node(self: Arc<Self>, key_node: usize, lane: Lane) -> Infallible {
         let on_event = |event: StreamEvent<WantShares>| {
             self.with_state(|State { pool, key_nodes, .. }, now_ms| match event {
                 StreamEvent::Opened(outbox) => {
-                    key_nodes.insert((class, key_node), outbox);
-                    pool.on_stream(key_node, class, true);
+                    key_nodes.insert((lane, key_node), outbox);
+                    pool.on_stream(key_node, lane, true);
                 }
-                StreamEvent::Pushed(push) => pool.on_push(key_node, class, push, now_ms),
+                StreamEvent::Pushed(push) => pool.on_push(key_node, lane, push, now_ms),
                 StreamEvent::Closed => {
-                    key_nodes.remove(&(class, key_node));
-                    pool.on_stream(key_node, class, false);
+                    key_nodes.remove(&(lane, key_node));
+                    pool.on_stream(key_node, lane, false);
                 }
             });
         };
-        self.key_nodes[key_node].stay_subscribed(class, KEY_NODE_PERCENT, on_event).await
+        self.key_nodes[key_node].stay_subscribed(lane.class(), KEY_NODE_PERCENT, on_event).await
     }
 
     async fn publish_forever(self: Arc<Self>) -> Infallible {

@@ -13,10 +13,11 @@ use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
 use veilpay_protocol::stream::Shares;
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{
-    Address, B256, Block, ChainUpdate, Class, Committee, Event, Grantor, Handle, Identity, KeyNodeInfo,
-    Network, OperatorInfo, PermanentGrant, Platform, Program, Request, Signature,
+    Address, B256, Block, ChainUpdate, Committee, Event, Grantor, Handle, Identity, KeyNodeInfo, Network,
+    OperatorInfo, PermanentGrant, Platform, Program, Request, Signature,
 };
 
+use crate::pool::Lane;
 use crate::{Gateway, Settings, api};
 
 /// It serves, but follows no ledger and opens no streams. Three of the four key nodes are a threshold.
@@ -119,14 +120,14 @@ async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_a
     };
     gateway.pool(|pool, now_ms| {
         for key_node in 0..4 {
-            pool.on_stream(key_node, Class::Awaited, true);
-            pool.on_push(key_node, Class::Awaited, Shares { credit: 1_000, ..Shares::default() }, now_ms);
+            pool.on_stream(key_node, Lane::Awaited, true);
+            pool.on_push(key_node, Lane::Awaited, Shares { credit: 1_000, ..Shares::default() }, now_ms);
         }
         pool.poll(now_ms);
         for key_node in 0..4 {
-            assert_eq!(pool.next_message(key_node, Class::Awaited).unwrap().add.len(), 1);
+            assert_eq!(pool.next_message(key_node, Lane::Awaited).unwrap().add.len(), 1);
             let answers = vec![(id, answer.clone())];
-            pool.on_push(key_node, Class::Awaited, Shares { answers, ..Shares::default() }, now_ms);
+            pool.on_push(key_node, Lane::Awaited, Shares { answers, ..Shares::default() }, now_ms);
         }
         pool.poll(now_ms);
     });

@@ -43,6 +43,11 @@ impl Flow {
         Self { tenant: limbs.into_iter().max().map_or(request.reader, |(_, account)| account), kind }
     }
 
+    /// Whether it is for private requests of several values.
+    pub fn is_wide(self) -> bool {
+        self.kind == Kind::Wide
+    }
+
     /// Its tenant's other flows, with which it shares a turn.
     pub fn siblings(self) -> [Self; 2] {
         let kinds = match self.kind {

@@ -1,9 +1,8 @@
 //! A gateway's shell around the real pool.
 
 use rand::Rng;
-use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Fetch, Screening, Verdict, Verdicts};
+use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Fetch, Lane, Screening, Verdict, Verdicts};
 use veilpay_keynode::Caller;
-use veilpay_protocol::Class;
 use veilpay_protocol::gateway::DecryptCall;
 
 use crate::{
@@ -55,8 +54,8 @@ impl World {
             }
         }
         self.gateways[index].pool.poll(self.now_ms);
-        for class in Class::ALL {
-            (0..self.key_nodes.len()).for_each(|key_node| self.follow_key_node(index, key_node, class));
+        for lane in Lane::ALL {
+            (0..self.key_nodes.len()).for_each(|key_node| self.follow_key_node(index, key_node, lane));
         }
         self.carry_out(index);
         self.update_callers(index);
@@ -123,26 +122,26 @@ impl World {
         });
     }
 
-    fn follow_key_node(&mut self, index: usize, key_node: usize, class: Class) {
+    fn follow_key_node(&mut self, index: usize, key_node: usize, lane: Lane) {
         let SimGateway { pool, key_nodes, .. } = &mut self.gateways[index];
-        let Some(end) = &mut key_nodes[class][key_node] else {
-            if let Some(end) = self.subscribe(key_node, Caller::Gateway(index), class) {
-                self.gateways[index].key_nodes[class][key_node] = Some(end);
-                self.gateways[index].pool.on_stream(key_node, class, true);
+        let Some(end) = &mut key_nodes[lane][key_node] else {
+            if let Some(end) = self.subscribe(key_node, Caller::Gateway(index), lane.class()) {
+                self.gateways[index].key_nodes[lane][key_node] = Some(end);
+                self.gateways[index].pool.on_stream(key_node, lane, true);
             }
             return;
         };
         while let Some(push) = end.recv(&mut self.wire) {
-            pool.on_push(key_node, class, push, self.now_ms);
+            pool.on_push(key_node, lane, push, self.now_ms);
         }
         while end.has_room()
-            && let Some(message) = pool.next_message(key_node, class)
+            && let Some(message) = pool.next_message(key_node, lane)
         {
             end.send(&mut self.wire, message);
         }
         if end.has_ended(&mut self.wire) {
-            key_nodes[class][key_node] = None;
-            pool.on_stream(key_node, class, false);
+            key_nodes[lane][key_node] = None;
+            pool.on_stream(key_node, lane, false);
         }
     }
 

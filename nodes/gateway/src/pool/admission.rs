@@ -174,7 +174,7 @@ impl RequestPool {
         let (route, place) = (entry.route, entry.place_in_backlog(serial));
         entry.hedge = hedge;
         match entry.phase {
-            Phase::Subscribed if route.is_some_and(|it| self.backlogs[it.class].remove(it.flow, place)) => {
+            Phase::Subscribed if route.is_some_and(|it| self.backlogs[it.lane()].remove(it.flow, place)) => {
                 self.join_backlog(serial);
             }
             Phase::Fetching

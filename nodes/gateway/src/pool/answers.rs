@@ -163,7 +163,7 @@ impl RequestPool {
             _ if entry.block().is_some_and(|block| block > self.stats.finalized) => Stage::NotFinal,
             // If more have answered than can be bad, the ciphertexts exist, and the rest are holding back.
             _ if answered.len() > self.tolerated() => Stage::TooFewKeyNodes,
-            (_, Some(route)) if answered.union(self.reachable(route.class)).len() < self.threshold => {
+            (_, Some(route)) if answered.union(self.reachable(route.lane())).len() < self.threshold => {
                 Stage::TooFewKeyNodes
             }
             _ => Stage::Computing,

@@ -13,6 +13,7 @@
 
 mod admission;
 mod answers;
+mod lane;
 mod relaying;
 mod screening;
 mod seen;
@@ -30,13 +31,14 @@ use foldhash::HashMap;
 use veilpay_fair::FairQueue;
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
-use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
+use veilpay_protocol::{ChainUpdate, Class, Network, RequestId, SignedRequest};
 use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 
 use admission::Admission;
 pub use admission::{Call, Signature, too_many};
 use answers::Answers;
 pub use answers::Cursor;
+pub use lane::{Lane, PerLane};
 use screening::Screener;
 pub use screening::{Screening, Verdict, Verdicts};
 use stats::Stats;
@@ -190,10 +192,10 @@ pub struct RequestPool {
     relayer: Relayer,
     fetcher: ValueFetcher,
     /// Subscribed requests that are in no key node's queue yet.
-    backlogs: PerClass<FairQueue<Flow, (u64, Serial)>>,
+    backlogs: PerLane<FairQueue<Flow, (u64, Serial)>>,
     unanswered: Unanswered,
     /// By key node.
-    links: PerClass<Vec<Link>>,
+    links: PerLane<Vec<Link>>,
     /// Requests that have a threshold of answers, and got one since the last poll.
     answered: Vec<RequestId>,
     stats: Stats,
@@ -219,9 +221,9 @@ impl RequestPool {
             screener: Screener::default(),
             relayer: Relayer::new(settings),
             fetcher: ValueFetcher::new(network.operators.len()),
-            backlogs: PerClass::default(),
+            backlogs: PerLane::default(),
             unanswered: Unanswered::default(),
-            links: PerClass::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
+            links: PerLane::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
             answered: Vec::new(),
             stats: Stats::default(),
             actions: Vec::new(),
@@ -312,7 +314,7 @@ impl RequestPool {
     }
 
     pub fn status(&self, ready: bool, now_ms: u64) -> Status {
-        self.stats.status(ready, self.entries.len(), self.reachable(Class::Awaited).iter().collect(), now_ms)
+        self.stats.status(ready, self.entries.len(), self.reachable(Lane::Awaited).iter().collect(), now_ms)
     }
 
     /// The block that allows the request is known. An answer can exist once that is final.

@@ -8,12 +8,12 @@
 //! whenever many are under way, the others are asked only if the reader is not soon satisfied. Payslips always go to all.
 
 use veilpay_fair::FairQueue;
+use veilpay_protocol::RequestId;
 use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
 use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{Class, RequestId};
 use veilpay_reads::{Flow, NodeSet};
 
-use super::{Basis, Entry, POLL_MS, Phase, RequestPool, Route, Serial, Timer};
+use super::{Basis, Entry, Lane, POLL_MS, Phase, RequestPool, Route, Serial, Timer};
 
 /// Keeps a message well within its bound in bytes, however its requests are padded.
 const LIMBS_PER_MESSAGE: u64 = 4_096;
@@ -30,7 +30,7 @@ const ASK_THE_REST_MS: u64 = 1_000;
 /// after as long again as it has taken. That is less than a reader waits before it calls another gateway.
 const STRAGGLERS_MS: u64 = 150;
 
-/// One class's stream to one key node. Its queue outlives the stream.
+/// One lane's stream to one key node. Its queue outlives the stream.
 #[derive(Debug, Default)]
 pub struct Link {
     is_open: bool,
@@ -65,10 +65,10 @@ impl Asked {
 }
 
 impl RequestPool {
-    /// The stream of this class to a key node has opened or ended. A new one is told of all that is open, so a key
+    /// The stream of this lane to a key node has opened or ended. A new one is told of all that is open, so a key
     /// node that answered wrongly and has been repaired answers again.
-    pub fn on_stream(&mut self, key_node: usize, class: Class, is_open: bool) {
-        let link = &mut self.links[class][key_node];
+    pub fn on_stream(&mut self, key_node: usize, lane: Lane, is_open: bool) {
+        let link = &mut self.links[lane][key_node];
         (link.is_open, link.credit) = (is_open, 0);
         link.cancel.clear();
         if !std::mem::take(&mut link.has_sent) {
@@ -76,7 +76,7 @@ impl RequestPool {
         }
         for (&serial, entry) in &mut self.entries {
             if let Some(route) =
-                entry.route.filter(|route| route.class == class && entry.asked.sent.contains(key_node))
+                entry.route.filter(|route| route.lane() == lane && entry.asked.sent.contains(key_node))
             {
                 entry.asked.forget(NodeSet::only(key_node));
                 link.queue.push(route.flow, serial, entry.signed.request.cost());
@@ -85,15 +85,15 @@ impl RequestPool {
     }
 
     /// The next message for a key node. Ask only when its stream has room.
-    pub fn next_message(&mut self, key_node: usize, class: Class) -> Option<WantShares> {
-        let link = &mut self.links[class][key_node];
+    pub fn next_message(&mut self, key_node: usize, lane: Lane) -> Option<WantShares> {
+        let link = &mut self.links[lane][key_node];
         let cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
         let tolerated = self.tolerated();
         let (mut message, mut limbs) = (WantShares { cancel, add: Vec::new() }, 0);
         while limbs < LIMBS_PER_MESSAGE
-            && let Some((serial, cost)) = self.next_for(key_node, class)
+            && let Some((serial, cost)) = self.next_for(key_node, lane)
         {
-            let link = &mut self.links[class][key_node];
+            let link = &mut self.links[lane][key_node];
             let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
             if entry.values.is_empty() && entry.asked.carriers.len() <= tolerated {
                 entry.asked.carriers = entry.asked.carriers.with(key_node);
@@ -108,14 +108,14 @@ impl RequestPool {
         (message != WantShares::default()).then_some(message)
     }
 
-    pub fn on_push(&mut self, key_node: usize, class: Class, push: Shares, now_ms: u64) {
-        let (tolerated, link) = (self.tolerated(), &mut self.links[class][key_node]);
+    pub fn on_push(&mut self, key_node: usize, lane: Lane, push: Shares, now_ms: u64) {
+        let (tolerated, link) = (self.tolerated(), &mut self.links[lane][key_node]);
         link.credit = link.credit.saturating_add_unsigned(push.credit);
         let answers = push.answers.into_iter().map(|(id, answer)| (id, Ok(answer)));
         for (id, outcome) in answers.chain(push.refused.into_iter().map(|(id, refused)| (id, Err(refused)))) {
             let Some(&serial) = self.serials.get(&id) else { continue };
             let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
-            if entry.route.is_none_or(|route| route.class != class) || !entry.asked.owing().contains(key_node)
+            if entry.route.is_none_or(|route| route.lane() != lane) || !entry.asked.owing().contains(key_node)
             {
                 continue;
             }
@@ -165,7 +165,7 @@ impl RequestPool {
         if entry.answers.len() < self.threshold {
             self.unanswered.insert(entry, serial);
         }
-        self.backlogs[route.class].push(
+        self.backlogs[route.lane()].push(
             route.flow,
             entry.place_in_backlog(serial),
             entry.signed.request.cost(),
@@ -174,13 +174,13 @@ impl RequestPool {
 
     pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
         self.unanswered.remove(entry, serial);
-        let queues = [&mut self.fetcher.queues[route.class], &mut self.backlogs[route.class]];
+        let queues = [&mut self.fetcher.queues[route.class], &mut self.backlogs[route.lane()]];
         if queues.into_iter().any(|queue| queue.remove(route.flow, entry.place_in_backlog(serial))) {
             return;
         }
         // A key node that has answered a payslip stands by those that have not, until it hears that the reader has gone.
-        let wanting = if route.class == Class::Awaited { entry.asked.sent } else { entry.asked.owing() };
-        for (key_node, link) in self.links[route.class].iter_mut().enumerate() {
+        let wanting = if route.lane() == Lane::Awaited { entry.asked.sent } else { entry.asked.owing() };
+        for (key_node, link) in self.links[route.lane()].iter_mut().enumerate() {
             if wanting.contains(key_node) {
                 link.cancel.push(entry.id);
             } else if !entry.asked.sent.contains(key_node) {
@@ -207,26 +207,25 @@ impl RequestPool {
         }
     }
 
-    pub(super) fn reachable(&self, class: Class) -> NodeSet {
-        (0..self.key_nodes)
-            .filter(|&at| self.links[class][at].is_open)
-            .fold(NodeSet::default(), NodeSet::with)
+    pub(super) fn reachable(&self, lane: Lane) -> NodeSet {
+        (0..self.key_nodes).filter(|&at| self.links[lane][at].is_open).fold(NodeSet::default(), NodeSet::with)
     }
 
     /// The key node that is furthest ahead takes from the backlog, and the others follow it.
-    fn next_for(&mut self, key_node: usize, class: Class) -> Option<(Serial, u64)> {
-        let link = &self.links[class][key_node];
+    fn next_for(&mut self, key_node: usize, lane: Lane) -> Option<(Serial, u64)> {
+        let link = &self.links[lane][key_node];
         // A request may be cancelled and then wanted again, so no addition passes a cancellation.
         if link.credit <= 0 || !link.cancel.is_empty() {
             return None;
         }
-        while self.links[class][key_node].queue.is_empty() && !self.backlogs[class].is_empty() {
-            let mut key_nodes = self.first_asked(class, key_node)?;
-            let ((_, serial), _) = self.backlogs[class].pop_sharing(Flow::siblings)?;
+        while self.links[lane][key_node].queue.is_empty() && !self.backlogs[lane].is_empty() {
+            let mut key_nodes = self.first_asked(lane, key_node)?;
+            let ((_, serial), _) = self.backlogs[lane].pop_sharing(Flow::siblings)?;
             let entry = &self.entries[&serial];
-            let may_spare = !entry.values.is_empty() && entry.hedge == 0 && self.unanswered.are_many(class);
+            let may_spare =
+                !entry.values.is_empty() && entry.hedge == 0 && self.unanswered.are_many(lane.class());
             if may_spare && key_nodes.len() == self.key_nodes {
-                key_nodes = self.on_duty(class).unwrap_or(key_nodes);
+                key_nodes = self.on_duty(lane).unwrap_or(key_nodes);
             }
             // Until more than may be bad have answered an old value, the rest could not make up a threshold.
             let wait_ms = if entry.values.is_empty() { ASK_THE_REST_MS } else { GRACE_MS };
@@ -235,21 +234,21 @@ impl RequestPool {
                 self.timers.insert((self.polled_ms + wait_ms, serial, Timer::AskTheRest));
             }
         }
-        self.links[class][key_node].queue.pop_sharing(Flow::siblings)
+        self.links[lane][key_node].queue.pop_sharing(Flow::siblings)
     }
 
     /// Whom to tell of the backlog's next request, unless `leader` is too far ahead.
-    fn first_asked(&self, class: Class, leader: usize) -> Option<NodeSet> {
-        let links = &self.links[class];
-        let mut open: Vec<usize> = self.reachable(class).iter().collect();
+    fn first_asked(&self, lane: Lane, leader: usize) -> Option<NodeSet> {
+        let links = &self.links[lane];
+        let mut open: Vec<usize> = self.reachable(lane).iter().collect();
         open.sort_by_key(|&at| {
             (at != leader, i128::from(links[at].queue.total()) - i128::from(links[at].credit))
         });
         let is_behind = |last: &Link| {
-            self.backlogs[class].total() > LIMBS_PER_MESSAGE.max(last.credit.try_into().unwrap_or(0))
+            self.backlogs[lane].total() > LIMBS_PER_MESSAGE.max(last.credit.try_into().unwrap_or(0))
         };
         match open.get(..self.threshold) {
-            Some(least_busy @ [.., last]) if class != Class::Awaited && is_behind(&links[*last]) => {
+            Some(least_busy @ [.., last]) if lane != Lane::Awaited && is_behind(&links[*last]) => {
                 let has_room = links[*last].queue.total() < LIMBS_PER_MESSAGE;
                 has_room.then(|| least_busy.iter().copied().fold(NodeSet::default(), NodeSet::with))
             }
@@ -261,10 +260,10 @@ impl RequestPool {
     }
 
     /// A threshold of the key nodes that have credit. All requests of one poll go to the same, which fills their batches.
-    fn on_duty(&self, class: Class) -> Option<NodeSet> {
+    fn on_duty(&self, lane: Lane) -> Option<NodeSet> {
         let first = (self.polled_ms / POLL_MS) as usize % self.key_nodes;
         let has_room = |&at: &usize| {
-            let link = &self.links[class][at];
+            let link = &self.links[lane][at];
             link.credit.saturating_sub_unsigned(link.queue.total()) > 0
         };
         let chosen = (first..self.key_nodes).chain(0..first).filter(has_room).take(self.threshold);
@@ -281,7 +280,7 @@ impl RequestPool {
             (entry.route.expect("only an admitted entry subscribes"), entry.signed.request.cost());
         key_nodes
             .iter()
-            .for_each(|key_node| self.links[route.class][key_node].queue.push(route.flow, serial, cost));
+            .for_each(|key_node| self.links[route.lane()][key_node].queue.push(route.flow, serial, cost));
     }
 }
 

@@ -1,8 +1,8 @@
 //! A gateway that was not asked first.
 
-use veilpay_gateway::pool::POLL_MS;
+use veilpay_gateway::pool::{Lane, POLL_MS};
+use veilpay_protocol::RequestId;
 use veilpay_protocol::gateway::{DecryptCall, HEDGE_STEP_MS};
-use veilpay_protocol::{Class, RequestId};
 
 use crate::world::{FIRM, World, handle, permanent, revocable};
 
@@ -58,12 +58,12 @@ fn it_fetches_no_old_value_that_slow_key_nodes_give_the_first_gateway_meanwhile(
     // For four seconds, key nodes take just as much as callers bring who asked this gateway first.
     for _ in 0..8 {
         let (_, id) = world.open(permanent(FIRM));
-        (0..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, 16));
+        (0..13).for_each(|key_node| world.give_credit(key_node, Lane::Narrow, 16));
         world.pass(480);
         assert_eq!(world.asked_of(0).last(), Some(&id));
     }
     world.pool.close(hedged);
-    (0..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, 16));
+    (0..13).for_each(|key_node| world.give_credit(key_node, Lane::Narrow, 16));
     world.pass(60_000);
     assert_eq!(world.told, 8 * 13);
 }

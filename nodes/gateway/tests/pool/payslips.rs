@@ -1,7 +1,7 @@
 //! A payslip stays one, and nothing else can take its place or its turn.
 
 use veilpay_gateway::Settings;
-use veilpay_gateway::pool::{POLL_MS, Verdict};
+use veilpay_gateway::pool::{Lane, POLL_MS, Verdict};
 use veilpay_protocol::{Class, MAX_GRANTS, Request};
 
 use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, WIDE_LIMBS, World, handle, permanent, reader, revocable};
@@ -12,7 +12,7 @@ fn a_payslip_does_not_wait_for_its_own_firms_other_reads() {
     world.flood(300, permanent(FIRM));
     let (_, payslip) = world.pay(handle(1));
     let id = world.call(&payslip);
-    world.give_credit(0, Class::Awaited, 1);
+    world.give_credit(0, Lane::Awaited, 1);
     world.pass(POLL_MS);
     assert_eq!(world.asked_of(0), [id]);
 }

@@ -1,9 +1,9 @@
 //! A gateway sees every request that it is brought, and can bring it to another until it expires.
 
 use veilpay_gateway::Settings;
-use veilpay_gateway::pool::POLL_MS;
+use veilpay_gateway::pool::{Lane, POLL_MS};
 use veilpay_protocol::gateway::DecryptCall;
-use veilpay_protocol::{Class, Identity, RequestId};
+use veilpay_protocol::{Identity, RequestId};
 
 use crate::world::{FIRM, WIDE_LIMBS, World, handle, permanent, reader};
 
@@ -27,7 +27,7 @@ fn payslips_that_were_served_long_ago_do_not_stand_ahead_of_a_new_one() {
     let (_, new) = world.pay(handle(1));
     let new = world.call(&new);
     for _ in 0..=old.len() {
-        (0..13).for_each(|key_node| world.give_credit(key_node, Class::Awaited, 100));
+        (0..13).for_each(|key_node| world.give_credit(key_node, Lane::Awaited, 100));
         world.pass(POLL_MS);
     }
     let ahead = world.asked_of(0).iter().position(|&id| id == new).unwrap();
@@ -95,7 +95,7 @@ fn replayed_statements_stand_behind_a_new_one_and_give_way_to_it() {
     assert_eq!(world.limited(&replays), 10);
 
     let new = new_statement(&mut world, &employer);
-    world.give_credit(0, Class::Covered, 1);
+    world.give_credit(0, Lane::Wide, 1);
     world.pass(POLL_MS);
     assert_eq!((world.asked_of(0), world.limited(&replays)), (vec![new], 11));
 }

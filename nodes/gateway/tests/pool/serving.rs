@@ -1,7 +1,7 @@
 //! What key nodes are told, and what callers hear of their answers.
 
 use veilpay_gateway::pool::Cursor;
-use veilpay_protocol::Class;
+use veilpay_gateway::pool::Lane;
 use veilpay_protocol::gateway::Stage;
 use veilpay_protocol::stream::{Refused, Shares};
 
@@ -29,7 +29,7 @@ fn hanging_up_cancels_just_what_is_still_owed() {
     let (_, id) = world.open(permanent(FIRM));
     world.answer(0..9);
     world.pool.close(id);
-    world.give_credit(12, Class::Covered, 1_000);
+    world.give_credit(12, Lane::Narrow, 1_000);
     world.pass(10);
     assert!(world.held.iter().all(Vec::is_empty) && world.told == 12 + 3);
 }
@@ -79,9 +79,9 @@ fn a_key_node_cannot_make_the_gateway_hold_an_oversized_answer_or_one_that_it_do
     let (_, id) = world.open(permanent(FIRM));
     world.conclude([0], &Ok(answer_of(1, 1 << 20)));
     world.conclude([1], &Ok(answer_of(2, 100)));
-    for (key_node, class) in [(2, Class::Covered), (2, Class::Covered), (3, Class::Awaited)] {
+    for (key_node, lane) in [(2, Lane::Narrow), (2, Lane::Narrow), (3, Lane::Awaited)] {
         let push = Shares { answers: vec![(id, answer_of(1, 100))], ..Shares::default() };
-        world.pool.on_push(key_node, class, push, world.now_ms);
+        world.pool.on_push(key_node, lane, push, world.now_ms);
         world.pass(20_000);
     }
     assert_eq!(world.heard[&id].key_nodes, [2]);
@@ -127,7 +127,7 @@ fn a_dead_key_node_is_sent_nothing_and_once_it_is_back_the_payslip_first_and_the
     world.connect(0, 1);
     world.pass(10);
     assert!(world.asked_of(0).contains(&payslip) && world.asked_of(0).len() == 2);
-    world.give_credit(0, Class::Covered, u64::MAX);
+    world.give_credit(0, Lane::Narrow, u64::MAX);
     assert_eq!(world.answer([0]), 2001);
 }
 

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use alloy_primitives::Address;
 use veilpay_gateway::Settings;
-use veilpay_gateway::pool::POLL_MS;
+use veilpay_gateway::pool::{Lane, POLL_MS};
 use veilpay_protocol::gateway::DecryptCall;
 use veilpay_protocol::{Class, Grantor, Request, RequestId};
 
@@ -15,41 +15,40 @@ fn a_backlog_waits_at_the_gateway_and_any_number_of_one_grantors_readers_do_not_
  {
     let mut world = World::busy();
     let flood = world.flood(1000, permanent(FIRM));
-    world.give_credit(0, Class::Covered, 10 * 264);
+    world.give_credit(0, Lane::Wide, 10 * 264);
     world.pass(2000);
     assert_eq!(world.asked_of(0), flood[..10]);
 
-    let (_, id) = world.open(permanent(OTHER_FIRM));
-    world.give_credit(0, Class::Covered, 1);
+    let call = world.request_of(&reader(), &[handle(1); 2]);
+    let id = world.call(&call);
+    world.screen(permanent(OTHER_FIRM));
+    world.give_credit(0, Lane::Wide, 1);
     world.pass(POLL_MS);
     assert_eq!(world.asked_of(0)[10..], [id]);
 }
 
 #[test]
-fn a_firms_narrow_requests_alternate_with_its_wide_ones_and_each_kind_goes_oldest_first() {
-    let mut world = World::busy();
-    let wide = world.flood(3, permanent(FIRM));
-    let narrow: Vec<_> = (0..50).map(|_| world.open(permanent(FIRM)).1).collect();
-    world.connect(0, u64::MAX);
-    world.pass(POLL_MS);
-    // A wide one costs as much as sixteen and a half narrow ones, and goes in the middle of them.
-    let order =
-        [&narrow[..8], &wide[..1], &narrow[8..25], &wide[1..2], &narrow[25..41], &wide[2..], &narrow[41..]];
-    assert_eq!(world.asked_of(0), order.concat());
+fn a_firms_narrow_and_wide_requests_do_not_wait_for_each_others_credit_and_each_kind_goes_oldest_first() {
+    for first in [Lane::Narrow, Lane::Wide] {
+        let mut world = World::busy();
+        let wide = world.flood(3, permanent(FIRM));
+        let narrow: Vec<_> = (0..50).map(|_| world.open(permanent(FIRM)).1).collect();
+        world.give_credit(0, first, u64::MAX);
+        world.pass(POLL_MS);
+        assert_eq!(world.asked_of(0), if first == Lane::Narrow { narrow } else { wide });
+    }
 }
 
 #[test]
-fn a_firm_gains_no_turns_by_asking_for_narrow_and_wide_values_at_once() {
+fn firms_share_the_credit_for_wide_requests_equally_whatever_else_they_ask_for() {
     let mut world = World::busy();
     let wide = world.flood(40, permanent(FIRM));
-    let narrow: Vec<_> = (0..600).map(|_| world.open(permanent(FIRM)).1).collect();
+    (0..600).for_each(|_| drop(world.open(permanent(FIRM))));
     let other = world.flood(40, permanent(OTHER_FIRM));
-    world.connect(0, 40 * 264);
+    (0..9).for_each(|key_node| world.connect(key_node, 40 * 264));
     world.pass(POLL_MS);
     let asked = world.asked_of(0);
-    let count = |ids: &[_]| asked.iter().filter(|&id| ids.contains(id)).count();
-    let limbs = [count(&wide) * 264 + count(&narrow) * 16, count(&other) * 264];
-    assert!(limbs[0].abs_diff(limbs[1]) <= 2 * 264, "{limbs:?}");
+    assert_eq!([wide, other].map(|ids| asked.iter().filter(|&id| ids.contains(id)).count()), [20, 20]);
 }
 
 #[test]
@@ -60,10 +59,10 @@ fn grantors_without_a_quota_share_a_little_room_and_their_own_credit_and_delay_n
 
     let modest = Grantor { account: Address::ZERO, ..NO_QUOTA };
     let [(_, modest), (_, covered)] = [modest, FIRM].map(|grantor| world.open(permanent(grantor)));
-    world.give_credit(0, Class::Covered, u64::MAX);
+    world.give_credit(0, Lane::Narrow, u64::MAX);
     world.pass(POLL_MS);
     assert_eq!(world.asked_of(0), [covered]);
-    world.give_credit(0, Class::BestEffort, 1);
+    world.give_credit(0, Lane::BestEffort, 1);
     world.pass(POLL_MS);
     assert_eq!(world.asked_of(0), [covered, modest]);
 }
@@ -134,7 +133,7 @@ fn key_nodes_with_endless_credit_take_few_payslips_until_a_threshold_keeps_up() 
 fn backlog(requests: usize, credit: [u64; 13]) -> (World, Vec<RequestId>) {
     let mut world = World::busy();
     let ids = (0..requests).map(|_| world.open(permanent(FIRM)).1).collect();
-    (0..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, 16 * credit[key_node]));
+    (0..13).for_each(|key_node| world.give_credit(key_node, Lane::Narrow, 16 * credit[key_node]));
     world.pass(5 * POLL_MS);
     (world, ids)
 }
@@ -164,7 +163,7 @@ fn a_reader_in_a_backlog_whom_nine_key_nodes_do_not_satisfy_gets_the_other_four_
     let (mut world, ids) = backlog(1_000, [90; 13]);
     let (unsatisfied, satisfied) = (ids[0], ids[1]);
     world.pool.close(satisfied);
-    (0..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, u64::MAX));
+    (0..13).for_each(|key_node| world.give_credit(key_node, Lane::Narrow, u64::MAX));
     world.pass(900);
     assert_eq!(times_asked(&world, unsatisfied), 9);
     world.pass(100);
@@ -177,7 +176,7 @@ fn four_key_nodes_that_take_everything_and_answer_nothing_waste_none_of_the_othe
     credit[..4].fill(1 << 40);
     let (mut world, ids) = backlog(5_000, credit);
     for _ in 0..300 {
-        (4..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, 10 * 16));
+        (4..13).for_each(|key_node| world.give_credit(key_node, Lane::Narrow, 10 * 16));
         world.answer(4..13);
     }
     let served = ids.iter().filter(|&&id| world.is_served(id)).count();
@@ -192,7 +191,7 @@ fn a_backlog_of_payslips_goes_to_every_key_node_at_once() {
         world.call(&call)
     };
     let ids: Vec<_> = (1..=255).map(|net| call(&mut world, net)).collect();
-    (0..13).for_each(|key_node| world.give_credit(key_node, Class::Awaited, 1));
+    (0..13).for_each(|key_node| world.give_credit(key_node, Lane::Awaited, 1));
     world.pass(POLL_MS);
     assert_eq!(times_asked(&world, ids[0]), 13);
 }
@@ -221,13 +220,17 @@ fn a_hedged_call_stands_five_seconds_back_in_its_own_firms_backlog_and_in_no_oth
 #[test]
 fn whoever_has_seen_a_request_cannot_put_off_its_turn_by_calling_for_it_again() {
     let mut world = World::busy();
-    (0..200).for_each(|_| drop(world.open(permanent(FIRM))));
-    let call = world.request_of(&reader(), &[handle(1); 4]);
+    for _ in 0..200 {
+        let call = world.request_of(&reader(), &[handle(1); 2]);
+        world.call(&call);
+        world.screen(permanent(FIRM));
+    }
+    let call = world.request_of(&reader(), &[handle(1); 6]);
     let id = world.call(&call);
     world.screen(permanent(OTHER_FIRM));
     for _ in 0..10 {
         world.call(&call);
-        world.give_credit(0, Class::Covered, 16);
+        world.give_credit(0, Lane::Wide, 24);
         world.pass(POLL_MS);
     }
     assert_eq!(world.asked_of(0).iter().position(|&asked| asked == id), Some(2));

@@ -4,7 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
-use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Fetch, POLL_MS, Screening, Verdict, Verdicts};
+use veilpay_gateway::pool::{
+    Action, Batch, Call, Cursor, Fetch, Lane, POLL_MS, Screening, Verdict, Verdicts,
+};
 use veilpay_gateway::{RequestPool, Settings};
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind, Stage};
 use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Shares, Want};
@@ -59,7 +61,7 @@ pub fn reader() -> Identity {
 /// A want that a key node holds.
 pub struct Held {
     pub id: RequestId,
-    pub class: Class,
+    pub lane: Lane,
     pub want: Want,
 }
 
@@ -145,19 +147,19 @@ impl World {
 
     pub fn disconnect(&mut self, key_node: usize) {
         self.held[key_node].clear();
-        Class::ALL.into_iter().for_each(|class| self.pool.on_stream(key_node, class, false));
+        Lane::ALL.into_iter().for_each(|lane| self.pool.on_stream(key_node, lane, false));
     }
 
     pub fn connect(&mut self, key_node: usize, credit: u64) {
         self.disconnect(key_node);
-        for class in Class::ALL {
-            self.pool.on_stream(key_node, class, true);
-            self.give_credit(key_node, class, credit);
+        for lane in Lane::ALL {
+            self.pool.on_stream(key_node, lane, true);
+            self.give_credit(key_node, lane, credit);
         }
     }
 
-    pub fn give_credit(&mut self, key_node: usize, class: Class, credit: u64) {
-        self.pool.on_push(key_node, class, Shares { credit, ..Shares::default() }, self.now_ms);
+    pub fn give_credit(&mut self, key_node: usize, lane: Lane, credit: u64) {
+        self.pool.on_push(key_node, lane, Shares { credit, ..Shares::default() }, self.now_ms);
     }
 
     pub fn sign(
@@ -237,21 +239,19 @@ impl World {
             self.now_ms += POLL_MS;
             self.pool.poll(self.now_ms);
             self.collect();
-            for (class, key_node) in
-                Class::ALL.into_iter().flat_map(|class| (0..13).map(move |at| (class, at)))
-            {
-                while let Some(message) = self.pool.next_message(key_node, class) {
+            for (lane, key_node) in Lane::ALL.into_iter().flat_map(|lane| (0..13).map(move |at| (lane, at))) {
+                while let Some(message) = self.pool.next_message(key_node, lane) {
                     assert!(key_node > 0 || wire::encode(&message).len() <= MAX_MESSAGE_BYTES);
                     self.told += message.cancel.len() + message.add.len();
                     let cancelled: HashSet<_> = message.cancel.into_iter().collect();
-                    self.held[key_node].retain(|held| held.class != class || !cancelled.contains(&held.id));
+                    self.held[key_node].retain(|held| held.lane != lane || !cancelled.contains(&held.id));
                     for want in message.add {
                         let id = match &want {
                             Want::Direct { signed, .. } => signed.request.id(&self.network),
                             Want::OnLedger { id, .. } => *id,
                             Want::Shared { handle, .. } => Request::public(vec![*handle]).id(&self.network),
                         };
-                        self.held[key_node].push(Held { id, class, want });
+                        self.held[key_node].push(Held { id, lane, want });
                     }
                 }
             }
@@ -317,7 +317,7 @@ impl World {
 
     /// The stream on which the first key node holds a request.
     pub fn class_of(&self, id: RequestId) -> Option<Class> {
-        self.held[0].iter().find(|held| held.id == id).map(|held| held.class)
+        self.held[0].iter().find(|held| held.id == id).map(|held| held.lane.class())
     }
 
     /// Has these key nodes answer all that they hold, as requests for one handle, and counts it.
@@ -333,13 +333,13 @@ impl World {
         let mut concluded = 0;
         self.pass(POLL_MS);
         for key_node in key_nodes {
-            for Held { id, class, .. } in std::mem::take(&mut self.held[key_node]) {
+            for Held { id, lane, .. } in std::mem::take(&mut self.held[key_node]) {
                 let mut push = Shares::default();
                 match outcome.clone() {
                     Ok(answer) => push.answers.push((id, answer)),
                     Err(refused) => push.refused.push((id, refused)),
                 }
-                self.pool.on_push(key_node, class, push, self.now_ms);
+                self.pool.on_push(key_node, lane, push, self.now_ms);
                 concluded += 1;
             }
         }

@@ -6,7 +6,8 @@ use veilpay_protocol::stream::Refused;
 use veilpay_protocol::{Block, Class, Grantor, PerClass, RequestId, Requested};
 use veilpay_reads::Allowed;
 
-use super::subscriber::{Budget, Place, Subscriber, Unproven, Wait};
+use super::budget::Budget;
+use super::subscriber::{Place, Subscriber, Unproven, Wait};
 use super::want::{Basis, CheckedWant};
 use super::{AccessCheck, Action, Caller, KeyNode, Load, NoCredit, SubscriberId};
 

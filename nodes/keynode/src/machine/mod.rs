@@ -9,6 +9,7 @@
 //!
 //! Each class has its own pool and fetcher. The classes share only what is known of the ledger.
 
+mod budget;
 mod digests;
 mod fetcher;
 mod intake;
@@ -32,11 +33,12 @@ use veilpay_protocol::wire::{Answer, ClaimRefusal};
 use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Handle, Network, PerClass, RequestId};
 use veilpay_reads::{LedgerIndex, Roots};
 
+use budget::Budget;
 pub use interface::{
     AccessCheck, Action, Bounds, Caller, Job, Load, NoCredit, RootQuery, Stats, SubscriberId, Ticket,
 };
 use pool::{Outcome, RequestPool};
-use subscriber::{Budget, Subscriber, Wait};
+use subscriber::{Subscriber, Wait};
 pub use tally::{CheckedVotes, Evidence};
 pub use want::{CheckedWant, WantChecker};
 
@@ -195,7 +197,7 @@ impl KeyNode {
     pub fn next_push(&mut self, id: SubscriberId, now_ms: u64) -> Option<Shares> {
         let budgets = self.budgets.get_mut(&self.subscribers.get(&id)?.caller)?;
         for class in Class::ALL {
-            while let Some(debt) = budgets[class].pay(self.pools[class].is_congested(), now_ms) {
+            while let Some(debt) = budgets[class].pay(|width| self.pools[class].is_congested(width), now_ms) {
                 self.subscribers
                     .get_mut(&debt.stream)
                     .expect("a stream's debts go with it")

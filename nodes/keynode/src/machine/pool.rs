@@ -15,6 +15,7 @@ use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Class, Handle, MAX_REQUEST_HANDLES, Network, RequestId, Requested, cost_of_reading};
 use veilpay_reads::{Allowed, Flow};
 
+use super::budget::Width;
 use super::fetcher::CiphertextFetcher;
 use super::want::ReadPath;
 use super::{Bounds, Job, SubscriberId, Ticket};
@@ -80,6 +81,8 @@ pub struct RequestPool {
     /// The requests that have rested on the newest block, and on the one before it while that was the newest.
     new_requests: [usize; 2],
     to_seal: FairQueue<Flow, u64>,
+    /// What `to_seal` holds of each [`Width`].
+    queued_limbs: [u64; Width::ALL.len()],
     sealing_limbs: u64,
     /// The entries that rest on each block that is not final.
     unsettled: BTreeSet<(u64, u64)>,
@@ -112,6 +115,7 @@ impl RequestPool {
             deferred: BTreeSet::new(),
             new_requests: [0; 2],
             to_seal: FairQueue::default(),
+            queued_limbs: Default::default(),
             sealing_limbs: 0,
             unsettled: BTreeSet::new(),
             released: LruCache::unbounded(),
@@ -236,6 +240,7 @@ impl RequestPool {
             return None;
         }
         let (serial, cost) = self.to_seal.pop_sharing(Flow::siblings)?;
+        *self.queued_limbs(self.entries[&serial].flow) -= cost;
         self.sealing_limbs += cost;
         Some(self.entries[&serial].job(Ticket { class: self.class, serial, cost }))
     }
@@ -249,9 +254,9 @@ impl RequestPool {
         }
     }
 
-    /// Whether the workers are behind.
-    pub fn is_congested(&self) -> bool {
-        self.to_seal.total() > SEALING_LIMBS
+    /// Whether the workers are behind with requests of this width.
+    pub fn is_congested(&self, width: Width) -> bool {
+        self.queued_limbs[width as usize] > SEALING_LIMBS
     }
 
     pub fn take_outcomes(&mut self) -> Vec<Outcome> {
@@ -326,8 +331,14 @@ impl RequestPool {
         if entry.missing().next().is_none() {
             self.held.remove(entry.flow, (false, serial));
             self.held.push(entry.flow, (true, serial), entry.size());
-            self.to_seal.push(entry.flow, serial, cost_of_reading(&entry.allowed.request.handles));
+            let (flow, cost) = (entry.flow, entry.cost());
+            self.to_seal.push(flow, serial, cost);
+            *self.queued_limbs(flow) += cost;
         }
+    }
+
+    fn queued_limbs(&mut self, flow: Flow) -> &mut u64 {
+        &mut self.queued_limbs[Width::of(self.class, flow) as usize]
     }
 
     fn refuse(&mut self, serial: u64, refused: Refused) {
@@ -345,7 +356,9 @@ impl RequestPool {
         let entry = self.entries.remove(&serial).expect("an entry is removed once");
         self.serials.remove(&entry.key);
         self.held.remove(entry.flow, (entry.missing().next().is_none(), serial));
-        self.to_seal.remove(entry.flow, serial);
+        if self.to_seal.remove(entry.flow, serial) {
+            *self.queued_limbs(entry.flow) -= entry.cost();
+        }
         self.unsettled.remove(&(entry.allowed.block, serial));
         if self.deferred.remove(&serial) {
             return entry;
@@ -366,6 +379,10 @@ impl RequestPool {
 }
 
 impl Entry {
+    fn cost(&self) -> u64 {
+        cost_of_reading(&self.allowed.request.handles)
+    }
+
     fn size(&self) -> u64 {
         HANDLES_PER_REQUEST + self.ciphertexts.len() as u64
     }

@@ -2,115 +2,22 @@
 //!
 //! Credit is the only bound on what a caller can make a key node do. A want's credit comes back once the want has been
 //! judged, and its cost paid from the caller's [`Budget`]. A want that turns out to have a less urgent class leaves a debt
-//! in that class, which holds no credit. A budget pays its debts in the order in which they were made, whichever stream
-//! made them, so no stream can take all of it. Debts from other classes' streams get half, while its own wait too.
+//! in that class, which holds no credit.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use veilpay_fair::TokenBucket;
 use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Shares};
 use veilpay_protocol::wire::{Answer, MAX_ASK};
 use veilpay_protocol::{B256, Class, PerClass, RequestId, Requested, cost_of_reading};
 use veilpay_reads::Flow;
 
+use super::budget::{Borrower, Budget, Debt, Width};
 use super::want::{CheckedWant, ReadPath};
-use super::{Bounds, Caller, NoCredit, SubscriberId};
+use super::{Caller, NoCredit, SubscriberId};
 
 /// What a gateway may have under way on its covered stream. It is about half a second of a key node's work.
 const WINDOW_LIMBS: u64 = 1 << 16;
-/// Somewhat more than four cores can seal without IFMA. With it, two gateways at this rate keep them busy.
-const GATEWAY_LIMBS_PER_S: u64 = 250_000;
-/// While its workers are behind, a key node gives credit this many times more slowly. It does not stop, or one
-/// tenant's backlog would keep all others out.
-const CONGESTION_FACTOR: u64 = 32;
-const GATEWAY_BLOCKS_PER_S: u64 = 32;
-const OTHERS_BLOCKS_PER_S: u64 = 2;
-/// Lets a gateway catch up at once with a node that was away.
-const BURST_OF_BLOCKS_S: u64 = 8;
-/// So many blocks are read at once for a gateway in one class, or a slow ledger would keep it far below its rate.
-const GATEWAY_LOADS: usize = 8;
-/// Other callers may have no more checkpoints' roots looked up than blocks read.
-const GATEWAY_ROOTS_PER_S: u64 = 512;
-/// So many bytes are charged as one more block.
-const BYTES_PER_BLOCK: u64 = 2 << 20;
-
-/// What one caller may have done in one class, over all its streams.
-pub struct Budget {
-    limbs: TokenBucket,
-    limbs_per_s: u64,
-    unpaid: VecDeque<Debt>,
-    /// What streams of other classes owe, and by how much more that has been paid than `unpaid` while both waited.
-    lent: VecDeque<Debt>,
-    lent_ahead: i64,
-    /// Final blocks that are read again.
-    pub blocks: TokenBucket,
-    /// Checkpoints' roots that are looked up.
-    pub roots: TokenBucket,
-    /// Bytes that have been read, and do not add up to a block yet.
-    odd_bytes: u64,
-    /// Those that are being read. The caller's streams share them, but none waits for another caller's read.
-    pub loading: BTreeSet<u64>,
-    max_loads: usize,
-}
-
-/// A want that has been judged, and is yet to be paid for.
-pub struct Debt {
-    pub stream: SubscriberId,
-    credit: u64,
-    cost: u64,
-    borrower: Borrower,
-}
-
-/// The flow that a stream's debt to another class is held against. Tenants without a quota are free to make, and
-/// strangers can replay anyone's requests, so all of those are one borrower.
-type Borrower = Option<Flow>;
-
-impl Budget {
-    pub fn new(caller: Caller, class: Class, bounds: Bounds) -> Self {
-        let (limbs_per_s, blocks_per_s) = match (caller, class) {
-            (Caller::Other, _) => (bounds.best_effort_limbs_per_s, OTHERS_BLOCKS_PER_S),
-            (_, Class::BestEffort) => (bounds.best_effort_limbs_per_s, GATEWAY_BLOCKS_PER_S),
-            _ => (GATEWAY_LIMBS_PER_S, GATEWAY_BLOCKS_PER_S),
-        };
-        let roots_per_s = if caller == Caller::Other { blocks_per_s } else { GATEWAY_ROOTS_PER_S };
-        Self {
-            limbs: TokenBucket::new(limbs_per_s, limbs_per_s / 8),
-            limbs_per_s: limbs_per_s.max(1),
-            blocks: TokenBucket::new(blocks_per_s, BURST_OF_BLOCKS_S * blocks_per_s),
-            roots: TokenBucket::new(roots_per_s, BURST_OF_BLOCKS_S * roots_per_s),
-            unpaid: VecDeque::new(),
-            lent: VecDeque::new(),
-            lent_ahead: 0,
-            odd_bytes: 0,
-            loading: BTreeSet::new(),
-            max_loads: if caller == Caller::Other { 1 } else { GATEWAY_LOADS },
-        }
-    }
-
-    pub fn may_load(&self) -> bool {
-        self.loading.len() < self.max_loads
-    }
-
-    pub fn charge_bytes(&mut self, size_bytes: u64) {
-        self.odd_bytes += size_bytes;
-        self.blocks.spend(self.odd_bytes / BYTES_PER_BLOCK);
-        self.odd_bytes %= BYTES_PER_BLOCK;
-    }
-
-    /// Pays the oldest debt of the kind whose turn it is, if it can.
-    pub fn pay(&mut self, is_congested: bool, now_ms: u64) -> Option<Debt> {
-        let both_wait = !self.unpaid.is_empty() && !self.lent.is_empty();
-        let is_lent = if both_wait { self.lent_ahead < 0 } else { self.unpaid.is_empty() };
-        let (debts, sign) = if is_lent { (&mut self.lent, 1) } else { (&mut self.unpaid, -1) };
-        let debt = debts.pop_front_if(|_| self.limbs.has_any(now_ms))?;
-        if both_wait {
-            self.lent_ahead += sign * debt.cost as i64;
-        }
-        self.limbs.spend(debt.cost * if is_congested { CONGESTION_FACTOR } else { 1 });
-        Some(debt)
-    }
-}
 
 /// What an unproven want waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -172,7 +79,7 @@ pub struct Subscriber {
 
 impl Subscriber {
     pub fn new(id: SubscriberId, caller: Caller, class: Class, budget: &mut Budget) -> Self {
-        budget.unpaid.push_front(Debt { stream: id, credit: window(caller, class), cost: 0, borrower: None });
+        budget.open(id, window(caller, class));
         Self {
             id,
             caller,
@@ -205,18 +112,25 @@ impl Subscriber {
         want: &CheckedWant,
         served: Option<(Class, &Requested)>,
     ) {
-        let own = Debt { stream: self.id, credit: want.credit, cost: want.credit, borrower: None };
-        let Some((class, request)) = served else { return budgets[self.class].unpaid.push_back(own) };
-        let mut debt = Debt { cost: cost_of_reading(&request.handles).max(want.credit), ..own };
+        let own = Debt {
+            stream: self.id,
+            credit: want.credit,
+            cost: want.credit,
+            width: Width::Narrow,
+            borrower: None,
+        };
+        let Some((class, request)) = served else { return budgets[self.class].owe(own) };
+        let width = Width::of(class, Flow::of(request));
+        let mut debt = Debt { cost: cost_of_reading(&request.handles).max(want.credit), width, ..own };
         // An insider can make an honest gateway mistake a request's class. If its credit came back at the slower
         // class's pace, so would that of all else on the stream.
         if class != self.class {
             debt.borrower = self.borrower(class, request);
             *self.borrowed[class].entry(debt.borrower).or_default() += want.credit;
-            budgets[self.class].unpaid.push_back(own);
-            budgets[class].lent.push_back(debt);
+            budgets[self.class].owe(own);
+            budgets[class].lend(debt);
         } else {
-            budgets[class].unpaid.push_back(debt);
+            budgets[class].owe(debt);
         }
     }
 
@@ -346,14 +260,9 @@ impl Subscriber {
     /// Leaving does not clear a caller's debts. The next stream gets its window from its own class's budget, so that
     /// is charged for as long as this one would have taken to pay.
     pub fn settle(self, budgets: &mut PerClass<Budget>) {
-        let own_per_s = budgets[self.class].limbs_per_s;
         for class in Class::ALL {
-            let budget = &mut budgets[class];
-            let unpaid = if class == self.class { &mut budget.unpaid } else { &mut budget.lent };
-            let debt: u64 = unpaid.iter().filter(|debt| debt.stream == self.id).map(|debt| debt.cost).sum();
-            unpaid.retain(|debt| debt.stream != self.id);
-            let scaled = debt.saturating_mul(own_per_s) / budgets[class].limbs_per_s;
-            budgets[self.class].limbs.spend(scaled);
+            let (cost, per_s) = (budgets[class].write_off(self.id), budgets[class].limbs_per_s);
+            budgets[self.class].spend_time_of(cost, per_s);
         }
     }
 }

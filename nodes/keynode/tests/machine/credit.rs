@@ -23,6 +23,22 @@ fn a_busy_node_gives_credit_slowly_so_that_the_backlog_stays_at_the_gateway() {
 }
 
 #[test]
+fn a_crowd_of_statements_does_not_slow_the_credit_for_single_values() {
+    let mut world = World::slow(Bounds::default());
+    world.submit_final((0..20_000).map(|id| request(id, &[10; 13])));
+    world.run_ms(500);
+    world.commit_final((20_000..28_000).map(|id| by(grantor(2, true), id, &[11])));
+    world.open_another();
+    for first in (20_000..28_000).step_by(8) {
+        world.flood((first..first + 8).map(|id| Want::OnLedger { id: word(id), block: 2 }));
+        world.run_ms(10);
+    }
+    assert!(world.earlier_streams[0].backlog.len() > 10_000, "the workers are not behind");
+    assert_eq!(world.stream().backlog.len(), 0);
+    assert!(world.outcome_within(word(27_999), 500).is_some_and(|it| it.is_ok()));
+}
+
+#[test]
 fn a_subscriber_that_reads_nothing_runs_out_of_credit_and_gets_none_before_all_its_outcomes() {
     let mut world = World::new();
     world.answers_per_tick = Some(100);

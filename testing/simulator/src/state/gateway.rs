@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use veilpay_gateway::pool::{Batch, Cursor};
+use veilpay_gateway::pool::{Batch, Cursor, PerLane};
 use veilpay_gateway::{RequestPool, Settings};
 use veilpay_protocol::gateway::DecryptCall;
 use veilpay_protocol::stream::{Shares, WantShares};
-use veilpay_protocol::{BlockId, ChainUpdate, Network, PerClass, RequestId};
+use veilpay_protocol::{BlockId, ChainUpdate, Network, RequestId};
 
 use crate::{
     state::{session::Line, view::View},
@@ -23,7 +23,7 @@ pub struct SimGateway {
     /// The calls whose requests have not arrived yet.
     pub connections: Vec<End<Line, DecryptCall>>,
     pub callers: BTreeMap<RequestId, Vec<OpenCall>>,
-    pub key_nodes: PerClass<Vec<Option<End<WantShares, Shares>>>>,
+    pub key_nodes: PerLane<Vec<Option<End<WantShares, Shares>>>>,
     /// Each with the block that it goes into.
     pub batches: Vec<(u64, Batch)>,
 }
@@ -50,7 +50,7 @@ impl SimGateway {
             head: start.number,
             connections: Vec::new(),
             callers: BTreeMap::new(),
-            key_nodes: PerClass::new(|_| network.key_nodes.iter().map(|_| None).collect()),
+            key_nodes: PerLane::new(|_| network.key_nodes.iter().map(|_| None).collect()),
             batches: Vec::new(),
         }
     }

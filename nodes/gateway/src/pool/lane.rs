@@ -1,0 +1,64 @@
+//! The streams that a gateway keeps to each key node.
+
+use std::ops::{Index, IndexMut};
+
+use veilpay_protocol::Class;
+
+use super::Route;
+
+/// Each has its own socket, credit and queues. Covered reads have two, since operators finish statements in crowds, and
+/// a single value must not stand in a socket behind seconds of their answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Awaited,
+    /// Covered reads of one value, and of public values.
+    Narrow,
+    Wide,
+    BestEffort,
+}
+
+impl Lane {
+    pub const ALL: [Self; 4] = [Self::Awaited, Self::Narrow, Self::Wide, Self::BestEffort];
+
+    pub fn class(self) -> Class {
+        match self {
+            Self::Awaited => Class::Awaited,
+            Self::Narrow | Self::Wide => Class::Covered,
+            Self::BestEffort => Class::BestEffort,
+        }
+    }
+}
+
+impl Route {
+    pub(super) fn lane(self) -> Lane {
+        match self.class {
+            Class::Awaited => Lane::Awaited,
+            Class::Covered if self.flow.is_wide() => Lane::Wide,
+            Class::Covered => Lane::Narrow,
+            Class::BestEffort => Lane::BestEffort,
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct PerLane<T>([T; Lane::ALL.len()]);
+
+impl<T> PerLane<T> {
+    pub fn new(each: impl FnMut(Lane) -> T) -> Self {
+        Self(Lane::ALL.map(each))
+    }
+}
+
+impl<T> Index<Lane> for PerLane<T> {
+    type Output = T;
+
+    fn index(&self, lane: Lane) -> &T {
+        &self.0[lane as usize]
+    }
+}
+
+impl<T> IndexMut<Lane> for PerLane<T> {
+    fn index_mut(&mut self, lane: Lane) -> &mut T {
+        &mut self.0[lane as usize]
+    }
+}
