@@ -69,6 +69,11 @@ impl Answers {
         self.known().count()
     }
 
+    /// With those that lack their ciphertexts.
+    pub fn heard(&self) -> usize {
+        self.latest.len()
+    }
+
     /// An answer whose very size is wrong counts as none, and so does one without the ciphertexts that it `must_carry`.
     pub fn insert(
         &mut self,

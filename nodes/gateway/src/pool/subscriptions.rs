@@ -4,8 +4,8 @@
 //! the backlog waits here, where it costs them nothing. It waits in one queue, and only its head is in one for each
 //! key node, so it costs the gateway little too.
 //!
-//! Asking every key node is quickest, but a threshold of answers is enough. So in a backlog, and for old values
-//! whenever many are under way, the others are asked only if the reader is not soon satisfied. Payslips always go to all.
+//! Asking every key node is quickest, but a threshold of answers is enough. So in a backlog, and for old values and
+//! statements whenever many are under way, the others are asked only if the reader is not soon satisfied. Payslips always go to all.
 
 use veilpay_fair::FairQueue;
 use veilpay_protocol::RequestId;
@@ -13,7 +13,7 @@ use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_reads::{Flow, NodeSet};
 
-use super::{Basis, Entry, Lane, POLL_MS, Phase, RequestPool, Route, Serial, Timer};
+use super::{Basis, Entry, Lane, Phase, RequestPool, Route, Serial, Timer};
 
 /// Keeps a message well within its bound in bytes, however its requests are padded.
 const LIMBS_PER_MESSAGE: u64 = 4_096;
@@ -29,6 +29,12 @@ const ASK_THE_REST_MS: u64 = 1_000;
 /// An old value waits for no operator. So once honest key nodes have answered, the rest are asked this much later, or
 /// after as long again as it has taken. That is less than a reader waits before it calls another gateway.
 const STRAGGLERS_MS: u64 = 150;
+/// A long wait for operators ends in a crowd, which takes longer to serve. So the rest are asked for a statement after
+/// this part of its wait, which is less than the head start that key nodes give the first gateway.
+const STRAGGLERS_DIVISOR: u64 = 40;
+const MAX_STRAGGLERS_MS: u64 = 2_000;
+/// With no more open requests than this, asking every key node for a statement costs little.
+const FEW_OPEN: usize = 128;
 
 /// One lane's stream to one key node. Its queue outlives the stream.
 #[derive(Debug, Default)]
@@ -49,8 +55,10 @@ pub struct Asked {
     /// Those of `refused` that say that the request is not allowed.
     doubting: NodeSet,
     /// Those that are to send the ciphertexts, on any stream. They are more than may be bad, so any threshold of right
-    /// answers has one of theirs.
+    /// answers has one of theirs. While some key nodes are spared there is one, and those are to be the others.
     carriers: NodeSet,
+    /// Only a threshold are asked, until [`RequestPool::ask_the_rest`].
+    spares_some: bool,
 }
 
 impl Asked {
@@ -95,7 +103,7 @@ impl RequestPool {
         {
             let link = &mut self.links[lane][key_node];
             let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
-            if entry.values.is_empty() && entry.asked.carriers.len() <= tolerated {
+            if entry.needs_a_carrier(tolerated) {
                 entry.asked.carriers = entry.asked.carriers.with(key_node);
             }
             let want = entry.want(key_node);
@@ -119,6 +127,7 @@ impl RequestPool {
             {
                 continue;
             }
+            let (heard_before, stragglers_ms) = (entry.answers.heard(), entry.stragglers_ms(now_ms));
             let (asked, answers_before) = (&mut entry.asked, entry.answers.len());
             // Readers look up any epoch that is new to them, so no key node may make them wait for a false one.
             let outcome =
@@ -136,10 +145,12 @@ impl RequestPool {
                         (asked.refused.with(key_node), asked.doubting.with(key_node));
                 }
             }
-            if !entry.values.is_empty() && answers_before <= tolerated && entry.answers.len() > tolerated {
-                let due_ms = now_ms + (now_ms - entry.opened_ms).clamp(STRAGGLERS_MS, ASK_THE_REST_MS);
-                let has_rest = asked.sent.len() < self.key_nodes;
-                self.timers.extend(has_rest.then_some((due_ms, serial, Timer::AskTheRest)));
+            // Until more than may be bad have answered, the rest could not make up a threshold. They are asked in the
+            // end all the same, so that the reader is told what it waits for.
+            for (heard, wait_ms) in [(tolerated, stragglers_ms), (0, GRACE_MS)] {
+                if asked.spares_some && heard_before == heard && entry.answers.heard() > heard {
+                    self.timers.insert((now_ms + wait_ms, serial, Timer::AskTheRest));
+                }
             }
             if entry.answers.len() < self.threshold || !asked.answered.contains(key_node) {
                 let doublings = if asked.doubting.len() > tolerated { entry.denials } else { entry.reviews };
@@ -195,7 +206,8 @@ impl RequestPool {
         let tolerated = self.tolerated();
         let Entry { asked, answers, reviews, denials, .. } =
             self.entries.get_mut(&serial).expect("only an open entry is reviewed");
-        let bare = answers.bare().intersection(asked.answered).except(asked.carriers);
+        let bare = if asked.spares_some { NodeSet::default() } else { answers.bare() };
+        let bare = bare.intersection(asked.answered).except(asked.carriers);
         let (refused, reviews) = (asked.refused.union(bare), *reviews);
         asked.carriers = asked.carriers.union(bare);
         if asked.doubting.len() > tolerated {
@@ -219,22 +231,40 @@ impl RequestPool {
             return None;
         }
         while self.links[lane][key_node].queue.is_empty() && !self.backlogs[lane].is_empty() {
-            let mut key_nodes = self.first_asked(lane, key_node)?;
+            let key_nodes = self.first_asked(lane, key_node)?;
             let ((_, serial), _) = self.backlogs[lane].pop_sharing(Flow::siblings)?;
-            let entry = &self.entries[&serial];
-            let may_spare =
-                !entry.values.is_empty() && entry.hedge == 0 && self.unanswered.are_many(lane.class());
-            if may_spare && key_nodes.len() == self.key_nodes {
-                key_nodes = self.on_duty(lane).unwrap_or(key_nodes);
-            }
-            // Until more than may be bad have answered an old value, the rest could not make up a threshold.
-            let wait_ms = if entry.values.is_empty() { ASK_THE_REST_MS } else { GRACE_MS };
-            self.queue_for(key_nodes, serial);
-            if key_nodes.len() < self.key_nodes {
-                self.timers.insert((self.polled_ms + wait_ms, serial, Timer::AskTheRest));
-            }
+            self.ask_first(key_nodes, serial, lane);
         }
         self.links[lane][key_node].queue.pop_sharing(Flow::siblings)
+    }
+
+    /// Asks these key nodes, or only a threshold of them if the others may be spared.
+    fn ask_first(&mut self, mut key_nodes: NodeSet, serial: Serial, lane: Lane) {
+        let entry = &self.entries[&serial];
+        let (has_values, lot) = (!entry.values.is_empty(), entry.lot());
+        let may_spare = match entry.route.map(|route| route.basis) {
+            // It has started over, and the answers that it has kept would set no timer.
+            _ if entry.answers.heard() > 0 => false,
+            _ if has_values => self.unanswered.are_many(lane.class()),
+            Some(Basis::Grant(_)) => lane == Lane::Wide && self.entries.len() > FEW_OPEN,
+            _ => false,
+        };
+        if may_spare && key_nodes.len() == self.key_nodes {
+            key_nodes = self.on_duty(lane, lot).unwrap_or(key_nodes);
+        }
+        self.queue_for(key_nodes, serial);
+        if key_nodes.len() == self.key_nodes {
+            return;
+        }
+        let asked = &mut self.entries.get_mut(&serial).expect("a queued entry is open").asked;
+        asked.spares_some = may_spare || has_values;
+        if may_spare && !has_values {
+            asked.carriers =
+                key_nodes.iter().nth(lot % key_nodes.len()).map(NodeSet::only).unwrap_or_default();
+        } else {
+            let wait_ms = if has_values { GRACE_MS } else { ASK_THE_REST_MS };
+            self.timers.insert((self.polled_ms + wait_ms, serial, Timer::AskTheRest));
+        }
     }
 
     /// Whom to tell of the backlog's next request, unless `leader` is too far ahead.
@@ -259,9 +289,10 @@ impl RequestPool {
         }
     }
 
-    /// A threshold of the key nodes that have credit. All requests of one poll go to the same, which fills their batches.
-    fn on_duty(&self, lane: Lane) -> Option<NodeSet> {
-        let first = (self.polled_ms / POLL_MS) as usize % self.key_nodes;
+    /// A threshold of the key nodes that have credit. Every gateway draws the same, so a reader who calls them all has
+    /// no more answers sealed.
+    fn on_duty(&self, lane: Lane, lot: usize) -> Option<NodeSet> {
+        let first = lot % self.key_nodes;
         let has_room = |&at: &usize| {
             let link = &self.links[lane][at];
             link.credit.saturating_sub_unsigned(link.queue.total()) > 0
@@ -271,7 +302,14 @@ impl RequestPool {
     }
 
     pub(super) fn ask_the_rest(&mut self, serial: Serial) {
-        self.queue_for(NodeSet::all(self.key_nodes).except(self.entries[&serial].asked.sent), serial);
+        let Entry { asked, answers, .. } =
+            self.entries.get_mut(&serial).expect("only an open entry has timers");
+        let lacks_ciphertexts = std::mem::take(&mut asked.spares_some) && !answers.bare().is_empty();
+        let rest = NodeSet::all(self.key_nodes).except(asked.sent);
+        self.queue_for(rest, serial);
+        if lacks_ciphertexts {
+            self.review_soon(serial, self.polled_ms);
+        }
     }
 
     fn queue_for(&mut self, key_nodes: NodeSet, serial: Serial) {
@@ -285,6 +323,26 @@ impl RequestPool {
 }
 
 impl Entry {
+    fn lot(&self) -> usize {
+        u16::from_le_bytes([self.id[0], self.id[1]]).into()
+    }
+
+    /// Once more answers count than may be bad, the right ciphertexts are here.
+    fn needs_a_carrier(&self, tolerated: usize) -> bool {
+        self.values.is_empty()
+            && !self.asked.spares_some
+            && self.asked.carriers.len().max(self.answers.len()) <= tolerated
+    }
+
+    fn stragglers_ms(&self, now_ms: u64) -> u64 {
+        let waited_ms = now_ms - self.opened_ms;
+        if self.values.is_empty() {
+            (waited_ms / STRAGGLERS_DIVISOR).clamp(STRAGGLERS_MS, MAX_STRAGGLERS_MS)
+        } else {
+            waited_ms.clamp(STRAGGLERS_MS, ASK_THE_REST_MS)
+        }
+    }
+
     fn want(&self, key_node: usize) -> Want {
         match self.route.map(|route| route.basis) {
             Some(Basis::Grant(block) | Basis::OldGrant(block)) => {

@@ -8,5 +8,6 @@ mod payslips;
 mod replays;
 mod serving;
 mod shares;
+mod statements;
 mod values;
 mod world;

@@ -45,8 +45,9 @@ fn firms_share_the_credit_for_wide_requests_equally_whatever_else_they_ask_for()
     let wide = world.flood(40, permanent(FIRM));
     (0..600).for_each(|_| drop(world.open(permanent(FIRM))));
     let other = world.flood(40, permanent(OTHER_FIRM));
+    (9..13).for_each(|key_node| world.disconnect(key_node));
     (0..9).for_each(|key_node| world.connect(key_node, 40 * 264));
-    world.pass(POLL_MS);
+    world.pass(5 * POLL_MS);
     let asked = world.asked_of(0);
     assert_eq!([wide, other].map(|ids| asked.iter().filter(|&id| ids.contains(id)).count()), [20, 20]);
 }

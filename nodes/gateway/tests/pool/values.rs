@@ -185,7 +185,7 @@ fn key_nodes_that_lie_or_withhold_cost_an_old_value_less_than_a_head_start() {
 
 #[test]
 fn a_hedged_call_waits_for_its_own_flows_older_requests_but_five_seconds_at_most() {
-    for (are_answered, wait_ms) in [(true, 320), (false, 4_020)] {
+    for (are_answered, wait_ms, asked) in [(true, 320, 13), (false, 4_020, 9)] {
         let (mut world, reader, ..) = under_load();
         world.pass(400);
         let call = DecryptCall { hedge: 1, ..world.request_of(&reader, &[handle(1)]) };
@@ -197,7 +197,7 @@ fn a_hedged_call_waits_for_its_own_flows_older_requests_but_five_seconds_at_most
         }
         world.pass(wait_ms);
         serve(&mut world, |_| Some(value(0)));
-        assert_eq!(brought(&world, id).len(), 13);
+        assert_eq!(brought(&world, id).len(), asked);
     }
 }
 
