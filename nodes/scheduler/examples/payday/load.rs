@@ -1,16 +1,16 @@
 //! The blocks that a scenario's load would make, by the recipe in `scenarios/README.md`.
 
-use std::{collections::HashMap, iter::Peekable, vec};
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, distributions::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{
     Address, B256, Block, Computation, Event, Handle, Input,
-    Operation::{self, Add, Mul, Neg, Sub},
+    Operation::{self, Add, Fold, Mul, Sub},
     PermanentGrant, Program, ProgramId,
 };
-use veilpay_scenario::{AttackKind, PayTransaction, Scenario};
+use veilpay_scenario::{AttackKind, FINALITY_BLOCKS, PayTransaction, Scenario};
 
 /// Stands for every amount that was stored before the clock started.
 const STORED: Handle = handle(0);
@@ -20,17 +20,34 @@ pub struct Read {
     pub classes: &'static [&'static str],
     pub due_s: f64,
     pub handles: Vec<Handle>,
+    /// What its reader does with the answer.
+    pub then: Option<Action>,
 }
 
-enum Action {
+impl Read {
+    fn new(classes: &'static [&'static str], due_s: f64, handles: Vec<Handle>) -> Self {
+        Self { classes, due_s, handles, then: None }
+    }
+}
+
+pub enum Action {
     Pay(PayTransaction),
     Chain {
         firm: usize,
         depth: usize,
     },
-    Advance {
+    /// The proof that a worker needs before its first advance.
+    Cover {
         firm: usize,
     },
+    Advance {
+        firm: usize,
+        since_s: f64,
+    },
+    Fund {
+        firm: usize,
+    },
+    FloodRead,
     /// An insider's costliest operation, which it marks and asks for.
     CoveredJunk {
         account: usize,
@@ -50,13 +67,18 @@ enum Action {
 }
 
 pub struct Load {
-    actions: Peekable<vec::IntoIter<(f64, Action)>>,
+    /// By due time in microseconds, and then in the order in which they were scheduled.
+    actions: BTreeMap<(u64, usize), Action>,
+    scheduled: usize,
     is_small: Vec<bool>,
     payslip_share: f64,
     statement_share: f64,
     rng: ChaCha8Rng,
     minted: usize,
     totals: HashMap<(usize, usize), [Handle; 7]>,
+    /// All that the flood can ask for, and how much of it there was before each block.
+    granted: Vec<Handle>,
+    granted_before: Vec<usize>,
     hot_accounts: HashMap<usize, Handle>,
     junk_chains: HashMap<usize, (Handle, ProgramId)>,
     /// Of the block that is being made.
@@ -96,7 +118,10 @@ impl Load {
         }
         let by_size = WeightedIndex::new(scenario.firm_sizes()).expect("every firm has a worker");
         for due_s in scenario.credits.iter().flat_map(|credit| credit.stream().due_times_s()) {
-            actions.push((due_s, Action::Advance { firm: rng.sample(&by_size) }));
+            actions.push((due_s, Action::Cover { firm: rng.sample(&by_size) }));
+        }
+        for flood in &scenario.floods {
+            actions.extend(flood.stream().due_times_s().map(|due_s| (due_s, Action::FloodRead)));
         }
         for attack in &scenario.attacks {
             let is_link = attack.kind == AttackKind::Chain;
@@ -107,16 +132,19 @@ impl Load {
                 actions.extend(turns.map(|(due_s, account)| (due_s, Action::Junk { account, is_link })));
             }
         }
-        actions.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let keyed = |(order, (due_s, action)): (usize, (f64, _))| (((due_s * 1e6) as u64, order), action);
         let median = scenario.median_firm_size();
         Self {
-            actions: actions.into_iter().peekable(),
+            scheduled: actions.len(),
+            actions: actions.into_iter().enumerate().map(keyed).collect(),
             is_small: scenario.firm_sizes().into_iter().map(|size| size <= median).collect(),
             payslip_share: scenario.pay.payslip_share,
             statement_share: scenario.pay.statement_share,
             rng,
             minted: 0,
             totals: HashMap::new(),
+            granted: vec![STORED; scenario.firms.workers],
+            granted_before: Vec::new(),
             hot_accounts: HashMap::new(),
             junk_chains: HashMap::new(),
             next_best_effort: ProgramId { block: 0, index: 0 },
@@ -126,15 +154,22 @@ impl Load {
         }
     }
 
-    pub fn is_spent(&mut self) -> bool {
-        self.actions.peek().is_none()
+    pub fn is_spent(&self) -> bool {
+        self.actions.is_empty()
+    }
+
+    pub fn schedule(&mut self, due_us: u64, action: Action) {
+        self.actions.insert((due_us, self.scheduled), action);
+        self.scheduled += 1;
     }
 
     /// The block that is made at `now_us`, and what people ask for when they see it.
     pub fn block(&mut self, number: u64, now_us: u64) -> (Block, Vec<Read>) {
         self.next_best_effort = ProgramId { block: number, index: 0 };
-        while let Some((due_s, action)) = self.actions.next_if(|(due_s, _)| due_s * 1e6 < now_us as f64) {
-            self.act(due_s, action);
+        self.granted_before.push(self.granted.len());
+        while let Some(next) = self.actions.first_entry().filter(|next| next.key().0 < now_us) {
+            let ((due_us, _), action) = next.remove_entry();
+            self.act(due_us as f64 / 1e6, action);
         }
         let (timestamp, events) = (now_us / 1_000_000, std::mem::take(&mut self.events));
         let block = Block { number, hash: B256::ZERO, parent: B256::ZERO, timestamp, events };
@@ -148,21 +183,36 @@ impl Load {
                 let first = self.input();
                 let sum = (0..depth).fold(first, |sum, _| self.emit(Add(sum, STORED)));
                 self.end_program(firm, Program::default());
-                self.reads.push(Read { classes: &["chain_sum"], due_s, handles: vec![sum] });
+                self.reads.push(Read::new(&["chain_sum"], due_s, vec![sum]));
             }
-            Action::Advance { firm } => {
-                let parts = Add(self.input(), self.input());
-                let parts = self.emit(parts);
-                let excess = self.emit(Sub(parts, STORED));
-                let masked = (0..2).fold(excess, |value, _| self.emit(Mul(value, 1)));
-                let check = (0..2).fold(masked, |value, _| self.emit(Neg(value)));
+            Action::Cover { firm } => {
+                let [pay, limit] = [(); 2].map(|()| self.emit(Mul(STORED, 1)));
+                let difference = self.emit(Sub(pay, limit));
+                let check = self.check_not_negative(firm, difference);
+                let then = Some(Action::Advance { firm, since_s: due_s });
+                self.reads.push(Read { then, ..Read::new(&[], due_s, vec![check]) });
+            }
+            Action::Advance { firm, since_s } => {
+                let parts = [self.input(), self.input()];
+                let left = parts.into_iter().fold(STORED, |left, part| self.emit(Sub(left, part)));
+                let check = self.emit(Fold(left));
                 self.end_program(firm, Program::default());
-                self.reads.push(Read { classes: &["advance_check"], due_s, handles: vec![check] });
+                self.reads.push(Read::new(&["advance_check"], since_s, vec![check]));
+            }
+            Action::Fund { firm } => {
+                let check = self.check_not_negative(firm, STORED);
+                self.reads.push(Read::new(&["funding_check"], due_s, vec![check]));
+            }
+            // Ranks are dealt at random, so any final handle is as likely as any other.
+            Action::FloodRead => {
+                let newest_final = self.granted_before.len().saturating_sub(1 + FINALITY_BLOCKS as usize);
+                let handle = self.granted[self.rng.gen_range(0..self.granted_before[newest_final])];
+                self.reads.push(Read::new(&["flood"], due_s, vec![handle]));
             }
             Action::CoveredJunk { account } => {
                 let junk = self.input();
                 self.end_program(account, Program { awaited: vec![junk], ..Program::default() });
-                self.reads.push(Read { classes: &[], due_s, handles: vec![junk] });
+                self.reads.push(Read::new(&[], due_s, vec![junk]));
             }
             Action::HotAdd { account, firm } => {
                 let balance = self.emit(Add(*self.hot_accounts.get(&account).unwrap_or(&STORED), STORED));
@@ -171,7 +221,7 @@ impl Load {
             }
             Action::HotRead { account } => {
                 let handles = vec![*self.hot_accounts.get(&account).unwrap_or(&STORED)];
-                self.reads.push(Read { classes: &["hot"], due_s, handles });
+                self.reads.push(Read::new(&["hot"], due_s, handles));
             }
             Action::Junk { account, is_link } => {
                 let (id, last) =
@@ -203,6 +253,7 @@ impl Load {
             }
             self.end_program(firm, Program { awaited: vec![net], ..Program::default() });
             let handles = [&[gross, federal, state, social, retirement, net][..], &to_date].concat();
+            self.granted.extend(handles.iter().chain([&bonus]));
             self.events.push(Event::GrantedForever(PermanentGrant {
                 reader: Address::ZERO,
                 grantor: Default::default(),
@@ -213,17 +264,33 @@ impl Load {
             }
             let classes: &[_] =
                 if self.is_small[firm] { &["payslip", "small_firm_payslip"] } else { &["payslip"] };
-            self.reads.push(Read { classes, due_s, handles: vec![net] });
+            self.reads.push(Read::new(classes, due_s, vec![net]));
             if self.rng.gen_bool(self.statement_share) {
                 let handles = [&[gross, federal, state, social, retirement][..], &to_date].concat();
-                self.reads.push(Read { classes: &["statement"], due_s, handles });
+                self.reads.push(Read::new(&["statement"], due_s, handles));
             }
         }
+        self.granted.extend(totals);
         if ends_run {
-            self.reads.push(Read { classes: &["firm_total"], due_s, handles: totals.into() });
+            let then = Some(Action::Fund { firm });
+            self.reads.push(Read { then, ..Read::new(&["firm_total"], due_s, totals.into()) });
         } else {
             self.totals.insert((firm, run), totals);
         }
+    }
+
+    /// Ends a program as covers and fundings do: it takes an input from `value`, and normalizes the rest with two carries.
+    fn check_not_negative(&mut self, firm: usize, value: Handle) -> Handle {
+        let [slack, high, low] = [(); 3].map(|()| self.input());
+        let mut emit = |operation| self.emit(operation);
+        let (left, high) = (emit(Sub(value, slack)), emit(Sub(high, STORED)));
+        let high = emit(Mul(high, 255));
+        let carry = emit(Add(high, low));
+        let [up, down] = [256, 255].map(|factor| emit(Mul(carry, factor)));
+        let raised = emit(Add(left, up));
+        let check = [down, carry].into_iter().fold(raised, |rest, part| emit(Sub(rest, part)));
+        self.end_program(firm, Program::default());
+        check
     }
 
     fn input(&mut self) -> Handle {

@@ -1,7 +1,7 @@
 //! Plays a scenario against the real scheduler on a virtual clock, and prints the waits as one line of JSON.
 //!
-//! It models one honest operator with no overhead: pay runs, statements, advances, chains, hot accounts, junk, and
-//! the times when operators have no quorum. It has no other faults and no floods, and decryption is free.
+//! It models one honest operator with no overhead: pay runs and their funding, statements, advances, chains, hot
+//! accounts, floods, junk, and the times when operators have no quorum. It has no other faults, and decryption is free.
 //! Small runs hide long backlogs, and this plays the whole two-hour payday in a minute or two.
 //!
 //! `cargo run --release -p veilpay-scheduler --example payday -- scenarios/payday.toml --slots 72`
@@ -28,7 +28,7 @@ use veilpay_scheduler::{
     MemoryArchive, Place, Policy, Row,
 };
 
-use crate::load::{Load, Read, serial};
+use crate::load::{Action, Load, Read, serial};
 
 /// From a block until operators hear that people ask for what it holds, by way of a gateway and the key nodes.
 const DEMAND_DELAY_US: u64 = 500_000;
@@ -46,6 +46,9 @@ struct Args {
     /// Instead of the scenario's
     #[arg(long)]
     payslip_share: Option<f64>,
+    /// Each job holds its slot this much longer than its pad. Real slots lose about 0.5.
+    #[arg(long, default_value_t = 0.0)]
+    lost_percent: f64,
     /// Instead of the policy's, as AFTER_BLOCKS/PERCENT/LIGHTEST_PERCENT
     #[arg(long, value_parser = lane)]
     awaited_lane: Option<LanePolicy>,
@@ -79,11 +82,16 @@ fn main() -> Result<()> {
     policy.awaited_lane = args.awaited_lane.unwrap_or(policy.awaited_lane);
     policy.requested_lane = args.requested_lane.unwrap_or(policy.requested_lane);
     policy.total_lane = args.total_lane.unwrap_or(policy.total_lane);
-    println!("{}", play(&scenario, policy, args.late[0]..args.late[1] + 1)?);
+    println!("{}", play(&scenario, policy, args.late[0]..args.late[1] + 1, args.lost_percent)?);
     Ok(())
 }
 
-fn play(scenario: &Scenario, policy: Policy, late_blocks: Range<u64>) -> Result<serde_json::Value> {
+fn play(
+    scenario: &Scenario,
+    policy: Policy,
+    late_blocks: Range<u64>,
+    lost_percent: f64,
+) -> Result<serde_json::Value> {
     let (pad, block_us) = (&scenario.pad, scenario.ledger.block_ms * 1000);
     let us = |ms: f64| (ms * 1000.0) as u64;
     let costs = Costs { add_us: us(pad.add_ms), mul_us: us(pad.mul_ms), input_us: us(pad.input_ms) };
@@ -125,6 +133,7 @@ fn play(scenario: &Scenario, policy: Policy, late_blocks: Range<u64>) -> Result<
             let number = head.saturating_sub(FINALITY_BLOCKS);
             unread.push_back(ChainUpdate::Finalize(BlockId { number, hash: B256::ZERO }));
         }
+        waits.sequels.drain(..).for_each(|(due_us, action)| load.schedule(due_us, action));
         while let Some(update) = unread.pop_front_if(|_| !engine.is_full()) {
             engine.apply(&update)?;
         }
@@ -134,7 +143,7 @@ fn play(scenario: &Scenario, policy: Policy, late_blocks: Range<u64>) -> Result<
             && let Some(job) = engine.next_job()?
         {
             running.push(Reverse((
-                now_us + job.pad_us(),
+                now_us + (job.pad_us() as f64 * (1.0 + lost_percent / 100.0)) as u64,
                 job.id,
                 job.steps().map(|step| step.result).collect(),
             )));
@@ -234,12 +243,21 @@ struct Waits {
     /// Each one's classes, due time and end.
     reads: Vec<(&'static [&'static str], f64, u64)>,
     by_handle: HashMap<Handle, Vec<usize>>,
+    /// For each open read that has a sequel, how many handles it lacks.
+    unfinished: HashMap<usize, (usize, Action)>,
+    /// The sequels of reads whose end is known, and that end.
+    sequels: Vec<(u64, Action)>,
 }
 
 impl Waits {
     fn open(&mut self, reads: Vec<Read>, final_us: u64, finished: &Finished) {
-        for Read { classes, due_s, handles } in reads {
-            for handle in handles.into_iter().filter(|&handle| !finished.has(handle)) {
+        for Read { classes, due_s, mut handles, then } in reads {
+            handles.retain(|&handle| !finished.has(handle));
+            match then {
+                Some(action) if handles.is_empty() => self.sequels.push((final_us, action)),
+                then => self.unfinished.extend(then.map(|it| (self.reads.len(), (handles.len(), it)))),
+            }
+            for handle in handles {
                 self.by_handle.entry(handle).or_default().push(self.reads.len());
             }
             self.reads.push((classes, due_s, final_us));
@@ -249,6 +267,12 @@ impl Waits {
     fn computed(&mut self, handle: Handle, now_us: u64) {
         for index in self.by_handle.remove(&handle).unwrap_or_default() {
             self.reads[index].2 = self.reads[index].2.max(now_us);
+            if let Some((lacking, action)) = self.unfinished.remove(&index) {
+                match lacking {
+                    1 => self.sequels.push((self.reads[index].2, action)),
+                    _ => _ = self.unfinished.insert(index, (lacking - 1, action)),
+                }
+            }
         }
     }
 
