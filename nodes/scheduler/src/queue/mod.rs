@@ -77,7 +77,7 @@ impl Queue {
         let lanes = [
             (Priority::Requested, policy.requested_lane),
             (Priority::Total, policy.total_lane),
-            (Priority::Unread, policy.total_lane),
+            (Priority::Unread, policy.unread_lane),
             (Priority::Awaited, policy.awaited_lane),
         ];
         Self {
@@ -133,6 +133,8 @@ impl Queue {
         }
         if node.priority == Priority::Awaited {
             self.pace.admit(node, operands_due_us);
+        } else if node.priority == Priority::Total {
+            self.pace.admit_total(node);
         }
     }
 
@@ -183,7 +185,14 @@ impl Queue {
         let heads: SmallVec<[&Node; 12]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
         let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
         let most_urgent = heads.iter().max_by_key(|node| {
-            (!is_parked(node) || self.parked.has_credit(), node.priority.rank(), Reverse(node.position))
+            (
+                !is_parked(node) || self.parked.has_credit(),
+                node.priority.rank(),
+                Reverse((
+                    node.due_us * u64::from(node.priority.rank() == Priority::Secondary),
+                    node.position,
+                )),
+            )
         })?;
         let in_turn = match (most_urgent.priority, is_parked(most_urgent)) {
             (priority, true) => Turn::Parked(priority),
