@@ -13,7 +13,7 @@ use veilpay_node::Peer;
 use veilpay_protocol::wire::{AskCiphertexts, MAX_ASK};
 use veilpay_scheduler::{Computed, PageSearch, Round};
 
-use crate::{Operator, coordinator::Command};
+use crate::{Operator, command::Command};
 
 const POLL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);

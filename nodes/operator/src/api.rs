@@ -16,7 +16,7 @@ use veilpay_protocol::{
 };
 use veilpay_scheduler::{Archive, Stage};
 
-use crate::{Operator, Status, catch_up, coordinator::Command, streams};
+use crate::{Operator, Status, catch_up, command::Command, streams};
 
 /// Some seconds of direct reads, for each of which every key node wants a vote.
 pub const KEPT_DIGESTS: usize = 1 << 16;

@@ -17,7 +17,7 @@ use veilpay_protocol::{
 };
 use veilpay_scheduler::{Engine, OfferedOperands, OldBlock, StartSurvey};
 
-use crate::{Operator, checkpoints::final_roots, coordinator::Command, store::Store};
+use crate::{Operator, checkpoints::final_roots, command::Command, store::Store};
 
 const POLL: Duration = Duration::from_millis(100);
 /// A silent peer can add this much to a start.

@@ -8,16 +8,15 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use veilpay_chain::follow;
-use veilpay_protocol::{ChainUpdate, Handle, Tier, wire::HandleReport};
-use veilpay_scheduler::{
-    CatchUp, CheckedOperands, Computed, Engine, OldBlock, PageSearch, Plan, Policy, Recording, Round, SETTLED,
-};
+use veilpay_protocol::{ChainUpdate, Tier, wire::HandleReport};
+use veilpay_scheduler::{CatchUp, Computed, Engine, Plan, Policy, Recording, SETTLED};
 
 use crate::{
     Operator, Settings,
     catch_up::{choose_start, fetch_operands},
+    command::Command,
     intake::Intake,
     store::Store,
     workers::{Crew, InputRules, WorkerEvent, Workers},
@@ -30,21 +29,6 @@ const EVENTS_AT_ONCE: usize = 32;
 /// To wake a thread costs more than to hash a job's results.
 const VOTE_EVERY: Duration = Duration::from_millis(5);
 const QUEUED_RESULTS: usize = 4096;
-
-pub enum Command {
-    Recalibrate(Settings),
-    /// What is still to be adopted, and from which peer, once all earlier commands have had their effect?
-    BeginRound(oneshot::Sender<(usize, Vec<PageSearch>)>),
-    EndRound(Vec<PageSearch>, Round),
-    /// These match a recorded checkpoint.
-    Adopt(Vec<Computed>),
-    /// The end of a call to this peer.
-    Operands(usize, CheckedOperands),
-    WantedBlocks(oneshot::Sender<Vec<u64>>),
-    OldBlock(OldBlock),
-    /// The reply is `None` if the handle may be of a block that has not been taken in yet.
-    Locate(Handle, oneshot::Sender<Option<HandleReport>>),
-}
 
 pub struct Coordinator {
     operator: Arc<Operator>,

@@ -14,6 +14,7 @@ mod adopter;
 mod api;
 mod catch_up;
 mod checkpoints;
+mod command;
 mod coordinator;
 mod intake;
 mod memo;
@@ -48,7 +49,8 @@ pub use veilpay_scheduler::Stage;
 use veilpay_scheduler::{Recording, Subscriptions};
 
 use crate::{
-    coordinator::{Command, Coordinator},
+    command::Command,
+    coordinator::Coordinator,
     memo::Memo,
     store::{Integrity, Store},
 };

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use veilpay_protocol::{B256, BatchId, BlockId, Handle, Program, ProgramId, Tier, wire};
 
-use crate::{Computed, Record, backlog::StoredBatch};
+use crate::Computed;
 
 /// The block that a restart resumes after.
 pub const SETTLED: Table<(), BlockId> = Table::new(2);
@@ -83,6 +83,32 @@ impl CompleteBatch {
     pub fn id(&self) -> BatchId {
         BatchId::new(self.block.number, self.tier)
     }
+}
+
+/// A checkpoint on the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// The block that holds it.
+    pub holder: u64,
+    pub root: B256,
+}
+
+impl Record {
+    /// Which block holds a final record no longer matters.
+    pub(crate) fn long_final(root: B256) -> Self {
+        Self { holder: 0, root }
+    }
+}
+
+/// What the disk keeps of a best-effort batch.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StoredBatch {
+    pub block: BlockId,
+    /// Both fall to zero when the batch is packed, and its programs are deleted.
+    pub programs: u32,
+    pub operations: u64,
+    /// The root of its checkpoint, once that is in a final block.
+    pub recorded_root: Option<B256>,
 }
 
 /// Reads see all earlier writes. A crash may lose any loose value. It may also lose the newest packs and the newest

@@ -25,7 +25,7 @@ mod recording;
 mod shortcut;
 mod subscriptions;
 
-pub use archive::{Archive, CompleteBatch, Home, Listing, Place, Row, SETTLED, Table};
+pub use archive::{Archive, CompleteBatch, Home, Listing, Place, Record, Row, SETTLED, Table};
 pub use catch_up::{
     Accepted, CatchUp, CheckedOperands, Gap, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,
 };
@@ -36,5 +36,5 @@ pub use job::{Assignment, Computed, Job, JobId, Step};
 pub use memory::MemoryArchive;
 pub use plan::Plan;
 pub use policy::{Capacity, CostClass, Costs, LanePolicy, Policy};
-pub use recording::{Record, Recording};
+pub use recording::Recording;
 pub use subscriptions::{MustClose, SubscriptionId, Subscriptions};

@@ -10,25 +10,10 @@ use veilpay_protocol::{
     checkpoint::Endorsement,
 };
 
-use crate::CompleteBatch;
+use crate::{CompleteBatch, Record};
 
 /// A submission that has not appeared after this many blocks is made again.
 const RESUBMIT_BLOCKS: u64 = 12;
-
-/// A checkpoint on the ledger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Record {
-    /// The block that holds it.
-    pub holder: u64,
-    pub root: B256,
-}
-
-impl Record {
-    /// Which block holds a final record no longer matters.
-    pub(crate) fn long_final(root: B256) -> Self {
-        Self { holder: 0, root }
-    }
-}
 
 /// A batch, until it is complete here and its record is final. A best-effort batch may wait for days, and has no
 /// duty until it is complete.

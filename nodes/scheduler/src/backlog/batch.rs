@@ -4,23 +4,12 @@ use std::io;
 
 use alloy_primitives::map::HashSet;
 use fixedbitset::FixedBitSet;
-use serde::{Deserialize, Serialize};
-use veilpay_protocol::{B256, BlockId, Handle, ProgramId, Tier};
+use veilpay_protocol::{Handle, ProgramId, Tier};
 
 use crate::{
     Archive, Home, Listing, Record,
-    archive::{BACKLOG, PROGRAMS},
+    archive::{BACKLOG, PROGRAMS, StoredBatch},
 };
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct StoredBatch {
-    pub block: BlockId,
-    /// Both fall to zero when the batch is packed, and its programs are deleted.
-    pub programs: u32,
-    pub operations: u64,
-    /// The root of its checkpoint, once that is in a final block.
-    pub recorded_root: Option<B256>,
-}
 
 pub struct Batch {
     pub stored: StoredBatch,

@@ -20,11 +20,10 @@ use std::{
 use alloy_primitives::map::HashMap;
 use veilpay_protocol::{Address, B256, Block, Handle, Program, ProgramId, Tier};
 
-pub use self::batch::StoredBatch;
 use self::{batch::Batch, rotation::Rotation};
 use crate::{
     Archive, Home, Record,
-    archive::{BACKLOG, PROGRAMS},
+    archive::{BACKLOG, PROGRAMS, StoredBatch},
     graph::node_bytes,
 };
 
