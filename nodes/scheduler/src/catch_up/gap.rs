@@ -67,7 +67,8 @@ impl PageSearch {
         (self.last_right_page, self.next_page) =
             (self.next_page, if page.is_last { 0 } else { self.next_page + 1 });
         let found = page.votes.iter().filter(|vote| self.unfound.remove(&vote.handle));
-        Some(Accepted(found.map(|vote| (vote.handle, vote.digest)).collect()))
+        let (handles, digests) = found.map(|vote| (vote.handle, (vote.handle, vote.digest))).unzip();
+        Some(Accepted { handles, digests })
     }
 
     /// Ask after each page. A peer that has fallen behind is left at once, or it could hold the round for as many pages as
@@ -86,18 +87,22 @@ impl PageSearch {
 }
 
 /// The recorded digests of those handles of a gap that are on one page.
-pub struct Accepted(HashMap<Handle, Digest>);
+pub struct Accepted {
+    handles: Vec<Handle>,
+    digests: HashMap<Handle, Digest>,
+}
 
 impl Accepted {
+    /// In the manifest's order, which is that of the peer's pack. In any other, it searches its index for each one.
     pub fn handles(&self) -> Vec<Handle> {
-        self.0.keys().copied().collect()
+        self.handles.clone()
     }
 
     /// Keeps what is right of the bytes that a peer gave for these handles.
     pub fn sift(&self, handles: &[Handle], given: impl IntoIterator<Item = Option<Bytes>>) -> Vec<Computed> {
         let given = handles.iter().zip(given);
         let given = given.filter_map(|(&handle, bytes)| Some(Computed { handle, ciphertext: bytes? }));
-        given.filter(|it| self.0.get(&it.handle) == Some(&Digest::of(&it.ciphertext))).collect()
+        given.filter(|it| self.digests.get(&it.handle) == Some(&Digest::of(&it.ciphertext))).collect()
     }
 }
 
@@ -159,6 +164,15 @@ mod tests {
         assert_eq!(batch.search(1, Batch::honest), (true, vec![0, 1]));
         assert_eq!(batch.search(2, Batch::honest), (true, vec![1, 2]));
         assert_eq!(batch.search(1, Batch::honest), (true, vec![2, 3, 0, 1]));
+    }
+
+    #[test]
+    fn copies_are_asked_for_in_the_order_in_which_the_peer_stores_them() {
+        let batch = Batch::of_four_pages();
+        let in_order = Vec::from_iter(batch.manifest[..100].iter().map(|vote| vote.handle));
+        let missing = in_order.iter().rev().copied().collect();
+        let mut search = PageSearch::new(Gap { batch: BatchId(3), root: batch.tree.root(), missing }, 0);
+        assert_eq!(search.take(batch.honest(0)).unwrap().handles(), in_order);
     }
 
     #[test]
