@@ -20,6 +20,8 @@ pub enum Priority {
     BestEffort,
     /// A quota paid for it, and nobody waits.
     Covered,
+    /// Needed only by a [`Self::Total`] that is [parked](Node::is_parked). It is much work, for one reader.
+    LongTotal,
     /// Marked, and needed only by a total: the payslip of a worker who does not look.
     Unread,
     /// Requested, of a program that marked another of its results: the rest of a statement.
@@ -33,9 +35,10 @@ pub enum Priority {
 }
 
 impl Priority {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::BestEffort,
         Self::Covered,
+        Self::LongTotal,
         Self::Unread,
         Self::Secondary,
         Self::Total,

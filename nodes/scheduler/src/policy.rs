@@ -78,11 +78,8 @@ pub struct Policy {
     pub requested_lane: LanePolicy,
     /// Nor do most firms' totals, if the rush is long.
     pub total_lane: LanePolicy,
-    pub unread_lane: LanePolicy,
-    /// On trial: a total that is a chain of this much unfinished work ranks below statements.
-    pub large_total_ms: u64,
-    /// On trial: a sponsor's totals join the statements' line at the pace of this part of one slot. 0 is no pace.
-    pub total_pace_percent: u64,
+    /// The largest firms' totals do, since each would hold up thousands of statements. See `journal/long-totals.md`.
+    pub long_total_lane: LanePolicy,
     /// Covered work that has waited this long goes first, so that no checkpoint waits for ever.
     pub ageing_blocks: u64,
     /// The most of the slots' time that such work may take out of turn if it was parked behind a long chain. It is also
@@ -105,7 +102,7 @@ pub struct Policy {
     pub max_copying_bytes: u64,
     /// An awaited chain that would take longer than this is worth summing in parallel, and what waits for it is parked.
     pub long_chain_ms: u64,
-    /// The same for a firm's totals, whose extra additions would stand ahead of every newer statement.
+    /// The same for a firm's totals, whose extra additions would stand ahead of other firms' totals and of checkpoints.
     pub long_total_ms: u64,
     /// So many of a block's covered results are looked for on disk. A repeat that goes unnoticed is only computed, and
     /// padded, again.
@@ -118,9 +115,7 @@ impl Default for Policy {
             awaited_lane: LanePolicy { after_blocks: 4, percent: 50, lightest_percent: 25 },
             requested_lane: LanePolicy { after_blocks: 6, percent: 4, lightest_percent: 100 },
             total_lane: LanePolicy { after_blocks: 90, percent: 6, lightest_percent: 100 },
-            unread_lane: LanePolicy { after_blocks: 90, percent: 6, lightest_percent: 100 },
-            large_total_ms: u32::MAX.into(),
-            total_pace_percent: 0,
+            long_total_lane: LanePolicy { after_blocks: 90, percent: 6, lightest_percent: 25 },
             ageing_blocks: 1800,
             saved_percent: 6,
             late_after_s: 8,

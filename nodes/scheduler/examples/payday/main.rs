@@ -61,11 +61,7 @@ struct Args {
     total_lane: Option<LanePolicy>,
     /// The same
     #[arg(long, value_parser = lane)]
-    unread_lane: Option<LanePolicy>,
-    #[arg(long)]
-    large_total_ms: Option<u64>,
-    #[arg(long, default_value_t = 0)]
-    total_pace_percent: u64,
+    long_total_lane: Option<LanePolicy>,
     // Off by default. Gain: shows what late readers pay for the pace of late work. At 10 blocks, that pace
     // took the payslip p99 of `rush` from 10.1 to 19.7 s on one of two seeds. Why off: the scenarios' readers
     // ask at once. Turn on: after a change to `queue/pace.rs`. See journal/bugs/parked-refill.md.
@@ -90,9 +86,7 @@ fn main() -> Result<()> {
     policy.awaited_lane = args.awaited_lane.unwrap_or(policy.awaited_lane);
     policy.requested_lane = args.requested_lane.unwrap_or(policy.requested_lane);
     policy.total_lane = args.total_lane.unwrap_or(policy.total_lane);
-    policy.unread_lane = args.unread_lane.unwrap_or(policy.unread_lane);
-    policy.large_total_ms = args.large_total_ms.unwrap_or(policy.large_total_ms);
-    policy.total_pace_percent = args.total_pace_percent;
+    policy.long_total_lane = args.long_total_lane.unwrap_or(policy.long_total_lane);
     println!("{}", play(&scenario, policy, args.late[0]..args.late[1] + 1, args.lost_percent)?);
     Ok(())
 }

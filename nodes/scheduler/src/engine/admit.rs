@@ -152,12 +152,10 @@ impl<A: Archive> Engine<A> {
     fn cover(&mut self, id: NodeId, origin: Origin) {
         let Some(node) = self.graph.get_mut(id).filter(|_| origin.tier == Tier::Covered) else { return };
         if origin.is_beside_mark && node.if_requested == Priority::Requested {
-            node.if_requested = if node.depth <= LEAST_DEPTH_OF_TOTAL {
-                Priority::Secondary
-            } else if node.is_parked(self.policy.large_total_ms) {
-                Priority::Unread
-            } else {
-                Priority::Total
+            node.if_requested = match node.depth {
+                ..=LEAST_DEPTH_OF_TOTAL => Priority::Secondary,
+                _ if node.is_parked(self.policy.long_chain_ms) => Priority::LongTotal,
+                _ => Priority::Total,
             };
         }
         if let Some(node) = self.graph.raise(id, Priority::Covered) {

@@ -150,7 +150,7 @@ impl<A: Archive> Engine<A> {
     fn consider_shortcut(&mut self, handle: Handle) {
         let is_eligible = |node: &Node| node.priority > Priority::BestEffort;
         let Some((id, node)) = self.graph.maker(handle).filter(|(_, node)| is_eligible(node)) else { return };
-        let is_total = node.if_mark_requested.is_none() && node.if_requested < Priority::Requested;
+        let is_total = node.if_mark_requested.is_none() && node.if_requested <= Priority::Total;
         let long_us = 1000 * if is_total { self.policy.long_total_ms } else { self.policy.long_chain_ms };
         let estimate_us = u64::from(node.depth) * node.work_us / node.steps.len() as u64;
         let sponsor = node.sponsor;

@@ -55,7 +55,7 @@ pub struct Queue {
     parked_lines: [Line; Priority::ALL.len()],
     /// Payslips that the pace has moved back in their line. They age from when they were covered, like all work.
     put_off: Line,
-    lanes: [Lane; 4],
+    lanes: [Lane; 5],
     /// What only totals need, by how much of it each sponsor has. It needs no credit.
     totals: Lane,
     pace: Pace,
@@ -77,7 +77,8 @@ impl Queue {
         let lanes = [
             (Priority::Requested, policy.requested_lane),
             (Priority::Total, policy.total_lane),
-            (Priority::Unread, policy.unread_lane),
+            (Priority::Unread, policy.total_lane),
+            (Priority::LongTotal, policy.long_total_lane),
             (Priority::Awaited, policy.awaited_lane),
         ];
         Self {
@@ -133,8 +134,6 @@ impl Queue {
         }
         if node.priority == Priority::Awaited {
             self.pace.admit(node, operands_due_us);
-        } else if node.priority == Priority::Total {
-            self.pace.admit_total(node);
         }
     }
 
@@ -182,17 +181,10 @@ impl Queue {
     /// Where the next covered job should come from.
     pub fn covered_turn(&mut self, graph: &Graph) -> Option<Turn> {
         let lines = self.lines[Priority::Covered as usize..].iter_mut().chain(&mut self.parked_lines);
-        let heads: SmallVec<[&Node; 12]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
+        let heads: SmallVec<[&Node; 16]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
         let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
         let most_urgent = heads.iter().max_by_key(|node| {
-            (
-                !is_parked(node) || self.parked.has_credit(),
-                node.priority.rank(),
-                Reverse((
-                    node.due_us * u64::from(node.priority.rank() == Priority::Secondary),
-                    node.position,
-                )),
-            )
+            (!is_parked(node) || self.parked.has_credit(), node.priority.rank(), Reverse(node.position))
         })?;
         let in_turn = match (most_urgent.priority, is_parked(most_urgent)) {
             (priority, true) => Turn::Parked(priority),

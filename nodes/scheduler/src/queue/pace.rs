@@ -19,18 +19,11 @@ pub struct Pace {
     policy: Policy,
     /// By sponsor, when the last of its late work is due.
     busy_until_us: HashMap<Address, u64>,
-    totals_until_us: HashMap<Address, u64>,
 }
 
 impl Pace {
     pub fn new(policy: Policy, slots: u64) -> Self {
-        Self {
-            now_us: 0,
-            slots,
-            policy,
-            busy_until_us: HashMap::default(),
-            totals_until_us: HashMap::default(),
-        }
+        Self { now_us: 0, slots, policy, busy_until_us: HashMap::default() }
     }
 
     /// Puts off work that has just become a payslip's, if it is late and its sponsor has had enough for now.
@@ -48,17 +41,6 @@ impl Pace {
         if *until_us > self.now_us {
             node.due_us = *until_us;
         }
-    }
-
-    pub fn admit_total(&mut self, node: &mut Node) {
-        let Some(takes_us) = (node.work_us * self.slots * 100).checked_div(self.policy.total_pace_percent)
-        else {
-            return;
-        };
-        let until_us = self.totals_until_us.entry(node.sponsor).or_default();
-        *until_us = node.due_us.max(*until_us + takes_us);
-        node.due_us = *until_us;
-        node.paid_us = node.due_us;
     }
 
     /// Lets go of the sponsors that owe nothing. That is all of them if no payslip waits.

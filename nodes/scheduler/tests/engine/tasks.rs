@@ -95,6 +95,50 @@ fn payslips_that_only_totals_need_go_after_statements_and_the_smallest_firms_fir
     assert!(rig.work_until(|rig| rig.has(small)) < 1.2 && !rig.has(large));
 }
 
+fn request_total(rig: &mut Rig, firm: u8, stored: Handle, workers: u64) -> Handle {
+    let first = u64::from(firm) << 16;
+    let total =
+        (first..first + workers).fold(stored, |total, worker| pay(rig, firm, stored, total, worker).1);
+    rig.request(total);
+    rig.commit();
+    total
+}
+
+#[test]
+fn a_statement_waits_for_an_older_total_only_if_that_is_short() {
+    let (mut rig, stored) = with_a_stored_value(1);
+    let [long, short] = [(1, 1000), (2, 100)].map(|(firm, links)| {
+        let start = rig.fresh(firm);
+        let total = (0..links).fold(start, |sum, _| rig.emit(firm, Add(sum, stored)));
+        rig.mark_in_last_program(stored);
+        rig.request(total);
+        rig.commit();
+        total
+    });
+    let (sums, _) = pay(&mut rig, 3, stored, stored, 0);
+    rig.commit();
+    rig.engine.demand(&sums);
+    let took_s = rig.work_until(|rig| rig.has(sums[0]));
+    assert!(took_s < 0.7 && rig.has(short), "it took {took_s} s");
+    rig.products(4, 1000);
+    rig.commit();
+    assert!(rig.work_until(|rig| rig.has(long)) < 8.0);
+}
+
+#[test]
+fn of_the_long_totals_only_the_smallest_pass_a_rush() {
+    let (mut rig, stored) = with_a_stored_value(1);
+    let [largest, smallest] =
+        [(1, 3000), (2, 700)].map(|(firm, workers)| request_total(&mut rig, firm, stored, workers));
+    let rush = rig.products(3, 120_000);
+    rig.commit();
+    rig.engine.demand(&rush);
+    rig.commit_empty(90);
+    rig.work_until(|rig| rig.has(rush[rush.len() - 1]));
+    // Its lane had time for both.
+    assert!(rig.has(smallest) && !rig.has(largest));
+}
+
 #[test]
 fn a_very_large_firms_total_is_summed_in_parallel() {
     let (mut rig, stored) = with_a_stored_value(500);

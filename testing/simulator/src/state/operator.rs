@@ -105,6 +105,7 @@ pub fn boot(
         long_chain_ms: 500,
         ageing_blocks,
         total_lane: LanePolicy { after_blocks: 5, ..Policy::default().total_lane },
+        long_total_lane: LanePolicy { after_blocks: 5, ..Policy::default().long_total_lane },
         best_effort_window_bytes,
         look_ups_per_block: [0, 4, 256][slots as usize % 3],
         ..Policy::default()
