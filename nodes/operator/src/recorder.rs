@@ -4,7 +4,7 @@ use std::{convert::Infallible, time::Duration};
 
 use futures::future::{join, join_all};
 use tokio::time::sleep;
-use veilpay_chain::{MAX_TX_GAS, SendError, Sender, Tx, Watcher};
+use veilpay_chain::{MAX_TX_GAS, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_node::whole_file;
 use veilpay_protocol::{abi::Checkpoints, checkpoint::Endorsement, wire::AskEndorsements};
 
@@ -16,6 +16,8 @@ const BACK_OFF: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const BATCHES_PER_ASK: usize = 256;
 const CHECKPOINTS_PER_TRANSACTION: u64 = 32;
+/// Further ones would only queue behind these, and each is sent again and again while the ledger does not take it.
+const MAX_UNINCLUDED_TRANSACTIONS: u64 = 8;
 const GAS_PER_CHECKPOINT: u64 = 100_000;
 const GAS_PER_SIGNATURE: u64 = 20_000;
 
@@ -53,6 +55,7 @@ async fn submit(operator: &Operator) -> Infallible {
     };
     let sender = Sender::new(&watcher, operator.ctx.identity.clone());
     let (gas_each, most) = gas_and_count(network.operators.threshold);
+    let (mut unincluded, mut last_nonce) = (0_u64, 0);
     loop {
         sleep(POLL).await;
         keep_evidence(operator);
@@ -60,11 +63,19 @@ async fn submit(operator: &Operator) -> Infallible {
         if operator.status.lock().is_standby {
             continue;
         }
+        // It goes by the nonce, since a ledger that refuses one block's receipts must not end all checkpoints.
+        if unincluded >= MAX_UNINCLUDED_TRANSACTIONS {
+            let nonce = operator.rpc.nonce(sender.address(), Tag::Latest).await.unwrap_or(last_nonce);
+            unincluded = unincluded.saturating_sub(nonce.saturating_sub(last_nonce));
+            last_nonce = nonce;
+            sleep(BACK_OFF).await;
+            continue;
+        }
         let checkpoints = operator.recording.lock().take_submissions(network, most);
         let mut call = Checkpoints::recordCall { checkpoints };
         while let count @ 1.. = call.checkpoints.len() {
             let record = Tx::call(network.contracts.checkpoints, &call).gas(gas_each * count as u64);
-            let Err(error) = sender.send(record).await else { break };
+            let Err(error) = sender.send(record).await.map(|_| unincluded += 1) else { break };
             tracing::warn!(%error, count, "cannot submit checkpoints; will try again");
             // It may be able to afford the older half. The others come due again.
             let is_short = matches!(error, SendError::InsufficientFunds { .. });
