@@ -66,6 +66,8 @@ pub struct LanePolicy {
     pub after_blocks: u64,
     /// The most of the slots' time that the lane may take.
     pub percent: u64,
+    /// It can save up what it earns in this long, to absorb a few sponsors that arrive at once.
+    pub savings_s: u64,
     /// It is open to the lightest sponsors that together brought this much of such work lately.
     pub lightest_percent: u64,
 }
@@ -112,10 +114,10 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
-            awaited_lane: LanePolicy { after_blocks: 4, percent: 50, lightest_percent: 25 },
-            requested_lane: LanePolicy { after_blocks: 6, percent: 4, lightest_percent: 100 },
-            total_lane: LanePolicy { after_blocks: 90, percent: 6, lightest_percent: 100 },
-            long_total_lane: LanePolicy { after_blocks: 90, percent: 6, lightest_percent: 25 },
+            awaited_lane: LanePolicy { after_blocks: 4, percent: 50, savings_s: 2, lightest_percent: 25 },
+            requested_lane: LanePolicy { after_blocks: 6, percent: 8, savings_s: 1, lightest_percent: 100 },
+            total_lane: LanePolicy { after_blocks: 90, percent: 6, savings_s: 2, lightest_percent: 100 },
+            long_total_lane: LanePolicy { after_blocks: 90, percent: 6, savings_s: 2, lightest_percent: 25 },
             ageing_blocks: 1800,
             saved_percent: 6,
             late_after_s: 8,

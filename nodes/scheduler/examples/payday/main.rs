@@ -50,7 +50,7 @@ struct Args {
     /// Each job holds its slot this much longer than its pad. Real slots lose about 0.5.
     #[arg(long, default_value_t = 0.0)]
     lost_percent: f64,
-    /// Instead of the policy's, as AFTER_BLOCKS/PERCENT/LIGHTEST_PERCENT
+    /// Instead of the policy's, as AFTER_BLOCKS/PERCENT/SAVINGS_S/LIGHTEST_PERCENT
     #[arg(long, value_parser = lane)]
     awaited_lane: Option<LanePolicy>,
     /// The same
@@ -72,8 +72,10 @@ struct Args {
 
 fn lane(text: &str) -> Result<LanePolicy> {
     let numbers = text.split('/').map(str::parse).collect::<Result<Vec<_>, _>>()?;
-    let [after_blocks, percent, lightest_percent] = numbers[..] else { bail!("it takes three numbers") };
-    Ok(LanePolicy { after_blocks, percent, lightest_percent })
+    let [after_blocks, percent, savings_s, lightest_percent] = numbers[..] else {
+        bail!("it takes four numbers")
+    };
+    Ok(LanePolicy { after_blocks, percent, savings_s, lightest_percent })
 }
 
 fn main() -> Result<()> {

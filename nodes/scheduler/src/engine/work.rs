@@ -81,12 +81,14 @@ impl<A: Archive> Engine<A> {
         if turn == Turn::BEST_EFFORT {
             self.fill_window()?;
         }
+        let mut is_parked = false;
         while draft.has_room(SMALL_JOB_US)
             && let Some(first) = self.queue.pop(&self.graph, turn)
         {
+            is_parked |= self.graph.get(first).is_some_and(|it| it.is_parked(self.policy.long_chain_ms));
             self.extend(draft, first, limit_us);
         }
-        self.queue.spend(turn, draft.work_us);
+        self.queue.spend(turn, draft.work_us, is_parked);
         Ok(())
     }
 

@@ -14,9 +14,6 @@ use crate::{
     graph::{Graph, Node, NodeId, Priority},
 };
 
-/// A lane can save up what it earns in this long, to absorb a few sponsors that arrive at once.
-const SAVINGS_US: u64 = 2_000_000;
-
 pub struct Lane {
     pub priority: Priority,
     pub share: Share,
@@ -100,5 +97,5 @@ impl Lane {
 }
 
 fn share(policy: LanePolicy, slots: u64) -> Share {
-    Share::new(policy.percent, slots * SAVINGS_US * policy.percent / 100)
+    Share::new(policy.percent, slots * policy.savings_s * 1_000_000 * policy.percent / 100)
 }

@@ -89,7 +89,7 @@ impl Queue {
             lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)),
             totals: Lane::new(
                 Priority::Unread,
-                LanePolicy { after_blocks: 0, percent: 100, lightest_percent: 100 },
+                LanePolicy { after_blocks: 0, percent: 100, savings_s: 0, lightest_percent: 100 },
                 0,
             ),
             best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
@@ -226,12 +226,13 @@ impl Queue {
     }
 
     /// Accounts for a job that was handed out.
-    pub fn spend(&mut self, turn: Turn, work_us: u64) {
+    pub fn spend(&mut self, turn: Turn, work_us: u64, is_parked: bool) {
         self.repeats.account(work_us, false);
         self.pace.now_us += work_us;
         self.aged_parked.account(work_us, matches!(turn, Turn::AgedParked(_)));
         // Without credit, these have taken a slot that was idle anyway.
-        self.parked.account(work_us, matches!(turn, Turn::Parked(_)) && self.parked.has_credit());
+        let takes_parked_share = is_parked && matches!(turn, Turn::Parked(_) | Turn::Lane(_));
+        self.parked.account(work_us, takes_parked_share && self.parked.has_credit());
         self.best_effort.account(work_us, turn == Turn::BEST_EFFORT && self.best_effort.has_credit());
         for lane in &mut self.lanes {
             lane.share.account(work_us, turn == Turn::Lane(lane.priority));

@@ -142,7 +142,7 @@ fn a_marked_handle_passes_older_requests_once_it_is_asked_for() {
 
 #[test]
 fn other_requests_pass_payslips_only_after_a_wait_and_by_their_lanes_share() {
-    for (blocks, may_pass) in [(REQUESTS_WAIT_BLOCKS, 0), (REQUESTS_WAIT_BLOCKS + 1, 8)] {
+    for (blocks, may_pass) in [(REQUESTS_WAIT_BLOCKS, 0), (REQUESTS_WAIT_BLOCKS + 1, 12)] {
         let mut rig = Rig::new(1);
         let payslips = payslips(&mut rig, 1, 100);
         let others = requested_products(&mut rig, 2, 20);
