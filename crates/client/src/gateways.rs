@@ -4,19 +4,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use alloy_primitives::bytes::Bytes;
 use parking_lot::Mutex;
+use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue};
 use reqwest::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
-use veilpay_protocol::GatewayInfo;
+use veilpay_protocol::frames::{Encoding, FrameReader};
 use veilpay_protocol::gateway::{
     CLAIMS_PATH, ClaimCall, ClaimReply, DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem,
     ProblemKind,
 };
+use veilpay_protocol::{GatewayInfo, wire};
 use veilpay_transport::http;
 
 use crate::connections::{Connection, Connections};
 
+const BINARY: &str = Encoding::Binary.media_type();
 const MAX_REPLY_BYTES: usize = 4 << 20;
 /// Far more than a request has stages and answers. Each line can cost its reader a verification.
 const MAX_LINES: usize = 64;
@@ -131,11 +135,11 @@ impl Gateways {
     }
 
     /// It has no time-out. A connection that dies in silence is found by its pings.
-    pub fn decrypt(&self, gateway: usize, call: DecryptCall) -> Updates {
+    pub fn decrypt(&self, gateway: usize, call: &DecryptCall) -> Updates {
         let gateway = &self.gateways[gateway];
         let connection = gateway.connections.least_busy();
-        let request = Some(Box::new((format!("{}{DECRYPT_PATH}", gateway.url), call)));
-        Updates { request, response: None, unread: Vec::new(), lines: 0, connection }
+        let request = Some((format!("{}{DECRYPT_PATH}", gateway.url), wire::encode(call).into()));
+        Updates { request, response: None, frames: FrameReader::default(), lines: 0, connection }
     }
 
     pub async fn get<T: DeserializeOwned>(
@@ -172,9 +176,9 @@ impl Turns<'_> {
 /// The lines of a reply to a [`DecryptCall`]. Dropping it hangs up.
 pub(crate) struct Updates {
     /// Until it is sent.
-    request: Option<Box<(String, DecryptCall)>>,
+    request: Option<(String, Bytes)>,
     response: Option<Response>,
-    unread: Vec<u8>,
+    frames: FrameReader,
     lines: usize,
     connection: Connection,
 }
@@ -182,29 +186,25 @@ pub(crate) struct Updates {
 impl Updates {
     /// `None` at the reply's end.
     pub async fn next(&mut self) -> Result<Option<DecryptUpdate>, Problem> {
-        if let Some(request) = self.request.take() {
-            let (url, call) = &*request;
-            self.response =
-                Some(Box::pin(send(&self.connection, |client| client.post(url).json(call))).await?);
+        if let Some((url, call)) = self.request.take() {
+            let binary = || HeaderValue::from_static(BINARY);
+            let post = |client: &Client| {
+                client.post(&url).header(CONTENT_TYPE, binary()).header(ACCEPT, binary()).body(call.clone())
+            };
+            self.response = Some(Box::pin(send(&self.connection, post)).await?);
         }
-        let (Some(response), mut searched) = (&mut self.response, 0) else { return Ok(None) };
+        let Some(response) = &mut self.response else { return Ok(None) };
         loop {
-            if let Some(end) = self.unread[searched..].iter().position(|&byte| byte == b'\n') {
-                let rest = self.unread.split_off(searched + end + 1);
-                let line = std::mem::replace(&mut self.unread, rest);
+            if let Some(line) = self.frames.next_line().map_err(unavailable)? {
                 self.lines += 1;
-                return match DecryptLine::parse(&line).filter(|_| self.lines <= MAX_LINES) {
-                    Some(DecryptLine::Update(update)) => Ok(Some(update)),
-                    Some(DecryptLine::Problem(problem)) => Err(problem),
-                    None => Err(unavailable("a line is malformed, or one too many")),
+                return match line {
+                    _ if self.lines > MAX_LINES => Err(unavailable("the reply has too many lines")),
+                    DecryptLine::Update(update) => Ok(Some(update)),
+                    DecryptLine::Problem(problem) => Err(problem),
                 };
             }
-            searched = self.unread.len();
             match response.chunk().await.map_err(|error| unavailable(http::CallError::from(error)))? {
-                Some(chunk) if searched + chunk.len() <= MAX_REPLY_BYTES => {
-                    self.unread.extend_from_slice(&chunk)
-                }
-                Some(_) => return Err(unavailable("a line is too long")),
+                Some(chunk) => self.frames.push(&chunk),
                 None => return Ok(None),
             }
         }

@@ -160,7 +160,8 @@ impl<'a> DecryptSession<'a> {
             };
             Some((event, None))
         };
-        stream::unfold(Some((client.shared.gateways.decrypt(self.gateways[rank], call), query)), next).boxed()
+        stream::unfold(Some((client.shared.gateways.decrypt(self.gateways[rank], &call), query)), next)
+            .boxed()
     }
 
     /// The collector goes to another thread, and comes back.

@@ -1,4 +1,5 @@
 //! What clients and gateways say to each other, as JSON. `nodes/gateway/openapi.json` describes the same.
+//! A read may also be made in [binary](crate::frames).
 //!
 //! A gateway is not trusted. Stages and errors are hints; shares, signatures and proofs can be checked.
 
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Approval, Digest, Handle, MAX_REQUEST_HANDLES, Request, RequestId, Signature, SignedRequest, Verifier,
-    bounded::at_most, checkpoint::InclusionProof,
+    bounded::at_most, checkpoint::InclusionProof, network::MAX_COMMITTEE,
 };
 
 pub const DECRYPT_PATH: &str = "/v1/decrypt";
@@ -18,8 +19,8 @@ pub const HEDGE_STEP_MS: u64 = 300;
 
 /// Opens a request, which stays open until its last caller hangs up.
 ///
-/// The reply is a stream of [`DecryptLine`]s, one JSON value on each line. It has no time-out, and ends only with a
-/// problem, or when every key node has answered.
+/// The reply is a stream of [`DecryptLine`]s. It has no time-out, and ends only with a problem, or when every key node
+/// has answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DecryptCall {
     pub request: Request,
@@ -37,18 +38,16 @@ impl From<SignedRequest> for DecryptCall {
 }
 
 /// A problem that comes before any update is the reply's whole body, under its own status.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(untagged)]
 pub enum DecryptLine {
     Update(DecryptUpdate),
     Problem(Problem),
 }
 
-impl DecryptLine {
-    /// Serde would read an untagged enum by way of a copy of the whole line.
-    pub fn parse(line: &[u8]) -> Option<Self> {
-        let update = serde_json::from_slice(line).map(Self::Update);
-        update.or_else(|_| serde_json::from_slice(line).map(Self::Problem)).ok()
+impl From<DecryptUpdate> for DecryptLine {
+    fn from(update: DecryptUpdate) -> Self {
+        Self::Update(update)
     }
 }
 
@@ -67,7 +66,7 @@ pub enum Stage {
     Ready,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DecryptUpdate {
     pub id: RequestId,
     pub stage: Stage,
@@ -75,6 +74,7 @@ pub struct DecryptUpdate {
     pub block: Option<u64>,
     /// The answers that no earlier line had. Honest ones all fall into one group. A key node that has restarted may
     /// answer again.
+    #[serde(deserialize_with = "at_most::<MAX_COMMITTEE, _, _>")]
     pub answers: Vec<AnswerGroup>,
 }
 
@@ -84,6 +84,7 @@ pub struct AnswerGroup {
     /// One for each handle, in the request's order.
     #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub ciphertexts: Vec<Bytes>,
+    #[serde(deserialize_with = "at_most::<MAX_COMMITTEE, _, _>")]
     pub shares: Vec<SealedShares>,
 }
 

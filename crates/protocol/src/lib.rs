@@ -13,6 +13,7 @@ mod committee;
 mod contracts;
 mod credential;
 mod fold;
+pub mod frames;
 pub mod gateway;
 mod grant;
 mod handle;

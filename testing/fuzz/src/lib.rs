@@ -15,7 +15,7 @@ struct Target {
     seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 7] = [
+const TARGETS: [Target; 8] = [
     cipher::INPUT,
     cipher::DEALING,
     cipher::SHARE,
@@ -23,6 +23,7 @@ const TARGETS: [Target; 7] = [
     protocol::MESSAGE,
     protocol::PROGRAM,
     protocol::JSON,
+    protocol::FRAMES,
 ];
 
 /// Plays one case, and says whether it was accepted.

@@ -5,7 +5,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use veilpay_protocol::Program;
 use veilpay_protocol::abi::Executor::ProgramRan;
-use veilpay_protocol::gateway::{ClaimCall, DecryptCall, DecryptLine};
+use veilpay_protocol::frames::{Encoding, FrameReader};
+use veilpay_protocol::gateway::{ClaimCall, DecryptCall, DecryptUpdate, Problem};
 use veilpay_protocol::stream::{Results, Shares, WantResults, WantShares};
 use veilpay_protocol::wire::{self, Call};
 
@@ -55,7 +56,8 @@ pub const PROGRAM: Target = Target {
 /// What a gateway is asked, and what it answers.
 pub const JSON: Target = Target {
     run: |case| {
-        DecryptLine::parse(case).is_some()
+        serde_json::from_slice::<DecryptUpdate>(case).is_ok()
+            | serde_json::from_slice::<Problem>(case).is_ok()
             | serde_json::from_slice::<DecryptCall>(case).is_ok()
             | serde_json::from_slice::<ClaimCall>(case).is_ok()
     },
@@ -72,6 +74,20 @@ pub const JSON: Target = Target {
             json!({ "request": request, "signature": signature }),
         ];
         cases.map(|case| case.to_string().into_bytes()).into()
+    },
+};
+
+/// The same in binary.
+pub const FRAMES: Target = Target {
+    run: |case| {
+        let mut reader = FrameReader::default();
+        reader.push(case);
+        let lines = std::iter::from_fn(|| reader.next_line().ok()?).count();
+        (lines > 0) | Encoding::Binary.decode_call(case).is_ok()
+    },
+    seeds: || {
+        let file = json(include_str!("../../../vectors/frames.json"));
+        vec![bytes(&file["call_bytes"]), bytes(&file["reply_bytes"])]
     },
 };
 

@@ -171,7 +171,8 @@ async fn a_first_request_reaches_the_third_gateway_while_the_other_two_still_hol
     let (hedges, (alive, mut open_calls)) =
         (Arc::new(Mutex::new(Vec::new())), tokio::sync::mpsc::channel::<()>(1));
     let (scripted, seen, alive) = (world.clone(), hedges.clone(), Arc::new(Mutex::new(Some(alive))));
-    let third_one_serves = Router::new().fallback(post(async move |Json(call): Json<DecryptCall>| {
+    let third_one_serves = Router::new().fallback(post(async move |call: axum::body::Bytes| {
+        let call: DecryptCall = veilpay_protocol::wire::decode(&call).unwrap();
         seen.lock().push(call.hedge);
         if call.hedge < 2 {
             let _open = alive.lock().clone();

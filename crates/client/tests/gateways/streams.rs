@@ -88,7 +88,8 @@ async fn a_gateway_that_streams_lines_without_end_or_one_line_without_end_is_lef
     let world = World::new();
     let lines = |world: &World, call| streamed(stream::repeat(world.at(&call, Stage::Computing)));
     let one_line = |_: &World, _| {
-        Body::from_stream(stream::repeat(" ".repeat(1 << 16)).map(std::io::Result::Ok)).into_response()
+        let longest_head = stream::iter([vec![0, 255, 255, 255]]);
+        Body::from_stream(longest_head.chain(stream::pending()).map(std::io::Result::Ok)).into_response()
     };
     // It is the only gateway, so the request opens only if the client hangs up and calls again.
     for (gateway, calls) in [at_first(&world, lines), at_first(&world, one_line)] {

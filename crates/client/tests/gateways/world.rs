@@ -12,16 +12,17 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use futures::stream::{self, Stream, StreamExt};
-use serde::Serialize;
 use serde_json::{Value, json};
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{InputContext, InputKey, Subject};
 use veilpay_client::Client;
 use veilpay_protocol::abi::{AppRegistry, Checkpoints, Committees, Decryption, Executor};
+use veilpay_protocol::frames::{Encoding, LineWriter};
 use veilpay_protocol::gateway::{
-    AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptUpdate, Problem, ProblemKind, SealedShares, Stage,
+    AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem, ProblemKind, SealedShares,
+    Stage,
 };
-use veilpay_protocol::wire::Answer;
+use veilpay_protocol::wire::{self, Answer};
 use veilpay_protocol::{Committee, GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
 
 pub const VALUE: u64 = 123_456;
@@ -165,7 +166,10 @@ impl World {
         script: impl Fn(&Self, DecryptCall) -> Response + Clone + Send + Sync + 'static,
     ) -> Router {
         let world = self.clone();
-        Router::new().route(DECRYPT_PATH, post(async move |Json(call)| script(&world, call)))
+        Router::new().route(
+            DECRYPT_PATH,
+            post(async move |call: axum::body::Bytes| script(&world, wire::decode(&call).unwrap())),
+        )
     }
 
     pub fn honest_gateway(self: &Arc<Self>) -> Router {
@@ -304,9 +308,9 @@ pub fn reader() -> Identity {
 }
 
 /// A reply that ends when the lines do.
-pub fn streamed(lines: impl Stream<Item = impl Serialize> + Send + 'static) -> Response {
-    let text = lines.map(|line| serde_json::to_string(&line).map(|text| text + "\n"));
-    Body::from_stream(text).into_response()
+pub fn streamed(lines: impl Stream<Item = impl Into<DecryptLine>> + Send + 'static) -> Response {
+    let mut writer = LineWriter::new(Encoding::Binary);
+    Body::from_stream(lines.map(move |line| std::io::Result::Ok(writer.write(line.into())))).into_response()
 }
 
 /// A reply that stays open after these lines.

@@ -5,28 +5,49 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
-use axum::http::header;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use veilpay_node::Meter;
+use veilpay_protocol::frames::{Encoding, LineWriter};
 use veilpay_protocol::gateway::{DecryptLine, Problem};
 
-use super::{charge, parse};
+use super::{charge, malformed};
 use crate::Gateway;
 
 /// A request's entry in the pool, and its places in queues and tables.
 const ENTRY_BYTES: usize = 1 << 10;
 
+/// A caller chooses each by itself.
+pub struct Encodings {
+    call: Encoding,
+    reply: Encoding,
+}
+
+impl<S: Sync> FromRequestParts<S> for Encodings {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(Parts { headers, .. }: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let [call, reply] =
+            [header::CONTENT_TYPE, header::ACCEPT].map(|name| Encoding::named(headers.get(name)));
+        Ok(Self { call, reply })
+    }
+}
+
 /// The reply begins only with the first news, so a refusal has its own status, and a quick answer is one write.
 pub async fn decrypt(
     gateway: &Arc<Gateway>,
     body: Bytes,
+    encodings: Encodings,
     caller: IpAddr,
     meter: &Meter,
 ) -> Result<Response, Problem> {
-    // Nothing else bounds the requests that wait for screening. One takes less memory than its JSON does.
-    let hold = charge(meter, ENTRY_BYTES + body.len())?;
-    let call = parse(&body);
+    // Nothing else bounds the requests that wait for screening. Its lists may take twice what they hold, as hex does.
+    let copies = if encodings.call == Encoding::Json { 1 } else { 2 };
+    let hold = charge(meter, ENTRY_BYTES + copies * body.len())?;
+    let call = encodings.call.decode_call(&body).map_err(malformed);
     drop(body);
     let mut subscription = match call {
         Ok(call) => gateway.subscribe(call, caller).await?,
@@ -37,17 +58,17 @@ pub async fn decrypt(
         let line = subscription.next().await?.map_or_else(DecryptLine::Problem, DecryptLine::Update);
         Some((line, subscription))
     });
+    let mut writer = LineWriter::new(encodings.reply);
     let lines = stream::iter(first).chain(rest).map(move |line| {
         let _until_the_call_ends = &hold;
-        let mut bytes = serde_json::to_vec(&line).expect("a line is plain data");
-        bytes.push(b'\n');
-        Ok::<_, Infallible>(bytes)
+        Ok::<_, Infallible>(writer.write(line))
     });
     // Neither a browser nor a proxy must hold lines back, to sniff or to buffer them.
     let headers = [
-        (header::CONTENT_TYPE, "application/x-ndjson"),
+        (header::CONTENT_TYPE, encodings.reply.media_type()),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::HeaderName::from_static("x-accel-buffering"), "no"),
-    ];
+    ]
+    .map(|(name, value)| (name, HeaderValue::from_static(value)));
     Ok((headers, Body::from_stream(lines)).into_response())
 }

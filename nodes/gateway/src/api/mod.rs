@@ -36,9 +36,10 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     let (network, status) = (gateway.ctx.network.clone(), gateway.clone());
     let (operators, key_nodes) = (gateway.operators.len(), gateway.key_nodes.len());
 
-    let decrypt = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, Extension(meter), body| {
-        with_body(body, |body| decrypt::decrypt(&gateway, body, caller.ip(), &meter)).await
-    };
+    let decrypt =
+        async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, Extension(meter), encodings, body| {
+            with_body(body, |body| decrypt::decrypt(&gateway, body, encodings, caller.ip(), &meter)).await
+        };
     let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, Extension(meter), body| {
         let gather = async |body: Bytes| {
             let call: ClaimCall = parse(&body)?;

@@ -8,8 +8,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use veilpay_cipher::{Ciphertext, LIMB_BYTES};
 use veilpay_protocol::gateway::{
-    AnswerGroup, CLAIMS_PATH, ClaimReply, DECRYPT_PATH, DecryptLine, HANDLES_PATH, HandleStage, HandleStatus,
-    Problem, ProblemKind, SealedShares, Stage,
+    AnswerGroup, CLAIMS_PATH, ClaimReply, DECRYPT_PATH, DecryptUpdate, HANDLES_PATH, HandleStage,
+    HandleStatus, Problem, ProblemKind, SealedShares, Stage,
 };
 
 use super::lie_operator::forgery;
@@ -30,7 +30,7 @@ pub fn refusal(path: &str, rng: &mut impl Rng) -> Option<Reply> {
     // A client that believed the wait would sleep through its payday.
     let problem = Problem { retry_after_ms: Some(3_600_000), ..Problem::new(error, "so says this gateway") };
     let status = StatusCode::from_u16(error.http_status()).expect("problems have valid statuses");
-    Some(Reply { status, body: line_of(&problem) })
+    Some(Reply { status, body: serde_json::to_vec(&problem).expect("a problem is plain data").into() })
 }
 
 /// Changes a reply that is not streamed.
@@ -64,8 +64,7 @@ impl Liar {
         }
     }
 
-    pub fn tamper(&mut self, line: bytes::Bytes) -> bytes::Bytes {
-        let Some(DecryptLine::Update(mut update)) = DecryptLine::parse(&line) else { return line };
+    pub fn tamper(&mut self, update: &mut DecryptUpdate) {
         let groups = update.answers.iter_mut();
         match self {
             Self::HidesAnswers => (update.stage, update.answers) = (Stage::Computing, Vec::new()),
@@ -78,14 +77,7 @@ impl Liar {
             }
             Self::FramesKeyNodes => groups.for_each(frame_key_nodes),
         }
-        line_of(&update)
     }
-}
-
-pub fn line_of(message: &impl Serialize) -> bytes::Bytes {
-    let mut line = serde_json::to_vec(message).expect("a line is plain data");
-    line.push(b'\n');
-    line.into()
 }
 
 fn edit<T: Serialize + DeserializeOwned>(reply: &mut Reply, change: impl FnOnce(&mut T)) {

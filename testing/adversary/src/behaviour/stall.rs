@@ -9,18 +9,19 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 use veilpay_client::FIRST_TURN_TIMEOUT;
 use veilpay_protocol::Handle;
+use veilpay_protocol::frames::{Encoding, LineWriter};
 use veilpay_protocol::gateway::{
-    CLAIMS_PATH, DECRYPT_PATH, DecryptCall, DecryptUpdate, HANDLES_PATH, HandleStage, HandleStatus, Problem,
+    CLAIMS_PATH, DECRYPT_PATH, DecryptLine, DecryptUpdate, HANDLES_PATH, HandleStage, HandleStatus, Problem,
     ProblemKind, Stage,
 };
 
-use super::{Signer, lie_gateway::line_of};
+use super::Signer;
 use crate::conduct::Switch;
 
 /// Time for the call and its reply to travel. A reply that came too late would free the client sooner.
@@ -34,14 +35,17 @@ impl Staller {
         &self,
         switch: &Switch,
         path: &str,
+        headers: &HeaderMap,
         call: &[u8],
         arrived: Instant,
     ) -> Option<Response> {
         let response = if path == DECRYPT_PATH {
             let repaired = switch.repaired();
-            let id = serde_json::from_slice::<DecryptCall>(call).ok()?.request.id(&self.0.get()?.network);
-            let line =
-                line_of(&DecryptUpdate { id, stage: Stage::Computing, block: None, answers: Vec::new() });
+            let call = Encoding::named(headers.get(header::CONTENT_TYPE)).decode_call(call).ok()?;
+            let id = call.request.id(&self.0.get()?.network);
+            let update = DecryptUpdate { id, stage: Stage::Computing, block: None, answers: Vec::new() };
+            let line = LineWriter::new(Encoding::named(headers.get(header::ACCEPT)))
+                .write(DecryptLine::Update(update));
             let lines = stream::iter([Ok::<_, Infallible>(line)]).chain(stream::pending());
             return Some(Body::from_stream(lines.take_until(repaired)).into_response());
         } else if path == CLAIMS_PATH {

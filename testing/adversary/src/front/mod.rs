@@ -25,6 +25,7 @@ use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder, Watched};
 use veilpay_localnet::{NodeId, Role};
 use veilpay_node::{CancellationToken, Limits, Peer, Server, http};
+use veilpay_protocol::frames::Encoding;
 use veilpay_protocol::gateway::DECRYPT_PATH;
 use veilpay_protocol::stream::{Subscription, WantResults, WantShares};
 use veilpay_protocol::wire::{self, Call};
@@ -187,7 +188,9 @@ async fn pass(
     let (path, arrived, switch) = (uri.path(), Instant::now(), &front.switch);
     let unreachable = || (StatusCode::BAD_GATEWAY, "the node is unreachable").into_response();
     let stalled = async || match &front.guard {
-        Guard::Gateway(staller) if switch.get().stall => staller.answer(switch, path, &call, arrived).await,
+        Guard::Gateway(staller) if switch.get().stall => {
+            staller.answer(switch, path, &headers, &call, arrived).await
+        }
         _ => None,
     };
     withhold::hold(switch, path).await;
@@ -201,14 +204,15 @@ async fn pass(
     {
         return (status, body).into_response();
     }
-    let Ok(mut response) = front.forward(method, &uri, headers, call.clone()).await else {
+    let Ok(mut response) = front.forward(method, &uri, headers.clone(), call.clone()).await else {
         return unreachable();
     };
     let (status, mut headers) = (response.status(), std::mem::take(response.headers_mut()));
     headers.remove(header::CONTENT_LENGTH);
     if is_gateway && path == DECRYPT_PATH && status.is_success() {
         let lies = move |conduct: Conduct| conduct.lies_to(caller, DECRYPT_PATH);
-        return (headers, gateway::pass_lines(response, switch.clone(), lies)).into_response();
+        let encoding = Encoding::named(headers.get(header::CONTENT_TYPE));
+        return (headers, gateway::pass_lines(response, encoding, switch.clone(), lies)).into_response();
     }
     let Ok(body) = response.bytes().await else { return unreachable() };
     // The call may have begun before the fault did.
