@@ -5,6 +5,7 @@
 
 import type { Address, Hex } from 'viem'
 import type { Handle } from '../handle.ts'
+import { BINARY, framesOf, STAGES } from './frames.ts'
 import {
   hash,
   hex,
@@ -54,7 +55,7 @@ export type SignedRequest = {
 }
 
 const decryptUpdate = object({
-  stage: oneOf('queued', 'not_final', 'computing', 'too_few_key_nodes', 'ready'),
+  stage: oneOf(...STAGES),
   answers: list(
     object({
       ciphertexts: list(hex),
@@ -125,10 +126,10 @@ export class Gateway {
     const hangUp = new AbortController()
     try {
       let count = 0
-      for await (const line of linesOf(await this.#send('/v1/decrypt', hangUp.signal, call))) {
+      const reply = await this.#send('/v1/decrypt', hangUp.signal, call, BINARY)
+      for await (const json of reply.isBinary ? framesOf(reply.bytes()) : linesOf(reply.text())) {
         if (++count > MAX_LINES) throw new Error('its reply has too many lines')
-        const json = JSON.parse(line)
-        if (json?.error) throw refusal(json)
+        if ((json as { error?: unknown } | null)?.error) throw refusal(json)
         yield decryptUpdate(json)
       }
     } catch (error) {
@@ -155,7 +156,7 @@ export class Gateway {
     const end = new AbortController()
     const timer = timeoutMs && setTimeout(() => end.abort(new Error('it stalled')), timeoutMs)
     try {
-      return read(await jsonOf(await this.#send(path, end.signal, body)))
+      return read(await jsonOf((await this.#send(path, end.signal, body)).text()))
     } catch (error) {
       throw this.#failure(error)
     } finally {
@@ -165,21 +166,26 @@ export class Gateway {
   }
 
   /** The body of a reply that is not a refusal. */
-  async #send(path: string, end: AbortSignal, body?: object): Promise<Body> {
+  async #send(path: string, end: AbortSignal, body?: object, accept = 'application/json') {
     const signal = AbortSignal.any([this.signal, end])
     const response = await fetch(this.url + path, {
       redirect: 'error',
       signal,
       ...(body && {
         method: 'POST',
-        headers: { 'content-type': 'application/json' },
+        headers: { 'content-type': 'application/json', accept },
         body: JSON.stringify(body),
       }),
     })
-    if (!response.body) throw new Error('its reply is empty')
-    const text = response.body.pipeThrough(new TextDecoderStream(), { signal }).getReader()
-    if (response.ok) return text
-    throw refusal(await jsonOf(text))
+    const stream = response.body
+    if (!stream) throw new Error('its reply is empty')
+    const reply = {
+      isBinary: response.headers.get('content-type')?.split(';')[0] === BINARY,
+      bytes: () => stream.pipeThrough<Uint8Array>(new TransformStream(), { signal }).getReader(),
+      text: () => stream.pipeThrough(new TextDecoderStream(), { signal }).getReader(),
+    }
+    if (response.ok) return reply
+    throw refusal(await jsonOf(reply.text()))
   }
 
   #failure(error: unknown): unknown {
@@ -206,7 +212,8 @@ async function jsonOf(body: Body): Promise<unknown> {
   }
 }
 
-async function* linesOf(body: Body): AsyncGenerator<string> {
+/** JSON is a gateway's default, and a proxy may drop the header that asks for another encoding. */
+async function* linesOf(body: Body): AsyncGenerator<unknown> {
   let line = ''
   for (;;) {
     const chunk = await nextChunk(body, line.length)
@@ -214,7 +221,7 @@ async function* linesOf(body: Body): AsyncGenerator<string> {
     const [rest, ...later] = chunk.split('\n')
     line += rest
     for (const next of later) {
-      yield line
+      yield JSON.parse(line)
       line = next
     }
   }

@@ -5,7 +5,7 @@ import type { Hex } from 'viem'
 export type Reader<T> = (json: unknown) => T
 
 /** No list in a reply is longer than the largest committee. */
-const MAX_ITEMS = 64
+export const MAX_ITEMS = 64
 
 function checked<T>(expected: string, accepts: (json: unknown) => boolean): Reader<T> {
   return (json) => {

@@ -109,6 +109,27 @@ export type SignedRequest = ReturnType<typeof signedRequest.read>
 export type Asked = Pick<SignedRequest, 'handles' | 'publicKey' | 'isFolded'>
 export type Answer = ReturnType<typeof answer.read>
 
+const STAGES = ['queued', 'not_final', 'computing', 'too_few_key_nodes', 'ready']
+const sealedShares = struct({
+  key_node: byte,
+  epoch: number,
+  block: number,
+  sealed: bytes,
+  signature: bytes,
+  path: bytes,
+})
+/** What a gateway tells a reader. */
+export const decryptUpdate = struct({
+  id: bytes,
+  stage: mapped<number, string>(
+    byte,
+    (at) => must(STAGES[at]),
+    (name) => STAGES.indexOf(name),
+  ),
+  block: option(number),
+  answers: list(struct({ ciphertexts: list(bytes), shares: list(sealedShares) })),
+})
+
 /** Tag 0 is followed by signatures, and tag 1 by a reason that does not matter here. */
 const claimReply: Codec<Hex[] | 'refused'> = {
   write: (value) =>

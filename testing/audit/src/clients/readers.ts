@@ -17,6 +17,7 @@ import { KEY_NODES, THRESHOLD, typed } from '../formats.ts'
 import { now, type Read, type RunRecord } from '../record.ts'
 import { type Dice, hex, lower, must, sha256, unhex } from '../util.ts'
 import type { Asked, SignedRequest } from '../wire.ts'
+import { frameOf, type Line, linesOf, type Update } from './frames.ts'
 
 /** Longer than any outage that the audit causes. A read that takes longer is a violation. */
 const PATIENCE_MS = 150_000
@@ -40,22 +41,6 @@ function plusOne(ciphertext: Hex) {
   return hex(bytes)
 }
 
-type Answers = {
-  ciphertexts: Hex[]
-  shares: { key_node: number; block: number; epoch: number }[]
-}[]
-type Line = { answers?: Answers; block?: number; stage?: string; error?: string; message?: string }
-
-/** The signal is the SDK's, which hangs up with it. */
-async function* linesOf(body: NonNullable<Response['body']>, signal?: AbortSignal) {
-  let unread = ''
-  for await (const chunk of body.pipeThrough(new TextDecoderStream(), { signal })) {
-    const lines = (unread + chunk).split('\n')
-    unread = must(lines.pop())
-    yield* lines.map((line): Line => JSON.parse(line))
-  }
-}
-
 export class Readers {
   /** What each request says, its one-time key included. All of that is public. */
   readonly asked = new Map<Hex, Asked>()
@@ -63,7 +48,7 @@ export class Readers {
   onInclusion: (request: Hex, block: number) => void = () => {}
   /** The replies of these gateways are twisted before the SDK sees them. */
   tampering?: { urls: string[]; dice: Dice }
-  #otherAnswers: Answers = []
+  #otherAnswers: Update['answers'] = []
   readonly #clients
   readonly #reading = new AsyncLocalStorage<Read>()
 
@@ -166,21 +151,22 @@ export class Readers {
     const handed = new Set<number>()
     const pass = (truth: Line) => {
       const line = this.#hear(request, response.url, truth)
-      const shares = line === truth ? truth.answers?.flatMap(({ shares }) => shares) : []
-      for (const { key_node } of shares ?? []) handed.add(key_node)
+      const shares =
+        line === truth && 'answers' in truth ? truth.answers.flatMap(({ shares }) => shares) : []
+      for (const { key_node } of shares) handed.add(key_node)
       if (handed.size >= THRESHOLD) read.enoughMs ??= now()
       return line
     }
     const first = await lines.next()
     const opening = first.done ? undefined : pass(first.value)
-    if (opening?.error) {
+    if (opening && 'error' in opening) {
       await lines.return()
       return Response.json(opening, { status: 403 })
     }
     // Lines are recorded as they come, however slowly the SDK reads them.
     const body = new ReadableStream({
       async start(body) {
-        const send = (line: Line) => body.enqueue(Buffer.from(`${JSON.stringify(line)}\n`))
+        const send = (line: Line) => body.enqueue(frameOf(line))
         if (opening) send(opening)
         for await (const truth of lines) send(pass(truth))
         body.close()
@@ -191,8 +177,8 @@ export class Readers {
 
   /** Records one line, and returns what the SDK is to see in its place. */
   #hear(request: Hex, url: string, truth: Line): Line {
+    if ('error' in truth) return truth
     const { answers, block } = truth
-    if (!answers) return truth
     if (block) this.onInclusion(request, block)
     for (const { ciphertexts, shares } of answers) {
       const digests = ciphertexts.map((bytes) => hex(sha256(unhex(bytes))))
@@ -208,13 +194,13 @@ export class Readers {
         })
     }
     const isTwisted = this.tampering?.urls.some((gateway) => url.startsWith(gateway))
-    const line = isTwisted ? this.#twist(structuredClone({ ...truth, answers })) : truth
+    const line = isTwisted ? this.#twist(structuredClone(truth)) : truth
     if (answers.length > 0) this.#otherAnswers = answers
     return line
   }
 
   /** A false denial, a stall, another request's answers, a shifted value, or shares under other names. */
-  #twist(truth: { answers: Answers }): Line {
+  #twist(truth: Update): Line {
     const lie = must(this.tampering).dice.below(5)
     if (lie < 3 || truth.answers.length > 0) this.record.tamperedReplies++
     if (lie === 0) return { error: 'denied', message: 'no' }

@@ -1,0 +1,32 @@
+/** A gateway's binary reply, read and written as docs/gateways.md describes it. */
+
+import type { Hex } from 'viem'
+import { decode, decryptUpdate, encode } from '../wire.ts'
+
+export type Update = ReturnType<typeof decryptUpdate.read>
+export type Line = Update | { error: string; message: string }
+
+/** The signal is the SDK's, which hangs up with it. */
+export async function* linesOf(body: NonNullable<Response['body']>, signal?: AbortSignal) {
+  let [unread, latest] = [Buffer.alloc(0), [] as Hex[]]
+  for await (const chunk of body.pipeThrough(new TransformStream(), { signal })) {
+    unread = Buffer.concat([unread, chunk])
+    while (unread.length >= 4 && unread.length >= 4 + unread.readUIntBE(1, 3)) {
+      const frame = unread.subarray(4, 4 + unread.readUIntBE(1, 3))
+      const line: Line = unread[0] === 0 ? decode(decryptUpdate, frame) : JSON.parse(`${frame}`)
+      unread = unread.subarray(4 + frame.length)
+      for (const group of 'answers' in line ? line.answers : []) {
+        if (group.ciphertexts.length > 0) latest = group.ciphertexts
+        group.ciphertexts = latest
+      }
+      yield line
+    }
+  }
+}
+
+export function frameOf(line: Line) {
+  const body = 'error' in line ? Buffer.from(JSON.stringify(line)) : encode(decryptUpdate, line)
+  const head = Buffer.of(Number('error' in line), 0, 0, 0)
+  head.writeUIntBE(body.length, 1, 3)
+  return Buffer.concat([head, body])
+}
