@@ -27,6 +27,9 @@ const SPACING_MS: u64 = 10;
 enum Work {
     /// Passing news on to a caller.
     Reply,
+    /// The same for a request of several values. Thousands of statements can open at once, so while others wait, these
+    /// get every second turn. That is still as many as there can be new calls.
+    WideReply,
     /// Checking a new call, which counts as having come at this time.
     Call { queued_ms: u64, caller: IpAddr },
 }
@@ -45,6 +48,8 @@ struct Queue {
     capacity: usize,
     /// By arrival.
     replies: BTreeMap<u64, oneshot::Sender<Turn>>,
+    wide_replies: BTreeMap<u64, oneshot::Sender<Turn>>,
+    is_wide_next: bool,
     lines: HashMap<IpAddr, Line>,
     /// Each line, by the time at which its first call counts as having come.
     order: BTreeSet<(u64, IpAddr)>,
@@ -70,7 +75,7 @@ impl Line {
 
 impl Queue {
     fn waiting(&self) -> usize {
-        self.replies.len() + self.calls
+        self.replies.len() + self.wide_replies.len() + self.calls
     }
 
     fn change_line<T>(&mut self, caller: IpAddr, change: impl FnOnce(&mut Line) -> T) -> T {
@@ -88,6 +93,12 @@ impl Queue {
     }
 
     fn pop(&mut self) -> Option<oneshot::Sender<Turn>> {
+        let is_wide_next =
+            std::mem::replace(&mut self.is_wide_next, true) || self.wide_replies.len() == self.waiting();
+        if is_wide_next && let Some((_, reply)) = self.wide_replies.pop_first() {
+            self.is_wide_next = false;
+            return Some(reply);
+        }
         if let Some((_, reply)) = self.replies.pop_first() {
             return Some(reply);
         }
@@ -118,6 +129,8 @@ impl Gate {
             free_turns: turns,
             capacity,
             replies: BTreeMap::new(),
+            wide_replies: BTreeMap::new(),
+            is_wide_next: true,
             lines: HashMap::new(),
             order: BTreeSet::new(),
             calls: 0,
@@ -152,8 +165,10 @@ impl Gate {
         turn.take_output().expect("it was awaited").map(Some)
     }
 
-    pub async fn reply_turn(&self) -> Turn {
-        self.turn(Work::Reply).await.expect("only a call is refused")
+    pub async fn reply_turn(&self, values: usize) -> Turn {
+        self.turn(if values > 1 { Work::WideReply } else { Work::Reply })
+            .await
+            .expect("only a call is refused")
     }
 
     pub fn waiting(&self) -> usize {
@@ -188,6 +203,8 @@ impl Gate {
                 return Err(Full { oldest_ms: own.and_then(Line::oldest_ms).unwrap_or(queued_ms) });
             }
             queue.change_line(caller, |line| line.calls.insert((queued_ms, arrival), give));
+        } else if work == Work::WideReply {
+            queue.wide_replies.insert(arrival, give);
         } else {
             queue.replies.insert(arrival, give);
         }
@@ -210,6 +227,7 @@ impl Drop for Waiter<'_> {
         let queue = &mut *self.0.0.lock();
         match self.1 {
             (Work::Reply, arrival) => queue.replies.remove(&arrival),
+            (Work::WideReply, arrival) => queue.wide_replies.remove(&arrival),
             (Work::Call { queued_ms, caller }, arrival) => {
                 queue.change_line(caller, |line| line.calls.remove(&(queued_ms, arrival)))
             }
@@ -257,6 +275,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_crowd_of_wide_replies_gets_every_second_turn_while_others_wait() {
+        let wide = Work::WideReply;
+        let order = served(9, &[wide, wide, wide, wide, wide, call(3), call(5), Work::Reply]).await;
+        assert_eq!(order, [wide, Work::Reply, wide, call(3), wide, call(5), wide, wide].map(Ok));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn an_address_that_fills_the_gate_neither_keeps_another_out_nor_stands_ahead_of_it() {
         let mut arrivals = vec![call(0); 1_001];
         arrivals.extend([call_from(2, 900), call_from(2, 900), call_from(3, 5_900)]);
@@ -294,7 +319,7 @@ mod tests {
     /// With the one turn taken for ever: how a call ends if it shows itself a payslip after this long, and when.
     async fn outcome(capacity: usize, marked_after_ms: u64) -> Option<(Result<bool, Full>, u128)> {
         let (gate, start) = (gate(capacity), Instant::now());
-        let _taken = gate.reply_turn().await;
+        let _taken = gate.reply_turn(1).await;
         let turn = gate
             .call_turn(7, [10, 0, 0, 1].into(), || start.elapsed() >= Duration::from_millis(marked_after_ms));
         let turn = timeout_at(start + 60 * BLOCK_LAG, turn).await.ok()?;

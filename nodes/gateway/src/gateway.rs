@@ -69,6 +69,7 @@ type News = Result<Option<Class>, Problem>;
 pub struct Subscription {
     gateway: Arc<Gateway>,
     id: RequestId,
+    values: usize,
     cursor: Cursor,
     /// The caller's address, if the request had another caller when it came.
     copied_by: Option<IpAddr>,
@@ -144,6 +145,7 @@ impl Gateway {
     }
 
     fn open(self: &Arc<Self>, call: DecryptCall, caller: IpAddr) -> Result<Subscription, Problem> {
+        let values = call.request.handles.len();
         let call = Call::new(&self.ctx.network, call)?;
         if self.pool(|pool, now_ms| pool.precheck(&call, now_ms))? == Signature::Unchecked {
             call.verify(&self.ctx.network)?;
@@ -161,7 +163,14 @@ impl Gateway {
             (news, is_copy)
         });
         let copied_by = is_copy.then_some(caller);
-        Ok(Subscription { gateway: self.clone(), id, cursor: Cursor::default(), copied_by, news: Some(news) })
+        Ok(Subscription {
+            gateway: self.clone(),
+            id,
+            values,
+            cursor: Cursor::default(),
+            copied_by,
+            news: Some(news),
+        })
     }
 
     pub fn status(&self) -> Status {
@@ -284,7 +293,7 @@ impl Subscription {
                 tokio::task::yield_now().await;
             }
             let is_payslip = *news.borrow() == Ok(Some(Class::Awaited));
-            let _turn = if is_payslip { None } else { Some(self.gateway.gate.reply_turn().await) };
+            let _turn = if is_payslip { None } else { Some(self.gateway.gate.reply_turn(self.values).await) };
             let state = self.gateway.state.lock();
             // Under the lock, so that a request which was refused and opened again is not taken for this one.
             if let Err(problem) = news.borrow_and_update().clone() {

@@ -75,7 +75,7 @@ async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_befor
     forged.request.expiry += 1;
     for body in ["x".into(), serde_json::to_string(&forged).unwrap()] {
         // The test has one thread, and so the gate has one turn.
-        let taken = gateway.gate.reply_turn().await;
+        let taken = gateway.gate.reply_turn(1).await;
         let call = tokio::spawn(http::client().post(&url).body(body.clone()).send());
         while gateway.gate.waiting() == 0 {
             assert!(!call.is_finished(), "{body} was refused without a turn");
@@ -84,7 +84,7 @@ async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_befor
         drop(taken);
         assert!(call.await.unwrap().unwrap().status().is_client_error());
     }
-    let _taken = gateway.gate.reply_turn().await;
+    let _taken = gateway.gate.reply_turn(1).await;
     assert!(gateway.subscribe(honest, [10, 0, 0, 1].into()).await.is_ok(), "a true payslip needs no turn");
 }
 
