@@ -12,6 +12,9 @@ EXPIRY = json.dumps({"error": "expired", "message": "the request has expired"}).
 REPLIES = {"bad gateway": (502, b"<h1>Bad Gateway</h1>"), "false denial": (403, DENIAL), "false expiry": (410, EXPIRY)}
 # Longer than a signature, so a ciphertext or a sealed share.
 LONG_HEX = re.compile(rb'(?<="0x[0-9a-f]{140})[0-9a-f]')
+# In a binary reply: the last byte of a sealed share, which a signature and a path follow, and a byte of the first ciphertext.
+SHARE_END = re.compile(rb".(?=\x41.{64}[\x1b\x1c][\x00\x20\x40\x60\x80\xa0\xc0\xe0])", re.DOTALL)
+CIPHERTEXT = re.compile(rb"\x20.{32}[\x02-\x04](?:\x00|\x01[\x80-\xff]*.)\x01[\x01-\x20][\x80\xc0][\x01-\x04].{70}", re.DOTALL)
 DATA, HEADERS, SETTINGS, END_STREAM, END_HEADERS = 0, 1, 4, 1, 4
 
 
@@ -28,6 +31,9 @@ class Front(Link):
         if self.lie == "false shares":
             reply, count = LONG_HEX.subn(lambda it: b"1" if it[0] == b"0" else b"0", reply)
             self.told += count
+            for pattern in (SHARE_END, CIPHERTEXT):
+                reply, count = pattern.subn(lambda it: it[0][:-1] + bytes([it[0][-1] ^ 1]), reply)
+                self.told += count
         return reply
 
     async def relay(self, from_caller, to_caller):
