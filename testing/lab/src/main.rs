@@ -4,7 +4,8 @@
 //! plays its part of the [`load`]. Its [`indexer`] reads the ledger meanwhile, and keeps the reference [`model`].
 //! The first is the lead, in [`bench`]. It also gives out [`quotas`], runs each [`attack`], and measures the [`target`].
 //! What is [`measure`]d is saved with the history, from which the [`report`] is made.
-//! A [`spread`] run has many machines, which see each other's [`records`].
+//! A [`spread`] run has many machines, which see each other's [`records`]. Its [`layout`] says what machines there are,
+//! and its [`plan`] who runs where.
 
 mod apps;
 mod args;
@@ -17,10 +18,12 @@ mod costs;
 mod fixtures;
 mod generator;
 mod indexer;
+mod layout;
 mod load;
 mod measure;
 mod milestone;
 mod model;
+mod plan;
 mod population;
 mod progress;
 mod prover;

@@ -30,6 +30,8 @@ use crate::{
 
 /// The name under which the lead writes.
 pub const LEAD: &str = "bench";
+/// The saved ledger is most of a history, and can be saved again. So it has a file that nobody copies.
+pub const LEDGER_WRITER: &str = "ledger";
 const POLL: Duration = Duration::from_millis(250);
 const COPY_EVERY: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);

@@ -22,11 +22,8 @@ use crate::{
     context::LoadContext,
     measure::{Offered, Probe, Sampled, Sampler, on_runtime, role_of},
     milestone::Milestone,
-    records::{Finished, LEAD, Records, Remote},
-    spread::{
-        LEDGER_WRITER,
-        plan::{FUNDER, Plan, REGISTRAR, Remotes},
-    },
+    plan::{FUNDER, Plan, REGISTRAR, Remotes},
+    records::{Finished, LEAD, LEDGER_WRITER, Records, Remote},
 };
 
 /// For a machine to complete its records, and for the lead to copy the last of them.

@@ -22,17 +22,17 @@ use veilpay_protocol::Network;
 
 use super::{
     NETWORK_FILE, RECORDS_DIR, RunArgs,
-    layout::Service,
     nodes::{Nodes, until_ready},
-    plan::{FUNDER, Plan, Remotes, listen_address},
 };
 use crate::{
     bench::Lead,
     clock::Clock,
     context::LoadContext,
     generator::{Prepared, add_gas},
+    layout::Service,
     measure::{Delays, Measurements, Sampler, on_runtime},
     milestone::Milestone,
+    plan::{FUNDER, Plan, Remotes, listen_address},
     population::{Population, Shard},
     records::{Finished, Records},
     report, setup,

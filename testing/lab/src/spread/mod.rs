@@ -1,12 +1,10 @@
 //! A benchmark on many machines.
 //!
-//! A [`layout`] says what machines there are, and the [`plan`] who runs where. Each [`machine`] then runs one process
-//! of this program, which starts its [`nodes`], plays their faults and its shard of the load, and serves its records.
+//! Each [`machine`] of the plan runs one process of this program, which starts its [`nodes`], plays their faults and its
+//! shard of the load, and serves its records.
 
-mod layout;
 mod machine;
 mod nodes;
-pub mod plan;
 mod status;
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
@@ -16,16 +14,17 @@ use clap::{Args, Subcommand};
 use veilpay_checker::Recorder;
 use veilpay_node::{CancellationToken, network_file};
 
-use self::{layout::Layout, machine::Machine, plan::Plan};
+use self::machine::Machine;
 use crate::{
     args::ScenarioArgs,
+    layout::Layout,
+    plan::{self, Plan},
+    records::LEDGER_WRITER,
     report::{self, Outcome},
 };
 
 const RECORDS_DIR: &str = "records";
 const NETWORK_FILE: &str = "network.toml";
-/// The saved ledger is most of a history, and can be saved again. So it has a file that nobody copies.
-pub const LEDGER_WRITER: &str = "ledger";
 
 #[derive(Debug, Subcommand)]
 pub enum Command {

@@ -19,11 +19,11 @@ use veilpay_node::{NodeConfig, http, network_file};
 use veilpay_protocol::Network;
 use veilpay_scenario::{Pad, PadMode, Role};
 
-use super::{
+use crate::{
     layout::Service,
+    measure::{Sampled, Sampler},
     plan::{FUNDER, Plan, Port, Process, REPLICAS_SECRET, listen_address},
 };
-use crate::measure::{Sampled, Sampler};
 
 /// Only a bound on a hang.
 const READY_WITHIN: Duration = Duration::from_secs(300);

@@ -6,11 +6,11 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::plan::Plan;
 use crate::{
     clock::unix_s,
     measure::{Metric, Sample},
     milestone::Milestone,
+    plan::Plan,
     records::Remote,
     report::Outcome,
 };

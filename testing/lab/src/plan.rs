@@ -18,9 +18,9 @@ use veilpay_node::identity_file;
 use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 use veilpay_scenario::{FaultKind, Role, Scenario};
 
-use super::layout::{Layout, Service};
 use crate::{
     commit,
+    layout::{Layout, Service},
     records::{LEAD, Remote},
 };
 
