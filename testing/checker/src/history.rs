@@ -160,9 +160,9 @@ impl History {
         history
     }
 
-    pub fn add(&mut self, Entry { at_ms, record }: Entry) {
-        let part = &self.ledger.part;
-        match record {
+    /// Like [`Self::add`], for an entry that other parts read too. Only what this part keeps is copied.
+    pub(crate) fn add_shared(&mut self, entry: &Entry) {
+        match &entry.record {
             Record::Input { handle: key, .. }
             | Record::Expected { handle: key, .. }
             | Record::Asked { request: key, .. }
@@ -171,8 +171,15 @@ impl History {
             | Record::Withdrawn { request: key }
             | Record::Signed { request: key, .. }
             | Record::Direct(DirectRequest { id: key, .. })
-                if !part.has(&key) => {}
+                if !self.ledger.part.has(key) => {}
+            Record::Block(block) => self.ledger.apply(block),
+            _ => self.add(entry.clone()),
+        }
+    }
 
+    pub fn add(&mut self, Entry { at_ms, record }: Entry) {
+        let part = &self.ledger.part;
+        match record {
             Record::Input { handle, value } => _ = self.inputs.insert(handle, value),
             Record::Asked { request, reader, handles, entitled } => {
                 let mut ask = Ask { at_ms, reader, handles, entitled };

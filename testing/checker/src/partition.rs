@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use alloy_primitives::B256;
@@ -18,6 +18,9 @@ use crate::{Entry, History, HistoryError, Record, Setup, Verdict, check, storage
 /// A part takes about 600 bytes for each of its handles and requests.
 const KEYS_PER_PART: usize = 4 << 20;
 const MAX_PARTS_AT_ONCE: usize = 8;
+/// Entries go to the parts in batches of so many. A block or a manifest, which may take megabytes, ends one early.
+const ENTRIES_PER_BATCH: usize = 4096;
+const BATCHES_AHEAD: usize = 32;
 
 /// The start of a handle or of a request's id. Two that collide are only checked in the same part.
 type Fingerprint = [u8; 8];
@@ -138,27 +141,50 @@ pub fn check_folder(dir: &Path) -> Result<Verdict, HistoryError> {
 }
 
 /// Like [`check`], with about so many handles and requests in memory for each thread. `read` must give the same
-/// entries each time: once to find the parts, and then once for each.
+/// entries each time: once to find the parts, and then once for all that are checked at one time.
 pub fn check_in_parts(
     keys_per_part: usize,
-    read: impl Fn(&mut dyn FnMut(Entry)) -> Result<(), HistoryError> + Sync,
+    read: impl Fn(&mut dyn FnMut(Entry)) -> Result<(), HistoryError>,
 ) -> Result<Verdict, HistoryError> {
     let mut groups = Groups::default();
     read(&mut |entry| groups.add(entry.record))?;
     let parts = groups.split(keys_per_part);
-    let check_each = |parts: &[Part]| {
-        parts.iter().try_fold(Verdict::default(), |verdict, part| {
-            let mut history = History::of_part(part.clone());
-            read(&mut |entry| history.add(entry))?;
-            Ok(verdict.and(check(&history)))
-        })
-    };
     let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_PARTS_AT_ONCE);
-    thread::scope(|scope| {
-        let shares = parts.chunks(parts.len().div_ceil(threads));
-        let running: Vec<_> = shares.map(|parts| scope.spawn(|| check_each(parts))).collect();
-        running.into_iter().try_fold(Verdict::default(), |verdict, thread| {
-            Ok(verdict.and(thread.join().expect("the checker does not panic")?))
-        })
-    })
+    let rounds = parts.len().div_ceil(threads);
+    parts
+        .chunks(parts.len().div_ceil(rounds))
+        .try_fold(Verdict::default(), |verdict, parts| Ok(verdict.and(check_at_once(parts, &read)?)))
+}
+
+fn check_at_once(
+    parts: &[Part],
+    read: impl Fn(&mut dyn FnMut(Entry)) -> Result<(), HistoryError>,
+) -> Result<Verdict, HistoryError> {
+    let start = |part: &Part| {
+        let (queue, batches) = mpsc::sync_channel::<Arc<Vec<Entry>>>(BATCHES_AHEAD);
+        let mut history = History::of_part(part.clone());
+        let thread = thread::spawn(move || {
+            batches.iter().for_each(|batch| batch.iter().for_each(|entry| history.add_shared(entry)));
+            check(&history)
+        });
+        (queue, thread)
+    };
+    let (queues, threads): (Vec<_>, Vec<_>) = parts.iter().map(start).unzip();
+    let hand_out = |batch: Vec<Entry>| {
+        let batch = Arc::new(batch);
+        queues.iter().for_each(|queue| queue.send(batch.clone()).expect("the checker does not panic"));
+    };
+    let mut batch = Vec::new();
+    let outcome = read(&mut |entry| {
+        let is_large = matches!(entry.record, Record::Block(_) | Record::Manifest { .. });
+        batch.push(entry);
+        if is_large || batch.len() == ENTRIES_PER_BATCH {
+            hand_out(std::mem::take(&mut batch));
+        }
+    });
+    hand_out(batch);
+    drop(queues);
+    let verdicts = threads.into_iter().map(|thread| thread.join().expect("the checker does not panic"));
+    let verdict = verdicts.fold(Verdict::default(), Verdict::and);
+    outcome.map(|()| verdict)
 }

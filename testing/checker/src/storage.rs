@@ -5,11 +5,13 @@
 //! Twenty operators vote the same bytes and
 //! thirteen key nodes answer the same requests at about the same time, so batches compress well.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use alloy_primitives::B256;
@@ -22,6 +24,9 @@ const FRAME_BYTES: usize = 4 << 20;
 const FRAME_AGE: Duration = Duration::from_secs(1);
 /// A full queue holds its writers up: a history with holes would raise false alarms.
 const QUEUE_ENTRIES: usize = 1 << 16;
+/// One thread decodes frames of about so many bytes together, and so many such runs are decoded ahead of the reader.
+const RUN_BYTES: usize = 1 << 20;
+const RUNS_AHEAD: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HistoryError {
@@ -57,7 +62,7 @@ impl Recorder {
         let mut file = File::create_new(dir.join(format!("{name}.{EXTENSION}")))?;
         file.write_all(VERSION)?;
         let (sender, commands) = mpsc::sync_channel(QUEUE_ENTRIES);
-        std::thread::Builder::new().name("history".into()).spawn(move || write(file, &commands))?;
+        thread::Builder::new().name("history".into()).spawn(move || write(file, &commands))?;
         Ok(Self { commands: sender, sample: Sample::default() })
     }
 
@@ -163,25 +168,48 @@ fn read_file(path: &Path, visit: &mut impl FnMut(Entry)) -> io::Result<()> {
     if version != *VERSION {
         return Err(io::Error::other("another version of the checker wrote it"));
     }
-    let mut is_whole = false;
-    while !file.fill_buf()?.is_empty() {
-        let Some(frame) = next_frame(&mut file)? else {
-            is_whole = false;
-            break;
-        };
-        let batch = zstd::decode_all(frame.as_slice())?;
-        let mut rest = batch.as_slice();
-        while !rest.is_empty() {
-            let entry: Entry;
-            (entry, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
-            is_whole |= matches!(entry.record, Record::Flushed);
+    let (mut decoding, mut is_cut, mut is_flushed) = (VecDeque::new(), false, false);
+    loop {
+        while decoding.len() < RUNS_AHEAD && !file.fill_buf()?.is_empty() {
+            let frames;
+            (frames, is_cut) = next_run(&mut file)?;
+            decoding.push_back(thread::Builder::new().spawn(move || decode(&frames))?);
+        }
+        let Some(run) = decoding.pop_front() else { break };
+        for entry in run.join().expect("decoding does not panic")? {
+            is_flushed |= matches!(entry.record, Record::Flushed);
             visit(entry);
         }
     }
-    if !is_whole {
+    if is_cut || !is_flushed {
         visit(Entry { at_ms: 0, record: Record::Torn });
     }
     Ok(())
+}
+
+/// The next whole frames, and whether the file ends within the one after them.
+fn next_run(file: &mut impl BufRead) -> io::Result<(Vec<Vec<u8>>, bool)> {
+    let (mut frames, mut bytes) = (Vec::new(), 0);
+    while bytes < RUN_BYTES && !file.fill_buf()?.is_empty() {
+        let Some(frame) = next_frame(file)? else { return Ok((frames, true)) };
+        bytes += frame.len();
+        frames.push(frame);
+    }
+    Ok((frames, false))
+}
+
+fn decode(frames: &[Vec<u8>]) -> io::Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for frame in frames {
+        let batch = zstd::decode_all(frame.as_slice())?;
+        let mut rest = batch.as_slice();
+        while !rest.is_empty() {
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            entries.push(entry);
+        }
+    }
+    Ok(entries)
 }
 
 /// `None` if the file ends within the frame.
