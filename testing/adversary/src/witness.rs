@@ -8,12 +8,13 @@ use std::time::Duration;
 use alloy_primitives::{Bytes, U64};
 use alloy_sol_types::SolEvent;
 use anyhow::{Context, Result};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 use veilpay_chain::{Header, Rpc, RpcError, Tag};
 use veilpay_checker::{FinalBlock, Log, Record, Recorder, Setup, checkpoint_root};
 use veilpay_node::{Peer, PeerError};
@@ -108,11 +109,14 @@ impl Witness {
         let last = header(Tag::Finalized).await?.number;
 
         let mut roots = Vec::new();
-        let this = &self;
+        let download = |number| {
+            let (ledger, network) = (self.ledger.clone(), self.network.clone());
+            apart(async move { patiently(|| fetch(&ledger, &network, number)).await })
+        };
         let numbers = stream::iter(self.network.deployed_at..=last);
-        let mut blocks = numbers.map(|number| patiently(move || this.fetch(number))).buffered(BLOCKS_AT_ONCE);
+        let mut blocks = numbers.map(download).buffered(BLOCKS_AT_ONCE);
         while let Some(fetched) = blocks.next().await {
-            let fetched = fetched.context("cannot read the finalized ledger")?;
+            let fetched = fetched?.context("cannot read the finalized ledger")?;
             if fetched.block.number.is_multiple_of(BLOCKS_AT_ONCE as u64) {
                 let recorder = self.recorder.clone();
                 tokio::task::spawn_blocking(move || recorder.catch_up())
@@ -129,63 +133,70 @@ impl Witness {
         let operators: Vec<_> = operator_urls.iter().map(Peer::new).collect();
         let (count, quorum) = (operators.len(), self.network.operators.threshold);
         let turns = roots.chunks(roots.len().div_ceil(MANIFESTS_AT_ONCE).max(MANIFESTS_PER_TURN));
-        let gather = turns.enumerate().map(async |(first, roots)| {
-            let caller = this.callers.iter().cycle().nth(first);
+        let gather = turns.enumerate().map(|(first, roots)| {
+            let caller = self.callers.iter().cycle().nth(first);
             let introduced =
-                |(index, peer): (usize, &Peer)| match caller.zip(this.network.operators.get(index)) {
+                |(index, peer): (usize, &Peer)| match caller.zip(self.network.operators.get(index)) {
                     Some((caller, callee)) => {
-                        peer.clone().calling_as(this.network.clone(), caller.clone(), callee.address)
+                        peer.clone().calling_as(self.network.clone(), caller.clone(), callee.address)
                     }
                     None => peer.clone(),
                 };
             let operators: Vec<_> = operators.iter().enumerate().map(introduced).collect();
-            let fetch = |operator, batch, timeout| {
-                manifest::fetch(&operators[(first + operator) % count], batch, timeout)
-            };
-            let save = |batch, digests| this.recorder.record(Record::Manifest { batch, digests });
-            gather_manifests(roots.to_vec(), count, quorum, fetch, save).await
+            let (roots, recorder) = (roots.to_vec(), self.recorder.clone());
+            apart(async move {
+                let fetch = |operator, batch, timeout| {
+                    manifest::fetch(&operators[(first + operator) % count], batch, timeout)
+                };
+                let save = |batch, digests| recorder.record(Record::Manifest { batch, digests });
+                gather_manifests(roots, count, quorum, fetch, save).await
+            })
         });
-        join_all(gather).await;
+        try_join_all(gather).await?;
         Ok(())
     }
+}
 
-    async fn fetch(&self, number: u64) -> Result<Fetched, RpcError> {
-        #[derive(Deserialize)]
-        struct Transaction {
-            input: Bytes,
-        }
+/// On a task of its own, since decoding and hashing a whole payday would take one core minutes.
+fn apart<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> AbortOnDropHandle<T> {
+    AbortOnDropHandle::new(tokio::spawn(work))
+}
 
-        let header = unchecked_header(&self.ledger, json!(U64::from(number))).await?;
-        let block =
-            FinalBlock { number, hash: header.hash, parent: header.parent, complete: true, logs: Vec::new() };
-        let mut fetched = Fetched { block, calls: Vec::new(), roots: Vec::new() };
-        let receipts = match self.ledger.receipts(&header).await {
-            Err(RpcError::Malformed(_) | RpcError::Missing) => {
-                fetched.block.complete = false;
-                return Ok(fetched);
-            }
-            receipts => receipts?,
-        };
-        for (receipt, hash) in receipts.iter().zip(&header.transactions) {
-            let known_roots = fetched.roots.len();
-            for log in receipt?.logs() {
-                let log = log?;
-                if log.address == self.network.contracts.checkpoints
-                    && let Ok(recorded) = Recorded::decode_raw_log(log.topics(), log.data)
-                {
-                    fetched.roots.push((recorded.batch, recorded.root));
-                }
-                let (topics, data) = (log.topics().to_vec(), Bytes::copy_from_slice(log.data));
-                fetched.block.logs.push(Log { address: log.address, topics, data });
-            }
-            if fetched.roots.len() > known_roots {
-                let sent: Transaction =
-                    self.ledger.request("eth_getTransactionByHash", json!([hash])).await?;
-                fetched.calls.push(sent.input);
-            }
-        }
-        Ok(fetched)
+async fn fetch(ledger: &Rpc, network: &Network, number: u64) -> Result<Fetched, RpcError> {
+    #[derive(Deserialize)]
+    struct Transaction {
+        input: Bytes,
     }
+
+    let header = unchecked_header(ledger, json!(U64::from(number))).await?;
+    let block =
+        FinalBlock { number, hash: header.hash, parent: header.parent, complete: true, logs: Vec::new() };
+    let mut fetched = Fetched { block, calls: Vec::new(), roots: Vec::new() };
+    let receipts = match ledger.receipts(&header).await {
+        Err(RpcError::Malformed(_) | RpcError::Missing) => {
+            fetched.block.complete = false;
+            return Ok(fetched);
+        }
+        receipts => receipts?,
+    };
+    for (receipt, hash) in receipts.iter().zip(&header.transactions) {
+        let known_roots = fetched.roots.len();
+        for log in receipt?.logs() {
+            let log = log?;
+            if log.address == network.contracts.checkpoints
+                && let Ok(recorded) = Recorded::decode_raw_log(log.topics(), log.data)
+            {
+                fetched.roots.push((recorded.batch, recorded.root));
+            }
+            let (topics, data) = (log.topics().to_vec(), Bytes::copy_from_slice(log.data));
+            fetched.block.logs.push(Log { address: log.address, topics, data });
+        }
+        if fetched.roots.len() > known_roots {
+            let sent: Transaction = ledger.request("eth_getTransactionByHash", json!([hash])).await?;
+            fetched.calls.push(sent.input);
+        }
+    }
+    Ok(fetched)
 }
 
 /// Saves, for each (batch, root), a manifest that gives the root. Failing that, it saves one on which more operators

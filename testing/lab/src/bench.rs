@@ -217,11 +217,10 @@ impl Lead<'_> {
         offered.errors.extend(others.mishaps);
         offered.rig_asks += others.rig_asks;
         offered.delays_s.extend(others.fronts_delay_s.map(|delay_s| ("fronts".into(), delay_s)));
-        match target.finish().await {
+        match tokio::join!(target.finish(), add_gas(ctx, offered)).0 {
             Ok(mishaps) => offered.errors.extend(mishaps),
             Err(error) => offered.errors.push(format!("the history is incomplete: {error:#}")),
         }
-        add_gas(ctx, offered).await;
         measured.saving_s = began.elapsed().as_secs_f64();
         measured.save(self.history)
     }

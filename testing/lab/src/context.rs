@@ -65,6 +65,8 @@ impl LoadContext {
         recorder: Recorder,
     ) -> Result<Arc<Self>> {
         let watcher = Watcher::start(Rpc::new(&network.ledger)?).await.context("cannot reach the ledger")?;
+        // For a payslip and a statement.
+        let requests = 2 * population.workers.len() * population.scenario.pay.runs / population.shard.count;
         Ok(Arc::new(Self {
             deadline_s: population.scenario.last_due_s() + population.scenario.drain_s,
             population: Arc::new(population),
@@ -74,7 +76,7 @@ impl LoadContext {
             recorder,
             waits: Waits::default(),
             plaintexts: Plaintexts::default(),
-            gas: GasMeter::default(),
+            gas: GasMeter::expecting(requests),
             funding_reads: AtomicU64::default(),
             probe: DirectProbe::default(),
             asks: RigAsks::default(),

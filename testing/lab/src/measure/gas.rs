@@ -3,6 +3,7 @@
 use alloy_primitives::{Address, B256, Bytes, U64, map::B256Set};
 use alloy_sol_types::{SolCall, SolValue};
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -10,6 +11,7 @@ use veilpay_chain::{Receipt, Rpc, Tag};
 use veilpay_protocol::{Network, Request, RequestId, abi::Decryption};
 
 const CALLS_IN_A_BATCH: usize = 50;
+const BLOCKS_AT_ONCE: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PaymentGas {
@@ -73,6 +75,12 @@ struct GasReceipt {
 }
 
 impl GasMeter {
+    /// With room for so many requests. To grow a table of millions would hold up every reader for a moment.
+    pub fn expecting(requests: usize) -> Self {
+        let requests = B256Set::with_capacity_and_hasher(requests, Default::default());
+        Self(Mutex::new(Metered { requests, ..Metered::default() }))
+    }
+
     /// Counts a pay transaction that is final.
     pub fn paid(&self, receipt: &Receipt, payments: usize) {
         let mut metered = self.0.lock();
@@ -130,21 +138,26 @@ impl GasMeter {
     /// Finds the requests in the final blocks after `start_block`. It reads transactions and not events,
     /// because a request that a second gateway submits again costs gas and emits nothing.
     pub async fn total(&self, rpc: &Rpc, network: &Network, start_block: u64) -> Result<PaymentGas> {
-        let mut metered = std::mem::take(&mut *self.0.lock());
+        let metered = &std::mem::take(&mut *self.0.lock());
         if start_block == u64::MAX {
             return Ok(metered.gas);
         }
-        let mut header = rpc.header(Tag::Finalized).await?;
-        while header.number > start_block {
-            metered.add_requests(rpc, network, header.transactions).await?;
-            header = rpc.header(Tag::Hash(header.parent)).await?;
+        let in_block = |number| async move {
+            metered.of_requests(rpc, network, rpc.final_header(number).await?.transactions).await
+        };
+        let numbers = start_block + 1..=rpc.header(Tag::Finalized).await?.number;
+        let (mut blocks, mut gas) =
+            (stream::iter(numbers).map(in_block).buffered(BLOCKS_AT_ONCE), metered.gas);
+        while let Some(of_block) = blocks.try_next().await? {
+            gas.add(of_block);
         }
-        Ok(metered.gas)
+        Ok(gas)
     }
 }
 
 impl Metered {
-    async fn add_requests(&mut self, rpc: &Rpc, network: &Network, mut hashes: Vec<B256>) -> Result<()> {
+    async fn of_requests(&self, rpc: &Rpc, network: &Network, mut hashes: Vec<B256>) -> Result<PaymentGas> {
+        let mut ours = PaymentGas::default();
         hashes.retain(|hash| !self.firms_transactions.contains(hash));
         for hashes in hashes.chunks(CALLS_IN_A_BATCH) {
             let params = hashes.iter().map(|hash| json!([hash])).collect();
@@ -165,11 +178,11 @@ impl Metered {
             let receipts = rpc.batch::<GasReceipt>("eth_getTransactionReceipt", params_of_ours).await?;
             for (receipt, [payslips, fundings]) in receipts.into_iter().zip(shares) {
                 let gas = receipt.context("a final receipt is missing")?.gas_used.to::<u64>() as f64;
-                self.gas.requests += gas * payslips.unwrap_or(0.0);
-                self.gas.funding_requests += gas * fundings.unwrap_or(0.0);
+                ours.requests += gas * payslips.unwrap_or(0.0);
+                ours.funding_requests += gas * fundings.unwrap_or(0.0);
             }
         }
-        Ok(())
+        Ok(ours)
     }
 }
 
