@@ -128,7 +128,9 @@ impl Tap<WantShares> for SharesTap {
     fn inward(&self, wants: &mut WantShares) -> Option<Shares> {
         // Nothing can be signed before the contracts are deployed.
         let network = &self.front.signer.get()?.network;
-        self.wants.lock().note(wants, network, &self.front.notebook.signed_requests);
+        let (mut known, notebook) = (self.wants.lock(), &self.front.notebook);
+        wants.cancel.iter().filter(|id| !notebook.recorder.keeps(id)).for_each(|id| known.forget(id));
+        known.note(wants, network, &notebook.signed_requests);
         None
     }
 

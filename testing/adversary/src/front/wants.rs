@@ -40,12 +40,17 @@ struct Wanted {
     open: u32,
 }
 
-/// A want is kept until it has its outcome, or its stream ends. Cancelling or repeating it does not forget it: the
-/// node may have queued the answer already, and can take any time to push it.
+/// A want is kept until it has its outcome, or its stream ends. Repeating it does not forget it, and nor does
+/// cancelling one whose answer would be recorded: the node may have queued that already, and can take any time to push it.
 #[derive(Default)]
 pub struct Wants(HashMap<RequestId, Wanted>);
 
 impl Wants {
+    /// Most cancelled wants never have an outcome, and a payday has millions.
+    pub fn forget(&mut self, id: &RequestId) {
+        self.0.remove(id);
+    }
+
     pub fn note(&mut self, wants: &WantShares, network: &Network, requests: &SignedRequests) {
         for want in &wants.add {
             let (id, direct, on_ledger) = match *want {
