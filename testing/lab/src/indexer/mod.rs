@@ -68,14 +68,14 @@ impl ChainIndexer {
     pub fn new(population: Arc<Population>, contracts: Contracts, apps: &Apps) -> Self {
         let each_run =
             population.workers.len() * HANDLES_PER_PAYMENT + population.firms.len() * HANDLES_PER_RUN;
-        let handles = if population.shard.is_lead() { each_run * population.scenario.pay.runs } else { 0 };
+        let (shard, handles) = (population.shard, each_run * population.scenario.pay.runs);
         Self {
             sightings: Sightings::default(),
-            counter: Mutex::new(OperationCounter::expecting(handles)),
+            counter: Mutex::new(OperationCounter::expecting(if shard.is_lead() { handles } else { 0 })),
             funding_counter: Mutex::default(),
             attack_counter: Mutex::new(OperationCounter::listing()),
             model: Mutex::new(ReferenceModel::new(population.clone())),
-            readable: RwLock::default(),
+            readable: RwLock::new(Readable::expecting(handles / shard.count)),
             population,
             contracts,
             workbench: apps.workbench,

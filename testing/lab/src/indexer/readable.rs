@@ -62,7 +62,6 @@ impl Grant {
     }
 }
 
-#[derive(Default)]
 pub struct Readable {
     grants: Ranking<Grant>,
     /// When each batch's checkpoint appeared on the ledger, unless a reorganization took it away again.
@@ -71,6 +70,11 @@ pub struct Readable {
 }
 
 impl Readable {
+    /// With room for so many handles. To move a list of millions would hold up the flood for a moment.
+    pub fn expecting(handles: usize) -> Self {
+        Self { grants: Ranking::with_capacity(handles), recorded_at: HashMap::new(), finalized: 0 }
+    }
+
     pub fn pick(&self, zipf: f64, shard: Shard, rng: &mut impl Rng) -> Option<Grant> {
         self.grants.pick(zipf, shard, rng).cloned()
     }

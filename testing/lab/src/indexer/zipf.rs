@@ -10,13 +10,11 @@ const DRAWS_PER_SHARD: usize = 16;
 /// Items in a random order of popularity, so that neither old nor new ones are favoured.
 pub struct Ranking<T>(Vec<T>);
 
-impl<T> Default for Ranking<T> {
-    fn default() -> Self {
-        Self(Vec::new())
-    }
-}
-
 impl<T> Ranking<T> {
+    pub fn with_capacity(items: usize) -> Self {
+        Self(Vec::with_capacity(items))
+    }
+
     pub fn insert(&mut self, item: T, rng: &mut impl Rng) {
         let last = self.0.len();
         self.0.push(item);
@@ -43,7 +41,7 @@ mod tests {
     #[test]
     fn the_first_rank_gets_its_zipf_share_and_an_empty_ranking_gives_nothing() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let mut ranking = Ranking::default();
+        let mut ranking = Ranking::with_capacity(0);
         assert_eq!(ranking.pick(1.0, Shard::WHOLE, &mut rng), None);
         (0..3).for_each(|item| ranking.insert(item, &mut rng));
         for (exponent, expected) in [(1.0, 6000), (0.0, 3667)] {
