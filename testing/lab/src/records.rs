@@ -172,8 +172,18 @@ impl Remote {
         }
     }
 
-    /// Brings the copy in `dir` up to date.
-    pub async fn copy(&self, dir: &Path) -> Result<()> {
+    /// Brings the copy in `dir` up to date. One failed call must not cost a run of hours its verdict.
+    pub async fn copy_unless_lost(&self, dir: &Path) -> Result<()> {
+        let deadline = Instant::now() + LOST_AFTER;
+        loop {
+            match self.copy(dir).await {
+                Err(_) if Instant::now() < deadline => sleep(POLL).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn copy(&self, dir: &Path) -> Result<()> {
         let mut copied = self.copied.lock().await;
         for file in self.list().await? {
             if copied.get(&file.name) == Some(&file) || !is_file_of(&self.writer, &file.name) {

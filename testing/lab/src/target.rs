@@ -71,7 +71,7 @@ impl Target {
         };
         let testbed = Arc::new(Testbed::start(folder.path(), options, scenario, recorder).await?);
         let plan = testbed.net().plan();
-        sampler.fronts();
+        sampler.fronts(true);
         for node in plan.nodes() {
             let (id, testbed) = (node.id, Arc::downgrade(&testbed));
             let (pid, url) = (Box::new(move || testbed.upgrade()?.net().pid(id)), node.direct_url());
@@ -275,7 +275,7 @@ impl Target {
             let whole = async {
                 let finished: Finished = machine.reached(Milestone::Finished).await?;
                 if machine.writer != LEAD {
-                    machine.copy(&records.dir).await?;
+                    machine.copy_unless_lost(&records.dir).await?;
                 }
                 anyhow::Ok(finished)
             };

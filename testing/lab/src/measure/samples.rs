@@ -44,6 +44,8 @@ pub enum Metric {
     ReceivedMb,
     /// The machine's busy time, divided by its cores.
     MachineBusyS,
+    /// The same for the time in which it had work, and its host ran another machine.
+    MachineStolenS,
     /// An operator's pad, divided by its slots.
     SlotsBusyS,
 
@@ -142,16 +144,22 @@ impl Sampler {
         });
     }
 
-    /// The people whom this process plays. Its memory counts as theirs.
+    /// The people whom this process plays. Its memory and the history's folder count as theirs.
     pub fn clients(&self, mut waiting: impl FnMut() -> Values + Send + 'static) {
+        let history = self.file.with_file_name(".");
         self.own(CLIENTS, move || {
-            let own = usage(std::process::id()).into_iter().chain([(Metric::CpuS, clients_cpu_s())]);
-            own.chain(waiting()).collect()
+            let own =
+                [(Metric::CpuS, clients_cpu_s()), (Metric::DiskMb, folder_bytes(&history) as f64 / 1e6)];
+            usage(std::process::id()).into_iter().chain(own).chain(waiting()).collect()
         });
     }
 
-    pub fn fronts(&self) {
-        self.own("fronts", || [(Metric::CpuS, own_threads_cpu_s(FRONT_THREADS))].into());
+    /// This process's memory counts as theirs unless it plays people too.
+    pub fn fronts(&self, has_clients: bool) {
+        self.own("fronts", move || {
+            let memory = (!has_clients).then(|| (Metric::RssMb, Usage::own().rss_mb.round()));
+            memory.into_iter().chain([(Metric::CpuS, own_threads_cpu_s(FRONT_THREADS))]).collect()
+        });
     }
 
     pub fn attackers(&self) {
@@ -162,8 +170,11 @@ impl Sampler {
     pub fn machine(&self, roles: &str) {
         self.every_second(self.writer.clone(), roles, |_| async {
             let read = |file| fs::read_to_string(file).unwrap_or_default();
-            let busy = machine_busy_s(&read("/proc/stat")).map(|busy_s| (Metric::MachineBusyS, busy_s));
-            traffic(&read("/proc/net/dev")).into_iter().flatten().chain(busy).collect()
+            [traffic(&read("/proc/net/dev")), machine_time(&read("/proc/stat"))]
+                .into_iter()
+                .flatten()
+                .flatten()
+                .collect()
         });
     }
 
@@ -230,12 +241,16 @@ fn folder_bytes(dir: &Path) -> u64 {
     fs::read_dir(dir).into_iter().flatten().flatten().filter_map(bytes).sum()
 }
 
-fn machine_busy_s(stat: &str) -> Option<f64> {
+fn machine_time(stat: &str) -> Option<[(Metric, f64); 2]> {
     let ticks: Vec<f64> =
         stat.lines().next()?.split_whitespace().filter_map(|field| field.parse().ok()).collect();
     let &[user, nice, system, _idle, _iowait, irq, softirq, steal, ..] = &ticks[..] else { return None };
     let cores = stat.lines().skip(1).filter(|line| line.starts_with("cpu")).count();
-    Some((user + nice + system + irq + softirq + steal) / 100.0 / cores.max(1) as f64)
+    let each_s = |ticks: f64| ticks / 100.0 / cores.max(1) as f64;
+    Some([
+        (Metric::MachineBusyS, each_s(user + nice + system + irq + softirq)),
+        (Metric::MachineStolenS, each_s(steal)),
+    ])
 }
 
 /// That of the busiest interface but the loopback. A sum would count twice what goes through a tunnel.
@@ -254,10 +269,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_machines_traffic_leaves_out_the_loopback_and_its_busy_time_leaves_out_waiting() {
+    fn a_machines_traffic_leaves_out_the_loopback_and_its_busy_time_leaves_out_waiting_and_stolen_time() {
         let interfaces = "Inter-| Receive\n lo: 9000000 1 0 0 0 0 0 0 9000000 1\n\
                           tun0: 900000 1 0 0 0 0 0 0 1900000 1\n eth0: 1000000 1 0 0 0 0 0 0 2000000 1";
         assert_eq!(traffic(interfaces), Some([(Metric::ReceivedMb, 1.0), (Metric::SentMb, 2.0)]));
-        assert_eq!(machine_busy_s("cpu  300 0 80 900 70 10 10 0 0 0\ncpu0 1\ncpu1 1\nintr 5"), Some(2.0));
+        let time = machine_time("cpu  300 0 80 900 70 10 10 100 0 0\ncpu0 1\ncpu1 1\nintr 5");
+        assert_eq!(time, Some([(Metric::MachineBusyS, 2.0), (Metric::MachineStolenS, 0.5)]));
     }
 }

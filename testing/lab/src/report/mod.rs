@@ -77,6 +77,8 @@ pub struct Report {
     /// Cores that each role kept busy on average, over all its processes.
     busy_cores: BTreeMap<String, f64>,
     node_peak_rss_mb: Option<f64>,
+    /// The one that had it.
+    largest_node: Option<String>,
     harness: Harness,
     resources: resources::Resources,
 }
@@ -261,6 +263,7 @@ impl Report {
             .chain(attacks::errors(measured))
             .chain(missing_faults(measured))
             .collect();
+        let (largest_node, node_peak_rss_mb) = resources::largest_node(measured).unzip();
         let report = Self {
             returns: resources::returns(measured),
             limits: Vec::new(),
@@ -313,7 +316,8 @@ impl Report {
             start_unix_s: rounded(measured.start_unix_s),
             run_s: rounded(measured.ended_s),
             busy_cores: cpu_s(measured).into_iter().map(busy).collect(),
-            node_peak_rss_mb: resources::node_peak_rss_mb(measured),
+            node_peak_rss_mb,
+            largest_node,
             resources: resources::Resources::of(measured),
             harness: Harness {
                 cpu_s: rounded(offered.cpu_s),

@@ -15,9 +15,10 @@ const STEPS_IN_THE_REPORT: f64 = 40.0;
 const SHORTEST_STEP_S: f64 = 2.0;
 
 /// The report's name for each figure. Those that count up are shown as rates.
-const FIGURES: [(&str, Metric); 9] = [
+const FIGURES: [(&str, Metric); 10] = [
     ("cores", Metric::CpuS),
     ("machine_busy", Metric::MachineBusyS),
+    ("machine_stolen", Metric::MachineStolenS),
     ("memory_mb", Metric::RssMb),
     ("disk_mb", Metric::DiskMb),
     ("sent_mb_per_s", Metric::SentMb),
@@ -30,7 +31,12 @@ const FIGURES: [(&str, Metric); 9] = [
 fn counts_up(metric: Metric) -> bool {
     matches!(
         metric,
-        Metric::CpuS | Metric::SentMb | Metric::ReceivedMb | Metric::MachineBusyS | Metric::SlotsBusyS
+        Metric::CpuS
+            | Metric::SentMb
+            | Metric::ReceivedMb
+            | Metric::MachineBusyS
+            | Metric::MachineStolenS
+            | Metric::SlotsBusyS
     )
 }
 
@@ -123,10 +129,11 @@ pub fn cpu_s(measured: &Measurements) -> BTreeMap<String, (usize, f64)> {
     timeline.roles(Metric::CpuS).map(total).collect()
 }
 
-/// The most memory that any node has held at once, set-up included.
-pub fn node_peak_rss_mb(measured: &Measurements) -> Option<f64> {
+/// The node that has held the most memory at once, set-up included, and how many megabytes.
+pub fn largest_node(measured: &Measurements) -> Option<(String, f64)> {
     let nodes = measured.samples.iter().filter(|sample| sample.role != crate::measure::CLIENTS);
-    nodes.filter_map(|sample| sample.values.get(&Metric::PeakRssMb).copied()).reduce(f64::max)
+    let peaks = nodes.filter_map(|sample| Some((&sample.name, *sample.values.get(&Metric::PeakRssMb)?)));
+    peaks.max_by(|one, other| one.1.total_cmp(&other.1)).map(|(name, peak_mb)| (name.clone(), peak_mb))
 }
 
 #[derive(Debug, Serialize)]

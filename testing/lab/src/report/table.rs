@@ -13,17 +13,24 @@ fn seconds(value_s: f64) -> String {
 
 impl Report {
     fn write_resources(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const COLUMNS: [&str; 6] =
-            ["cores", "machine_busy", "memory_mb", "disk_mb", "sent_mb_per_s", "slots_busy"];
+        const COLUMNS: [&str; 7] = [
+            "cores",
+            "machine_busy",
+            "machine_stolen",
+            "memory_mb",
+            "disk_mb",
+            "sent_mb_per_s",
+            "slots_busy",
+        ];
         writeln!(
             f,
             "  {:<20}{}",
             "peak of one process",
-            COLUMNS.map(|column| format!("{column:>14}")).concat()
+            COLUMNS.map(|column| format!("{column:>15}")).concat()
         )?;
         for (role, figures) in &self.resources.roles {
             let cell = |column| {
-                figures.get(column).map_or_else(|| " ".repeat(14), |figure| format!("{:>14.2}", figure.peak))
+                figures.get(column).map_or_else(|| " ".repeat(15), |figure| format!("{:>15.2}", figure.peak))
             };
             writeln!(f, "  {role:<20}{}", COLUMNS.map(cell).concat().trim_end())?;
         }

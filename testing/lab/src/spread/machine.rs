@@ -78,11 +78,11 @@ impl Machine {
         roles.sort_unstable();
         roles.dedup();
         sampler.machine(&roles.join("+"));
-        sampler.fronts();
 
         let (remotes, count) = (plan.remotes(), plan.all(Service::Load).count());
         let shard =
             plan.all(Service::Load).position(|load| load.host == *host).map(|index| Shard { index, count });
+        sampler.fronts(shard.is_some());
         let mut copying = JoinSet::new();
         if shard.is_some_and(|shard| shard.index < KEEPERS) {
             for remote in remotes.all.iter().filter(|remote| remote.writer != records.writer) {

@@ -17,8 +17,9 @@ use crate::{
 
 /// The time between the two samples from which rates are worked out.
 const RATES_OVER: Duration = Duration::from_secs(2);
-const RATES: [(Metric, &str); 4] = [
+const RATES: [(Metric, &str); 5] = [
     (Metric::MachineBusyS, "busy"),
+    (Metric::MachineStolenS, "stolen"),
     (Metric::SentMb, "MB/s sent"),
     (Metric::CpuS, "cores"),
     (Metric::SlotsBusyS, "of slots"),
