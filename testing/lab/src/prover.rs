@@ -25,6 +25,8 @@ pub struct Prover {
     client: Client,
     recorder: Recorder,
     bulk: Arc<ThreadPool>,
+    /// For proofs that somebody waits for. Employers have devices of their own, so no payslip may wait behind these.
+    urgent: Arc<ThreadPool>,
 }
 
 impl Prover {
@@ -32,7 +34,12 @@ impl Prover {
         let bulk = ThreadPoolBuilder::new()
             .start_handler(|_| veilpay_node::process::give_way(BULK_NICENESS))
             .build()?;
-        Ok(Self { client, recorder, bulk: Arc::new(bulk) })
+        Ok(Self {
+            client,
+            recorder,
+            bulk: Arc::new(bulk),
+            urgent: Arc::new(ThreadPoolBuilder::new().build()?),
+        })
     }
 
     /// Takes milliseconds of CPU, so keep it off the runtime's threads.
@@ -61,9 +68,13 @@ impl Prover {
         self.run(move |prover| prover.prove(to, cents, AMOUNT_LIMBS)).await
     }
 
+    pub fn enqueue(&self, job: impl FnOnce() + Send + 'static) {
+        self.urgent.spawn_fifo(job);
+    }
+
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce(&Self) -> T + Send + 'static) -> T {
         let (prover, (done, result)) = (self.clone(), oneshot::channel());
-        rayon::spawn(move || drop(done.send(work(&prover))));
+        self.enqueue(move || drop(done.send(work(&prover))));
         result.await.expect("a panic in the pool ends the process")
     }
 }

@@ -85,7 +85,8 @@ impl Load {
 
     pub fn play(self, ctx: &Arc<LoadContext>) {
         let Self { fixtures, runs, chains } = self;
-        let scenario = &ctx.population.scenario;
+        let (scenario, prover) = (&ctx.population.scenario, fixtures.prover.clone());
+        ctx.time_queue("provers", move |job| prover.enqueue(job));
         ctx.spawn(pay::play_workers(ctx.clone(), fixtures.clone(), scenario.pay_transactions()));
         ctx.spawn(pay::play_employers(ctx.clone(), fixtures.clone(), runs));
         ctx.spawn(credit::play(ctx.clone(), fixtures.clone()));

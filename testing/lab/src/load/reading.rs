@@ -146,7 +146,7 @@ impl LoadContext {
         subject: Watch,
     ) -> Result<()> {
         let wait = self.waits.begin(class, due_s);
-        self.read_seen(&self.person(&reader), &subject, drop).await;
+        self.read_seen(&self.in_bulk(&self.person(&reader)), &subject, drop).await;
         self.waits.end(wait, self.now_s());
         Ok(())
     }
