@@ -24,7 +24,8 @@ const FINAL_BLOCKS_IN_MEMORY: u64 = 8;
 /// How many blocks the index may fall behind before new ones have to wait.
 const MAX_INDEX_LAG: u64 = 32;
 const CACHED_OLD_BLOCKS: usize = 16;
-const CACHED_OLD_BYTES: usize = 512 << 20;
+/// Of transactions and receipts. With its state and its encoded receipts, a block takes three times as much.
+const CACHED_OLD_BYTES: usize = 128 << 20;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExtendError {

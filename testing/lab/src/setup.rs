@@ -39,8 +39,9 @@ const AT_ONCE: usize = 64;
 const SALARIES_HELD: usize = 131_072;
 /// Each deployment waits for a block. Over all shards, these fill a few.
 const DEPLOYED_AT_ONCE: usize = 1024;
-/// Inputs that are sent and in no block yet, over all shards. They fill two blocks, and an eighth of the ledger's pool.
-const INPUTS_IN_FLIGHT: usize = 65_536;
+/// Inputs that are sent and in no block yet, over all shards. That is more than a small operator checks in a second, so
+/// fuller blocks would end set-up no sooner, and only take every node's memory.
+const INPUTS_IN_FLIGHT: usize = 10_240;
 /// 10,000 ether, the gas of a whole payday at a gwei.
 const MOST_GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
 

@@ -34,7 +34,9 @@ use crate::block::Block;
 use crate::nonce_floor;
 use crate::state_diff::Account;
 
-const CACHE_BYTES: u64 = 1 << 30;
+/// Slots have hashed keys and most are read once, so a cache of any size fills up and seldom hits. The system caches
+/// the files as well, and gives that memory back. See journal/the-ledgers-memory.md.
+const CACHE_BYTES: u64 = 128 << 20;
 /// Every read searches the memtable, which has no filter, so a small one is faster.
 const MEMTABLE_BYTES: u64 = 8 << 20;
 /// Bounds what a restart has to read back.
