@@ -328,6 +328,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [Nobody can hold up a block](sharing-the-producer.md) | 2027-01-04 | |
 | [Ten paydays at once on the bundled ledger](parallel-execution.md) | 2027-01-08 | |
 | [A ledger for years](a-ledger-for-years.md) | 2027-01-08 | |
+| [The ledger's memory over a whole payday](the-ledgers-memory.md) | 2027-01-08 | |
 | [Meeting other chains, wallets and proxies](other-chains-and-proxies.md) | 2027-01-08 | |
 | [Sharing the ledger's port](sharing-the-ledgers-port.md) | 2027-01-04 | |
 | [Following the ledger](following-the-ledger.md) | 2027-01-04 | |

@@ -2,7 +2,7 @@
 //!
 //! The lead does what all shards share, which is [`open`]. Each shard then [`hire`]s for its own firms.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, U256, uint};
 use anyhow::{Context, Result, ensure};
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Semaphore,
     task::{JoinSet, block_in_place},
+    time::{Instant, sleep_until},
 };
 use veilpay_chain::{Receipt, SendError, Sender, Tag, Tx};
 use veilpay_localnet::deployment::fund;
@@ -39,9 +40,11 @@ const AT_ONCE: usize = 64;
 const SALARIES_HELD: usize = 131_072;
 /// Each deployment waits for a block. Over all shards, these fill a few.
 const DEPLOYED_AT_ONCE: usize = 1024;
-/// Inputs that are sent and in no block yet, over all shards. That is more than a small operator checks in a second, so
-/// fuller blocks would end set-up no sooner, and only take every node's memory.
-const INPUTS_IN_FLIGHT: usize = 10_240;
+/// Over all shards. An operator with two cores checks about as many, and a ledger node's memory grows with the size of
+/// its newest blocks. See journal/the-ledgers-memory.md.
+const INPUTS_PER_S: usize = 6_000;
+/// Inputs that are sent and in no block yet, over all shards.
+const INPUTS_IN_FLIGHT: usize = 3 * INPUTS_PER_S;
 /// 10,000 ether, the gas of a whole payday at a gwei.
 const MOST_GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
 
@@ -106,8 +109,7 @@ pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures,
 
     let prover = Prover::new(ctx.client.clone(), ctx.recorder.clone())?;
     let mut fixtures = Fixtures { apps, prover, indexer, amounts: Vec::new(), openings: Vec::new() };
-    let finalizing =
-        Finalizing::new(ctx.clone(), (INPUTS_IN_FLIGHT / population.shard.count).max(STORED_AT_ONCE));
+    let finalizing = Finalizing::new(ctx.clone());
     if population.shard.is_lead() {
         stock_workbench(ctx, &mut fixtures, &finalizing).await.context("cannot store the amounts")?;
     }
@@ -128,15 +130,29 @@ pub struct Finalizing {
     /// Each gives the number of its block.
     transactions: Mutex<JoinSet<Result<u64, SendError>>>,
     inputs_in_flight: Arc<Semaphore>,
+    next_turn: Mutex<Instant>,
 }
 
 impl Finalizing {
-    fn new(ctx: Arc<LoadContext>, inputs_in_flight: usize) -> Self {
+    fn new(ctx: Arc<LoadContext>) -> Self {
+        let inputs_in_flight = (INPUTS_IN_FLIGHT / ctx.population.shard.count).max(STORED_AT_ONCE);
         Self {
             ctx,
             transactions: Mutex::default(),
             inputs_in_flight: Arc::new(Semaphore::new(inputs_in_flight)),
+            next_turn: Mutex::new(Instant::now()),
         }
+    }
+
+    /// When so many more inputs may be sent.
+    fn take_turn(&self, inputs: usize) -> Instant {
+        let mut next_turn = self.next_turn.lock();
+        let turn = Instant::now().max(*next_turn);
+        *next_turn = turn
+            + Duration::from_secs_f64(
+                (inputs * self.ctx.population.shard.count) as f64 / INPUTS_PER_S as f64,
+            );
+        turn
     }
 
     async fn send(&self, sender: &Sender, tx: Tx, inputs: usize) -> Result<()> {
@@ -151,6 +167,7 @@ impl Finalizing {
         meter: fn(&GasMeter, &Receipt),
     ) -> Result<()> {
         let permit = self.inputs_in_flight.clone().acquire_many_owned(inputs as u32).await?;
+        sleep_until(self.take_turn(inputs)).await;
         let (pending, ctx) = (sender.send(tx).await?, self.ctx.clone());
         self.transactions.lock().spawn(async move {
             pending.included().await?;

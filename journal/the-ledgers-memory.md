@@ -1,0 +1,17 @@
+# The ledger's memory over a whole payday
+
+2027-01-08
+
+**The problem.** `payday-full` allows a node 4 GB, set-up included. After `payday-quarter` on 39 machines, the lone ledger node had peaked at 2.0 GB in one run and 2.3 in the other.
+Its samples showed two causes:
+
+- It grew from 0.9 to 1.7 GB in half an hour, steadily. That is about what its index writes in that time, and the index had a cache of 1 GiB.
+- It reached 2.2 GB within a minute of set-up, at about 6,800 hires a second, and then fell to 1.3. The newest 15 blocks are in memory in several forms, so this part goes with the size of a block.
+
+A whole payday would have added the two, since its set-up alone fills the cache. Its three load machines would also have hired half as fast again, and a replica holds up to 32 more blocks in Raft's log.
+
+| Change | Why |
+|---|---|
+| The index's cache has 128 MiB | Keys are hashes, and a worker's slots are read once for each payday. The system caches the same files, and gives that memory back. |
+| Old blocks that were read whole are cached up to 128 MiB, and not 512 | The bound counts transactions and receipts, and a block takes about three times that. Nothing expires, so an operator that is late in set-up leaves the largest blocks there for hours. |
+| The benchmark hires at most 6,000 workers a second | In the quarter, operators with two cores were 80 to 100% busy at 6,800. More would only have made larger blocks, and a backlog. |
