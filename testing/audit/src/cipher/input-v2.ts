@@ -27,14 +27,17 @@ const CHALLENGE_BYTES = 16
 const KNOWLEDGE_PROOF_BYTES = CHALLENGE_BYTES + 2 * ELEMENT_BYTES
 const H = ristretto255_hasher.deriveToCurve?.(sha512(utf8ToBytes('veilpay/input/v2/H'))) as Point
 
-export function tagHolds({ context, limbs, input }: VerifyJob): boolean {
+/** What the input's last bytes should be. */
+export function tagOf({ context, limbs, input }: VerifyJob): Uint8Array {
   const { chainId, executor, app, sender } = context
   const preimage = encodeAbiParameters(
     parseAbiParameters('uint256, address, address, address, uint8, bytes32'),
     [BigInt(chainId), executor, app, sender, limbs, keccak256(input.subarray(0, -TAG_BYTES))],
   )
-  return equalBytes(keccak256(preimage, 'bytes').subarray(0, TAG_BYTES), input.subarray(-TAG_BYTES))
+  return keccak256(preimage, 'bytes').subarray(0, TAG_BYTES)
 }
+
+export const tagHolds = (job: VerifyJob) => equalBytes(tagOf(job), job.input.subarray(-TAG_BYTES))
 
 export function verifyInputV2(job: VerifyJob & { seed: Uint8Array }): boolean {
   const { publicKeys, seed, context, limbs, input } = job
