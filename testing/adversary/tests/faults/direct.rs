@@ -33,7 +33,7 @@ use veilpay_scenario::FaultKind::{self, Freeze, Lie};
 use crate::scene::{PATIENCE, Scene, Sum, each, eventually};
 use crate::shares::outcome;
 
-const WORKBENCH: &str = include_str!("../../../../contracts/artifacts/Workbench.bin");
+pub const WORKBENCH: &str = include_str!("../../../../contracts/artifacts/Workbench.bin");
 const FINALITY_DEPTH: u64 = 6;
 const KEY_NODES: usize = 13;
 /// Many times what an answer takes.

@@ -2,6 +2,7 @@
 //!
 //! They run the `veilpay` binary, which `cargo build -p veilpay-cli` makes.
 
+mod crowds;
 mod damage;
 mod direct;
 mod disks;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use veilpay_adversary::{Exposure, Testbed};
 use veilpay_chain::{Sender, Tag, Tx, deploy};
 use veilpay_checker::{Entry, Gap, History, Opened, Record, Recorder, Verdict, check};
-use veilpay_client::{Client, Error};
+use veilpay_client::{Client, Decrypt, Error};
 use veilpay_localnet::{Localnet, NodeId, Options, Plan, Role};
 use veilpay_node::Peer;
 use veilpay_protocol::{Address, BatchId, Handle, Identity, Operation, RequestId, Tier};
@@ -123,9 +123,13 @@ impl User {
     /// Asserts that the values are right, if they come in time.
     pub async fn read_all(&self, sums: &[Sum], patience: Duration) -> Result<RequestId, Error> {
         let handles: Vec<_> = sums.iter().map(|sum| sum.handle).collect();
-        let decrypt = self.client.decrypt(&self.identity, &handles).timeout(patience);
+        self.record_read(self.client.decrypt(&self.identity, &handles).timeout(patience), sums).await
+    }
+
+    /// The same for a request that the caller has shaped.
+    pub async fn record_read(&self, decrypt: Decrypt, sums: &[Sum]) -> Result<RequestId, Error> {
         let (request, reader) = (decrypt.id(), self.identity.address());
-        let handles = handles.iter().map(|handle| handle.0).collect();
+        let handles = sums.iter().map(|sum| sum.handle.0).collect();
         self.recorder.record(Record::Asked { request, reader, handles, entitled: true });
         let got = decrypt.await.inspect_err(|_| self.recorder.record(Record::Withdrawn { request }))?.values;
         let open = |got: &veilpay_client::Opened| Opened {
