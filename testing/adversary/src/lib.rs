@@ -41,6 +41,7 @@ pub use behaviour::direct_probe::{DirectProbe, Flaw};
 pub use behaviour::prowl::run as prowl;
 pub use injection::{Injected, Injection, InjectionLog};
 pub use intruder::{Intruders, RigAsks};
+pub use relay::Cable;
 pub use rig::Exposure;
 pub use saboteur::Saboteur;
 pub use standalone::{Behaviour, FrontArgs, run_front};

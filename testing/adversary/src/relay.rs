@@ -37,6 +37,24 @@ pub enum Link {
     OperatorToLedger,
 }
 
+/// One link of a process that no [`Testbed`](crate::Testbed) knows of.
+pub struct Cable {
+    /// Connect here, in place of the target.
+    pub address: SocketAddr,
+    switch: Switch,
+}
+
+impl Cable {
+    pub fn to(url: &str) -> Result<Self> {
+        let switch = Switch::default();
+        Ok(Self { address: spawn(ANY_PORT, address_of(url)?, Link::Outward, switch.clone())?, switch })
+    }
+
+    pub fn set_cut(&self, is_cut: bool) {
+        self.switch.change(|conduct| conduct.cut = is_cut);
+    }
+}
+
 /// Relays from `listen` to `target` for as long as the current runtime lives.
 pub fn spawn(listen: SocketAddr, target: SocketAddr, link: Link, switch: Switch) -> Result<SocketAddr> {
     let bind = || {

@@ -3,6 +3,7 @@
 //! `STANDBY_SEED` and `STANDBY_LAPS` make a longer run. The seed fixes the choices, but not the timing.
 
 mod balancer;
+mod partitions;
 mod site;
 
 use std::{
@@ -39,6 +40,9 @@ enum Blow {
     /// In the middle of a sync of such a path.
     PowerCut(&'static str),
     KillNatsAndWorker,
+    CutFromLedger,
+    CutFromNats,
+    CutFromBalancer,
 }
 
 /// What strikes the leader, and what strikes its standby while that takes over.
@@ -147,6 +151,9 @@ async fn strike(site: &mut Site, machine: usize, blow: Blow) {
             eprintln!("  in a sync: {}; {}", has_blown.await.is_ok(), machine.cut_power());
         }
         Blow::KillNatsAndWorker => [&mut site.nats, &mut site.worker].into_iter().for_each(|it| it.kill()),
+        Blow::CutFromLedger => machine.to_ledger.set_cut(true),
+        Blow::CutFromNats => machine.to_nats.set_cut(true),
+        Blow::CutFromBalancer => machine.from_balancer.set_cut(true),
     }
 }
 

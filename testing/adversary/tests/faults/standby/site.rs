@@ -11,6 +11,7 @@ use std::{
 
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
+use veilpay_adversary::Cable;
 use veilpay_localnet::{Localnet, NodeId, Process, ProcessGroup, Signal};
 use veilpay_node::{NodeConfig, Peer};
 use veilpay_operator::Status;
@@ -40,7 +41,11 @@ pub struct Service {
 
 pub struct Machine {
     pub operator: Service,
+    /// No cable lies on the way to this.
     pub peer: Peer,
+    pub to_ledger: Cable,
+    pub to_nats: Cable,
+    pub from_balancer: Cable,
     root: PathBuf,
     /// See `testing/powercut/serve_disk.py`.
     disk: Child,
@@ -64,14 +69,17 @@ impl Site {
             &format!("--nats={nats}"),
             &format!("--threads={}", plan.options().pad.slots),
         ]);
-        let own_balancer =
-            || AbortOnDropHandle::new(tokio::spawn(balancer::run(node.listen, [first, second])));
+        let server = Service::start(server, node.dir.join("nats.log"));
+        let worker = Service::start(worker, node.dir.join("worker.log"));
+        let machines = [("first", first), ("second", second)]
+            .map(|(name, listen)| Machine::start(net, name, listen, nats, seed));
+        let servers = machines.each_ref().map(|machine| machine.from_balancer.address);
+        let own_balancer = || AbortOnDropHandle::new(tokio::spawn(balancer::run(node.listen, servers)));
         Self {
-            nats: Service::start(server, node.dir.join("nats.log")),
-            worker: Service::start(worker, node.dir.join("worker.log")),
-            machines: [("first", first), ("second", second)]
-                .map(|(name, listen)| Machine::start(net, name, listen, nats, seed)),
-            _balancer: balancer::haproxy(node.listen, [first, second])
+            nats: server,
+            worker,
+            machines,
+            _balancer: balancer::haproxy(node.listen, servers)
                 .map(|command| Service::start(command, node.dir.join("haproxy.log")))
                 .ok_or_else(own_balancer),
         }
@@ -116,7 +124,11 @@ impl Machine {
         let (root, file) = (node.dir.join(name), node.dir.join(name).with_extension("toml"));
         let mut config = NodeConfig::read(&node.config_file()).unwrap();
         (config.listen, config.data) = (listen, root.join("disk"));
-        let server = toml::Table::from_iter([("url".into(), format!("nats://{nats}").into())]);
+        let [to_ledger, to_nats, from_balancer] =
+            [net.plan().ledger_url(), format!("nats://{nats}"), format!("http://{listen}")]
+                .map(|url| Cable::to(&url).unwrap());
+        config.ledger = Some(format!("http://{}", to_ledger.address));
+        let server = toml::Table::from_iter([("url".into(), format!("nats://{}", to_nats.address).into())]);
         config.roles["operator"].as_table_mut().unwrap().insert("nats".into(), server.into());
         config.write(&file).unwrap();
 
@@ -129,7 +141,13 @@ impl Machine {
         command.args(["operator", "--config"]).arg(file);
         command.env("LD_PRELOAD", node.dir.join("shim.so")).env("POWERCUT", &root);
         let operator = Service::start(command, root.with_extension("log"));
-        Self { operator, peer: Peer::new(format!("http://{listen}")), root, disk }
+        let peer = Peer::new(format!("http://{listen}"));
+        Self { operator, peer, to_ledger, to_nats, from_balancer, root, disk }
+    }
+
+    pub fn heal(&mut self) {
+        [&self.to_ledger, &self.to_nats, &self.from_balancer].iter().for_each(|cable| cable.set_cut(false));
+        self.operator.revive();
     }
 
     pub async fn status(&self) -> Option<Status> {
