@@ -139,13 +139,52 @@ async fn no_damage_to_its_flushed_tables_makes_an_operator_lose_a_program_that_w
 /// An operator votes only once it has read its newest packs, and a quiet network has a great many small ones.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_many_small_packs_of_a_lost_segment_are_repaired_without_a_pause_though_a_peer_is_down() {
-    const PACKS: u32 = 400;
     let dir = tempfile::tempdir().unwrap();
+    let (net, truth) = with_small_packs(dir.path(), 400).await;
+    net.terminate(OPERATOR).await;
+    net.kill(NodeId::operator(2));
+    fs::remove_file(net.plan().node(OPERATOR).data_dir().join("values/segments/0")).unwrap();
+
+    net.start(OPERATOR).unwrap();
+    let repaired = || log(&net).matches("a pack is repaired").count();
+    eventually("the repairs begin", async || repaired() > 0).await;
+    let start = Instant::now();
+    eventually("every pack is repaired", async || repaired() >= truth.len()).await;
+    let each = start.elapsed() / truth.len() as u32;
+    eprintln!("{} packs, {each:?} each", truth.len());
+    assert!(each < Duration::from_millis(40));
+    assert_eq!(timeout(PATIENCE, watch(&net, &truth, true)).await.unwrap().unwrap(), "kept");
+}
+
+/// Nobody can repair these. Each operator waits a minute for its peers, and must not do so for every pack.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_that_every_operator_has_lost_is_computed_again_after_one_wait() {
+    let dir = tempfile::tempdir().unwrap();
+    let (net, truth) = with_small_packs(dir.path(), 40).await;
+    let operators = [0, 1, 2, 3].map(NodeId::operator);
+    for operator in operators {
+        net.terminate(operator).await;
+        fs::remove_file(net.plan().node(operator).data_dir().join("values/segments/0")).unwrap();
+    }
+    operators.into_iter().for_each(|operator| net.start(operator).unwrap());
+    let is_complete = async || status(&net).await.is_some_and(|it| it.stage == Stage::Complete);
+    let given_up = || log(&net).matches("cannot be repaired").count();
+    eventually("it has computed them again", async || {
+        assert!(given_up() < 2, "it gives up one pack a minute");
+        let oldest = AskVotes(vec![truth[0].pages[0].votes[0].handle]);
+        callers(&net, OPERATOR)[0].call(&oldest, Duration::from_secs(2)).await.is_ok() && is_complete().await
+    })
+    .await;
+    timeout(PATIENCE, watch(&net, &truth, true)).await.unwrap().unwrap();
+}
+
+/// A network of four operators that have recorded about so many packs, of a value each.
+async fn with_small_packs(dir: &Path, packs: u64) -> (Localnet, Vec<Batch>) {
     let options = Options { key_nodes: 1, key_threshold: 1, gateways: 1, block_ms: 25, ..Options::small() };
-    let net = Plan::new(dir.path().join("net"), options).unwrap().start().await.unwrap();
-    let user = User::join(&net, Recorder::create(&dir.path().join("history"), "test").unwrap()).await;
+    let net = Plan::new(dir.join("net"), options).unwrap().start().await.unwrap();
+    let user = User::join(&net, Recorder::create(&dir.join("history"), "test").unwrap()).await;
     let (mut sent, mut blocks) = (Vec::new(), Vec::new());
-    for constant in 0..u64::from(PACKS) {
+    for constant in 0..packs {
         let code = [1, 1].into_iter().chain(constant.to_be_bytes()).collect();
         let call = runCall { code, operands: Default::default(), inputs: Vec::new(), isSponsored: true };
         let tx = Tx::call(net.network().contracts.executor, &call).gas(5_000_000);
@@ -163,19 +202,7 @@ async fn the_many_small_packs_of_a_lost_segment_are_repaired_without_a_pause_tho
     for &block in &blocks {
         truth.push(batch_at(&peer[0], BatchId::new(block, Tier::Covered)).await);
     }
-    net.terminate(OPERATOR).await;
-    net.kill(NodeId::operator(2));
-    fs::remove_file(net.plan().node(OPERATOR).data_dir().join("values/segments/0")).unwrap();
-
-    net.start(OPERATOR).unwrap();
-    let repaired = || log(&net).matches("a pack is repaired").count();
-    eventually("the repairs begin", async || repaired() > 0).await;
-    let start = Instant::now();
-    eventually("every pack is repaired", async || repaired() >= truth.len()).await;
-    let each = start.elapsed() / truth.len() as u32;
-    eprintln!("{} packs, {each:?} each", truth.len());
-    assert!(each < Duration::from_millis(40));
-    assert_eq!(timeout(PATIENCE, watch(&net, &truth, true)).await.unwrap().unwrap(), "kept");
+    (net, truth)
 }
 
 /// Returns the offset.
