@@ -24,8 +24,10 @@ use crate::{
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 /// A peer that gives a pack this quickly is asked first for the next. A slower one must not set the pace.
 const QUICK: Duration = Duration::from_millis(20);
-/// For peers that are all starting at once. If none has given anything by then, the pack must be computed again.
+/// For peers that are all starting at once. A pack that is not whole by then is computed again.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// About what computing takes. What a peer gives earns it no time, or a liar with the only copy could set the pace.
+const PATIENCE_PER_VALUE: Duration = Duration::from_micros(100);
 
 pub async fn run(operator: &Operator) -> io::Result<Infallible> {
     let mut quick_peer = None;
@@ -73,13 +75,13 @@ async fn fetch_missing(
     quick_peer: &mut Option<usize>,
 ) {
     let others = operator.peers.iter().enumerate().filter(|&(index, _)| index != operator.index);
-    let mut helped_at = Instant::now();
+    let deadline = Instant::now() + PATIENCE + PATIENCE_PER_VALUE * manifest.len() as u32;
     let start = quick_peer.take().unwrap_or_else(|| rand::random::<usize>() % operator.peers.len());
     for (turn, (place, (_, peer))) in others.enumerate().cycle().skip(start).enumerate() {
         let missing: Vec<_> =
             manifest.iter().map(|it| it.result).filter(|it| !values.contains_key(it)).collect();
         let Some(first) = manifest.iter().position(|it| missing.first() == Some(&it.result)) else { return };
-        if turn > operator.peers.len() && helped_at.elapsed() > PATIENCE {
+        if turn > operator.peers.len() && Instant::now() > deadline {
             return;
         }
         if turn > 0 && turn % operator.peers.len() == 0 {
@@ -87,7 +89,6 @@ async fn fetch_missing(
         }
         let asked_at = Instant::now();
         let take = async |right: Vec<Computed>| {
-            helped_at = if right.is_empty() { helped_at } else { Instant::now() };
             values.extend(right.into_iter().map(|it| (it.handle, it.ciphertext)));
         };
         let first_page = (first / veilpay_protocol::checkpoint::PAGE_ENTRIES) as u32;

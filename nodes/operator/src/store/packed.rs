@@ -195,8 +195,13 @@ impl Packed {
         Ok(())
     }
 
+    /// A lost file damages thousands of packs in a row. They go together, or each would cost a wait and a restart.
     pub fn give_up(&self, damaged: &Damaged, reason: &str) -> io::Error {
-        self.cut(damaged.number, format!("{} cannot be repaired: {reason}", damaged.pack.batch))
+        let is_damaged = |&number: &u32| {
+            self.catalog.get(number).and_then(|pack| self.segments.scan(&pack)).is_err_and(|it| is_lost(&it))
+        };
+        let first = (0..damaged.number).rev().take_while(is_damaged).last().unwrap_or(damaged.number);
+        self.cut(first, format!("{} cannot be repaired: {reason}", damaged.pack.batch))
     }
 
     /// Ends every wait with an error.
