@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -19,7 +19,7 @@ use crate::{
     command::Command,
     intake::Intake,
     store::Store,
-    workers::{Crew, InputRules, WorkerEvent, Workers},
+    workers::{Crew, InputRules, Progress, WorkerEvent, Workers},
 };
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -43,6 +43,8 @@ pub struct Coordinator {
     crew: Crew,
     /// Results that no block which has been taken in asks for, each with when it came.
     early: VecDeque<(Instant, Vec<Computed>)>,
+    /// Blocks taken in since the start.
+    committed: u64,
     /// Blocks reverted since the last commit.
     reverted: u64,
     last_block_took: Duration,
@@ -78,6 +80,7 @@ impl Coordinator {
                 .await?,
             crew: Crew::default(),
             early: VecDeque::new(),
+            committed: 0,
             reverted: 0,
             last_block_took: Duration::ZERO,
             started: Instant::now(),
@@ -175,6 +178,7 @@ impl Coordinator {
         }
         self.operator.recording.lock().apply(update);
         if let ChainUpdate::Commit(block) = update {
+            self.committed += 1;
             let handles = || block.batch(Tier::Covered).map(|computation| computation.result);
             for subscriptions in self.operator.subscriptions.iter() {
                 let mut subscriptions = subscriptions.lock();
@@ -269,7 +273,8 @@ impl Coordinator {
         // An engine that is full falls behind the ledger, and so would a standby's.
         let follows = self.operator.ctx.is_ready() || self.engine.is_full();
         if follows && !self.operator.store.is_congested() {
-            self.workers.keep_the_lead();
+            let checks = self.operator.leader_checks.load(Relaxed);
+            self.workers.keep_the_lead(Progress { blocks: self.committed, checks });
         }
         let (settled, outvoted) = {
             let recording = self.operator.recording.lock();

@@ -30,7 +30,10 @@ mod workers;
 
 use std::{
     io,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -77,6 +80,8 @@ struct Operator {
     recording: Mutex<Recording>,
     /// The block that peers had settled when this process started.
     surveyed: AtomicU64,
+    /// How often a load balancer has asked whether this process leads.
+    leader_checks: AtomicU64,
     status: Mutex<Status>,
     commands: mpsc::Sender<Command>,
     /// For a read of the store that the operator cannot go on without.
@@ -165,6 +170,7 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         digests: Memo::new(api::DIGEST_LIFETIME, api::KEPT_DIGESTS, |_| 1),
         recording: Mutex::new(Recording::new(&ctx.network, index, None)),
         surveyed: AtomicU64::new(0),
+        leader_checks: AtomicU64::new(0),
         status: Mutex::new(Status::new(index, &settings)),
         store,
         commands,
@@ -215,9 +221,12 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
 /// cannot hear that it has been replaced, so it also needs workers.
 fn leader_route(operator: Arc<Operator>) -> Router {
     let is_at_work = |status: &Status| !status.is_standby && status.workers > 0;
-    let leads = async move || match operator.ctx.is_serving() && is_at_work(&operator.status.lock()) {
-        true => StatusCode::OK,
-        false => StatusCode::SERVICE_UNAVAILABLE,
+    let leads = async move || {
+        operator.leader_checks.fetch_add(1, Relaxed);
+        match operator.ctx.is_serving() && is_at_work(&operator.status.lock()) {
+            true => StatusCode::OK,
+            false => StatusCode::SERVICE_UNAVAILABLE,
+        }
     };
     Router::new().route("/v1/leader", get(leads))
 }

@@ -1,8 +1,8 @@
 //! Which of an operator's processes hands out the jobs. There is no IO or clock here.
 //!
 //! Every process on the operator's NATS server hears every result. One **leads**, and says so with heartbeats. The others
-//! are **standbys**, of which one takes over when the heartbeats stop. A result is a pure function of its handle, so two
-//! leaders only waste slots, and no consensus is needed.
+//! are **standbys**, of which one takes over when the heartbeats stop, or show that the leader is cut off. A result is a
+//! pure function of its handle, so two leaders only waste slots, and no consensus is needed.
 
 use std::time::{Duration, Instant};
 
@@ -14,18 +14,34 @@ use super::roster::HEARTBEAT_EVERY;
 const TAKE_OVER_AFTER: Duration = Duration::from_millis(1500);
 /// A new process works at once, but claims nothing until it would have heard a leader, who knows more results.
 const CLAIM_AFTER: Duration = Duration::from_secs(1);
+/// A leader is taken to be cut off once a standby has had this many blocks, or checks, since its last.
+const MOST_MISSED: u64 = 8;
+
+/// Counts that grow for as long as a process reaches the ledger, and callers can reach it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    pub blocks: u64,
+    /// By the load balancer.
+    pub checks: u64,
+}
 
 /// The greater one wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Claim {
     takeovers: u64,
     process: u64,
+    progress: Progress,
 }
 
 pub struct Lead {
     own: Claim,
     leads: bool,
     has_claimed: bool,
+    /// For how long workers have been heard since this process was last fit to lead.
+    unfit_for: Duration,
+    /// The other's last counts, and for each this process's own when that last changed.
+    rival: Progress,
+    own_then: Progress,
     /// For how long workers have been heard, and no leader. So it does not grow while this process is paused or cut off.
     silence: Duration,
     worker_heard_at: Option<Instant>,
@@ -34,9 +50,12 @@ pub struct Lead {
 impl Lead {
     pub fn new(process: u64) -> Self {
         Self {
-            own: Claim { takeovers: 0, process },
+            own: Claim { takeovers: 0, process, progress: Progress::default() },
             leads: true,
             has_claimed: false,
+            unfit_for: Duration::ZERO,
+            rival: Progress::default(),
+            own_then: Progress::default(),
             silence: Duration::ZERO,
             worker_heard_at: None,
         }
@@ -47,21 +66,45 @@ impl Lead {
     }
 
     /// What to publish. Ask only while this process follows the ledger and can save results.
-    pub fn claim(&mut self) -> Option<Claim> {
+    pub fn claim(&mut self, progress: Progress) -> Option<Claim> {
+        (self.own.progress, self.unfit_for) = (progress, Duration::ZERO);
         self.has_claimed |= self.leads && self.silence >= CLAIM_AFTER;
         self.has_claimed.then_some(self.own)
     }
 
     pub fn on_claim(&mut self, claim: Claim) {
-        if claim.process != self.own.process && (!self.has_claimed || claim > self.own) {
-            (self.leads, self.has_claimed, self.silence) = (false, false, Duration::ZERO);
-            self.own.takeovers = self.own.takeovers.max(claim.takeovers);
+        if claim.process == self.own.process {
+            return;
         }
+        let is_fit = self.unfit_for < TAKE_OVER_AFTER;
+        let outruns_it = self.outruns(claim.progress) && is_fit;
+        if self.leads && is_fit && claim < self.own && (self.has_claimed || outruns_it) {
+            return;
+        }
+        if self.leads || !outruns_it {
+            self.silence = Duration::ZERO;
+        }
+        (self.leads, self.has_claimed) = (false, false);
+        self.own.takeovers = self.own.takeovers.max(claim.takeovers);
+    }
+
+    /// Whether one of the other's counts stands still while this process's grows. One that only lags is not outrun, or
+    /// the lead would pass to and fro under load.
+    fn outruns(&mut self, rival: Progress) -> bool {
+        let (own, before) = (self.own.progress, std::mem::replace(&mut self.rival, rival));
+        if rival.blocks != before.blocks {
+            self.own_then.blocks = own.blocks;
+        }
+        if rival.checks != before.checks {
+            self.own_then.checks = own.checks;
+        }
+        (own.blocks - self.own_then.blocks).max(own.checks - self.own_then.checks) >= MOST_MISSED
     }
 
     pub fn on_worker(&mut self, now: Instant) {
         let before = self.worker_heard_at.replace(now).unwrap_or(now);
-        self.silence += (now - before).min(HEARTBEAT_EVERY);
+        let passed = (now - before).min(HEARTBEAT_EVERY);
+        (self.silence, self.unfit_for) = (self.silence + passed, self.unfit_for + passed);
         if !self.leads && self.silence >= TAKE_OVER_AFTER {
             (self.leads, self.own.takeovers) = (true, self.own.takeovers + 1);
         }
@@ -74,10 +117,21 @@ mod tests {
 
     /// For two seconds, those that are `connected` hear the workers and each other. Returns who leads then.
     fn play(all: &mut [Lead], connected: &[usize], now: &mut Instant) -> Vec<bool> {
+        play_with(all, connected, now, |_, progress| Some(progress))
+    }
+
+    /// `advance` gives a process's next counts, or `None` if it is not fit.
+    fn play_with(
+        all: &mut [Lead],
+        connected: &[usize],
+        now: &mut Instant,
+        advance: impl Fn(usize, Progress) -> Option<Progress>,
+    ) -> Vec<bool> {
         for _ in 0..8 {
             *now += HEARTBEAT_EVERY;
             connected.iter().for_each(|&it| all[it].on_worker(*now));
-            for claim in Vec::from_iter(connected.iter().filter_map(|&it| all[it].claim())) {
+            let claim = |&it: &usize| advance(it, all[it].own.progress).and_then(|next| all[it].claim(next));
+            for claim in Vec::from_iter(connected.iter().filter_map(claim)) {
                 connected.iter().for_each(|&it| all[it].on_claim(claim));
             }
         }
@@ -95,6 +149,29 @@ mod tests {
             assert_eq!(play(all, &[1], now), [true, true]);
             assert_eq!(play(all, &[0, 1], now), [false, true], "a leader that was cut off kept the lead");
         }
+    }
+
+    #[test]
+    fn a_leader_yields_if_its_blocks_or_its_checks_stop_but_not_if_they_are_only_fewer() {
+        for (blocks, checks, keeps) in [(1, 1, true), (0, 1, false), (1, 0, false)] {
+            let (all, now) = (&mut [2, 1].map(Lead::new), &mut Instant::now());
+            assert_eq!(play(all, &[0, 1], now), [true, false]);
+            let advance = |process: usize, it: Progress| {
+                let (blocks, checks) = [(blocks, checks), (4, 4)][process];
+                Some(Progress { blocks: it.blocks + blocks, checks: it.checks + checks })
+            };
+            play_with(all, &[0, 1], now, advance);
+            for _ in 0..4 {
+                assert_eq!(play_with(all, &[0, 1], now, advance), [keeps, !keeps]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_leader_that_is_not_fit_yields_even_to_a_newcomer() {
+        let (all, now) = (&mut [2, 1].map(Lead::new), &mut Instant::now());
+        play(all, &[0], now);
+        assert_eq!(play_with(all, &[0, 1], now, |process, it| (process == 1).then_some(it)), [false, true]);
     }
 
     #[test]

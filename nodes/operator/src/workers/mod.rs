@@ -11,17 +11,18 @@ mod remote;
 mod roster;
 mod threads;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use alloy_primitives::keccak256;
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{mpsc, watch};
 use veilpay_protocol::{Address, B256, Handle, Operation, wire};
 use veilpay_scheduler::{Assignment, Computed, Job, JobId};
 
 pub use self::{
+    lead::Progress,
     pad::cpu_time,
     remote::{WorkerArgs, run_worker},
 };
@@ -112,7 +113,7 @@ pub enum WorkerEvent {
 pub struct Workers {
     loaders: crossbeam_channel::Sender<(Assignment, PadMode)>,
     events: mpsc::UnboundedReceiver<WorkerEvent>,
-    is_fit: Arc<Notify>,
+    while_fit: watch::Sender<Progress>,
 }
 
 impl Workers {
@@ -123,10 +124,11 @@ impl Workers {
         store: &Store,
     ) -> Result<Self> {
         let (tell, events) = mpsc::unbounded_channel();
-        let (slots, is_fit) = (settings.slots, Arc::new(Notify::new()));
+        let (slots, while_fit) = (settings.slots, watch::Sender::default());
         let loaders = if let Some(server) = &settings.nats {
             let owner = rules.owner(operator);
-            let tasks = nats::dispatch(server, slots, owner, rules, tell.clone(), is_fit.clone()).await?;
+            let tasks =
+                nats::dispatch(server, slots, owner, rules, tell.clone(), while_fit.subscribe()).await?;
             loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(task))?
         } else {
             _ = tell.send(WorkerEvent::Crew(Crew {
@@ -141,7 +143,7 @@ impl Workers {
                 threads::spawn(slots, move |(), report| _ = finished.send(WorkerEvent::Finished(report)))?;
             loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(((), task)))?
         };
-        Ok(Self { loaders, events, is_fit })
+        Ok(Self { loaders, events, while_fit })
     }
 
     pub fn send(&self, assignment: Assignment, mode: PadMode) {
@@ -149,8 +151,8 @@ impl Workers {
     }
 
     /// Call it several times a second while this process can do its work. Otherwise a standby takes over.
-    pub fn keep_the_lead(&self) {
-        self.is_fit.notify_one();
+    pub fn keep_the_lead(&self, progress: Progress) {
+        self.while_fit.send_replace(progress);
     }
 
     pub fn try_next_event(&mut self) -> Option<WorkerEvent> {

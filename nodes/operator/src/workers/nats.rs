@@ -3,18 +3,15 @@
 //! The server only carries messages, and may lose them. Priorities and retries stay here, so it needs no
 //! storage, and restarting it costs only the jobs that were in the air.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use async_nats::{Client, ConnectError, ConnectErrorKind, ConnectOptions, ServerAddr};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{
-    Notify,
     mpsc::{self, UnboundedSender},
+    watch,
 };
 use veilpay_node::{BadConfig, cleartext};
 use veilpay_protocol::{B256, wire};
@@ -22,7 +19,7 @@ use veilpay_scheduler::Job;
 
 use super::{
     Crew, InputRules, Report, Task, WorkerEvent,
-    lead::{Claim, Lead},
+    lead::{Claim, Lead, Progress},
     roster::{HEARTBEAT_EVERY, Heartbeat, PROBE, Roster, WorkerId},
 };
 use crate::{NatsSettings, PadMode};
@@ -112,7 +109,7 @@ pub async fn dispatch(
     owner: B256,
     rules: &InputRules,
     events: UnboundedSender<WorkerEvent>,
-    is_fit: Arc<Notify>,
+    mut while_fit: watch::Receiver<Progress>,
 ) -> Result<UnboundedSender<Task>> {
     // This does not wait for the server, so only the settings can make it fail.
     let client = connect(server, true).await.context(BadConfig)?;
@@ -130,8 +127,9 @@ pub async fn dispatch(
             tokio::select! {
                 // Heartbeats that are waiting come before the sweep that would miss them.
                 biased;
-                () = is_fit.notified() => {
-                    if let Some(claim) = lead.claim().filter(|_| told.workers > 0) {
+                Ok(()) = while_fit.changed() => {
+                    let progress = *while_fit.borrow();
+                    if let Some(claim) = lead.claim(progress).filter(|_| told.workers > 0) {
                         _ = client.publish(TO_COORDINATOR, wire::encode(&ToCoordinator::Claim(owner, claim)).into()).await;
                     }
                 }
