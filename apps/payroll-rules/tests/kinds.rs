@@ -45,7 +45,7 @@ fn a_reimbursement_is_paid_once_whether_or_not_the_net_includes_it() {
         bonus_cents: -90_000,
         ..Items::default()
     };
-    let trailing = read(Layout::payments, header, "1000,823.50,100,62,14.50,45,900.00-,40,$25".to_owned());
+    let trailing = read(Layout::payments, header, "1000,823.50,100,62,14.50,45,900.00-,40,$25");
     assert_eq!(trailing.unwrap().amounts, Amounts::Items(items));
     for net in ["823.50", "868.50"] {
         let pay = pay("1000", net).unwrap();
