@@ -41,6 +41,7 @@ abstract contract Credit is Coverage, Idempotency {
     error AdvanceExpired();
     error DebtInInstalments();
     error LimitNotCovered();
+    error LimitNotFunded();
 
     /// @notice Asks for an advance. A worker without gas has this relayed.
     function requestAdvance(AdvanceRequest calldata request) external returns (eint check) {
@@ -82,6 +83,9 @@ abstract contract Credit is Coverage, Idempotency {
         Program memory p;
         Term owed = p.mul(p.sub(p.load(worker.limit), p.load(advance.remainder)), MICROS_PER_CENT);
         p.run(advance.isSponsored);
+        if (_isBacked()) {
+            _payOut(_checkCanSpend(advance.account), _drawn(worker, p.valueOf(owed)));
+        }
 
         worker.owed = _keep(p.valueOf(owed), _readerOf(advance.account));
         (worker.headroom, worker.drawnUnder) = (advance.remainder, worker.limit);
@@ -98,6 +102,8 @@ abstract contract Credit is Coverage, Idempotency {
         Worker storage worker = _employed(account);
         require(!_isMoving, StillMoving());
         require(worker.limit.isInitialized(), NoCredit(account));
+        require(_holdings[account].reservedBy <= _fundingCount, LimitNotFunded());
+        if (_isBacked()) _checkCanSpend(account);
         require(worker.advances < MAX_ADVANCES_BETWEEN_PAYS, TooManyAdvances());
         // A debt grows only until a pay has repaid some, and only while the next is known to cover it.
         require(
@@ -118,6 +124,16 @@ abstract contract Credit is Coverage, Idempotency {
 
     function _coversAll(address account, eint limit) private view returns (bool) {
         return _shareCovered(_salaryOf(account), limit, _netRate()) >= WHOLE;
+    }
+
+    /// @dev In micro-dollars, for a fifth of the work of multiplying the draw. It builds on the
+    /// advance before, so it is best effort, or the firm's quota could have to pay for that one.
+    function _drawn(Worker storage worker, eint owed) private returns (eint) {
+        if (worker.advances == 0) return owed;
+        Program memory p;
+        Term growth = p.sub(p.load(owed), p.load(worker.owed));
+        p.run(false);
+        return p.valueOf(growth);
     }
 
     /// @dev A program of its own, so that the remainder builds on no earlier advance.

@@ -2,7 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Program, eint} from "../Veil.sol";
-import {State} from "./State.sol";
+import {Backing} from "./Backing.sol";
 import {WHOLE, Worker} from "./Types.sol";
 
 /// @title How a debt of advances ends
@@ -10,7 +10,7 @@ import {WHOLE, Worker} from "./Types.sol";
 /// That share is public, so what is left of a debt would show the whole of it. Instalments therefore
 /// count only once the last is paid. A dismissal before then hands them back, and the employer, who
 /// may then read the debt, bears all of it.
-abstract contract Debts is State {
+abstract contract Debts is Backing {
     /// @notice Like an advance, the worker gets `amount` outside any payslip.
     event InstalmentsReturned(address indexed account, eint amount);
     event DebtCharged(address indexed account, eint owed, eint treasury);
@@ -49,6 +49,7 @@ abstract contract Debts is State {
         if (worker.shareOwed != WHOLE) {
             eint withheld = _shareOfDebt(worker, WHOLE - worker.shareOwed);
             emit InstalmentsReturned(account, withheld.allowReadForever(_readerOf(account)));
+            if (_isBacked()) _payOut(_recipientOf(account), withheld);
         }
         _setTreasury(_treasury.sub(worker.owed));
         emit DebtCharged(account, worker.owed.allowReadForever(_officers.reader), _treasury);

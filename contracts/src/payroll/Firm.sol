@@ -2,13 +2,14 @@
 pragma solidity ^0.8.28;
 
 import {Approvals} from "./Approvals.sol";
+import {Collecting} from "./Collecting.sol";
 import {Credit} from "./Credit.sol";
 import {Disclosures} from "./Disclosures.sol";
 import {Founding} from "./Founding.sol";
+import {Fundings} from "./Fundings.sol";
 import {Payments} from "./Payments.sol";
 import {Reversals} from "./Reversals.sol";
 import {Staffing} from "./Staffing.sol";
-import {Treasury} from "./Treasury.sol";
 import {Views} from "./Views.sol";
 import {WorkerKeys} from "./WorkerKeys.sol";
 
@@ -21,11 +22,12 @@ abstract contract Firm is
     Payments,
     Views,
     Credit,
-    Treasury,
+    Fundings,
     Staffing,
     Disclosures,
     Reversals,
-    WorkerKeys
+    WorkerKeys,
+    Collecting
 {}
 
 /// @title A part of a firm's code, which passes every call that it does not know to the next
@@ -56,7 +58,7 @@ abstract contract Module {
     }
 }
 
-contract FirmOffice is Founding, Approvals, Treasury, Module {
+contract FirmOffice is Founding, Approvals, Fundings, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
@@ -72,6 +74,6 @@ contract FirmStaff is Credit, Staffing, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmReaders is Disclosures, WorkerKeys, Module {
+contract FirmReaders is Disclosures, WorkerKeys, Collecting, Module {
     constructor(bytes32 next) Module(next) {}
 }

@@ -1,11 +1,13 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Veil, eint} from "../Veil.sol";
+import {IAppRegistry, Veil, eint} from "../Veil.sol";
+import {Token} from "../token/Token.sol";
+import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
-import {State} from "./State.sol";
-import {Officers, Rates, WHOLE} from "./Types.sol";
+import {Backing} from "./Backing.sol";
+import {Officers, PAYEES, Rates, WHOLE} from "./Types.sol";
 
 /// @notice The part of the first release's Payroll that a move reads.
 interface IFirstPayroll {
@@ -22,16 +24,20 @@ interface IFirstPayroll {
     function members(uint256 first, uint256 count) external view returns (Member[] memory);
 }
 
-/// @title Beginning a firm or moving an old one, and its rates and year
-abstract contract Founding is State, Upgradeable {
+/// @title Beginning a firm or moving an old one, and its rates, payees and year
+abstract contract Founding is Backing, Upgradeable {
     uint256 private constant MEMBERS_PER_CHECK = 1_000;
+    /// @dev The arguments of a firm without a token. The rates take four words.
+    uint256 private constant BOOKS_ONLY_SIZE = 7 * 32;
 
     event RatesChanged(Rates rates);
+    event PayeesChanged(address[PAYEES] payees);
     event YearStarted(uint16 year);
     /// @param firstDay The first that this firm may pay for.
     event Moved(address indexed predecessor, uint16 firstDay);
 
     error InvalidFounding();
+    error NotAToken(address token);
     error RatesAboveWholePay();
     error YearNotNext(uint16 current);
     error RunsDue();
@@ -42,6 +48,12 @@ abstract contract Founding is State, Upgradeable {
     function setRates(Rates calldata next) external approved {
         _changeBetweenRuns();
         _setRates(next);
+    }
+
+    /// @notice Who gets what is withheld. They cannot change while a run is due.
+    function setPayees(address[PAYEES] calldata next) external approved backed {
+        _changeBetweenRuns();
+        _setPayees(next);
     }
 
     /// @notice Each worker's year to date starts from zero at the next payment.
@@ -82,8 +94,12 @@ abstract contract Founding is State, Upgradeable {
 
     /// @dev The creator is the employer. A predecessor only restricts this firm, so it is for clients,
     /// which add up the figures of both, to check that it is a genuine payroll.
-    /// @param arguments The rates, the year, the reader, and the predecessor or zero.
-    function _initialize(address decryption, Releases, bytes calldata arguments) internal override {
+    /// @param arguments The rates, the year, the reader, and the predecessor or zero. A backed firm's
+    /// go on with its token and its payees.
+    function _initialize(address decryption, Releases releases, bytes calldata arguments)
+        internal
+        override
+    {
         (Rates memory rates, uint16 year, address reader, address predecessor) =
             abi.decode(arguments, (Rates, uint16, address, address));
         _officers = Officers(Veil.creator(), address(0), reader);
@@ -92,6 +108,7 @@ abstract contract Founding is State, Upgradeable {
             require(IFirstPayroll(predecessor).employer() == _officers.employer, InvalidFounding());
             (_move.predecessor, _isMoving) = (predecessor, true);
         }
+        if (arguments.length > BOOKS_ONLY_SIZE) _back(releases, arguments[BOOKS_ONLY_SIZE:]);
         Veil.connect(decryption);
         Veil.nameSponsor(_officers.employer);
         _zero = Veil.asEint(0).allowThis();
@@ -100,6 +117,25 @@ abstract contract Founding is State, Upgradeable {
         _setTreasury(_runZero.neg());
         _setRates(rates);
         emit YearStarted(_year = year);
+    }
+
+    /// @dev A token is lent every balance and advance, so a false one would show them to its maker.
+    function _back(Releases releases, bytes calldata arguments) private {
+        (address token, address[PAYEES] memory payees) =
+            abi.decode(arguments, (address, address[6]));
+        require(
+            Proxies.isGenuine(token, IAppRegistry(msg.sender), releases, "token"), NotAToken(token)
+        );
+        _token = Token(token);
+        _setPayees(payees);
+    }
+
+    function _setPayees(address[PAYEES] memory next) private {
+        for (uint256 i; i < PAYEES; ++i) {
+            _checkPayee(next[i]);
+        }
+        _payees = next;
+        emit PayeesChanged(next);
     }
 
     /// @dev So all of a run has one year and one set of rates, and so has its reversal.

@@ -24,9 +24,11 @@ import {
 
 /// @title Paying workers
 /// @notice No sum can outgrow its bound in a firm's life: a payment's net has a bound under 2^20, so a
-/// run's totals hold a million workers, and a worker's balance a million payments.
+/// run's totals hold a million workers, and a worker's balance a million payments, or 32,768 with a token.
 abstract contract Payments is Posting, Debts {
     uint256 private constant MAX_DAYS = 366;
+    /// @dev A backed firm's funding adds them all up, in one transaction.
+    uint256 private constant MAX_DUE_RUNS = 32;
 
     /// @param index Among the worker's entries of the run's year.
     /// @param previousPaidAt The block of the worker's `Paid` or `Reversed` before this one, or 0.
@@ -45,6 +47,7 @@ abstract contract Payments is Posting, Debts {
     error YearNotStarted(uint16 current);
     error PaidByPredecessor(uint16 firstDay);
     error PaidForSomeDays(address account);
+    error TooManyRunsDue();
 
     /// @notice Makes payments for a period. They are due until the firm has funded them.
     /// Whoever is paid for all of the period is skipped, so paying a file again is always safe.
@@ -107,6 +110,7 @@ abstract contract Payments is Posting, Debts {
         if ((batch.run = latest[batch.isItemised]) > _fundedRuns) {
             batch.books = _recallBooks(batch.run);
         } else {
+            require(_runCount - _fundedRuns < MAX_DUE_RUNS || !_isBacked(), TooManyRunsDue());
             Run storage run = _runs[batch.run = latest[batch.isItemised] = ++_runCount];
             run.rates = _rates;
             (run.year, run.isItemised, run.label) = (_year, batch.isItemised, label);
@@ -180,6 +184,9 @@ abstract contract Payments is Posting, Debts {
         eint balance = _zero;
         if (worker.year != 0) {
             sums = _recallSums(payment.account, worker.year, payment.sums);
+            if (_isBacked() && _isAllPaid(payment.account)) {
+                _keepFunded(payment.account, sums[BALANCE]);
+            }
             if (worker.year == _year) return sums;
             _years[payment.account][_year].sums[BALANCE] = balance = sums[BALANCE];
         }

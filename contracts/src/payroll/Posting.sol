@@ -2,10 +2,11 @@
 pragma solidity ^0.8.28;
 
 import {Program, Veil, eint} from "../Veil.sol";
+import {MAX_CREDIT_BOUND} from "../token/Token.sol";
 import {Bindings} from "./Bindings.sol";
 import {Recipe, Recipes} from "./Recipe.sol";
 import {Sums} from "./Sums.sol";
-import {AMOUNTS, EXTRAS, Period, Run, SUMS, TREASURY, Year} from "./Types.sol";
+import {AMOUNTS, BALANCE, EXTRAS, Period, Run, SUMS, TREASURY, Year} from "./Types.sol";
 
 /// @title Running a recipe on a worker's sums and a run's books, forwards or backwards
 abstract contract Posting is Sums {
@@ -32,6 +33,7 @@ abstract contract Posting is Sums {
     event Booked(uint24 indexed run, uint40 previousBookedAt, uint32 payments, eint[] books);
 
     error UnknownPayment();
+    error BalanceFull(address account);
 
     /// @dev For a payment that was made, to be run again.
     function _batchOf(uint24 number, bool reverses) internal view returns (Batch memory batch) {
@@ -75,6 +77,8 @@ abstract contract Posting is Sums {
         slip = _compute(batch, payment, terms, sums, true);
         Veil.allowReadForever(slip, _readerOf(account));
         Veil.keep(_listName("sums", account, _year), sums = _slice(slip, AMOUNTS, SUMS));
+        // The token must take the difference of any two balances, or pay could be left uncollectable.
+        require(sums[BALANCE].bound() <= MAX_CREDIT_BOUND / 2 || !_isBacked(), BalanceFull(account));
         if (batch.isItemised) {
             eint[] memory extras = _slice(slip, slip.length - EXTRAS, EXTRAS);
             Veil.keep(_listName("extras", account, _year), extras);

@@ -44,11 +44,22 @@ abstract contract Reversals is Posting, Debts {
         require(_digestOfInputs(batch.recipe) == record.entries[index].inputs, UnknownPayment());
 
         Worker storage worker = _workers[payment.account];
-        if (record.entries[index].share != 0) _restoreDebt(worker, record.entries[index].share);
+        if (record.entries[index].share != 0) {
+            _restoreDebt(worker, record.entries[index].share);
+            // Otherwise a limit that the treasury cannot fund could be neither funded nor changed.
+            if (!_hasRepaymentDue(record, worker.entries)) worker.repaidIn = _fundedRuns;
+        }
         _releasePeriod(batch.period, payment.account);
         emit Reversed(batch.run, payment.account, index, worker.paidAt, slip, payment.note);
         worker.paidAt = uint40(block.number);
         _closeBatch(batch, _runs[batch.run].payments - 1);
+    }
+
+    function _hasRepaymentDue(Year storage record, uint256 entries) private view returns (bool) {
+        while (entries != 0 && record.entries[--entries].run > _fundedRuns) {
+            if (record.entries[entries].share != 0 && !record.isReversed[entries]) return true;
+        }
+        return false;
     }
 
     function _releasePeriod(Period memory period, address account) private {

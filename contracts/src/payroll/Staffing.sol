@@ -44,6 +44,7 @@ abstract contract Staffing is Debts {
     /// lost a key and had named no recovery. Mostly 0.
     function hire(Terms[] calldata hires, uint16 paidUntil) external approved {
         _beginChange(hires.length);
+        eint reserved;
         for (uint256 i; i < hires.length; ++i) {
             address account = hires[i].account;
             Worker storage worker = _workers[account];
@@ -52,29 +53,38 @@ abstract contract Staffing is Debts {
             if (worker.salaries == 0) _enrol(account, paidUntil);
             worker.isEmployed = true;
             _setSalary(account, hires[i].salary);
-            if (hires[i].limit.length != 0) _setLimit(account, hires[i].limit);
-            else worker.limit = eint.wrap(0);
+            if (hires[i].limit.length != 0) {
+                reserved = _setLimit(account, hires[i].limit, reserved);
+            } else {
+                worker.limit = eint.wrap(0);
+            }
             emit Hired(account, _salaryOf(account), worker.limit);
         }
+        _chargeReserves(reserved);
     }
 
     /// @notice Changes salaries and limits. One that is empty stays. What is drawn counts against a new
     /// limit. Prove what a new salary covers first: until then it repays nothing of a debt.
     function setTerms(Terms[] calldata changes) external approved {
         _beginChange(changes.length);
+        eint reserved;
         for (uint256 i; i < changes.length; ++i) {
             address account = changes[i].account;
             Worker storage worker = _employed(account);
             if (changes[i].salary.length != 0) _setSalary(account, changes[i].salary);
-            if (changes[i].limit.length != 0) _setLimit(account, changes[i].limit);
+            if (changes[i].limit.length != 0) {
+                reserved = _setLimit(account, changes[i].limit, reserved);
+            }
             emit TermsChanged(account, _salaryOf(account), worker.limit);
         }
+        _chargeReserves(reserved);
     }
 
     /// @notice Ends pay and credit. A worker can still read every payslip. A debt that is not repaid in
     /// full is charged to the treasury in full, and the firm may read it.
     function dismiss(address[] calldata accounts) external approved {
         _beginChange(accounts.length);
+        eint reserved;
         for (uint256 i; i < accounts.length; ++i) {
             Worker storage worker = _employed(accounts[i]);
             _checkNoRepaymentDue(accounts[i]);
@@ -82,7 +92,9 @@ abstract contract Staffing is Debts {
             _voidRequests(worker);
             emit Dismissed(accounts[i]);
             if (worker.advances != 0) _chargeDebt(accounts[i]);
+            reserved = _release(accounts[i], reserved);
         }
+        _chargeReserves(reserved);
     }
 
     /// @notice Ends a dismissed worker's debt, as it must before a new hire. The treasury stays
@@ -143,7 +155,11 @@ abstract contract Staffing is Debts {
         _salaries[account][++worker.salaries] = _term(account, input);
     }
 
-    function _setLimit(address account, bytes calldata input) private {
+    /// @param reserved Like the result, as for `_reserve`.
+    function _setLimit(address account, bytes calldata input, eint reserved)
+        private
+        returns (eint)
+    {
         _checkNoRepaymentDue(account);
         (Worker storage worker, eint limit) = (_workers[account], _term(account, input));
         if (worker.advances != 0) {
@@ -155,6 +171,7 @@ abstract contract Staffing is Debts {
         }
         worker.limit = limit;
         _voidRequests(worker);
+        return _reserve(account, reserved);
     }
 
     /// @dev Both sides may read every salary and every limit.

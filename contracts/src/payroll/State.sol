@@ -2,15 +2,19 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
+import {Token} from "../token/Token.sol";
 import {
     Advance,
     Claim,
     Cover,
+    Holding,
     Officers,
+    PAYEES,
     Profile,
     Rates,
     Run,
     WHOLE,
+    Withdrawal,
     Worker,
     Year
 } from "./Types.sol";
@@ -34,6 +38,10 @@ abstract contract State {
     struct Funding {
         eint basis;
         eint free;
+        /// @dev The cents of all regular pay that is due. Unset if there is none, or no token.
+        eint regular;
+        /// @dev What each payee gets of all itemised pay that is due. Empty likewise.
+        eint[] itemised;
     }
 
     struct Move {
@@ -61,7 +69,7 @@ abstract contract State {
     uint16 internal _firstDay;
     Move internal _move;
 
-    /// @dev Deposits, less pay and what dismissed workers were advanced.
+    /// @dev Deposits, less pay, reserves, withdrawals and what dismissed workers were advanced.
     eint internal _treasury;
     // Equal operations have equal handles. Starting each kind of sum from its own zero keeps, say,
     // a first balance and a first year to date apart, so a grant of one is no grant of the other.
@@ -82,7 +90,7 @@ abstract contract State {
 
     mapping(uint24 number => Run) internal _runs;
     mapping(bytes32 period => mapping(bool isItemised => uint24 number)) internal _latestRunOf;
-    mapping(eint check => Funding) internal _fundings;
+    mapping(bytes32 id => Funding) internal _fundings;
 
     mapping(bytes32 approval => Progress) internal _progress;
     mapping(address signer => uint256) internal _nonces;
@@ -96,6 +104,15 @@ abstract contract State {
     mapping(address outsider => uint256) internal _revocations;
     mapping(address outsider => mapping(bytes32 subject => uint256)) internal _disclosedAt;
     mapping(address subject => uint64[]) internal _disclosureBlocks;
+
+    /// @dev What backs the firm, for all its life. Zero for a firm that only keeps books.
+    Token internal _token;
+    uint64 internal _fundingCount;
+    /// @dev Something was set aside or withdrawn since the last funding.
+    bool internal _awaitsFunding;
+    address[PAYEES] internal _payees;
+    Withdrawal internal _withdrawal;
+    mapping(address account => Holding) internal _holdings;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

@@ -2,9 +2,9 @@
 pragma solidity ^0.8.28;
 
 import {Program, Veil, eint} from "../Veil.sol";
+import {Backing} from "./Backing.sol";
 import {Recipe, Recipes} from "./Recipe.sol";
 import {Replay} from "./Replay.sol";
-import {State} from "./State.sol";
 import {
     AMOUNTS,
     AMOUNT_LIMBS,
@@ -22,7 +22,7 @@ import {
 /// @notice Storing a worker's eight sums would take 177,000 gas of its first payment in each year.
 /// A regular payment stores one `Entry` instead, from which they follow. So they can always be worked
 /// out from the state, even on a ledger that has pruned its logs.
-abstract contract Sums is State {
+abstract contract Sums is Backing {
     function _sumsOf(address account, uint16 year) internal view returns (eint[] memory sums) {
         Year storage record = _years[account][year];
         sums = _storedSums(record, 0, SUMS);

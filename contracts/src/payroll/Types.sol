@@ -28,6 +28,9 @@ uint256 constant SUMS = 8;
 uint256 constant EXTRAS = 3;
 uint256 constant TREASURY = 6;
 uint256 constant BOOKS = 7;
+// Who gets the four withholdings, the garnishments and the other deductions.
+uint256 constant PAYEES = 6;
+uint256 constant WITHHOLDINGS = 4;
 
 /// @notice Public, in basis points of gross pay.
 struct Rates {
@@ -103,7 +106,7 @@ struct Worker {
     uint16 advances;
     /// @dev What no pay has withheld, in basis points of all that was drawn.
     uint16 shareOwed;
-    /// @dev The highest run that repaid anything.
+    /// @dev No later run has a repayment that stands.
     uint24 repaidIn;
     /// @dev Requests for an advance that the firm's quota has paid for since the last pay.
     uint8 sponsoredRequests;
@@ -123,6 +126,26 @@ struct Worker {
     eint owed;
     /// @dev The limit under which the last advance was drawn. It bounds the debt, and the firm can read it.
     eint drawnUnder;
+}
+
+/// @notice What a backed firm holds for one worker.
+struct Holding {
+    /// @dev The worker's balance as of a funding. While a payment is due, that is the latest one.
+    eint funded;
+    /// @dev Its balance when it last collected. Unset before that.
+    eint collected;
+    /// @dev The cents that were set aside from the treasury, for its advances.
+    eint reserve;
+    /// @dev How many fundings the firm must have had for the reserve to be real.
+    uint64 reservedBy;
+}
+
+/// @notice Money that has left the treasury, and is paid out by the next funding.
+struct Withdrawal {
+    /// @dev Zero if there is none.
+    address to;
+    bytes32 idempotencyKey;
+    eint amount;
 }
 
 /// @notice Names, and whatever else a client keeps about a worker or the firm.

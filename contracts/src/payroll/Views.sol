@@ -8,11 +8,13 @@ import {
     EXTRAS,
     Entry,
     Officers,
+    PAYEES,
     Period,
     Profile,
     Rates,
     Run,
     SUMS,
+    Withdrawal,
     Worker,
     Year
 } from "./Types.sol";
@@ -34,6 +36,10 @@ abstract contract Views is Sums {
         bool isStaffCopied;
         /// @dev The first that ordinary pay may be for.
         uint16 firstDay;
+        /// @dev Zero for a firm that only keeps books.
+        address token;
+        /// @dev A reserve or a withdrawal waits for a funding, even if no run does.
+        bool awaitsFunding;
     }
 
     struct Member {
@@ -58,6 +64,15 @@ abstract contract Views is Sums {
         (s.members, s.runs, s.fundedRuns) = (_members.length, _runCount, _fundedRuns);
         (s.treasury, s.predecessor) = (_treasury, _move.predecessor);
         (s.isMoving, s.isStaffCopied, s.firstDay) = (_isMoving, _move.isStaffCopied, _firstDay);
+        (s.token, s.awaitsFunding) = (address(_token), _awaitsFunding);
+    }
+
+    function payees() external view returns (address[PAYEES] memory) {
+        return _payees;
+    }
+
+    function pendingWithdrawal() external view returns (Withdrawal memory) {
+        return _withdrawal;
     }
 
     /// @notice At most `count` of those who were ever hired, in that order, from position `first`.

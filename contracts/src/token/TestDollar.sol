@@ -6,8 +6,9 @@ contract TestDollar {
     string public constant name = "Test dollar";
     string public constant symbol = "TEST";
     uint8 public constant decimals = 6;
-    /// @notice A million dollars.
-    uint256 public constant totalSupply = 1e12;
+    /// @notice At first a million dollars.
+    uint256 public totalSupply = 1e12;
+    address private immutable _issuer;
 
     mapping(address account => uint256) public balanceOf;
     mapping(address owner => mapping(address spender => uint256)) public allowance;
@@ -15,9 +16,23 @@ contract TestDollar {
     event Transfer(address indexed from, address indexed to, uint256 amount);
     event Approval(address indexed owner, address indexed spender, uint256 amount);
 
+    error NotIssuer();
+
     /// @dev The app registry demands the first argument.
     constructor(address, address holder) {
-        emit Transfer(address(0), holder, balanceOf[holder] = totalSupply);
+        emit Transfer(address(0), _issuer = holder, balanceOf[holder] = totalSupply);
+    }
+
+    /// @notice Makes what each account lacks of `amount`, so a repeat adds nothing. Only the first holder may.
+    function topUp(address[] calldata accounts, uint256 amount) external {
+        require(msg.sender == _issuer, NotIssuer());
+        for (uint256 i; i < accounts.length; ++i) {
+            uint256 held = balanceOf[accounts[i]];
+            if (held >= amount) continue;
+            totalSupply += amount - held;
+            balanceOf[accounts[i]] = amount;
+            emit Transfer(address(0), accounts[i], amount - held);
+        }
     }
 
     function approve(address spender, uint256 amount) external returns (bool) {

@@ -1,9 +1,13 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Veil, eint} from "../Veil.sol";
+import {IAppRegistry, Veil, eint} from "../Veil.sol";
+import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
+
+/// @dev The largest bound of one credit. It always fits into a balance that was just spent from.
+uint256 constant MAX_CREDIT_BOUND = 2 ** 36;
 
 /// @notice The part of ERC-20 that a token calls.
 interface IERC20 {
@@ -22,6 +26,9 @@ interface IERC20 {
 ///
 /// The cipher cannot compare, so a spend takes two steps. The owner shows what it leaves of the
 /// balance, and once the key nodes have signed that this adds up, anyone may finalize it.
+///
+/// Nobody may read all that a firm holds, so nobody could prove a spend of it. The token trusts the
+/// network's payroll code instead, to `credit` no more than it has taken. A bug there is a bug here.
 contract Token is Upgradeable {
     enum Kind {
         None,
@@ -76,6 +83,9 @@ contract Token is Upgradeable {
     mapping(address account => mapping(eint check => Spend)) private _spends;
     mapping(address account => mapping(bytes32 key => Movement)) private _done;
 
+    IAppRegistry private _registry;
+    Releases private _releases;
+
     bool private transient _isCallingAsset;
 
     /// @notice `from` is zero for a wrap, and `to` for an unwrap.
@@ -93,6 +103,15 @@ contract Token is Upgradeable {
     error StaleBalance();
     error NoSpend(address from);
     error SpendExpired();
+    error NotAFirm(address caller);
+    error CreditTooWide();
+
+    modifier onlyFirm() {
+        require(
+            Proxies.isGenuine(msg.sender, _registry, _releases, "payroll"), NotAFirm(msg.sender)
+        );
+        _;
+    }
 
     /// @dev An asset that calls back could otherwise have one arrival counted twice.
     modifier callsAsset() {
@@ -112,14 +131,14 @@ contract Token is Upgradeable {
         require(asset.balanceOf(address(this)) == held + amount, WrongAmountArrived());
 
         totalSupply += amount;
-        eint credit = Veil.asEint(amount).allowThis();
-        _done[msg.sender][key] = Movement(Kind.Wrap, to, amount, credit);
-        _credit(address(0), to, credit);
+        eint wrapped = Veil.asEint(amount);
+        _done[msg.sender][key] = Movement(Kind.Wrap, to, amount, wrapped);
+        _credit(address(0), to, wrapped);
     }
 
     /// @notice Makes the caller's pending credits available, as many as its balance has room for.
     /// That makes the caller's open spends stale.
-    function applyPending() external {
+    function applyPending() public {
         (eint balance, eint[] storage sums) =
             (confidentialBalanceOf[msg.sender], _pending[msg.sender]);
         if (sums.length == 0) return;
@@ -170,6 +189,23 @@ contract Token is Upgradeable {
         _callAsset(abi.encodeCall(IERC20.transfer, (movement.to, movement.shown)));
     }
 
+    /// @notice Hands a firm its pending credits, as many as one balance has room for. From then on
+    /// the firm accounts for them.
+    /// @return amount Unset if there were none.
+    function take() external onlyFirm returns (eint amount) {
+        applyPending();
+        amount = confidentialBalanceOf[msg.sender];
+        confidentialBalanceOf[msg.sender] = eint.wrap(0);
+        if (amount.isInitialized()) amount.allowTransient(msg.sender);
+    }
+
+    /// @notice Pays out of what a firm has taken. The firm has proved that it holds `amount`, and
+    /// that this is not negative.
+    function credit(address to, eint amount) external onlyFirm {
+        require(amount.bound() <= MAX_CREDIT_BOUND, CreditTooWide());
+        _credit(msg.sender, to, amount);
+    }
+
     /// @notice Sums of the credits that `applyPending` has yet to make available.
     function pendingOf(address account) external view returns (eint[] memory) {
         return _pending[account];
@@ -194,8 +230,12 @@ contract Token is Upgradeable {
     }
 
     /// @param arguments The asset's address. Whoever creates a token gains no power over it.
-    function _initialize(address decryption, Releases, bytes calldata arguments) internal override {
+    function _initialize(address decryption, Releases releases, bytes calldata arguments)
+        internal
+        override
+    {
         Veil.connect(decryption);
+        (_registry, _releases) = (IAppRegistry(msg.sender), releases);
         asset = abi.decode(arguments, (IERC20));
         require(address(asset).code.length != 0 && asset.decimals() == decimals, UnfitAsset());
     }
@@ -221,7 +261,7 @@ contract Token is Upgradeable {
         eint[] storage sums = _pending[to];
         uint256 count = sums.length;
         if (count == 0 || uint256(sums[count - 1].bound()) + amount.bound() > CREDITS_BOUND) {
-            sums.push(amount);
+            sums.push(amount.allowThis());
         } else {
             sums[count - 1] = _keep(sums[count - 1].add(amount), to);
         }

@@ -9,11 +9,11 @@ import {Credit} from "../../src/payroll/Credit.sol";
 import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
-import {Treasury} from "../../src/payroll/Treasury.sol";
 import {NET, Officers, Profile, Rates} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
 import {Vm, vm} from "../support/Test.sol";
@@ -68,7 +68,9 @@ contract FirmApprovalsTest is Office {
             abi.encodeCall(Disclosures.showYear, (2027, _only(BOB))),
             abi.encodeCall(Disclosures.showRun, (1)),
             abi.encodeCall(Staffing.showTerms, (_only(BOB))),
-            abi.encodeCall(Treasury.requestFunding, (firm.summary().treasury, "", new bytes[](1))),
+            abi.encodeCall(
+                Fundings.requestFunding, (firm.summary().treasury, new Fundings.Witness[](1))
+            ),
             abi.encodeCall(Approvals.cancel, (0))
         ];
         for (uint256 i; i < calls.length; ++i) {

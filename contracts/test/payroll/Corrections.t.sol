@@ -5,11 +5,11 @@ import {eint} from "../../src/Veil.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {State} from "../../src/payroll/State.sol";
-import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Claim, Cover, GROSS, NET, Period, Rates, Run} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {Office} from "./Office.sol";
@@ -112,8 +112,8 @@ contract FirmCorrectionsTest is Office {
         vm.assertTrue(_balance(ANN) == 500_000 * NET_RATE && _balance(BOB) == 0);
 
         _send(unsent);
-        eint check = _requestFunding(0);
-        vm.assertFalse(_try(abi.encodeCall(Treasury.finalizeFunding, (check, _attest(check)))));
+        eint[] memory checks = _requestFunding(0);
+        vm.assertFalse(_try(_finalizing(checks)));
         vm.assertTrue(firm.summary().fundedRuns == 1 && firm.summary().runs == 2);
     }
 
@@ -166,8 +166,8 @@ contract FirmCorrectionsTest is Office {
     function testFuzz_aTreasuryThatIsShortFundsNothing(uint64 free) public {
         _do(_depositing(_newKey(), SALARY - 1, false));
         _pay(0, ANN, 0);
-        eint check = _requestFunding(free);
-        vm.assertFalse(_try(abi.encodeCall(Treasury.finalizeFunding, (check, _attest(check)))));
+        eint[] memory checks = _requestFunding(free);
+        vm.assertFalse(_try(_finalizing(checks)));
     }
 
     function test_aProofFundsOnlyTheTreasuryThatItWasMadeForAndShowsOnlyZeros() public {
@@ -179,23 +179,26 @@ contract FirmCorrectionsTest is Office {
             limbs[i] -= _bytesOf(777_770_000)[i];
         }
         bytes[] memory carries = _sealAll(_carries(limbs, 8, 2), 7, Bindings.firm());
-        bytes memory free = _seal(777_770_000, 8, Bindings.firm());
-        eint check = firm.requestFunding(basis, free, carries);
-        vm.assertEq(keccak256(abi.encode(_openLimbs(check, OUTSIDER))), keccak256(new bytes(256)));
-        bytes memory finalize = abi.encodeCall(Treasury.finalizeFunding, (check, _attest(check)));
+        Fundings.Witness[] memory free =
+            _alone(Fundings.Witness(_seal(777_770_000, 8, Bindings.firm()), carries));
+        eint[] memory checks = firm.requestFunding(basis, free);
+        vm.assertEq(
+            keccak256(abi.encode(_openLimbs(checks[0], OUTSIDER))), keccak256(new bytes(256))
+        );
+        bytes memory finalize = _finalizing(checks);
 
         uint256 snapshot = vm.snapshotState();
         _pay(0, BOB, 0);
-        _fails(OUTSIDER, finalize, Treasury.StaleTreasury.selector);
+        _fails(OUTSIDER, finalize, Fundings.StaleTreasury.selector);
         _fails(
             BOSS,
-            abi.encodeCall(Treasury.requestFunding, (basis, free, carries)),
-            Treasury.StaleTreasury.selector
+            abi.encodeCall(Fundings.requestFunding, (basis, free)),
+            Fundings.StaleTreasury.selector
         );
         vm.revertToState(snapshot);
         _send(finalize);
         _pay(0, BOB, 0);
-        _fails(OUTSIDER, finalize, Treasury.StaleTreasury.selector);
+        _fails(OUTSIDER, finalize, Fundings.StaleTreasury.selector);
         vm.assertTrue(firm.summary().fundedRuns == 1 && firm.summary().runs == 2);
     }
 

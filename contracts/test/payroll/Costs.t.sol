@@ -4,13 +4,17 @@ pragma solidity ^0.8.28;
 import {eint} from "../../src/Veil.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {NET} from "../../src/payroll/Types.sol";
+import {Releases} from "../../src/upgrades/Releases.sol";
+import {Network} from "../support/Network.sol";
 import {vm} from "../support/Test.sol";
 import {Ran} from "../support/Trace.sol";
+import {BackedOffice} from "./BackedOffice.sol";
 import {Office} from "./Office.sol";
 
 /// @dev Gas and quota, on a network with a registrar. Gas is that of whole transactions, with their calldata.
@@ -25,8 +29,9 @@ contract FirmCostsTest is Office {
 
     event log_named_uint(string key, uint256 value);
 
-    function setUp() public override {
+    function setUp() public virtual override {
         super.setUp();
+        _fund();
         // The firm was set up before it had a quota.
         _setQuota(BOSS, QUOTA_MS, 0);
         _record(vm.getBlockNumber());
@@ -40,7 +45,9 @@ contract FirmCostsTest is Office {
         vm.assertLe(
             _report("and funded", (first + _report("funding", _funding())) / STAFF), 420_000
         );
-        vm.assertLe(_report("a later payment", _payStaff(1, false, true) / STAFF), 300_000);
+        vm.assertLe(
+            _report("a later payment", _payStaff(1, false, true) / STAFF), 300_000 + _gasOfBacking()
+        );
         for (uint256 day = 2; day < 11; ++day) {
             _payStaff(day, false, true);
         }
@@ -49,12 +56,15 @@ contract FirmCostsTest is Office {
         );
         _startYear(2028);
         vm.assertLe(
-            _report("the first of a later year", _payStaff(12, false, true) / STAFF), 380_000
+            _report("the first of a later year", _payStaff(12, false, true) / STAFF),
+            380_000 + _gasOfBacking()
         );
     }
 
     function test_theOtherCallsAreWithinTheirBudgets() public {
-        vm.assertLe(_report("a hire with a limit", _hireStaff(true) / STAFF), 400_000);
+        vm.assertLe(
+            _report("a hire with a limit", _hireStaff(true) / STAFF), 400_000 + _gasOfBacking()
+        );
         vm.assertLe(
             _report("a first itemised payment", _payStaff(0, true, true) / STAFF), 1_200_000
         );
@@ -135,7 +145,7 @@ contract FirmCostsTest is Office {
             _fund();
             for (uint256 i; i <= 4; ++i) {
                 _advance(0, LIMIT);
-                vm.assertEq(_latest().id == 0, i < 4);
+                vm.assertEq(_programs()[0].id == 0, i < 4);
             }
         }
     }
@@ -186,21 +196,32 @@ contract FirmCostsTest is Office {
         }
     }
 
-    function _funding() private returns (uint256 gas) {
+    function _depositAndShow() internal virtual returns (Fundings.Witness[] memory) {
         _do(_depositing(_newKey(), 1e10, false));
-        bytes[] memory carries = _sealAll(new bytes[](2), 7, Bindings.firm());
-        bytes memory free = _seal(uint256(_treasury()), 8, Bindings.firm());
-        eint check = firm.requestFunding(firm.summary().treasury, free, carries);
+        return _alone(_witness(uint256(_treasury()), 8));
+    }
+
+    /// @dev What a payment may take to keep a funded balance, and a hire to set a limit aside.
+    function _gasOfBacking() internal pure virtual returns (uint256) {
+        return 0;
+    }
+
+    function _funding() private returns (uint256 gas) {
+        Fundings.Witness[] memory witnesses = _depositAndShow();
+        for (uint256 i; i < witnesses.length; ++i) {
+            witnesses[i].carries = _sealAll(new bytes[](2), 7, Bindings.firm());
+        }
+        eint[] memory checks = firm.requestFunding(firm.summary().treasury, witnesses);
         gas = _used();
-        firm.finalizeFunding(check, _attest(check));
+        _send(_finalizing(checks));
         gas += _used();
     }
 
-    function _used() private view returns (uint256) {
+    function _used() internal view returns (uint256) {
         return vm.lastCallGas().used;
     }
 
-    function _report(string memory what, uint256 gas) private returns (uint256) {
+    function _report(string memory what, uint256 gas) internal returns (uint256) {
         emit log_named_uint(what, gas);
         return gas;
     }
@@ -209,7 +230,47 @@ contract FirmCostsTest is Office {
         return QUOTA_MS - executor.quotaOf(BOSS).availableMs;
     }
 
-    function _registrar() internal pure override returns (address) {
+    function _registrar() internal pure virtual override returns (address) {
         return REGISTRAR;
+    }
+}
+
+/// @dev All the same for a firm with a token.
+/// forge-config: default.isolate = true
+contract BackedFirmCostsTest is FirmCostsTest, BackedOffice {
+    function setUp() public override(FirmCostsTest, Office) {
+        super.setUp();
+    }
+
+    function test_collectingTakesUnder350000Gas() public {
+        for (uint256 day; day < 2; ++day) {
+            _pay(day, ANN, 0);
+            _fund();
+            eint[] memory sums = firm.sumsOf(ANN, 0);
+            vm.prank(ANN);
+            firm.collect(ANN, sums);
+            vm.assertLe(_report(day == 0 ? "a first collect" : "a later one", _used()), 350_000);
+        }
+    }
+
+    function _depositAndShow() internal override returns (Fundings.Witness[] memory) {
+        _deposit(1e14);
+        return _witnesses();
+    }
+
+    function _gasOfBacking() internal pure override returns (uint256) {
+        return 55_000;
+    }
+
+    function _release(address payroll) internal override(Office, BackedOffice) returns (Releases) {
+        return super._release(payroll);
+    }
+
+    function _fund() internal override(Office, BackedOffice) returns (int256) {
+        return super._fund();
+    }
+
+    function _registrar() internal pure override(FirmCostsTest, Network) returns (address) {
+        return super._registrar();
     }
 }

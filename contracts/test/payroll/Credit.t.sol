@@ -5,11 +5,11 @@ import {eint} from "../../src/Veil.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
-import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Claim, Cover, Period} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {Office} from "./Office.sol";
@@ -55,8 +55,8 @@ contract FirmCreditTest is Office {
         );
         _fails(
             ANN,
-            abi.encodeCall(Treasury.finalizeFunding, (honest, zero)),
-            Treasury.StaleTreasury.selector
+            abi.encodeCall(Fundings.finalizeFunding, (honest.listOf(), _one(zero))),
+            Fundings.StaleTreasury.selector
         );
     }
 

@@ -10,6 +10,7 @@ import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Firm} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
@@ -43,6 +44,8 @@ abstract contract Office is Network {
 
     Releases internal names;
     Firm internal firm;
+    /// @dev The token and the payees that the firm is founded with, or nothing.
+    bytes internal backing;
     /// @dev The keys that sign approvals. Zero signs nothing.
     uint256[2] internal signers;
     /// @dev The latest that `_pay` made.
@@ -52,12 +55,16 @@ abstract contract Office is Network {
 
     function setUp() public virtual {
         vm.recordLogs();
-        names = new Releases(_listOf("payroll"), _only(_deployModules()), "");
+        names = _release(_deployModules());
         _found(address(0));
         _hire(ANN, SALARY, LIMIT);
         _hire(BOB, SALARY, 0);
         _coverLimit();
         _evaluate();
+    }
+
+    function _release(address payroll) internal virtual returns (Releases) {
+        return new Releases(_listOf("payroll"), _only(payroll), "");
     }
 
     /// @dev From the bytes that ship, which also keeps them out of every test's own code.
@@ -88,7 +95,7 @@ abstract contract Office is Network {
 
     function _founding(address predecessor) internal view returns (bytes memory) {
         bytes memory own = abi.encode(Rates(2_200, 500, 620, 400), 2027, this, predecessor);
-        return abi.encode(decryption, names, bytes32("payroll"), own);
+        return abi.encode(decryption, names, bytes32("payroll"), bytes.concat(own, backing));
     }
 
     // Inputs
@@ -387,20 +394,40 @@ abstract contract Office is Network {
     }
 
     /// @dev Any carries leave the value right, and finding the honest ones takes the stand-in long.
-    function _requestFunding(uint256 free) internal returns (eint) {
+    function _witness(uint256 value, uint8 limbs) internal returns (Fundings.Witness memory) {
         bytes[] memory carries = _one(_seal(0, 7, Bindings.firm()));
-        return
-            firm.requestFunding(firm.summary().treasury, _seal(free, 8, Bindings.firm()), carries);
+        return Fundings.Witness(_seal(value, limbs, Bindings.firm()), carries);
+    }
+
+    function _alone(Fundings.Witness memory witness)
+        internal
+        pure
+        returns (Fundings.Witness[] memory list)
+    {
+        list = new Fundings.Witness[](1);
+        list[0] = witness;
+    }
+
+    function _requestFunding(uint256 free) internal returns (eint[] memory) {
+        return firm.requestFunding(firm.summary().treasury, _alone(_witness(free, 8)));
+    }
+
+    /// @dev With the key nodes' word on each check, whatever its value.
+    function _finalizing(eint[] memory checks) internal returns (bytes memory) {
+        bytes[] memory signatures = new bytes[](checks.length);
+        for (uint256 i; i < checks.length; ++i) {
+            signatures[i] = _attest(checks[i]);
+        }
+        return abi.encodeCall(Fundings.finalizeFunding, (checks, signatures));
     }
 
     /// @dev Funds all that is due, and gives the micro-dollars that had to be deposited for that.
-    function _fund() internal returns (int256 deposited) {
+    function _fund() internal virtual returns (int256 deposited) {
         int256 held = _treasury();
         if (held < 0) {
             _do(_depositing(_newKey(), uint256(deposited = (9_999 - held) / 10_000), false));
         }
-        eint check = _requestFunding(uint256(held + (deposited *= 10_000)));
-        firm.finalizeFunding(check, _attest(check));
+        _send(_finalizing(_requestFunding(uint256(held + (deposited *= 10_000)))));
     }
 
     // Credit

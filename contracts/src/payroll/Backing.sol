@@ -1,0 +1,95 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../Veil.sol";
+import {State} from "./State.sol";
+import {Holding, MICROS_PER_CENT, Worker} from "./Types.sol";
+
+/// @title The money behind a firm's books
+/// @notice All that a firm has taken from its token, less what it has credited, equals its treasury,
+/// its reserves less debts, its uncollected pay, and the withholdings and withdrawal that are due.
+/// Only the treasury can be negative, and nothing that has left it is paid out until a funding has
+/// proved that it is not.
+///
+/// A limit is set aside in full, as a reserve. An advance is paid from that, and a repayment refills
+/// it. Were the treasury charged instead, the employer could read each advance from it.
+abstract contract Backing is State {
+    /// @dev The code of an account that delegates by EIP-7702, and so has a key too.
+    uint256 private constant DELEGATION_SIZE = 23;
+
+    error NoToken();
+    error InvalidPayee(address payee);
+    error NoKeyToSpendWith(address wallet);
+
+    modifier backed() {
+        require(_isBacked(), NoToken());
+        _;
+    }
+
+    function _isBacked() internal view returns (bool) {
+        return address(_token) != address(0);
+    }
+
+    function _payOut(address to, eint amount) internal {
+        _token.credit(to, amount.allowTransient(address(_token)));
+    }
+
+    function _checkPayee(address payee) internal view {
+        require(payee != address(0) && _hasKey(payee), InvalidPayee(payee));
+    }
+
+    /// @dev Where a worker's money goes. Spending takes a key that can decrypt, so a contract
+    /// wallet's goes to its reader.
+    function _recipientOf(address account) internal view returns (address) {
+        return _hasKey(_ownerOf(account)) ? _ownerOf(account) : _readerOf(account);
+    }
+
+    function _checkCanSpend(address account) internal view returns (address recipient) {
+        recipient = _recipientOf(account);
+        require(_hasKey(recipient), NoKeyToSpendWith(recipient));
+    }
+
+    function _hasKey(address account) private view returns (bool) {
+        return account.code.length == 0 || account.code.length == DELEGATION_SIZE;
+    }
+
+    /// @dev Whether a worker was ever paid, and has no payment that is due. A funding covers all
+    /// runs, so the latest payment tells.
+    function _isAllPaid(address account) internal view returns (bool) {
+        Worker storage worker = _workers[account];
+        return worker.year != 0
+            && _years[account][worker.year].entries[worker.entries - 1].run <= _fundedRuns;
+    }
+
+    /// @dev Keeps the right to a balance that is all paid. Otherwise a payment that is never funded
+    /// would lock away every earlier one.
+    function _keepFunded(address account, eint balance) internal {
+        Holding storage holding = _holdings[account];
+        if (!_isSame(holding.funded, balance)) holding.funded = balance.allowThis();
+    }
+
+    /// @dev Sets a worker's new limit aside in place of the old. Under a debt, the limit that it was
+    /// drawn under stays too, since the new one may be below what was drawn.
+    /// @param cents What the batch takes from the treasury so far, for `_chargeReserves`.
+    function _reserve(address account, eint cents) internal returns (eint) {
+        if (!_isBacked()) return cents;
+        (Holding storage holding, Worker storage worker) = (_holdings[account], _workers[account]);
+        cents = _release(account, cents);
+        holding.reserve =
+            worker.advances == 0 ? worker.limit : worker.limit.add(worker.drawnUnder).allowThis();
+        (holding.reservedBy, _awaitsFunding) = (_fundingCount + 1, true);
+        return cents.add(holding.reserve);
+    }
+
+    /// @dev The opposite, for all of a worker's reserve. Any debt must be charged to the treasury.
+    function _release(address account, eint cents) internal returns (eint) {
+        eint reserve = _holdings[account].reserve;
+        if (!reserve.isInitialized()) return cents;
+        _holdings[account].reserve = eint.wrap(0);
+        return cents.sub(reserve);
+    }
+
+    function _chargeReserves(eint cents) internal {
+        if (cents.isInitialized()) _setTreasury(_treasury.sub(cents.mul(MICROS_PER_CENT)));
+    }
+}

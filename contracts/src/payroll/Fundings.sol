@@ -1,0 +1,134 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Program, Term, eint} from "../Veil.sol";
+import {Bindings} from "./Bindings.sol";
+import {Sums} from "./Sums.sol";
+import {Treasury} from "./Treasury.sol";
+import {BOOKS, GROSS, MICROS_PER_CENT, PAYEES, Rates, WITHHOLDINGS, Withdrawal} from "./Types.sol";
+
+/// @title The proof that turns due payments into paid ones
+/// @notice A payment leaves the treasury at once, whose sign the contract cannot see. The firm shows that
+/// it is not negative with an unsigned input of the same value, and the key nodes publish the
+/// difference, which is zero. A backed firm shows what it has withheld in the same way. Its payees
+/// are credited from those inputs, since the limbs of a run's totals would give salaries away.
+abstract contract Fundings is Sums, Treasury {
+    /// @notice A value, shown again. All of it is encrypted for `Bindings.firm`.
+    struct Witness {
+        bytes value;
+        /// @dev Those of the difference, as for `Veil.normalize` with a width of eight.
+        bytes[] carries;
+    }
+
+    uint8 private constant MICROS_LIMBS = 8;
+
+    /// @param checks Publicly decryptable. `finalizeFunding` needs the key nodes' word that each is zero.
+    event FundingRequested(eint[] checks);
+    /// @param runs All runs up to this one are paid.
+    event Funded(uint24 runs, eint treasury);
+
+    error StaleTreasury();
+
+    /// @notice Has it checked that the treasury covers all that is due.
+    /// @param basis The treasury that was opened. A proof that met another would publish a difference.
+    /// @param witnesses The first is of the treasury, in micro-dollars. A backed firm goes on with the
+    /// gross of its due regular runs, in six limbs of cents, and then with each payee's line of its
+    /// due itemised runs, in micro-dollars. A kind of run that has no payment due is left out.
+    function requestFunding(eint basis, Witness[] calldata witnesses)
+        external
+        clerical
+        returns (eint[] memory checks)
+    {
+        require(_isSame(basis, _treasury), StaleTreasury());
+        Funding memory funding;
+        if (_isBacked()) (funding.regular, funding.itemised) = _due();
+        uint256 first = funding.regular.isInitialized() ? 2 : 1;
+        require(witnesses.length == first + funding.itemised.length, LengthMismatch());
+
+        (funding.basis, checks) = (basis, new eint[](witnesses.length));
+        (checks[0], funding.free) = _restate(basis, witnesses[0], false);
+        if (first == 2) {
+            (checks[1], funding.regular) = _restate(funding.regular, witnesses[1], true);
+        }
+        for (uint256 i = first; i < checks.length; ++i) {
+            (checks[i], funding.itemised[i - first]) =
+                _restate(funding.itemised[i - first], witnesses[i], false);
+        }
+        _fundings[_idOf(checks)] = funding;
+        emit FundingRequested(checks);
+    }
+
+    /// @notice Makes every due payment a paid one, and credits the payees, unless the treasury has
+    /// changed. Anyone may.
+    /// @dev The input takes the treasury's place, so that its bound starts afresh.
+    function finalizeFunding(eint[] calldata checks, bytes[] calldata signatures) external {
+        bytes32 id = _idOf(checks);
+        Funding memory funding = _fundings[id];
+        require(_isSame(funding.basis, _treasury), StaleTreasury());
+        require(signatures.length == checks.length, LengthMismatch());
+        for (uint256 i; i < checks.length; ++i) {
+            checks[i].checkSignatures(0, signatures[i]);
+        }
+        delete _fundings[id];
+        (_fundingCount, _awaitsFunding) = (_fundingCount + 1, false);
+        _setTreasury(funding.free);
+        emit Funded(_fundedRuns = _runCount, funding.free);
+        if (_isBacked()) _remit(funding);
+    }
+
+    /// @dev A firm can bring an earlier treasury's handle back, by showing the same input again. Only
+    /// between two fundings does that handle stand for all that is due.
+    function _idOf(eint[] memory checks) private view returns (bytes32) {
+        return keccak256(abi.encodePacked(_fundingCount, checks));
+    }
+
+    function _due() private returns (eint regular, eint[] memory itemised) {
+        for (uint24 run = _runCount; run > _fundedRuns; --run) {
+            if (_runs[run].payments == 0) continue;
+            eint[] memory books = _recallBooks(run);
+            if (!_runs[run].isItemised) {
+                regular = _plus(regular, books[GROSS]);
+                continue;
+            }
+            if (itemised.length == 0) itemised = new eint[](PAYEES);
+            for (uint256 i; i < PAYEES; ++i) {
+                uint256 line = i < WITHHOLDINGS ? GROSS + 1 + i : BOOKS + i - WITHHOLDINGS;
+                itemised[i] = _plus(itemised[i], books[line]);
+            }
+        }
+    }
+
+    function _restate(eint value, Witness calldata witness, bool isInCents)
+        private
+        returns (eint check, eint copy)
+    {
+        Program memory p;
+        Term input = p.fromExternal(witness.value, isInCents ? TOTAL_LIMBS : MICROS_LIMBS);
+        Term left = p.sub(p.load(value), isInCents ? p.mul(input, MICROS_PER_CENT) : input);
+        left = p.normalize(left, MICROS_LIMBS, witness.carries);
+        p.bindSenders(Bindings.firm());
+        check = p.runFor(left).makePubliclyDecryptable();
+        copy = p.valueOf(input).allowThis();
+    }
+
+    /// @dev The rates and the payees cannot change while a run is due.
+    function _remit(Funding memory funding) private {
+        Rates memory r = _rates;
+        uint16[WITHHOLDINGS] memory rates = [r.federal, r.state, r.social, r.retirement];
+        for (uint256 i; i < WITHHOLDINGS && funding.regular.isInitialized(); ++i) {
+            if (rates[i] != 0) _payOut(_payees[i], funding.regular.mul(rates[i]));
+        }
+        for (uint256 i; i < funding.itemised.length; ++i) {
+            _payOut(_payees[i], funding.itemised[i]);
+        }
+        Withdrawal memory withdrawal = _withdrawal;
+        if (withdrawal.to == address(0)) return;
+        delete _withdrawal;
+        _markDone(address(this), withdrawal.idempotencyKey);
+        _payOut(withdrawal.to, withdrawal.amount);
+    }
+
+    function _plus(eint sum, eint part) private returns (eint) {
+        return sum.isInitialized() ? sum.add(part) : part;
+    }
+}

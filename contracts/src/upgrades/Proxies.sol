@@ -1,0 +1,33 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {IAppRegistry} from "../Veil.sol";
+import {Releases} from "./Releases.sol";
+
+/// @title How one proxy knows what code another runs
+library Proxies {
+    // Where the deployed code of `Proxy` has its two immutables.
+    uint256 private constant RELEASES_OFFSET = 70;
+    uint256 private constant NAME_OFFSET = 30;
+
+    /// @notice Whether `account` has only ever run what `releases` has under `name`.
+    /// @dev Its code alone would not say what a constructor had put in its storage.
+    /// @param registry The one that created the caller, which must itself be a `Proxy`.
+    function isGenuine(address account, IAppRegistry registry, Releases releases, bytes32 name)
+        internal
+        view
+        returns (bool)
+    {
+        (, bytes32 madeFrom) = registry.originOf(account);
+        (, bytes32 proxy) = registry.originOf(address(this));
+        return madeFrom == proxy && _wordAt(account, NAME_OFFSET) == name
+            && uint256(_wordAt(account, RELEASES_OFFSET)) == uint160(address(releases));
+    }
+
+    function _wordAt(address account, uint256 offset) private view returns (bytes32 word) {
+        assembly ("memory-safe") {
+            extcodecopy(account, 0, offset, 32)
+            word := mload(0)
+        }
+    }
+}

@@ -1,0 +1,109 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../../src/Veil.sol";
+import {Bindings} from "../../src/payroll/Bindings.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
+import {Treasury} from "../../src/payroll/Treasury.sol";
+import {Run} from "../../src/payroll/Types.sol";
+import {TestDollar} from "../../src/token/TestDollar.sol";
+import {Token} from "../../src/token/Token.sol";
+import {Releases} from "../../src/upgrades/Releases.sol";
+import {vm} from "../support/Test.sol";
+import {Office} from "./Office.sol";
+
+/// @dev The same firm, backed by a token. Its treasury starts empty, less Ann's reserve.
+abstract contract BackedOffice is Office {
+    /// @dev Micro-dollars.
+    int256 internal constant CENT = 10_000;
+
+    TestDollar internal dollar;
+    Token internal token;
+
+    function _release(address payroll) internal virtual override returns (Releases releases) {
+        (address[] memory codes, bytes memory code) = (new address[](2), _artifact("Token"));
+        codes[0] = payroll;
+        assembly {
+            mstore(add(codes, 64), create(0, add(code, 32), mload(code)))
+        }
+        releases = new Releases(_listOf("payroll", "token"), codes, "");
+        dollar = new TestDollar(address(0), address(this));
+        dollar.topUp(_only(address(this)), 2 ** 63);
+        token = Token(_proxy(releases, "token", abi.encode(dollar)));
+        dollar.approve(address(token), type(uint256).max);
+        backing = abi.encode(token, _payees(0));
+    }
+
+    function _proxy(Releases releases, bytes32 name, bytes memory own) internal returns (address) {
+        return
+            appRegistry.create(_artifact("Proxy"), abi.encode(decryption, releases, name, own), 0);
+    }
+
+    function _payee(uint256 number) internal pure returns (address) {
+        return address(uint160(0x7a00 + number));
+    }
+
+    function _payees(uint256 first) internal pure returns (address[6] memory payees) {
+        for (uint256 i; i < payees.length; ++i) {
+            payees[i] = _payee(first + i);
+        }
+    }
+
+    function _deposit(int256 micros) internal {
+        token.wrap(_newKey(), address(firm), uint64(uint256(micros)));
+        firm.takeDeposits();
+    }
+
+    function _withdrawing(bytes32 key, address to, uint256 cents) internal returns (bytes memory) {
+        return abi.encodeCall(Treasury.withdraw, (key, to, _seal(cents, 6, Bindings.deposit(key))));
+    }
+
+    /// @dev The true ones, if the treasury is not negative.
+    function _witnesses() internal returns (Fundings.Witness[] memory witnesses) {
+        (int256[7] memory due, uint256 regular, uint256 itemised) =
+            ([int256(0), 0, 0, 0, 0, 0, 0], 0, 0);
+        for (uint24 number = firm.summary().runs; number > firm.summary().fundedRuns; --number) {
+            Run memory run = firm.runOf(number);
+            if (run.payments == 0) continue;
+            if (run.isItemised) itemised = 6;
+            else (regular, due[0]) = (1, due[0] + _open(run.books[0], address(this)) / CENT);
+            for (uint256 i = 1; i < 7 && run.isItemised; ++i) {
+                due[i] += _open(run.books[i < 5 ? i : i + 2], address(this));
+            }
+        }
+        witnesses = new Fundings.Witness[](1 + regular + itemised);
+        witnesses[0] = _witness(uint64(uint256(_treasury())), 8);
+        if (regular == 1) witnesses[1] = _witness(uint256(due[0]), 6);
+        for (uint256 i = 1; i <= itemised; ++i) {
+            witnesses[regular + i] = _witness(uint256(due[i]), 8);
+        }
+    }
+
+    function _requestFunding() internal returns (eint[] memory) {
+        return firm.requestFunding(firm.summary().treasury, _witnesses());
+    }
+
+    function _fund() internal virtual override returns (int256 deposited) {
+        if (_treasury() < 0) _deposit(deposited = -_treasury());
+        _send(_finalizing(_requestFunding()));
+    }
+
+    /// @dev Gives what that added to the worker's tokens.
+    function _collect(address account) internal returns (int256) {
+        int256 before = _tokens(account);
+        vm.prank(account);
+        firm.collect(account, new eint[](0));
+        return _tokens(account) - before;
+    }
+
+    /// @dev As their owner reads them. No part may be negative.
+    function _tokens(address owner) internal returns (int256 sum) {
+        eint[] memory parts = token.pendingOf(owner);
+        for (uint256 i; i <= parts.length; ++i) {
+            eint part = i < parts.length ? parts[i] : token.confidentialBalanceOf(owner);
+            int256 value = part.isInitialized() ? _open(part, owner) : int256(0);
+            vm.assertTrue(value >= 0);
+            sum += value;
+        }
+    }
+}

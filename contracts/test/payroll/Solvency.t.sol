@@ -1,0 +1,145 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Credit} from "../../src/payroll/Credit.sol";
+import {Founding} from "../../src/payroll/Founding.sol";
+import {Posting} from "../../src/payroll/Posting.sol";
+import {Reversals} from "../../src/payroll/Reversals.sol";
+import {Staffing} from "../../src/payroll/Staffing.sol";
+import {Rates, Worker} from "../../src/payroll/Types.sol";
+import {vm} from "../support/Test.sol";
+import {BackedOffice} from "./BackedOffice.sol";
+
+/// @dev It knows nothing of how a firm accounts. It has everybody take out all that they can, and
+/// counts the tokens.
+contract FirmSolvencyTest is BackedOffice {
+    uint256 private constant STEPS = 30;
+
+    bytes32 private _dice;
+    uint256 private _today;
+    /// @dev A call that reverses each payment that was made.
+    bytes[] private _reversals;
+
+    /// forge-config: default.fuzz.runs = 12
+    function testFuzz_theAssetHeldEqualsAllClaimsOnTokenAndFirmAfterEveryStep(bytes32 seed) public {
+        _dice = seed;
+        for (uint256 i; i < STEPS; ++i) {
+            this.step();
+            _evaluate();
+            uint256 snapshot = vm.snapshotState();
+            this.runOnTheFirm();
+            this.windUp();
+            _evaluate();
+            vm.revertToState(snapshot);
+        }
+    }
+
+    /// @dev Like the next two, a call of its own, so that its memory is freed. Any may be refused.
+    function step() external {
+        (uint256 kind, address worker) = (_roll(20), _roll(4) == 0 ? BOB : ANN);
+        if (kind < 4) {
+            _tryPay(worker);
+        } else if (kind < 8) {
+            _fund();
+        } else if (kind < 11) {
+            _tryAdvance(false);
+        } else if (kind < 13) {
+            _tryReversal();
+        } else if (kind == 13) {
+            _attempt(_newLimit(_roll(2 * LIMIT)));
+        } else if (kind == 14) {
+            _cutSalary();
+        } else if (kind == 15) {
+            _attempt(_withdrawing(_newKey(), BOSS, _roll(LIMIT)));
+        } else if (kind == 16) {
+            _deposit(int256(_roll(SALARY)) * CENT);
+        } else if (kind == 17) {
+            _dismissOrTakeBack(worker);
+        } else if (kind == 18) {
+            _attempt(abi.encodeCall(Founding.startYear, (firm.summary().year + 1)));
+        } else {
+            _attempt(abi.encodeCall(Founding.setRates, (Rates(uint16(_roll(4_000)), 0, 620, 1))));
+        }
+    }
+
+    /// @dev With no further deposit, all that can be taken out is there.
+    function runOnTheFirm() external {
+        _tryAdvance(true);
+        _collect(ANN);
+        _collect(BOB);
+        if (_treasury() >= 0) _emptyTreasury();
+        _tryAdvance(true);
+        vm.assertTrue(_allTokens() <= int256(dollar.balanceOf(address(token))));
+    }
+
+    /// @dev Once the employer has made good what is due, and has closed the firm, nothing is left over.
+    function windUp() external {
+        _fund();
+        _attempt(_dismissal(ANN));
+        _attempt(_dismissal(BOB));
+        _emptyTreasury();
+        vm.assertEq(_allTokens(), int256(dollar.balanceOf(address(token))));
+    }
+
+    function _emptyTreasury() private {
+        _fund();
+        _do(_withdrawing(_newKey(), BOSS, uint256(_treasury() / CENT)));
+        vm.assertEq(_fund(), 0);
+    }
+
+    function _allTokens() private returns (int256 sum) {
+        _collect(ANN);
+        _collect(BOB);
+        sum = _tokens(ANN) + _tokens(BOB) + _tokens(BOSS);
+        for (uint256 i; i < 6; ++i) {
+            sum += _tokens(_payee(i));
+        }
+    }
+
+    function _tryPay(address account) private {
+        uint32[8] memory lines;
+        for (uint256 i; i < 8; ++i) {
+            lines[i] = uint32(_roll(SALARY));
+        }
+        Posting.Payment memory payment = _roll(3) == 0
+            ? _items(_day(++_today), account, lines, 0)
+            : _bonus(_day(++_today), account, lines[0]);
+        if (!_attempt(_paying(_day(_today), payment))) return;
+        (Worker memory worker,) = firm.workerOf(account);
+        _reversals.push(abi.encodeCall(Reversals.reverse, (worker.entries - 1, payment)));
+    }
+
+    function _tryReversal() private {
+        uint256 back = 1 + _roll(2);
+        if (_reversals.length >= back) _attempt(_reversals[_reversals.length - back]);
+    }
+
+    function _tryAdvance(bool takesAll) private {
+        if (!_ann().isEmployed || _slackOf(_present(10_000, _netRate())) < 0) return;
+        _coverLimit();
+        if (!_try(abi.encodeCall(Credit.checkCredit, (ANN))) || _headroom() < 0) return;
+        uint256 headroom = uint256(_headroom());
+        uint256 draw = takesAll ? headroom : _roll(headroom + 1);
+        _advance(draw, headroom - draw);
+    }
+
+    /// @dev A debt is then repaid in instalments.
+    function _cutSalary() private {
+        if (!_ann().isEmployed || _ann().advances == 0) return;
+        _setSalary(uint256(_valueOf(_ann().drawnUnder)), 4_000);
+    }
+
+    function _dismissOrTakeBack(address account) private {
+        if (_attempt(_dismissal(account)) && _roll(2) == 0) return;
+        _attempt(abi.encodeCall(Staffing.closeDebt, (account)));
+        _attempt(_hiring(account, SALARY, LIMIT));
+    }
+
+    function _attempt(bytes memory call) private returns (bool) {
+        return _try(_approved(call));
+    }
+
+    function _roll(uint256 sides) private returns (uint256) {
+        return uint256(_dice = keccak256(abi.encode(_dice))) % sides;
+    }
+}

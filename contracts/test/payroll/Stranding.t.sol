@@ -1,0 +1,56 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../../src/Veil.sol";
+import {Credit} from "../../src/payroll/Credit.sol";
+import {Founding} from "../../src/payroll/Founding.sol";
+import {vm} from "../support/Test.sol";
+import {BackedOffice} from "./BackedOffice.sol";
+
+/// @dev Honest slips that must not leave money where nobody can get at it.
+contract StrandingTest is BackedOffice {
+    function test_aMistypedLimitUnderADebtCanBeCorrectedWithoutADeposit() public {
+        _mistypeALimitUnderADebt();
+        _do(_newLimit(LIMIT));
+        _pay(0, BOB, 0);
+        vm.assertEq(_fund(), 0);
+    }
+
+    function test_soItCanAfterAPayThatRepaidTheDebtWasReversed() public {
+        _mistypeALimitUnderADebt();
+        _pay(0, ANN, 0);
+        _reverse(0, _last());
+        // Either would do.
+        _try(_approved(_newLimit(LIMIT)));
+        _try(_approved(_dismissal(ANN)));
+        vm.assertEq(_fund(), 0);
+    }
+
+    function test_nothingIsWithdrawnOrRemittedToAWalletThatCannotSpend() public {
+        address[6] memory payees = _payees(0);
+        payees[0] = address(dollar);
+        vm.assertFalse(_try(_approved(abi.encodeCall(Founding.setPayees, (payees)))));
+        vm.assertFalse(_try(_approved(_withdrawing("key", address(dollar), 1))));
+    }
+
+    function test_noAdvanceGoesToAWalletThatCannotSpend() public {
+        _fund();
+        vm.etch(ANN, hex"00");
+        bytes memory asking = abi.encodeCall(Credit.requestAdvance, (_request(LIMIT, 0)));
+        vm.prank(ANN);
+        (bool isAsked, bytes memory answer) = address(firm).call(asking);
+        if (isAsked) {
+            eint check = abi.decode(answer, (eint));
+            _try(abi.encodeCall(Credit.settleAdvance, (check, _attest(check))));
+        }
+        vm.assertEq(token.pendingOf(ANN).length, 0);
+    }
+
+    /// @dev The firm holds $100,000, and sets $1,000,000 aside where it meant $1,000.
+    function _mistypeALimitUnderADebt() private {
+        _deposit(10_000_000 * CENT);
+        _fund();
+        _advance(1, LIMIT - 1);
+        _do(_newLimit(1_000 * LIMIT));
+    }
+}
