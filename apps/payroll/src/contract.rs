@@ -11,7 +11,7 @@ use veilpay_chain::{MAX_TX_GAS, Tx};
 use veilpay_client::{AppCode, Work};
 use veilpay_protocol::{Contracts, Handle};
 
-use crate::{Cents, Micros, Rate, cover::Claim};
+use crate::{Cents, Micros, Rate};
 
 #[allow(clippy::too_many_arguments)]
 mod generated {
@@ -22,6 +22,7 @@ mod generated {
     );
 }
 
+pub(crate) use generated::Covers;
 pub use generated::{
     PayRuns::{PayFile, Payslip, Rates, Run, Start},
     Payroll,
@@ -139,20 +140,6 @@ pub fn request_advance(
 pub fn settle_advance(payroll: Address, check: Handle, signatures: Bytes) -> Tx {
     let gas = attested_gas(&signatures);
     Tx::call(payroll, &Payroll::settleAdvanceCall { check: check.0, signatures }).gas(gas)
-}
-
-/// `inputs` are [`Claim::inputs`], encrypted.
-pub fn claim_cover(payroll: Address, claim: &Claim, inputs: impl IntoIterator<Item = Bytes>) -> Tx {
-    let mut inputs = inputs.into_iter();
-    let cover = generated::Covers::Cover { share: claim.share().0, netRate: claim.net_rate };
-    let call = Payroll::claimCoverCall {
-        account: claim.worker,
-        claim: generated::Covers::Claim { salary: claim.salary.handle, limit: claim.limit.handle, cover },
-        newSalary: claim.new_salary.clone(),
-        slack: inputs.next().unwrap_or_default(),
-        carries: inputs.collect(),
-    };
-    Tx::call(payroll, &call).gas(SMALL_CALL_GAS).known_widths()
 }
 
 pub fn confirm_cover(payroll: Address, check: Handle, signatures: Bytes) -> Tx {

@@ -1,13 +1,13 @@
 //! Proving how much of a credit limit one pay covers. A pay repays no more than that (`Covers.sol`).
 
 use alloy_primitives::{Address, B256, Bytes};
-use veilpay_chain::{Pending, Sender};
+use veilpay_chain::{Pending, Sender, Tx};
 use veilpay_client::carry_inputs;
 use veilpay_protocol::Handle;
 
 use crate::{
     Cents, Error, Firm, Rate,
-    contract::{self, Payroll},
+    contract::{self, Covers, Payroll, SMALL_CALL_GAS},
     outcome::within,
     rejection::refuse_any,
 };
@@ -75,7 +75,7 @@ impl Firm {
             return Ok(None);
         }
         let inputs = self.encrypt_each(&claim.inputs(), sender.address()).await?;
-        let tx = contract::claim_cover(self.address(), claim, inputs.into_iter().map(|input| input.bytes));
+        let tx = claim_cover(self.address(), claim, inputs.into_iter().map(|input| input.bytes));
         // A check that a reorganization dropped would be denied, so it is asked for only once it is final.
         let receipt = match within(self.timeout, sender.send(tx).await?.finalized()).await {
             Err(Error::Refused(it)) if it.is::<Payroll::StaleTerms>() || it.is::<Payroll::NotEmployed>() => {
@@ -94,6 +94,20 @@ impl Firm {
         within(self.timeout, confirmation.included()).await?;
         Ok(Some(confirmation))
     }
+}
+
+/// `inputs` are [`Claim::inputs`], encrypted.
+fn claim_cover(payroll: Address, claim: &Claim, inputs: impl IntoIterator<Item = Bytes>) -> Tx {
+    let mut inputs = inputs.into_iter();
+    let cover = Covers::Cover { share: claim.share().0, netRate: claim.net_rate };
+    let call = Payroll::claimCoverCall {
+        account: claim.worker,
+        claim: Covers::Claim { salary: claim.salary.handle, limit: claim.limit.handle, cover },
+        newSalary: claim.new_salary.clone(),
+        slack: inputs.next().unwrap_or_default(),
+        carries: inputs.collect(),
+    };
+    Tx::call(payroll, &call).gas(SMALL_CALL_GAS).known_widths()
 }
 
 #[cfg(test)]

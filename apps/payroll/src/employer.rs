@@ -23,17 +23,14 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolError, SolEvent};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
-use veilpay_chain::{Pending, Receipt, Revert, SendError, Sender, Tag, Tx, Watcher};
-use veilpay_client::Client;
+use veilpay_chain::{Pending, Receipt, Revert, SendError, Sender, Tag, Tx};
 use veilpay_protocol::Identity;
 
-pub(crate) use self::review::contracts_among;
 pub use self::runs::{PayOptions, PayPlan};
 use self::salaries::SalaryCheck;
 use crate::{
-    Cents, Error, Firm, Founding, Micros, Rejection, Totals, When,
+    Cents, Error, Firm, Micros, Rejection, Totals, When,
     contract::{self, AMOUNT_LIMBS, DEFAULT_BATCH, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
-    firm::DEFAULT_TIMEOUT,
     idempotency::Intent,
     outcome::{refusing_for_good, unless_done, within},
     rejection::refuse_any,
@@ -75,18 +72,6 @@ fn is_zero(count: &usize) -> bool {
 }
 
 impl Employer {
-    /// Creates a firm, or finds the one that this employer created with the same rates and year.
-    pub async fn deploy(
-        client: &Client,
-        watcher: &Watcher,
-        identity: Arc<Identity>,
-        rates: Rates,
-        year: u16,
-    ) -> Result<Self, Error> {
-        let founding = Founding { rates, year, reference: "" };
-        Ok(founding.ensure(client, watcher, identity, DEFAULT_TIMEOUT).await?.0)
-    }
-
     pub fn new(firm: Firm, identity: Arc<Identity>) -> Result<Self, Error> {
         if identity.address() != firm.employer() {
             return Err(Error::NotEmployer { account: identity.address(), employer: firm.employer() });

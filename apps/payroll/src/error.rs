@@ -1,9 +1,12 @@
+mod rejection;
+
 use alloy_primitives::Address;
 use jiff::civil::Date;
 use veilpay_chain::{Revert, RpcError, SendError};
 use veilpay_payroll_rules::PeriodError;
 
-use crate::{AmountError, Cents, Micros, Rejection, contract::Payroll::PayrollErrors, sheet::SheetError};
+pub use self::rejection::Rejection;
+use crate::{AmountError, Cents, Micros, contract::Payroll::PayrollErrors, sheet::SheetError};
 
 /// Payroll gives a reason for every refusal, so a failure without one is none.
 const NO_REASON: &str =

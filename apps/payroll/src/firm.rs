@@ -16,7 +16,6 @@ use veilpay_protocol::{
 use crate::{
     Cents, Error, LatestRun, Micros, Rate, Split, Summary, Totals,
     contract::{self, Payroll},
-    idempotency::Intent,
 };
 
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -185,10 +184,6 @@ impl Firm {
 
     pub(crate) async fn view_at<C: SolCall>(&self, call: C, tag: Tag) -> Result<C::Return, Error> {
         Ok(self.rpc().call(self.address(), &call, tag).await?)
-    }
-
-    pub(crate) fn idempotency_key(&self, identity: &Identity, intent: Intent) -> B256 {
-        intent.key(identity, self.client.network().chain_id, self.address())
     }
 
     pub(crate) async fn is_done(&self, account: Address, key: B256) -> Result<bool, Error> {

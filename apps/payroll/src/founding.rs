@@ -11,7 +11,7 @@ use veilpay_protocol::Identity;
 use crate::{
     Employer, Error, Firm, When,
     contract::{self, Rates},
-    firm::verify_payroll,
+    firm::{DEFAULT_TIMEOUT, verify_payroll},
     outcome::within,
 };
 
@@ -22,6 +22,20 @@ pub struct Founding<'a> {
     pub year: u16,
     /// Tells it from another firm that began with the same rates and year. It may be empty.
     pub reference: &'a str,
+}
+
+impl Employer {
+    /// Creates a firm, or finds the one that this employer created with the same rates and year.
+    pub async fn deploy(
+        client: &Client,
+        watcher: &Watcher,
+        identity: Arc<Identity>,
+        rates: Rates,
+        year: u16,
+    ) -> Result<Self, Error> {
+        let founding = Founding { rates, year, reference: "" };
+        Ok(founding.ensure(client, watcher, identity, DEFAULT_TIMEOUT).await?.0)
+    }
 }
 
 impl Founding<'_> {

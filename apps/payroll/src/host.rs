@@ -19,16 +19,16 @@ use tokio::{
     sync::{OnceCell, Semaphore},
     time::{Instant, sleep},
 };
-use veilpay_chain::{RpcError, Sender, Tag, Tx, Watcher, until_found};
+use veilpay_chain::{Rpc, RpcError, Sender, Tag, Tx, Watcher, until_found};
 use veilpay_client::{AppCode, Client, Error as ClientError, carry_inputs};
 use veilpay_payroll_client::{
     Employer, Founding, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, reader_secret,
 };
+use veilpay_payroll_rules::is_contract;
 use veilpay_protocol::{Handle, Identity, Input, code_name};
 
 use crate::{
     Error,
-    employer::contracts_among,
     firm::COPY_LIMB,
     outcome::{refusing_for_good, within},
     sheet::Row,
@@ -46,6 +46,7 @@ const TRANSACTIONS_IN_POOL: usize = 32;
 const SPARE_GAS: u64 = 500_000;
 /// The longest that a read of the ledger is tried again.
 const OUTAGE: Duration = Duration::from_secs(15);
+const CODES_PER_QUERY: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Whose keys a [`Native`] host has.
@@ -351,6 +352,19 @@ impl Host for Native {
         let mut attested = request.await.map_err(failure)?;
         Ok((attested.decrypted.values[0].value, attested.signatures.remove(0)))
     }
+}
+
+/// Those of a file's workers whose code is a contract's.
+pub(crate) async fn contracts_among<T>(rpc: &Rpc, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
+    let mut found = Vec::new();
+    for rows in rows.chunks(CODES_PER_QUERY) {
+        let questions = rows.iter().map(|row| json!([row.worker, Tag::Latest])).collect();
+        let codes = rpc.batch::<Bytes>("eth_getCode", questions).await?;
+        for (row, code) in rows.iter().zip(codes) {
+            found.extend(is_contract(&code.ok_or(RpcError::Missing)?).then_some(row.worker));
+        }
+    }
+    Ok(found)
 }
 
 /// What payroll's client needs to know of a network.

@@ -53,6 +53,10 @@ impl Intent<'_> {
 }
 
 impl Firm {
+    pub(crate) fn idempotency_key(&self, identity: &Identity, intent: Intent) -> B256 {
+        intent.key(identity, self.client.network().chain_id, self.address())
+    }
+
     /// For a deposit whose key is used up. Only a reference shows that the caller does not mean a second one.
     pub(crate) async fn refuse_without_reference(
         &self,

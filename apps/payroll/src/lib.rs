@@ -25,14 +25,13 @@ mod worker;
 pub use approving::approve;
 pub use debt::Debt;
 pub use employer::{Employer, Outcome, PayOptions, PayPlan, Progress};
-pub use error::Error;
+pub use error::{Error, Rejection};
 pub use fingerprint::FingerprintKey;
 pub use firm::Firm;
 pub use founding::Founding;
 pub use host::{Keys, Native, network_of};
 pub use idempotency::When;
 pub use payslips::Payslips;
-pub use rejection::Rejection;
 pub use statement::{LatestRun, Payslip, Split, Summary, Taxes, Totals, write_row};
 pub use veilpay_payroll_rules::{
     AmountError, Cents, Micros, Period, PeriodName, Rate, Review, Verdict, sheet,

@@ -5,24 +5,22 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::Address;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde_json::json;
-use veilpay_chain::{Rpc, RpcError, Tag};
 use veilpay_payroll_rules::{
-    Employee, HireFacts, PayFacts, Review, is_contract, is_unusual_raise, review_hire, review_pay,
-    review_unopened, rivals,
+    Employee, HireFacts, PayFacts, Review, is_unusual_raise, review_hire, review_pay, review_unopened, rivals,
 };
 use veilpay_protocol::MAX_REQUEST_HANDLES;
 
 use super::{
     Employer, PayPlan,
     salaries::SalaryCheck,
-    terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT},
+    terms::REQUESTS_IN_FLIGHT,
 };
 use crate::{
     Cents, Error,
     contract::{Member, Payroll},
+    host::contracts_among,
     rejection::refuse_any,
     sheet::{Row, Sheet, Terms},
 };
@@ -135,17 +133,4 @@ impl Employer {
         }
         Ok(found)
     }
-}
-
-/// Those of a file's workers whose code is a contract's.
-pub(crate) async fn contracts_among<T>(rpc: &Rpc, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
-    let mut found = Vec::new();
-    for rows in rows.chunks(RECORDS_PER_QUERY) {
-        let questions = rows.iter().map(|row| json!([row.worker, Tag::Latest])).collect();
-        let codes = rpc.batch::<Bytes>("eth_getCode", questions).await?;
-        for (row, code) in rows.iter().zip(codes) {
-            found.extend(is_contract(&code.ok_or(RpcError::Missing)?).then_some(row.worker));
-        }
-    }
-    Ok(found)
 }
