@@ -6,6 +6,7 @@ mod exit;
 mod failure;
 mod ledger;
 mod local;
+mod money_arg;
 mod network_arg;
 mod nodes;
 mod output;
@@ -78,6 +79,8 @@ enum Task {
     Payslip(payroll::worker::PayslipArgs),
     /// Take an advance against your credit limit, or see how much is left
     Advance(payroll::worker::AdvanceArgs),
+    /// Move your pay from a firm into its token, where you can spend it
+    Collect(payroll::worker::WorkerArgs),
     /// As a worker, name an address that can take over if you lose your key, or take over with it
     #[command(subcommand)]
     Recovery(payroll::worker::RecoveryCommand),
@@ -93,7 +96,7 @@ enum Task {
     Deploy(parties::DeployArgs),
     /// Serve the web pages for a deployed network
     Pages(pages::Args),
-    /// Top up the gas money of accounts, or of every node of a network
+    /// Top up the gas money of accounts, or of every node of a network. For a trial, give test dollars too
     Fund(parties::FundArgs),
     /// See who sits in the committees; as a key node, approve new members, fresh shares or new code
     #[command(subcommand)]
@@ -113,6 +116,7 @@ impl Task {
             Self::Payroll(command) => payroll::run(command, output).await,
             Self::Payslip(args) => payroll::worker::payslip(args, output).await,
             Self::Advance(args) => payroll::worker::advance(args, output).await,
+            Self::Collect(args) => payroll::worker::collect(args, output).await,
             Self::Recovery(command) => payroll::worker::recovery(command, output).await,
             Self::Token(command) => token::run(command, output).await,
             Self::Quota(command) => quota::run(command, output).await,

@@ -7,11 +7,13 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde::Serialize;
 use veilpay_chain::{Rpc, SendError, Sender, Tag, Watcher};
+use veilpay_client::Client;
 use veilpay_localnet::deployment::{self, CommitteeFile, Deployment};
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, B256, Contracts, Identity, KeyNodeInfo};
+use veilpay_token::give_test_dollars;
 
-use crate::{exit::Exit, output::Output};
+use crate::{exit::Exit, money_arg::units, output::Output, payroll::failures::of_token};
 
 #[derive(Args)]
 pub struct KeygenArgs {
@@ -122,6 +124,11 @@ pub struct FundArgs {
     /// How much each is to have. Only what is missing is sent, so it is safe to run this again
     #[arg(long, default_value = "100", value_parser = parse_ether)]
     ether: U256,
+    // Off by default. Gain: a firm can pay in a token without a real ERC-20. Why off: it takes three more waits for
+    // finality, and only a firm with a token needs it. Turn on: for such a trial. See journal/backing-payroll.md.
+    /// For a trial: how many worthless test dollars each is to have. It prints the token that wraps them
+    #[arg(long, value_parser = units, requires = "accounts")]
+    dollars: Option<u64>,
     /// The account that pays
     #[arg(long, default_value = ".veilpay/funder.key", value_name = "FILE")]
     key: PathBuf,
@@ -137,6 +144,8 @@ struct Funded {
     accounts: Vec<Address>,
     #[serde(skip)]
     are_nodes: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<Address>,
 }
 
 impl fmt::Display for Funded {
@@ -145,7 +154,9 @@ impl fmt::Display for Funded {
         if self.are_nodes {
             return write!(f, "No address was given, so the {} nodes were funded.", self.accounts.len());
         }
-        self.accounts.iter().try_for_each(|account| writeln!(f, "Funded {account}"))
+        self.accounts.iter().try_for_each(|account| writeln!(f, "Funded {account}"))?;
+        self.token
+            .map_or(Ok(()), |it| write!(f, "\nTo use the test dollars, run:\n  export VEILPAY_TOKEN={it}"))
     }
 }
 
@@ -165,7 +176,13 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
     }
     let advice = "Run the same command again; nobody is funded twice";
     send_within(args.timeout, advice, deployment::top_up(&funder, &accounts, args.ether)).await?;
-    output.result(&Funded { accounts, are_nodes })
+    let mut token = None;
+    if let Some(amount) = args.dollars {
+        let client = Client::connect(network).await.map_err(veilpay_payroll::Error::from)?;
+        let give = async { Ok(give_test_dollars(&client, &funder, &accounts, amount).await) };
+        token = Some(send_within(args.timeout, advice, give).await?.map_err(of_token)?.address());
+    }
+    output.result(&Funded { accounts, are_nodes, token })
 }
 
 /// Runs work that sends several transactions. Only the ledger's own verdict on one of them ends it with another code

@@ -80,6 +80,7 @@ impl Sample {
             year: YEAR,
             reader: host.reader(),
             predecessor: None,
+            backing: None,
             reference: String::new(),
         };
         Ok(host.found(&founding, FIRM).await?)

@@ -2,20 +2,26 @@
 
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
-use alloy_primitives::utils::parse_units;
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
+use futures::future::OptionFuture;
 use serde::Serialize;
 use veilpay_chain::{Sender, Watcher};
 use veilpay_client::Client;
 use veilpay_node::identity_file;
-use veilpay_payroll::Micros;
+use veilpay_payroll::{Keys, Micros, Native};
+use veilpay_payroll_client::{Error as FirmError, Firm, HostError, Worker};
 use veilpay_protocol::{Address, Identity};
-use veilpay_token::{Account, Error, Movement, Outcome, Token, create_test_dollars};
+use veilpay_token::{Account, Movement, Outcome, Token, create_test_dollars};
 
-use crate::{exit::Exit, network_arg::NetworkArg, output::Output, parties::send_within};
-
-const DECIMALS: u8 = 6;
+use crate::{
+    exit::Exit,
+    money_arg::{recipient, shown, units},
+    network_arg::NetworkArg,
+    output::Output,
+    parties::send_within,
+    payroll::failures::of_token,
+};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -78,9 +84,12 @@ pub struct Recipient {
 #[derive(Args)]
 #[command(next_help_heading = "Who and where")]
 pub struct AtToken {
-    /// The token, as `veilpay token create` printed it
-    #[arg(long, env = "VEILPAY_TOKEN", value_name = "ADDRESS")]
-    token: Address,
+    /// The token, as `veilpay token create` printed it [default: the firm's]
+    #[arg(long, env = "VEILPAY_TOKEN", value_name = "ADDRESS", required_unless_present = "payroll")]
+    token: Option<Address>,
+    /// A firm that pays in it. If you work there, your pay is collected before you spend
+    #[arg(long, env = "VEILPAY_PAYROLL", value_name = "ADDRESS")]
+    payroll: Option<Address>,
     #[command(flatten)]
     party: Party,
 }
@@ -97,41 +106,25 @@ pub struct Party {
     timeout: u64,
 }
 
-fn units(dollars: &str) -> Result<u64> {
-    let (whole, fraction) = dollars.split_once('.').unwrap_or((dollars, "0"));
-    let is_number = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
-    ensure!(
-        is_number(whole) && is_number(fraction) && fraction.len() <= DECIMALS.into(),
-        "it must be a plain number with at most six decimals, such as 1234.50"
-    );
-    let units = parse_units(dollars, DECIMALS).ok().and_then(|units| units.get_absolute().try_into().ok());
-    units
-        .filter(|&units| units > 0)
-        .with_context(|| format!("it must be above zero, and at most {}", shown(u64::MAX)))
-}
-
-/// Nobody has the key of a mistyped address. One that is all in one case has no checksum.
-fn recipient(text: &str) -> Result<Address> {
-    let (address, digits): (Address, _) = (text.parse()?, text.trim_start_matches("0x"));
-    ensure!(
-        [digits.to_lowercase(), digits.to_uppercase(), address.to_checksum(None).split_off(2)]
-            .iter()
-            .any(|spelling| spelling == digits),
-        "it fails its checksum, so it was probably mistyped"
-    );
-    Ok(address)
-}
-
-fn shown(units: u64) -> Micros {
-    Micros(units.into())
-}
-
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Report {
-    Created { token: Address, asset: Address },
-    Balance { balance: Micros, plain: Micros, asset: Address },
-    Moved { amount: Micros, to: Address, done_before: bool },
+    Created {
+        token: Address,
+        asset: Address,
+    },
+    Balance {
+        balance: Micros,
+        plain: Micros,
+        asset: Address,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        uncollected: Option<Micros>,
+    },
+    Moved {
+        amount: Micros,
+        to: Address,
+        done_before: bool,
+    },
 }
 
 impl fmt::Display for Report {
@@ -140,8 +133,12 @@ impl fmt::Display for Report {
             Self::Created { token, asset } => {
                 write!(f, "The token wraps {asset}. To use it, run:\n\n  export VEILPAY_TOKEN={token}")
             }
-            Self::Balance { balance, plain, asset } => {
-                write!(f, "Confidential  {balance}\nPlain         {plain}, at {asset}")
+            Self::Balance { balance, plain, asset, uncollected } => {
+                writeln!(f, "Confidential  {balance}")?;
+                uncollected.map_or(Ok(()), |pay| {
+                    writeln!(f, "Uncollected   {pay} of pay, which you can spend too")
+                })?;
+                write!(f, "Plain         {plain}, at {asset}")
             }
             Self::Moved { amount, to, done_before: false } => write!(f, "{amount} went to {to}."),
             Self::Moved { amount, to, done_before: true } => write!(
@@ -156,20 +153,32 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     let (movement, order, to) = match command {
         Command::Create { asset, party, .. } => return output.result(&create(asset, &party, output).await?),
         Command::Balance(at) => {
-            let (token, _, owner) = at.open().await?;
-            let balance = token.balance(&owner).await.map_err(explain)?;
+            let Holder { token, owner, worker, .. } = at.open().await?;
+            let balance = token.balance(&owner).await.map_err(of_token)?;
             let (balance, plain) = (shown(balance.confidential), Micros(balance.plain.saturating_to()));
-            return output.result(&Report::Balance { balance, plain, asset: token.asset() });
+            let uncollected = match OptionFuture::from(worker.as_ref().map(Worker::uncollected)).await {
+                Some(Err(FirmError::Unreadable(_) | FirmError::Host(HostError::Pruned))) => {
+                    output.warn("you also have uncollected pay. `veilpay collect` shows how much");
+                    None
+                }
+                pay => pay.transpose()?,
+            };
+            return output.result(&Report::Balance { balance, plain, asset: token.asset(), uncollected });
         }
         Command::Deposit { order, to } => (Movement::Wrap, order, to.to),
         Command::Send { order, to } => (Movement::Transfer, order, Some(to)),
         Command::Withdraw { order, to } => (Movement::Unwrap, order, to.to),
     };
-    let (token, client, owner) = order.at.open().await?;
+    let Holder { token, client, owner, worker } = order.at.open().await?;
+    if let Some(worker) = worker
+        && let pay @ Micros(1..) = worker.collect().await?
+    {
+        output.progress(format!("Collected {pay} of pay"));
+    }
     let to = to.unwrap_or(owner.address());
     let account = Account::new(token, &watch(&client).await?, owner);
     output.progress("Waiting for finality");
-    let outcome = account.make(movement, to, order.amount, &order.reference).await.map_err(explain)?;
+    let outcome = account.make(movement, to, order.amount, &order.reference).await.map_err(of_token)?;
     output.result(&Report::Moved {
         amount: shown(order.amount),
         to,
@@ -190,56 +199,58 @@ async fn create(asset: Option<Address>, party: &Party, output: Output) -> Result
     };
     let created =
         send_within(party.timeout, "Run the same command again", async { Ok(create.await) }).await?;
-    let token = created.map_err(explain)?;
-    // Without one its work is best effort, which is slower only while others crowd it out.
-    _ = client.quotas().request(token.address()).await;
+    let token = created.map_err(of_token)?;
     Ok(Report::Created { token: token.address(), asset: token.asset() })
 }
 
 async fn watch(client: &Client) -> Result<Watcher> {
-    Watcher::start(client.rpc().clone()).await.map_err(|error| explain(error.into()))
+    Watcher::start(client.rpc().clone()).await.map_err(|error| of_token(error.into()))
 }
 
 impl Party {
     async fn connect(&self) -> Result<(Client, Arc<Identity>)> {
         let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
-        let client = Client::connect(self.network.read()?).await.map_err(|error| explain(error.into()))?;
+        let client = Client::connect(self.network.read()?).await.map_err(|error| of_token(error.into()))?;
         Ok((client, Arc::new(identity)))
     }
 }
 
+struct Holder {
+    token: Token,
+    client: Client,
+    owner: Arc<Identity>,
+    /// The owner, if the firm that was named pays it in this token.
+    worker: Option<Worker<Native>>,
+}
+
 impl AtToken {
-    async fn open(&self) -> Result<(Token, Client, Arc<Identity>)> {
-        let (client, identity) = self.party.connect().await?;
-        let token = Token::open(&client, self.token).await.map_err(explain)?;
-        Ok((token.with_timeout(Duration::from_secs(self.party.timeout)), client, identity))
+    async fn open(&self) -> Result<Holder> {
+        let ((client, owner), timeout) =
+            (self.party.connect().await?, Duration::from_secs(self.party.timeout));
+        let host =
+            Native::new(client.clone(), Keys { own: owner.clone(), wallet: None, payer: None }, timeout);
+        let firm = self.firm(host).await?;
+        let address = self.token.or(firm.as_ref().map(|(_, token)| *token));
+        let address =
+            address.ok_or_else(|| Exit::BadInput.because("that firm pays in no token, so give --token"))?;
+        let token = Token::open(&client, address).await.map_err(of_token)?.with_timeout(timeout);
+        let worker =
+            firm.filter(|(_, token)| *token == address).map(|(firm, _)| Worker::open(firm, owner.address()));
+        let worker = match OptionFuture::from(worker).await {
+            Some(Ok(worker)) if worker.record().await?.owner == owner.address() => Some(worker),
+            None | Some(Ok(_) | Err(FirmError::NotAWorker(_))) => None,
+            Some(Err(error)) => return Err(error.into()),
+        };
+        Ok(Holder { token, client, owner, worker })
     }
-}
 
-fn explain(error: Error) -> anyhow::Error {
-    match error {
-        Error::TooLittle { has } => Exit::Refused.because(format!("{error}: it is {}", shown(has))),
-        Error::Unknown(_) => Exit::Unknown.because(error),
-        // These end with the same codes as in a payroll's commands.
-        Error::Client(error) => veilpay_payroll::Error::from(error).into(),
-        Error::Send(error) => veilpay_payroll::Error::from(error).into(),
-        Error::NoToken(_) | Error::UnfitAsset(_) | Error::InvalidRecipient(_) | Error::ReferenceUsed => {
-            Exit::BadInput.because(error)
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::units;
-
-    #[test]
-    fn an_amount_is_never_rounded_or_guessed() {
-        let exact = ["1", "0.000001", "1234.5", "18446744073709.551615"].map(|text| units(text).unwrap());
-        assert_eq!(exact, [1_000_000, 1, 1_234_500_000, u64::MAX]);
-        for text in ["", "0", "-1", "1,000", "1.", ".5", "1e3", "0x10", "0.0000001", "18446744073709.551616"]
-        {
-            assert!(units(text).is_err(), "{text}");
-        }
+    /// With its token. The environment may name any firm, so one without a token is no mistake.
+    async fn firm(&self, host: Native) -> Result<Option<(Firm<Native>, Address)>> {
+        let firm = match OptionFuture::from(self.payroll.map(|address| Firm::open(host, address))).await {
+            None | Some(Err(FirmError::NotAFirm(_))) => return Ok(None),
+            Some(firm) => firm?,
+        };
+        let token = firm.summary().await?.token;
+        Ok((!token.is_zero()).then_some((firm, token)))
     }
 }

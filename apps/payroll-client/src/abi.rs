@@ -29,6 +29,12 @@ pub(crate) mod network {
     }
 }
 
+pub(crate) mod token {
+    alloy_sol_types::sol! {
+        function pendingOf(address account) returns (bytes32[]);
+    }
+}
+
 impl Rates {
     /// What they leave of a pay, in basis points.
     pub fn net(&self) -> u16 {

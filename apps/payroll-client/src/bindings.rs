@@ -30,7 +30,8 @@ pub fn worker(account: Address) -> Address {
     derive(B256::right_padding_from(b"worker"), account)
 }
 
-pub(crate) fn firm() -> Address {
+/// For the firm's witnesses and carries.
+pub fn firm() -> Address {
     derive(B256::right_padding_from(b"firm"), Address::ZERO)
 }
 

@@ -7,6 +7,7 @@ use crate::{
     Error, Firm, Host,
     abi::{self, Contract, Coverage::CoverProof},
     firm::events,
+    witness::limb_of_product,
 };
 
 /// The share of a debt that a pay repays is public, so it is rounded down to a whole percent.
@@ -45,10 +46,8 @@ impl Claim {
         let (pay, limit, share) = (self.pay.1.0, self.limit.1.0, self.share());
         let slack = pay * u64::from(self.net_rate) - limit * u64::from(share);
         let limb = |i: usize| {
-            let byte = |value: u64| i64::from(value.to_le_bytes()[i]);
-            let times =
-                |value, k: u16| byte(value) * i64::from(k % 256) + byte(value << 8) * i64::from(k / 256);
-            times(pay, self.net_rate) - times(limit, share) - byte(slack)
+            let times = |value, factor| limb_of_product(value, factor, i);
+            times(pay, self.net_rate) - times(limit, share) - times(slack, 1)
         };
         (slack, (0..SLACK_LIMBS.into()).map(limb).collect())
     }

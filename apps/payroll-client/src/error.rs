@@ -36,6 +36,8 @@ pub enum Error {
     OtherProposal,
     #[error("the payments are due, but not paid: the treasury lacks {0}")]
     TreasuryShort(Micros),
+    #[error("{asked} is more than the treasury, which is {treasury}")]
+    OverTreasury { asked: Cents, treasury: Micros },
     #[error("payments were sent, but the file is not paid as it stands: {}", lines(.0))]
     NotAsInFile(SheetError),
     #[error(
@@ -126,6 +128,14 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::NotAnOutsider(it) => format!("{} belongs to the firm", it.account),
         Refusal::RevokedMeanwhile(_) => "the reader was revoked meanwhile, which voids this grant".into(),
         Refusal::InvalidKey(it) => format!("{} cannot be this worker's key", it.key),
+        Refusal::NoToken(_) => "this firm only keeps books, and has no token".into(),
+        Refusal::HasToken(_) => "this firm's treasury holds tokens, so send some to its address".into(),
+        Refusal::NotAToken(it) => format!("{} is not a token of this network", it.token),
+        Refusal::InvalidPayee(it) => format!("{} has no key, so it could never spend tokens", it.payee),
+        Refusal::LimitNotFunded(_) => "the employer has not yet funded this credit limit".into(),
+        Refusal::TooManyRunsDue(_) => "32 runs are due, which must be released first".into(),
+        Refusal::BalanceFull(it) => format!("{} can get no more payments from this firm", it.account),
+        Refusal::NoKeyToSpendWith(it) => format!("{} must first name a key that reads for it", it.wallet),
         // Only a faulty client meets the others.
         other => format!("{other:?}"),
     }

@@ -42,6 +42,17 @@ pub struct Founding {
     pub predecessor: Option<Address>,
     /// Tells it from another firm that began in the same way. It may be empty.
     pub reference: String,
+    /// `None` for a firm that only keeps books.
+    pub backing: Option<Backing>,
+}
+
+/// What makes a firm's pay money.
+#[derive(Clone, Copy, Debug, serde::Deserialize)]
+pub struct Backing {
+    /// A confidential token of this network.
+    pub token: Address,
+    /// Who gets federal, state and social tax, retirement savings, garnishments and other deductions.
+    pub payees: [Address; 6],
 }
 
 impl Founding {
@@ -49,7 +60,9 @@ impl Founding {
     pub fn creation(&self, network: &Network, employer: Address) -> (Address, Bytes) {
         let code = hex::decode(PROXY).expect("the artifact is hex");
         let own = (self.rates.clone(), self.year, self.reader, self.predecessor.unwrap_or_default());
-        let (name, own) = (B256::right_padding_from(b"payroll"), Bytes::from(own.abi_encode_params()));
+        let backing = self.backing.map(|it| (it.token, it.payees).abi_encode_params());
+        let own = Bytes::from([own.abi_encode_params(), backing.unwrap_or_default()].concat());
+        let name = B256::right_padding_from(b"payroll");
         let arguments = (network.decryption, network.releases, name, own).abi_encode_params();
         let salt = keccak256(&self.reference);
         let own_salt = keccak256((employer, keccak256(&code), salt).abi_encode());
@@ -191,10 +204,16 @@ impl<H: Host> Firm<H> {
             lists.into_iter().map(|list| network::appThatGrantedCall { reader, list }).collect();
         let pages =
             calls.chunks(CALLS_PER_QUERY).map(|calls| self.view_at(self.host.network().executor, calls));
+        // With the closure inside it, the future would not be `Send`.
+        let pages = Vec::from_iter(pages).into_iter();
         Ok(in_parallel(pages).await?.into_iter().flatten().map(|app| app == self.address).collect())
     }
 
-    async fn view_at<C: SolCall>(&self, to: Address, calls: &[C]) -> Result<Vec<C::Return>, Error> {
+    pub(crate) async fn view_at<C: SolCall>(
+        &self,
+        to: Address,
+        calls: &[C],
+    ) -> Result<Vec<C::Return>, Error> {
         let outputs = self.host.view(to, calls.iter().map(|call| call.abi_encode().into()).collect()).await?;
         outputs.iter().map(decode::<C>).collect()
     }
@@ -269,7 +288,7 @@ impl<H: Host> Firm<H> {
     }
 }
 
-fn decode<C: SolCall>(output: &Bytes) -> Result<C::Return, Error> {
+pub(crate) fn decode<C: SolCall>(output: &Bytes) -> Result<C::Return, Error> {
     C::abi_decode_returns(output).map_err(|error| HostError::Other(error.into()).into())
 }
 

@@ -24,7 +24,7 @@ const BONUS_OFFSET: i64 = 1 << 31;
 pub enum Job {
     /// Gives the firm the name that later hires see.
     Name(String),
-    /// Adds to the treasury once for each reference.
+    /// Adds to the treasury of a firm without a token, once for each reference.
     Deposit {
         /// The amount.
         cents: Cents,
@@ -33,6 +33,8 @@ pub enum Job {
         /// It replaces the treasury instead.
         is_whole: bool,
     },
+    /// Takes money from a backed firm's treasury. The next funding pays it out.
+    Withdraw(Withdrawal),
     /// Hires those who do not work here. The others must have the terms of their rows.
     Hire {
         /// The file.
@@ -84,6 +86,15 @@ pub enum Job {
     },
     /// Any other call of the firm.
     Call(Bytes),
+}
+
+/// It happens once for each reference, and calls off an earlier one that is not paid out yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Withdrawal {
+    pub cents: Cents,
+    pub to: Address,
+    pub reference: String,
 }
 
 /// A pay file, and what it is for.

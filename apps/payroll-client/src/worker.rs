@@ -112,6 +112,42 @@ impl<H: Host> Worker<H> {
         }
     }
 
+    /// The net pay that a backed firm has paid, and that [`collect`](Self::collect) has not moved into its token yet.
+    pub async fn uncollected(&self) -> Result<Micros, Error> {
+        let (firm, account, reader) = (&self.firm, self.account, self.record().await?.reader);
+        let it = firm.view(Contract::uncollectedOfCall { account }).await?;
+        let open = async |balance: B256| {
+            if balance.is_zero() || it.funded == it.collected {
+                return Ok(0);
+            }
+            let shows_it = |posting: &Posting| posting.sums()[0] == balance;
+            let postings = firm.postings(account, 0, |found| found.iter().any(shows_it)).await?;
+            match postings.into_iter().find(shows_it) {
+                Some(Posting { payslip, .. }) if firm.has_granted(reader, &payslip).await? => {
+                    Ok(firm.open_list(reader, &payslip).await?[6])
+                }
+                _ => Err(Error::Unreadable(account)),
+            }
+        };
+        let (funded, collected) = futures::try_join!(open(it.funded), open(it.collected))?;
+        Ok(Micros(funded - collected))
+    }
+
+    /// Moves all of that into the token, where it can be spent. Gives what this call moved.
+    pub async fn collect(&self) -> Result<Micros, Error> {
+        let (firm, account) = (&self.firm, self.account);
+        let it = firm.view(Contract::uncollectedOfCall { account }).await?;
+        if it.funded == it.collected {
+            return Ok(Micros(0));
+        }
+        let sums = firm.view(Contract::sumsOfCall { account, year: 0 }).await?;
+        let logs = firm.send_as(self.record().await?.owner, Contract::collectCall { account, sums }).await?;
+        let Some(moved) = events::<Contract::Collected>(firm.address(), &logs).next() else {
+            return Ok(Micros(0));
+        };
+        Ok(Micros(firm.open_list(moved.to, &[moved.amount]).await?[0]))
+    }
+
     /// The limit less what was drawn. It is negative if the limit was lowered under a debt.
     pub async fn headroom(&self) -> Result<Micros, Error> {
         Ok(Micros::from_cents(self.credit().await?.1))

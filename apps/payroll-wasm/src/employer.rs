@@ -4,7 +4,7 @@ use alloy_primitives::Address;
 use serde::Deserialize;
 use serde_json::{from_str, json};
 use veilpay_payroll_client::{
-    Employer, Firm, Founding, Host, Job, PayPeriod, Prepared, Progress, Proposal,
+    Backing, Employer, Firm, Founding, Host, Job, PayPeriod, Prepared, Progress, Proposal,
     abi::{Contract, Rates},
 };
 use veilpay_payroll_rules::Rate;
@@ -29,6 +29,7 @@ enum Request {
     Years(u16),
     Outsiders(()),
     Fund(()),
+    TakeDeposits(()),
     Revoke(Address),
     /// Does it, or gives its proposal if the firm has a second approver. With the version of the terms that its
     /// review showed, it does so only under those.
@@ -86,6 +87,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Years(year) => json(employer.years(year).await?),
         Request::Outsiders(()) => json(employer.outsiders().await?),
         Request::Fund(()) => employer.fund().await.map(json)?,
+        Request::TakeDeposits(()) => employer.take_deposits().await.map(json)?,
         Request::Revoke(outsider) => json(employer.revoke(outsider).await?),
         Request::Apply(order, reviewed) => {
             let (job, is_alone) =
@@ -131,13 +133,14 @@ struct NewFirm {
     year: u16,
     rates: Percents,
     reader: Address,
+    backing: Option<Backing>,
 }
 
 fn founding(firm: &str) -> Result<(Founding, String), JsError> {
-    let NewFirm { name, year, rates, reader } = from_str(firm)?;
+    let NewFirm { name, year, rates, reader, backing } = from_str(firm)?;
     // Or two firms of one employer that differ only in their names would be one.
     let reference = name.clone();
-    Ok((Founding { rates: rates.rates()?, year, reader, predecessor: None, reference }, name))
+    Ok((Founding { rates: rates.rates()?, year, reader, predecessor: None, reference, backing }, name))
 }
 
 /// The address that [`create`] gives a firm.

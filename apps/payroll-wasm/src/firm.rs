@@ -43,6 +43,8 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
                 "predecessor": given(it.predecessor),
                 "is_moving": it.isMoving,
                 "first_day": it.firstDay,
+                "token": given(it.token),
+                "awaits_funding": it.awaitsFunding,
             }))
         }
         Request::Runs(()) => json(Vec::from_iter(firm.runs().await?.iter().map(|(run, it)| {

@@ -24,6 +24,8 @@ enum Request {
     },
     Headroom(()),
     Owed(()),
+    Uncollected(()),
+    Collect(()),
     Advance(Cents, String),
     SetKeys {
         reader: Address,
@@ -88,6 +90,8 @@ pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
             json(json!({ "dollars": worker.headroom().await?, "version": credit.creditVersion.to::<u64>() }))
         }
         Request::Owed(()) => json(worker.owed().await?),
+        Request::Uncollected(()) => json(worker.uncollected().await?),
+        Request::Collect(()) => json(worker.collect().await?),
         Request::Advance(cents, reference) => json(worker.advance(cents, &reference).await?),
         Request::SetKeys { reader, recovery } => worker.set_keys(reader, recovery).await.map(json)?,
         Request::Recover(_) => worker.recover(visitor).await.map(json)?,

@@ -134,12 +134,21 @@ impl Attempt<'_> {
         if allowed < U256::from(amount) {
             // Some assets change an allowance only from zero.
             for amount in (!allowed.is_zero()).then_some(U256::ZERO).into_iter().chain([U256::from(amount)]) {
-                account.send(asset, &approveCall { spender, amount }).await?.included().await?;
+                let approve = async {
+                    Ok(account.send(asset, &approveCall { spender, amount }).await?.included().await?)
+                };
+                approve.await.map_err(|error| match error {
+                    Error::Send(SendError::Reverted(_)) => Error::ApprovalRefused(asset),
+                    other => other,
+                })?;
             }
         }
         let pending = account.send(spender, &wrapCall { key, to, amount }).await?;
         self.is_open = true;
-        Ok(pending.finalized().await.map(drop)?)
+        let outcome = pending.finalized().await;
+        // Another process may have made the same deposit, and only one of the two has done it now.
+        self.is_open = !matches!(outcome, Err(SendError::Reverted(_)));
+        Ok(outcome.map(drop)?)
     }
 
     /// Takes the pending credits in if they are needed, and otherwise spends.

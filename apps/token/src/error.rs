@@ -10,6 +10,8 @@ pub enum Error {
     UnfitAsset(Address),
     #[error("whatever is sent to {0} would be lost")]
     InvalidRecipient(Address),
+    #[error("the ERC-20 at {0} refused to let the token take this amount")]
+    ApprovalRefused(Address),
     #[error("the balance is too small")]
     TooLittle { has: u64 },
     #[error("this reference was used for another amount, recipient or command; give a new one")]

@@ -7,7 +7,7 @@ mod token;
 
 pub use account::{Account, Movement, Outcome};
 pub use error::Error;
-pub use token::{Balance, Token, create_test_dollars};
+pub use token::{Balance, Token, create_test_dollars, give_test_dollars};
 
 /// The contracts' calls and events.
 pub mod abi {

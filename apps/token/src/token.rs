@@ -7,16 +7,17 @@ use alloy_primitives::{Address, B256, Bytes, U256, hex};
 use alloy_sol_types::{SolCall, SolValue};
 use futures::future::try_join_all;
 use serde_json::json;
-use veilpay_chain::{SendError, Sender, Tag};
+use veilpay_chain::{SendError, Sender, Tag, Tx};
 use veilpay_client::{App, AppCode, Client, Opened};
 use veilpay_protocol::{Contracts, Handle, Identity, code_name};
 
 use crate::Error;
-use crate::abi::TestDollar::balanceOfCall;
+use crate::abi::TestDollar::{balanceOfCall, topUpCall};
 use crate::abi::Token::{UnfitAsset, assetCall, confidentialBalanceOfCall, pendingOfCall};
 
 /// Its name in `Releases`.
 const NAME: &str = "token";
+const TOP_UPS_PER_CALL: usize = 200;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
 static PROXY: LazyLock<AppCode> =
@@ -54,6 +55,22 @@ pub async fn create_test_dollars(client: &Client, holder: &Sender) -> Result<Add
     Ok(address)
 }
 
+/// Gives each account what it lacks of `amount` of `issuer`'s test dollars, and returns the token that wraps them.
+pub async fn give_test_dollars(
+    client: &Client,
+    issuer: &Sender,
+    accounts: &[Address],
+    amount: u64,
+) -> Result<Token, Error> {
+    let token = Token::create(client, issuer, create_test_dollars(client, issuer).await?).await?;
+    let top_up = async |some: &[Address]| {
+        let call = topUpCall { accounts: some.to_vec(), amount: U256::from(amount) };
+        issuer.send(Tx::call(token.asset, &call)).await?.finalized().await
+    };
+    try_join_all(accounts.chunks(TOP_UPS_PER_CALL).map(top_up)).await?;
+    Ok(token)
+}
+
 impl Token {
     /// Doing that again gives the same one. The creator gains no power.
     pub async fn create(client: &Client, creator: &Sender, asset: Address) -> Result<Self, Error> {
@@ -69,6 +86,8 @@ impl Token {
             }
             sent => sent?.finalized().await?,
         };
+        // Without one its work is best effort, which is slower only while others crowd it out.
+        _ = client.quotas().request(address).await;
         Self::open(client, address).await
     }
 

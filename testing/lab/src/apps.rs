@@ -50,6 +50,7 @@ pub fn found(on: &Network, employer: Address, rates: Rates, runs: usize, salt: B
         year: FIRST_YEAR + (runs / 365) as u16,
         reader: employer,
         predecessor: None,
+        backing: None,
         reference: salt.to_string(),
     };
     let (firm, creation) = founding.creation(&network_of(on), employer);

@@ -121,6 +121,7 @@ pub async fn set_up(
             year: 2027,
             reader: key.address(),
             predecessor: None,
+            backing: None,
             reference: String::new(),
         };
         let (address, creation) = founding.creation(&network_of(&network), key.address());

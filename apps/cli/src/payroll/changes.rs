@@ -12,6 +12,9 @@ use super::{founding::new_rates, office::Office, results::Done};
 
 impl Office<'_> {
     pub async fn deposit(&self, cents: Cents, is_whole: bool, reference: &str) -> Result<()> {
+        if !self.summary.token.is_zero() {
+            return self.deposit_tokens(cents, is_whole, reference).await;
+        }
         let when = match self.apply(&Job::Deposit { cents, reference: reference.into(), is_whole }).await {
             Ok(None) => return Ok(()),
             Ok(Some(sent)) if sent.steps != 0 => When::Now,

@@ -4,8 +4,9 @@ use veilpay_chain::SendError;
 use veilpay_client::Error as ClientError;
 use veilpay_payroll::Error;
 use veilpay_payroll_client::{Error as FirmError, HostError};
+use veilpay_token::Error as TokenError;
 
-use crate::exit::Exit;
+use crate::{exit::Exit, money_arg::shown};
 
 /// `None` for an error that is not payroll's.
 pub fn exit_in(error: &anyhow::Error) -> Option<Exit> {
@@ -27,7 +28,9 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {
             Exit::Refused
         }
-        NoPayment(_) | NotAWorker(_) | NoRun(_) | NotDisclosed | OverLimit { .. } => Exit::Refused,
+        NoPayment(_) | NotAWorker(_) | NoRun(_) | NotDisclosed | OverLimit { .. } | OverTreasury { .. } => {
+            Exit::Refused
+        }
     }
 }
 
@@ -76,4 +79,19 @@ fn exit_of(error: &Error) -> Exit {
 pub fn needs_move() -> anyhow::Error {
     Exit::BadInput
         .because("a firm of the first release cannot do that. `veilpay payroll move` moves it to a new one")
+}
+
+pub fn of_token(error: TokenError) -> anyhow::Error {
+    match error {
+        TokenError::TooLittle { has } => Exit::Refused.because(format!("{error}: it is {}", shown(has))),
+        TokenError::ApprovalRefused(_) => Exit::Refused.because(error),
+        TokenError::Unknown(_) => Exit::Unknown.because(error),
+        // These end with the same codes as in a payroll's commands.
+        TokenError::Client(error) => veilpay_payroll::Error::from(error).into(),
+        TokenError::Send(error) => veilpay_payroll::Error::from(error).into(),
+        TokenError::NoToken(_)
+        | TokenError::UnfitAsset(_)
+        | TokenError::InvalidRecipient(_)
+        | TokenError::ReferenceUsed => Exit::BadInput.because(error),
+    }
 }

@@ -3,16 +3,20 @@
 use anyhow::Result;
 use veilpay_client::Client;
 use veilpay_payroll::contract::Rates;
-use veilpay_payroll_client::{Error, Firm, Founding, Host, abi};
+use veilpay_payroll_client::{Backing, Error, Firm, Founding, Host, abi};
 use veilpay_protocol::Address;
+use veilpay_token::Token;
 
-use super::{party::Party, results::HOW_TO_REPEAT, statements::Summary};
+use super::{
+    command::PayeeArgs, failures::of_token, party::Party, results::HOW_TO_REPEAT, statements::Summary,
+};
 use crate::{exit::Exit, output::Output};
 
 pub async fn create(
     party: &Party,
     veilpay_payroll::Founding { rates, year, reference }: veilpay_payroll::Founding<'_>,
     name: &str,
+    backing: Option<(Address, &PayeeArgs)>,
     output: Output,
 ) -> Result<()> {
     if !party.has_one_key() {
@@ -23,11 +27,16 @@ pub async fn create(
         return Err(Exit::BadInput.because("the year must lie between 1970 and 2148"));
     }
     let host = party.host().await?;
+    let backing = backing.map(|(token, payees)| Backing { token, payees: payees.over([host.actor(); 6]) });
+    if let Some(Backing { token, .. }) = backing {
+        Token::open(host.client(), token).await.map_err(of_token)?;
+    }
     let founding = Founding {
         rates: new_rates(&rates),
         year,
         reader: host.reader(),
         predecessor: None,
+        backing,
         reference: reference.into(),
     };
     match Firm::open(host.clone(), founding.creation(&host.network(), host.sender()).0).await {

@@ -7,6 +7,7 @@ pub mod failures;
 mod file;
 mod first_release;
 mod founding;
+mod money;
 mod office;
 mod officers;
 mod outsiders;
@@ -28,18 +29,25 @@ use veilpay_payroll_client::Firm;
 use self::{
     command::{Change, Command, NewCommand},
     office::Office,
-    results::Treasury,
     statements::Summary,
 };
 use crate::{exit::Exit, output::Output};
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
-    if let Command::Create { year, name, first_release: false, rates, reference, party } = &command {
+    if let Command::Create { year, name, first_release: false, token, rates, payees, reference, party } =
+        &command
+    {
         let founding = Founding { rates: rates.check()?, year: *year, reference: &reference.reference };
         // A command from before the upgrade must not create a second firm when it is repeated.
-        if founding.made_by_first_release(party.client().await?, party.identity()?.address()).await?.is_none()
+        if token.is_some()
+            || founding
+                .made_by_first_release(party.client().await?, party.identity()?.address())
+                .await?
+                .is_none()
         {
-            return party.conclude(founding::create(party, founding, name, output).await);
+            return party.conclude(
+                founding::create(party, founding, name, token.map(|it| (it, payees)), output).await,
+            );
         }
     }
     let Some(at) = command.at() else { return first_release::run(command, output).await };
@@ -60,9 +68,7 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::Show { .. } => output.result(&Summary::of(&firm).await?),
         Command::Totals { which, .. } => books::totals(&firm, at, which, output).await,
         Command::Taxes { worker, year, .. } => outsiders::taxes(&firm, at, *worker, year.year, output).await,
-        Command::Treasury { .. } => {
-            output.result(&Treasury { treasury: office().await?.employer.treasury().await? })
-        }
+        Command::Treasury { .. } => office().await?.treasury().await,
         Command::Debt { worker, .. } => office().await?.debt(*worker).await,
         Command::Fund { amount, restart, reference, .. } => {
             office().await?.deposit(*amount, *restart, &reference.reference).await
@@ -84,6 +90,10 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::New(NewCommand::Reverse { worker, which, note, .. }) => {
             office().await?.reverse(*worker, which, note).await
         }
+        Command::New(NewCommand::Withdraw { amount, to, reference, .. }) => {
+            office().await?.withdraw(*amount, *to, reference).await
+        }
+        Command::New(NewCommand::Payees { payees, .. }) => office().await?.set_payees(payees).await,
         Command::New(NewCommand::Terms { file, review, .. }) => office().await?.set_terms(file, review).await,
         Command::New(NewCommand::DismissFile { file, yes, .. }) => {
             office().await?.dismiss_file(file, *yes).await

@@ -105,7 +105,11 @@ impl<'a> Office<'a> {
                 self.output.progress(format!("{done} of {total} batches are final{left}"));
             }
         };
-        Ok(Some(self.employer.send(job, &prepared, report).await?))
+        let sent = self.employer.send(job, &prepared, report).await?;
+        if matches!(job, Job::Hire { .. } | Job::SetTerms(_)) {
+            self.fund_limits().await;
+        }
+        Ok(Some(sent))
     }
 
     /// Voids every approval that is held up on its way to the ledger, by a change that changes nothing.

@@ -3,11 +3,12 @@
 use anyhow::{Context, Result};
 use veilpay_client::Work;
 use veilpay_payroll::{
-    Outcome,
+    Micros, Outcome,
     contract::PAYMENT,
     sheet::{Layout, Sheet},
 };
 use veilpay_payroll_client::{Amounts, Error, Job, PayPeriod, Payday};
+use veilpay_payroll_rules::Summary;
 use veilpay_protocol::Address;
 
 use super::{
@@ -46,8 +47,21 @@ impl Office<'_> {
             if !hold && work != Work::default() {
                 self.refuse_other_due(&period, "nothing was sent", Exit::BadInput).await?;
             }
+            if !review.dry_run {
+                self.employer.take_deposits().await?;
+            }
             if review.dry_run || work != Work::default() {
-                review.settle(&self.employer.review(&payday, unused, skipped).await?, self.output)?;
+                let found = self.employer.review(&payday, unused, skipped).await?;
+                review.settle(&found, self.output)?;
+                if let Summary::Pay { total, treasury, .. } = found.summary
+                    && Micros::from(total) > treasury
+                    && !(hold || self.summary.token.is_zero())
+                {
+                    return Err(Exit::Refused.because(format!(
+                        "nothing was sent: {}. Deposit more with `veilpay payroll fund`",
+                        Error::OverTreasury { asked: total, treasury }
+                    )));
+                }
             }
         }
         if review.dry_run || quota.check_quota {
@@ -72,6 +86,7 @@ impl Office<'_> {
 
     pub async fn release(&self) -> Result<()> {
         self.host.wait_for_earlier().await?;
+        self.employer.take_deposits().await?;
         let periods = self.due_periods().await?;
         self.fund().await?;
         let periods: Vec<_> = periods.iter().map(PayPeriod::to_string).collect();

@@ -119,6 +119,19 @@ impl fmt::Display for Credit {
     }
 }
 
+#[derive(Serialize)]
+pub struct Collected {
+    pub collected: Micros,
+    pub token: Address,
+}
+
+impl fmt::Display for Collected {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { collected, token } = self;
+        write!(f, "Collected {collected}. `veilpay token balance --token {token}` shows all that you hold.")
+    }
+}
+
 /// Anyone can create a genuine payroll and hire anyone, so a worker is told whose it is.
 pub fn name_employer(employer: Address, output: Output) {
     output.progress(format!("This is the payroll of {employer}"));

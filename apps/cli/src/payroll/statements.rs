@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::Result;
 use serde::{Serialize, Serializer};
 use veilpay_payroll::{Micros, Native, Rate, write_row};
-use veilpay_payroll_client::{Firm, Lines, Names, PayPeriod};
+use veilpay_payroll_client::{Firm, Lines, Names, PayPeriod, abi::Contract};
 use veilpay_protocol::Address;
 
 use super::{periods::label, table::plain};
@@ -124,6 +124,9 @@ pub struct Summary {
     paid_in_latest_run: u32,
     unpaid_in_latest_run: usize,
     has_payments_due: bool,
+    token: Option<Address>,
+    /// Of the four withholdings, the garnishments and the other deductions.
+    payees: Option<[Address; 6]>,
 }
 
 impl Summary {
@@ -140,6 +143,11 @@ impl Summary {
             approver: named(it.officers.approver),
             moved_from: named(it.predecessor),
             is_moving: it.isMoving,
+            token: named(it.token),
+            payees: match it.token.is_zero() {
+                true => None,
+                false => Some(firm.view(Contract::payeesCall {}).await?),
+            },
             year: it.year,
             federal: Rate(it.rates.federal),
             state: Rate(it.rates.state),
@@ -258,6 +266,10 @@ impl fmt::Display for Summary {
             f,
             "Withholds   federal {federal}%, state {state}%, social {social}%, retirement {retirement}%"
         )?;
+        self.token.map_or(Ok(()), |token| writeln!(f, "Pays in     {token}"))?;
+        for (payee, (line, _)) in self.payees.iter().flatten().zip(&LABELS[1..]) {
+            writeln!(f, "  {line:<17} to {payee}")?;
+        }
         let Some(period) = self.latest_period else { return writeln!(f, "Latest run  none yet") };
         write!(f, "Latest run  {}, for {period}, with {} paid", self.latest_run, self.paid_in_latest_run)?;
         if self.unpaid_in_latest_run != 0 {

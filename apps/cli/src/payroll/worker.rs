@@ -14,7 +14,7 @@ use super::{
     first_release,
     party::{AtFirm, ReferenceArg},
     periods::{Selection, label},
-    results::{Credit, Done, name_employer},
+    results::{Collected, Credit, Done, name_employer},
     statements::{Payslip, Year},
 };
 use crate::{exit::Exit, output::Output};
@@ -244,6 +244,16 @@ async fn is_repeat(host: &Native, worker: &Worker<Native>, block: u64) -> Result
     let (then, now) =
         tokio::try_join!(rpc.final_header(block), rpc.header(Tag::Finalized)).map_err(old::Error::from)?;
     Ok(now.timestamp - then.timestamp <= REPEAT_WINDOW_S && worker.record().await?.paidAt.to::<u64>() < block)
+}
+
+pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
+    let firm = who.firm().await?.ok_or_else(needs_move)?;
+    let collect = async {
+        let worker = who.worker(&firm, output).await?;
+        let (collected, token) = (worker.collect().await?, firm.summary().await?.token);
+        output.result(&Collected { collected, token })
+    };
+    who.at.party.conclude(collect.await)
 }
 
 pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()> {

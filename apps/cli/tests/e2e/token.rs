@@ -95,6 +95,19 @@ async fn money_is_deposited_sent_and_withdrawn_once_for_each_reference() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_fails_at_once_if_the_asset_refuses_its_approval() {
+    // It reverts `approve`, and answers 0 to `allowance` and 6 to `decimals` and `balanceOf`.
+    const ASSET: &str = "601f8060095f395ff35f3560e01c63095ea7b314601b57604436106006025f5260205ff35b5f5ffd";
+    let mut market = Market::open().await;
+    let sender = Sender::new(market.net.watcher(), Arc::new(market.people[1].clone()));
+    let asset = veilpay_chain::deploy(&sender, hex::decode(ASSET).unwrap()).await.unwrap();
+    let create = format!("token create {asset} --key 0.key --network network.toml --json");
+    market.token =
+        veilpay(market.net.plan().dir(), &create).await.json()["token"].as_str().unwrap().parse().unwrap();
+    market.run(0, "deposit 0.000006 --reference a --timeout 30").await.failed(4, "refused to let the token");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn spends_of_one_owner_that_overtake_each_other_all_go_through() {
     let market = Market::open().await;
     market.run(0, "deposit 100 --reference a").await.succeeded();

@@ -1,4 +1,4 @@
-//! The treasury and the totals: opening them, and funding what is due.
+//! Opening the treasury, the totals and the terms.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,13 +7,11 @@ use veilpay_payroll_rules::{Cents, Micros};
 
 use super::Employer;
 use crate::{
-    Error, Host, Opening, Totals,
-    abi::{Contract, Contract::ContractErrors as Refusal, Run, Views::Summary},
-    bindings,
-    firm::{events, in_parallel},
+    Error, Host, Totals,
+    abi::{Contract, Run},
+    firm::in_parallel,
 };
 
-const TREASURY_LIMBS: u8 = 8;
 const TERMS_PER_CALL: usize = 50;
 
 impl<H: Host> Employer<H> {
@@ -21,44 +19,6 @@ impl<H: Host> Employer<H> {
     pub async fn treasury(&self) -> Result<Micros, Error> {
         let summary = self.firm.summary().await?;
         Ok(Micros(self.firm.open_list(summary.officers.reader, &[summary.treasury]).await?[0]))
-    }
-
-    /// Proves that the treasury covers all that is due, which is then paid and can no longer be reversed. No prompt.
-    pub async fn fund(&self) -> Result<(), Error> {
-        let summary = self.firm.summary().await?;
-        if summary.fundedRuns == summary.runs {
-            return Ok(());
-        }
-        match self.prove_treasury(&summary).await {
-            // Another clerk has funded the same runs. Any other change is not for this call to make final.
-            Err(Error::Refused(Refusal::StaleTreasury(_)))
-                if self.firm.summary().await?.fundedRuns >= summary.runs =>
-            {
-                Ok(())
-            }
-            outcome => outcome,
-        }
-    }
-
-    async fn prove_treasury(&self, summary: &Summary) -> Result<(), Error> {
-        let (firm, basis) = (&self.firm, summary.treasury);
-        let held = firm.host.open(summary.officers.reader, &[basis], Opening::Limbs).await?.remove(0);
-        if held.value < 0 {
-            return Err(Error::TreasuryShort(Micros(-held.value)));
-        }
-        let free = u64::try_from(held.value).map_err(|_| Error::TooLarge)?;
-        let limbs = held.limbs.into_iter().chain(std::iter::repeat(0)).zip(free.to_le_bytes());
-        let difference: Vec<_> = limbs.map(|(limb, byte)| limb - i64::from(byte)).collect();
-        let carries =
-            firm.host.carries(&difference, bindings::shape(basis).1 + 255).ok_or(Error::TooLarge)?;
-        let values = carries.into_iter().map(|it| (it, TREASURY_LIMBS - 1)).chain([(free, TREASURY_LIMBS)]);
-        let mut carries = firm.encrypt(bindings::firm(), values).await?;
-
-        let free = carries.pop().unwrap_or_default();
-        let logs = firm.send(Contract::requestFundingCall { basis, free, carries }).await?;
-        let requested = events::<Contract::FundingRequested>(firm.address(), &logs).next();
-        let (check, signatures) = firm.zero(requested.map(|it| it.check)).await?;
-        firm.send(Contract::finalizeFundingCall { check, signatures }).await.map(drop)
     }
 
     /// A run's books.

@@ -87,6 +87,7 @@ impl<H: Host> Employer<H> {
                     (row, stranger.or_else(|| excess(salary, limit, &firm.rates)))
                 }))?)
             }
+            Job::Withdraw(withdrawal) => self.check_withdrawal(withdrawal).await,
             Job::Pay(payday) => self.check_payday(payday).await,
             Job::Call(call) => match Contract::setRatesCall::abi_decode(call) {
                 Ok(call) => self.check_rates(&call.next).await,

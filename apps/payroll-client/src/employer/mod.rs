@@ -6,6 +6,8 @@
 
 mod books;
 mod checks;
+mod funding;
+mod money;
 mod outsiders;
 mod paying;
 mod register;

@@ -72,6 +72,7 @@ impl<H: Host> Employer<H> {
             Job::Deposit { cents, reference, is_whole } => {
                 self.deposit_steps(*cents, reference, *is_whole, on).await
             }
+            Job::Withdraw(withdrawal) => self.withdrawal_steps(withdrawal, on).await,
             Job::Hire { rows, .. } => {
                 let accounts = self.accounts(rows).await?;
                 let new = rows.iter().zip(self.firm.workers(&accounts).await?).zip(accounts);
@@ -282,7 +283,7 @@ impl<H: Host> Employer<H> {
         .await
     }
 
-    async fn seal(
+    pub(super) async fn seal(
         &self,
         on: &Proposal,
         sender: Address,

@@ -52,6 +52,7 @@ impl Employer {
             year: 1970,
             reader: host.reader(),
             predecessor: Some(self.firm.address()),
+            backing: None,
             reference: String::new(),
         };
         let successor = host.found(&founding, name).await?;

@@ -142,6 +142,7 @@ async fn no_name_note_or_amount_is_in_the_clear_and_a_proxy_of_other_code_is_no_
         year: 2027,
         reader: ann,
         predecessor: None,
+        backing: None,
         reference: String::new(),
     };
     let (impostor, creation) = founding.creation(&network, forger.address());

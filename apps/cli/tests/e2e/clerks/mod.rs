@@ -3,6 +3,7 @@
 mod attacks;
 mod guards;
 mod keys;
+mod money;
 mod months;
 mod moving;
 mod outsiders;

@@ -162,6 +162,7 @@ impl Thawed {
             year: 2027,
             reader: ed.address(),
             predecessor: None,
+            backing: None,
             reference: String::new(),
         };
         let show_firm_of = async |Contracts { executor, decryption, app_registry, .. }| {

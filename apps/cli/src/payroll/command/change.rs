@@ -1,0 +1,96 @@
+use clap::Subcommand;
+use veilpay_protocol::Address;
+
+use super::options::{FIRST_RELEASE, RateArgs, SampleArg, TermArgs, YearArg};
+use crate::payroll::{file::FileArgs, party::AtFirm, periods::Selection};
+
+/// Commands that make one change and have nothing to show but that it is final.
+#[derive(Subcommand)]
+pub enum Change {
+    /// End an unfinished run for good, so that another can begin. Whoever it paid stays paid
+    Abandon {
+        /// The pay run
+        #[arg(long)]
+        run: u32,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Change a worker's salary. A debt that one pay no longer covers is spread over several
+    Salary {
+        // Off by default, for the reason that `ReviewArgs` gives.
+        /// Accept a salary of over five times the present one
+        #[arg(long, short)]
+        yes: bool,
+        #[command(flatten)]
+        terms: TermArgs,
+    },
+    /// Change a worker's credit limit, to at most the net salary
+    Limit(TermArgs),
+    /// End a worker's pay and credit. Advances that are still owed are charged to the treasury in full, and any
+    /// instalments on them go back to the worker
+    Dismiss {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// End a dismissed worker's debt, as it must be before a new hire. If it was handed back, `fund` that too
+    CloseDebt {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Change the withholding rates
+    Rates {
+        #[command(flatten)]
+        rates: RateArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Start a new tax year, in which every year to date begins at zero
+    Year {
+        /// The one after the current one
+        year: u16,
+        // Off by default. Gain: the year can end although an abandoned run may have left somebody unpaid. Not
+        // measured. Why off: a year cannot be taken back. Turn on: once `pay --rest-of` with that run's file
+        // shows that nobody is owed, or the rest is not to be paid in this year. See
+        // journal/bugs/year-inside-run.md and journal/bugs/newcomer-hides-a-rest.md.
+        /// Nothing that this abandoned run left unpaid is to be paid in the year that ends
+        #[arg(help_heading = FIRST_RELEASE, long, value_name = "RUN")]
+        despite_run: Vec<u32>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Let an auditor read a run's totals
+    GrantAuditor {
+        /// The auditor's address
+        auditor: Address,
+        #[command(flatten)]
+        which: Selection,
+        #[command(flatten)]
+        sample: SampleArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Let a tax authority read workers' gross pay and taxes for a year, as they now stand
+    GrantTax {
+        /// The authority's address
+        authority: Address,
+        #[command(flatten)]
+        file: FileArgs,
+        #[command(flatten)]
+        year: YearArg,
+        #[command(flatten)]
+        sample: SampleArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Withdraw all that an auditor or a tax authority was granted, and void any grant that is on its way
+    Revoke {
+        /// Their address
+        reader: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+}

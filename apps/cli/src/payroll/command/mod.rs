@@ -1,0 +1,214 @@
+//! The command line of `veilpay payroll`.
+
+mod change;
+mod new;
+mod options;
+
+use clap::{Subcommand, value_parser};
+use jiff::civil::Date;
+use veilpay_payroll::Cents;
+use veilpay_protocol::Address;
+
+pub use self::{change::Change, new::NewCommand, options::*};
+use super::{
+    file::FileArgs,
+    party::{AtFirm, Party, ReferenceArg},
+    periods::{OffCycleArg, Selection},
+    review::ReviewArgs,
+};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a firm, with you as its employer and the sponsor of its quota. If it exists, it is shown
+    #[command(mut_group("payees", |group| group.requires("token")))]
+    Create {
+        /// The tax year to start in
+        #[arg(long, value_parser = value_parser!(u16).range(1..))]
+        year: u16,
+        /// The name that its workers see on their payslips. Only they and you can read it
+        #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+        name: String,
+        // Off by default. Gain: tests can make the firms that users still have. Why off: such a firm lacks most of
+        // docs/command-line.md. Turn on: in tests only. See journal/rebuilding-payroll.md.
+        /// Use the contract of the first release
+        #[arg(long, hide = true)]
+        first_release: bool,
+        // Off by default. Gain: pay is money, for 42,000 more gas a payment in a firm of 30. Why off: the employer's
+        // page, the sample and the benchmark cannot deposit tokens yet, and a network names no token of its own. Turn on:
+        // for any firm that is run from the command line. See journal/backing-payroll.md.
+        /// Pay in this confidential token, for all the firm's life. Without it, the firm only keeps books
+        #[arg(long, value_name = "ADDRESS", conflicts_with = "first_release")]
+        token: Option<Address>,
+        #[command(flatten)]
+        rates: RateArgs,
+        #[command(flatten)]
+        payees: PayeeArgs,
+        #[command(flatten)]
+        reference: ReferenceArg,
+        #[command(flatten)]
+        party: Party,
+    },
+    /// Show what is public about a firm: its rates, year and latest run, as far as they are final
+    Show {
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Add a deposit to the encrypted treasury. A second equal one needs a --reference, so a repeat never adds twice
+    ///
+    /// A firm with a token takes it from your balance of that token's ERC-20, and anyone can see the amount.
+    Fund {
+        /// Such as 250000.00
+        #[arg(value_name = "DOLLARS")]
+        amount: Cents,
+        // Off by default. Gain: the treasury's bound starts afresh. By arithmetic it lasts 150 million
+        // payments, and an auditor's copy is sure for only 19 million. The SDK decoded a treasury in 2.8 s
+        // after 130,000 payments, and in 251 s after 150 million. Why off: it discards the present balance.
+        // Turn on: at least once in every 19 million payments. See journal/admitted-and-suspected.md and
+        // journal/bugs/gateway-times-the-pay.md.
+        /// Make this the whole treasury, instead of adding to it
+        #[arg(long)]
+        restart: bool,
+        #[command(flatten)]
+        reference: ReferenceArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open the treasury as it stands now
+    Treasury {
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Review a file and hire its workers. If interrupted, run it again
+    Hire {
+        #[command(flatten)]
+        file: FileArgs,
+        // Off by default. Gain: a file can take back dismissed workers. Not measured. Why off: an old file
+        // would undo a dismissal. Turn on: when they really return. See journal/bugs/hire-undoes-dismissal.md.
+        /// Take back workers of the file who were dismissed
+        #[arg(long)]
+        rehire: bool,
+        #[command(flatten)]
+        review: ReviewArgs,
+        #[command(flatten)]
+        quota: QuotaArg,
+        #[command(flatten)]
+        batch: BatchArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Review a file and pay its workers. If interrupted, run it again: nobody is paid twice for a day
+    Pay {
+        #[command(flatten)]
+        file: FileArgs,
+        /// The days that are paid for: 2027-01, 2027-W05 or 2027-01-01..2027-01-15. They are public. Required, unless
+        /// `--run` names a run that has begun
+        #[arg(long, value_name = "DATES")]
+        period: Option<String>,
+        #[command(flatten)]
+        off_cycle: OffCycleArg,
+        /// Your own number for this run. A firm of the first release needs one
+        #[arg(long, value_parser = value_parser!(u32).range(1..))]
+        run: Option<u32>,
+        // Off by default. Gain: the register can be read, and a payment reversed, before anything is paid for good.
+        // Why off: "done" means paid. Turn on: to check a run first. See journal/rebuilding-payroll.md.
+        /// Leave the payments due, so that they can still be reversed. `release` then pays them
+        #[arg(long)]
+        hold: bool,
+        #[command(flatten)]
+        old: OldPayArgs,
+        #[command(flatten)]
+        review: ReviewArgs,
+        #[command(flatten)]
+        quota: QuotaArg,
+        #[command(flatten)]
+        batch: BatchArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open a run's totals, as the employer or an auditor
+    Totals {
+        #[command(flatten)]
+        which: Selection,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open a worker's taxes for a year, as they stood when they were granted to you
+    Taxes {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        year: YearArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open what a dismissed worker owes in advances, and the treasury that it was charged to
+    Debt {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Move a firm of the first release to a new one, with its staff, terms and treasury. It pays nobody. If
+    /// interrupted, run it again
+    Move {
+        /// The last day that everyone is paid for, such as 2027-01-31. The new firm pays only later days
+        #[arg(long, value_name = "DATE")]
+        paid_until: Date,
+        /// The name that its workers see on their payslips
+        #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+        name: String,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    #[command(flatten)]
+    Change(Change),
+    #[command(flatten)]
+    New(NewCommand),
+}
+
+impl Command {
+    /// The firm that it is about. `None` for the one that it creates.
+    pub fn at(&self) -> Option<&AtFirm> {
+        use {Change as C, NewCommand as N};
+        match self {
+            Self::Create { .. } => None,
+            Self::Show { at }
+            | Self::Fund { at, .. }
+            | Self::Treasury { at }
+            | Self::Hire { at, .. }
+            | Self::Pay { at, .. }
+            | Self::Totals { at, .. }
+            | Self::Taxes { at, .. }
+            | Self::Debt { at, .. }
+            | Self::Move { at, .. }
+            | Self::Change(
+                C::Abandon { at, .. }
+                | C::Salary { terms: TermArgs { at, .. }, .. }
+                | C::Limit(TermArgs { at, .. })
+                | C::Dismiss { at, .. }
+                | C::CloseDebt { at, .. }
+                | C::Rates { at, .. }
+                | C::Year { at, .. }
+                | C::GrantAuditor { at, .. }
+                | C::GrantTax { at, .. }
+                | C::Revoke { at, .. },
+            )
+            | Self::New(
+                N::Release { at }
+                | N::Reverse { at, .. }
+                | N::Withdraw { at, .. }
+                | N::Payees { at, .. }
+                | N::Terms { at, .. }
+                | N::DismissFile { at, .. }
+                | N::Name { at, .. }
+                | N::Sponsor { at, .. }
+                | N::Staff { at, .. }
+                | N::Register { at, .. }
+                | N::Statements { at, .. }
+                | N::Consent { at, .. }
+                | N::Officers { at, .. }
+                | N::Cancel { at, .. },
+            ) => Some(at),
+        }
+    }
+}

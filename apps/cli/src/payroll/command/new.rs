@@ -1,0 +1,138 @@
+use std::path::PathBuf;
+
+use clap::Subcommand;
+use veilpay_payroll::Cents;
+use veilpay_protocol::Address;
+
+use super::options::{OfficerArgs, PayeeArgs, YearArg};
+use crate::{
+    money_arg::recipient,
+    payroll::{file::FileArgs, party::AtFirm, periods::Selection, review::ReviewArgs},
+};
+
+/// Commands that a firm of the first release does not have.
+#[derive(Subcommand)]
+pub enum NewCommand {
+    /// Pay all payments that are due, for good
+    Release {
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Take back a payment that is still due, so that the worker can be paid anew
+    Reverse {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        which: Selection,
+        /// What the worker is told
+        #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+        note: String,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Take tokens out of the treasury. It calls off an earlier withdrawal that was left unfinished
+    Withdraw {
+        /// Such as 2500.00
+        #[arg(value_name = "DOLLARS")]
+        amount: Cents,
+        /// The recipient [default: the employer]
+        #[arg(long, value_name = "ADDRESS", value_parser = recipient)]
+        to: Option<Address>,
+        /// Any text that you have not used before. A command that is run again with it moves nothing more
+        #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        reference: String,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Change who gets what is withheld from later pay
+    #[command(mut_group("payees", |group| group.required(true)))]
+    Payees {
+        #[command(flatten)]
+        payees: PayeeArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Review a file and change the salaries, limits and names in it. An empty cell changes nothing
+    Terms {
+        #[command(flatten)]
+        file: FileArgs,
+        #[command(flatten)]
+        review: ReviewArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Dismiss every worker of a file, with one approval. Send any final pay first
+    DismissFile {
+        #[command(flatten)]
+        file: FileArgs,
+        // Off by default. Gain: the file is acted on. Why off: a hire file or a pay file reads as a list of leavers
+        // too. Turn on: after reading whom it names. See journal/rebuilding-payroll.md.
+        /// Without this, it only says how many would go
+        #[arg(long, short)]
+        yes: bool,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Rename the firm. A worker's payslips show the new name once `terms` has set that worker's own name again
+    Name {
+        /// Such as "Acme Bakery"
+        #[arg(value_name = "TEXT")]
+        name: String,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Have another account's quota pay for the firm, once that account agrees with `veilpay quota sponsor`
+    Sponsor {
+        /// Such as a new employer
+        #[arg(value_name = "ADDRESS")]
+        sponsor: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// List everyone who was ever hired, with names and terms, as CSV
+    Staff {
+        /// Only those whose name or address has this text
+        #[arg(long, value_name = "TEXT")]
+        search: Option<String>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// List each worker's payment for a period, as CSV. It shows no advance
+    Register {
+        #[command(flatten)]
+        which: Selection,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// List each worker's sums for a tax year, as CSV. It shows no advance
+    Statements {
+        #[command(flatten)]
+        year: YearArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Agree to become a firm's employer or second approver, and print what `officers` needs for that
+    Consent {
+        #[command(flatten)]
+        next: OfficerArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Hand the firm to another key, or set or remove the second approver
+    Officers {
+        #[command(flatten)]
+        next: OfficerArgs,
+        /// What `consent` printed, for each of the two whose key this is not
+        #[arg(long = "consent", value_name = "HEX")]
+        consents: Vec<alloy_primitives::Bytes>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Void whatever of a proposal is not sent yet
+    Cancel {
+        /// The file that `--proposal` wrote
+        file: PathBuf,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+}

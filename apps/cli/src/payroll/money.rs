@@ -1,0 +1,133 @@
+//! The treasury and the payees of a firm that has a token.
+
+use anyhow::Result;
+use veilpay_chain::Watcher;
+use veilpay_payroll::{Cents, Error as HostError, Micros, When};
+use veilpay_payroll_client::{Error, Job, Withdrawal, abi::Contract};
+use veilpay_protocol::Address;
+use veilpay_token::{Account, Movement, Outcome, Token};
+
+use super::{
+    command::PayeeArgs,
+    failures::of_token,
+    office::Office,
+    results::{Done, HOW_TO_REPEAT, Treasury},
+};
+use crate::exit::Exit;
+
+impl Office<'_> {
+    pub async fn treasury(&self) -> Result<()> {
+        if self.employer.has_deposits().await? {
+            self.output.warn("tokens were sent to the firm, which the next `pay` or `release` adds to this");
+        }
+        self.output.result(&Treasury { treasury: self.employer.treasury().await? })
+    }
+
+    /// The money is the caller's own, so it takes no approval.
+    pub async fn deposit_tokens(&self, cents: Cents, is_whole: bool, reference: &str) -> Result<()> {
+        if is_whole || self.at.proposal.is_some() {
+            return Err(Exit::BadInput.because(
+                "nothing was sent: this firm's deposits are your own money, so they take no --restart or --proposal",
+            ));
+        }
+        let (party, client, firm) = (&self.at.party, self.host.client(), self.firm().address());
+        let amount = u64::try_from(Micros::from(cents).0)
+            .map_err(|_| Exit::BadInput.because(format!("no token can hold {cents}")))?;
+        // The token counts references for each sender, who may have several firms.
+        let once = match reference {
+            "" => format!("deposit of {amount} at {firm}"),
+            _ => format!("deposit at {firm}: {reference}"),
+        };
+        let token =
+            Token::open(client, self.summary.token).await.map_err(of_token)?.with_timeout(party.timeout());
+        let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
+        let account = Account::new(token, &watcher, party.identity()?);
+        let outcome = account.make(Movement::Wrap, firm, amount, &once).await.map_err(of_token)?;
+        self.employer.take_deposits().await.map_err(|error| {
+            Exit::Unknown.because(format!(
+                "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"
+            ))
+        })?;
+        let when = match outcome {
+            Outcome::Done => When::Now,
+            Outcome::DoneBefore if !reference.is_empty() => When::Before,
+            Outcome::DoneBefore => {
+                return Err(Exit::BadInput.because(format!(
+                    "an equal amount was deposited before. If you mean that one, it is done. {HOW_TO_REPEAT}"
+                )));
+            }
+        };
+        self.fund_limits().await;
+        self.output.result(&Done::of_deposit(cents, false, when))
+    }
+
+    pub async fn withdraw(&self, cents: Cents, to: Option<Address>, reference: &str) -> Result<()> {
+        self.require_token()?;
+        let to = to.unwrap_or(self.summary.officers.employer);
+        let withdrawal = Withdrawal { cents, to, reference: reference.into() };
+        let done = |done, when| self.output.result(&Done { done, when: Some(when) });
+        if !self.is_approver() {
+            self.host.wait_for_earlier().await?;
+            if self.employer.has_withdrawn(&withdrawal).await? {
+                return done(
+                    format!("{cents} went to {to} before, and nothing was sent now. {HOW_TO_REPEAT}"),
+                    When::Before,
+                );
+            }
+            let now = self.firm().summary().await?;
+            if now.fundedRuns != now.runs {
+                return Err(Exit::Refused
+                    .because("nothing was sent: the payments that are due must be released first"));
+            }
+            self.employer.take_deposits().await?;
+        }
+        if self.apply(&Job::Withdraw(withdrawal.clone())).await?.is_none() {
+            return Ok(());
+        }
+        let pay_out = async {
+            self.employer.fund_unless_due().await?;
+            self.employer.has_withdrawn(&withdrawal).await
+        };
+        let cause = match pay_out.await {
+            Ok(true) => return done(format!("{cents} went to {to}, in the firm's token."), When::Now),
+            Ok(false) => "the firm has changed meanwhile".into(),
+            Err(Error::TreasuryShort(lack)) => format!("the treasury lacks {lack}"),
+            Err(error) => error.to_string(),
+        };
+        Err(Exit::Unknown.because(format!(
+            "the withdrawal is approved, but not known to be paid out ({cause}). Run the same command again, or \
+             withdraw 0 to call it off"
+        )))
+    }
+
+    pub async fn set_payees(&self, given: &PayeeArgs) -> Result<()> {
+        self.require_token()?;
+        self.begin_review().await?;
+        let next = given.over(self.firm().view(Contract::payeesCall {}).await?);
+        self.change(&Job::call(Contract::setPayeesCall { next }), "The payees are changed.").await
+    }
+
+    /// For after a change of limits, or a deposit for them. That stands whatever happens here, so a failure is only a warning.
+    pub async fn fund_limits(&self) {
+        if self.summary.token.is_zero() || self.is_approver() {
+            return;
+        }
+        let cause = match self.employer.fund_unless_due().await {
+            Ok(true) => return,
+            Ok(false) => "payments are due".into(),
+            Err(Error::TreasuryShort(lack)) => format!("the treasury lacks {lack}"),
+            Err(error) => error.to_string(),
+        };
+        self.output.warn(format!(
+            "a new credit limit is set aside from the treasury, and cannot be drawn on until the next `pay` or \
+             `release`: {cause}"
+        ));
+    }
+
+    fn require_token(&self) -> Result<()> {
+        match self.summary.token.is_zero() {
+            true => Err(Exit::BadInput.because("this firm only keeps books, and has no token")),
+            false => Ok(()),
+        }
+    }
+}

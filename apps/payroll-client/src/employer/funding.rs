@@ -1,0 +1,110 @@
+//! Funding what is due (`Fundings.sol`).
+
+use alloy_primitives::{B256, aliases::U24};
+use alloy_sol_types::SolCall;
+use futures::future::try_join_all;
+use veilpay_payroll_rules::Micros;
+
+use super::Employer;
+use crate::{
+    Error, Host, Opening,
+    abi::{Contract, Contract::ContractErrors as Refusal, Fundings::Witness, Run, Views::Summary},
+    bindings,
+    firm::{decode, events},
+    witness::{Sum, Unit},
+};
+
+const GROSS: usize = 0;
+/// Where an itemised run's books have each payee's line.
+const PAYEE_LINES: [usize; 6] = [1, 2, 3, 4, 7, 8];
+
+impl<H: Host> Employer<H> {
+    /// Proves that the treasury covers all that is due, which is then paid and can no longer be reversed. No prompt.
+    pub async fn fund(&self) -> Result<(), Error> {
+        self.fund_as_of(&self.firm.summary().await?).await
+    }
+
+    /// Funds a backed firm's new credit limits and its withdrawal. Gives `false` instead if that would pay a due run.
+    pub async fn fund_unless_due(&self) -> Result<bool, Error> {
+        let summary = self.firm.summary().await?;
+        if summary.fundedRuns != summary.runs {
+            return Ok(!summary.awaitsFunding);
+        }
+        self.fund_as_of(&summary).await.map(|()| true)
+    }
+
+    async fn fund_as_of(&self, summary: &Summary) -> Result<(), Error> {
+        let is_done =
+            |now: &Summary| now.fundedRuns >= summary.runs && !(summary.awaitsFunding && now.awaitsFunding);
+        if is_done(summary) {
+            return Ok(());
+        }
+        match self.prove_treasury(summary).await {
+            // Another clerk has funded the same runs. Any other change is not for this call to make final.
+            Err(Error::Refused(Refusal::StaleTreasury(_))) if is_done(&self.firm.summary().await?) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn prove_treasury(&self, summary: &Summary) -> Result<(), Error> {
+        let (firm, basis) = (&self.firm, summary.treasury);
+        let list = [basis];
+        let (opened, due) = futures::try_join!(self.open_sums(summary, &list), self.withheld(summary))?;
+        let treasury = opened[0];
+        if treasury.value() < 0 {
+            return Err(Error::TreasuryShort(Micros(-treasury.value())));
+        }
+        let shown = [(treasury, Unit::Micros)].into_iter().chain(due);
+        let witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
+
+        let logs = firm.send(Contract::requestFundingCall { basis, witnesses }).await?;
+        let requested = events::<Contract::FundingRequested>(firm.address(), &logs).next();
+        let requested = requested.ok_or(Error::NotAFirm(firm.address()))?.checks.into_iter();
+        let (checks, signatures) =
+            try_join_all(requested.map(|it| firm.zero(Some(it)))).await?.into_iter().unzip();
+        firm.send(Contract::finalizeFundingCall { checks, signatures }).await.map(drop)
+    }
+
+    async fn witness(&self, sum: Sum, unit: Unit) -> Result<Witness, Error> {
+        let values = sum.witness(unit, |limbs, bound| self.firm.host.carries(limbs, bound));
+        let mut carries = self.firm.encrypt(bindings::firm(), values.ok_or(Error::TooLarge)?).await?;
+        Ok(Witness { value: carries.pop().unwrap_or_default(), carries })
+    }
+
+    /// The sums from which a backed firm's payees are credited, in the contract's order.
+    async fn withheld(&self, summary: &Summary) -> Result<Vec<(Sum, Unit)>, Error> {
+        if summary.token.is_zero() {
+            return Ok(Vec::new());
+        }
+        let mut runs = self.due_books(summary).await?;
+        runs.retain(|(run, _)| run.payments != 0);
+        let opened = try_join_all(runs.iter().map(|(_, books)| self.open_sums(summary, books))).await?;
+        let total = |is_itemised, line: usize, unit| {
+            let of_kind = runs.iter().zip(&opened).filter(|((run, _), _)| run.isItemised == is_itemised);
+            let parts = of_kind.map(|(_, books)| books[line]);
+            parts.reduce(|sum, part| sum + part).map(|sum| (sum, unit))
+        };
+        let itemised = PAYEE_LINES.into_iter().filter_map(|line| total(true, line, Unit::Micros));
+        Ok(total(false, GROSS, Unit::Cents).into_iter().chain(itemised).collect())
+    }
+
+    /// The contract checks only the treasury's handle. So one block must show these books beside it, or a replica that
+    /// lags could have the proof publish a difference of two totals.
+    async fn due_books(&self, summary: &Summary) -> Result<Vec<(Run, Vec<B256>)>, Error> {
+        let due = summary.fundedRuns.to::<u32>() + 1..=summary.runs.to();
+        let books = try_join_all(due.clone().map(|run| self.books(run))).await?;
+        let runs = due.map(|run| Contract::runOfCall { number: U24::from(run) }.abi_encode());
+        let calls = [Contract::summaryCall {}.abi_encode()].into_iter().chain(runs);
+        let outputs = self.firm.host.view(self.firm.address(), calls.map(Into::into).collect()).await?;
+        let mut is_same = decode::<Contract::summaryCall>(&outputs[0])?.treasury == summary.treasury;
+        for (output, (run, _)) in outputs[1..].iter().zip(&books) {
+            is_same &= decode::<Contract::runOfCall>(output)? == *run;
+        }
+        if is_same { Ok(books) } else { Err(Error::Refused(Refusal::StaleTreasury(Contract::StaleTreasury))) }
+    }
+
+    async fn open_sums(&self, summary: &Summary, list: &[B256]) -> Result<Vec<Sum>, Error> {
+        let opened = self.firm.host.open(summary.officers.reader, list, Opening::Limbs).await?;
+        Ok(list.iter().zip(opened).map(|(&handle, it)| Sum::new(handle, &it.limbs)).collect())
+    }
+}

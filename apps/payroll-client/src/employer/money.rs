@@ -1,0 +1,82 @@
+//! Money into and out of a backed firm's treasury.
+
+use alloy_primitives::{B256, keccak256};
+use veilpay_payroll_rules::Micros;
+
+use super::Employer;
+use crate::{
+    Error, Host, Proposal, Step, Withdrawal,
+    abi::{Contract, token},
+    bindings,
+    secret::Secret,
+};
+
+impl<H: Host> Employer<H> {
+    /// Whether anyone has sent the firm tokens that are not in its treasury yet.
+    pub async fn has_deposits(&self) -> Result<bool, Error> {
+        let (token, account) = (self.firm.summary().await?.token, self.firm.address());
+        Ok(!token.is_zero()
+            && !self.firm.view_at(token, &[token::pendingOfCall { account }]).await?[0].is_empty())
+    }
+
+    /// Adds them to the treasury, if there are any. No prompt.
+    pub async fn take_deposits(&self) -> Result<(), Error> {
+        if self.has_deposits().await? {
+            self.firm.send(Contract::takeDepositsCall {}).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a funding has paid it out.
+    pub async fn has_withdrawn(&self, withdrawal: &Withdrawal) -> Result<bool, Error> {
+        self.is_done(withdrawal.key(self.secret().await?)).await
+    }
+
+    /// One of nothing is always allowed, since that calls off another which was too large.
+    pub(super) async fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Result<(), Error> {
+        let (treasury, asked) = (self.treasury().await?, withdrawal.cents);
+        let is_covered = asked.0 == 0 || Micros::from(asked) <= treasury;
+        if is_covered || self.is_requested(withdrawal.key(self.secret().await?)).await? {
+            return Ok(());
+        }
+        Err(Error::OverTreasury { asked, treasury })
+    }
+
+    pub(super) async fn withdrawal_steps(
+        &self,
+        withdrawal: &Withdrawal,
+        on: &Proposal,
+    ) -> Result<Vec<Step>, Error> {
+        let key = withdrawal.key(on.secret);
+        if self.is_requested(key).await? {
+            return Ok(Vec::new());
+        }
+        let value = (withdrawal.cents.within(Step::DEPOSIT_LIMBS)?.0, Step::DEPOSIT_LIMBS);
+        let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
+        Ok(vec![Step::of(Contract::withdrawCall { idempotencyKey: key, to: withdrawal.to, cents }, None)])
+    }
+
+    async fn is_requested(&self, key: B256) -> Result<bool, Error> {
+        let pending = self.firm.view(Contract::pendingWithdrawalCall {}).await?;
+        Ok(pending.idempotencyKey == key || self.is_done(key).await?)
+    }
+
+    async fn is_done(&self, key: B256) -> Result<bool, Error> {
+        Ok(self.firm.view(Contract::doneAtCall { account: self.firm.address(), idempotencyKey: key }).await?
+            != 0)
+    }
+
+    async fn secret(&self) -> Result<Secret, Error> {
+        Ok(self.firm.profile(self.reader().await?, self.firm.address()).await?.ok_or(Error::Unnamed)?.0)
+    }
+}
+
+impl Withdrawal {
+    /// Its second half stands for the recipient too, so that the contract refuses another under the same reference.
+    fn key(&self, secret: Secret) -> B256 {
+        let mut key = secret.idempotency_key("withdraw", self.cents, &self.reference);
+        let whole = keccak256([key.as_slice(), self.to.as_slice()].concat());
+        key[16..].copy_from_slice(&whole[16..]);
+        key
+    }
+}
