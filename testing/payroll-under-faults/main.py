@@ -18,12 +18,14 @@ import checks
 import ledger
 import links
 import period_ledger
+import token_ledger
 from doctor import SPOILERS
 from fronts import Front
 from hazards import FURTHER, OF_OPEN_BUGS, USUAL, Hazards
 from network import Network, until
 from people import Firm
 from period_people import PeriodFirm
+from token_people import TokenFirm
 
 RECOVERY_S = 240
 SHOWN = 5
@@ -67,8 +69,12 @@ def play(options, root, record):
         network.take_over(hazards.prepare)
         witness = ledger.Witness(network.of("ledger"), record["polls"], now)
         office = hazards.office(network, witness, record, root, now, calm)
-        office.firms = [(Firm if options.first_release else PeriodFirm)(office, index) for index in range(options.firms)]
-        network.run("fund", *office.keys, "--network", network.file, "--key", network.dir / "funder.key")
+        kind = Firm if options.first_release else TokenFirm if options.token else PeriodFirm
+        office.firms = [kind(office, index) for index in range(options.firms)]
+        funder = ["--network", network.file, "--key", network.dir / "funder.key"]
+        network.run("fund", *office.keys, *funder)
+        if options.token:
+            office.token = network.run("fund", *(it.employer for it in office.firms), "--dollars", 10**9, *funder)["token"].lower()
 
         office.network_file = root / "through-links.toml"
         relays = links.put_before(network.of("ledger", "gateway"), network.file, office.network_file, Front)
@@ -115,7 +121,12 @@ def play(options, root, record):
             events = (period_ledger if firm.is_new else ledger).final_events(url, firm.address, last)
             if firm.is_new:
                 period_ledger.add_runs_and_shares(url, firm.address, events)
+            if options.token:
+                events += token_ledger.final_events(url, office.token, firm.address, firm.holders, last)
+                events.sort(key=lambda it: (it["block"], it["position"]))
             record["firms"].append({"address": firm.address, "employer": firm.employer, "events": events, "is_new": firm.is_new})
+        if options.token:
+            record["arrivals"] = token_ledger.arrivals(url, office.token, last)
     finally:
         calm.set()
         for strand in strands:
@@ -167,7 +178,9 @@ def main():
     # on: for a second run beside the usual one, as `make payroll-under-faults` does. See
     # journal/bugs/audit-forges-on-readers-thread.md.
     parser.add_argument("--further", dest="hazards", action="store_const", const=FURTHER, help="the second run of README.md")
-    parser.add_argument("--first-release", action="store_true", help="play firms of the first release")
+    kinds = parser.add_mutually_exclusive_group()
+    kinds.add_argument("--first-release", action="store_true", help="play firms of the first release")
+    kinds.add_argument("--token", action="store_true", help="play firms that pay in a token")
     parser.add_argument("--firms", type=int, default=4)
     parser.add_argument("--operators", type=int, default=7)
     parser.add_argument("--key-nodes", type=int, default=7)

@@ -31,6 +31,11 @@ def words_of(data: str) -> list[str]:
     return [data[at : at + 64] for at in range(2, len(data), 64)]
 
 
+def event_of(kind: str, log: Any) -> Event:
+    place = {"block": int(log["blockNumber"], 16), "position": int(log["logIndex"], 16)}
+    return {"kind": kind, **place, "transaction": log["transactionHash"]}
+
+
 def final_events(url: str, firm: str, last: int, timeout: int = 120) -> list[Event]:
     events: list[Event] = []
     salaries: dict[str, str] = {}
@@ -38,7 +43,7 @@ def final_events(url: str, firm: str, last: int, timeout: int = 120) -> list[Eve
         if log["topics"][0] not in TOPICS:
             continue
         (kind, names), words = TOPICS[log["topics"][0]], words_of(log["data"])
-        event: Event = {"kind": kind, "block": int(log["blockNumber"], 16), "transaction": log["transactionHash"]}
+        event = event_of(kind, log)
         for name, topic in zip(names, log["topics"][1:], strict=False):
             event[name] = int(topic, 16) if name == "part" else "0x" + topic[-40:]
         if kind == "CoverProved":

@@ -50,7 +50,6 @@ class PeriodBooks(Books):
     released: int = 0
     payments: dict[tuple[int, str], Payment] = field(default_factory=dict)  # By run and worker.
     reversed: set[tuple[int, str]] = field(default_factory=set)
-    repaid_in: dict[str, int] = field(default_factory=dict)
 
     def latest_run(self) -> int:
         return self.parts[max(self.parts)].run if self.parts else 0
@@ -62,7 +61,7 @@ class PeriodBooks(Books):
         return {it.run for number, it in self.parts.items() if number > self.released and it.paid}
 
     def has_repayment_due(self, address: str) -> bool:
-        return self.repaid_in.get(address, 0) > self.released
+        return any(it.share and it.part > self.released for (_, paid), it in self.payments.items() if paid == address)
 
     def schedule(self) -> None:
         for worker in self.workers.values():
@@ -154,7 +153,7 @@ class PeriodBooks(Books):
             yield "the net pay is negative, or more was repaid than was owed"
         self.payments[run, address] = Payment(line, event["part"], amounts, share, worker.drawn)
         if share:
-            worker.owed_share, self.repaid_in[address] = worker.owed_share - share, event["part"]
+            worker.owed_share -= share
             worker.drawn *= worker.owed_share > 0
         self.book(event, amounts, 1)
 

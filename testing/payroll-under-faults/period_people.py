@@ -13,6 +13,7 @@ File = dict[str, Any]
 
 class PeriodFirm(Firm):
     is_new = True
+    largest_deposit = 10**9
 
     def __init__(self, office: Any, index: int) -> None:
         super().__init__(office, index)
@@ -106,7 +107,8 @@ class PeriodFirm(Firm):
 
     def fund(self) -> None:
         reference = self.choices.choice(["", f"deposit {len(self.deposits)}", f"deposit {len(self.deposits)}"])
-        self.deposits.append({"cents": self.choices.randint(1, 10**9), "reference": reference, "restart": self.choices.random() < 0.1})
+        cents = self.choices.randint(1, self.largest_deposit)
+        self.deposits.append({"cents": cents, "reference": reference, "restart": self.choices.random() < 0.1})
         self.do("fund", **self.deposits[-1])
 
     def fund_again(self) -> None:
@@ -116,9 +118,15 @@ class PeriodFirm(Firm):
     def start_year(self) -> None:
         self.year += bool(self.do("year", year=self.year + 1))
 
+    def founding(self) -> dict[str, Any]:
+        return {"year": self.year, "rates": self.new_rates()}
+
+    def further_steps(self) -> dict[Callable[[], Any], float]:
+        return {}
+
     def employ(self) -> None:
         dice, do = self.choices, self.do
-        founding = {"year": self.year, "rates": self.new_rates()}
+        founding = self.founding()
         while not self.address and not self.office.closed.is_set():
             self.address = (do("create", **founding) or {}).get("payroll")
         do("create", **founding)
@@ -145,6 +153,7 @@ class PeriodFirm(Firm):
             lambda: do("grant-auditor", reader=self.auditor, run=self.recent_run(dice)): 3,
             lambda: do("grant-tax", reader=self.taxman, workers=dice.sample(list(self.terms), 2), year=self.year): 1.5,
             lambda: do("revoke", reader=dice.choice([self.auditor, self.auditor, self.taxman])): 1.5,
+            **self.further_steps(),
         }
         self.pay_all()
         for _ in self.turns(dice, 0.3):

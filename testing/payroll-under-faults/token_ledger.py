@@ -1,0 +1,40 @@
+"""Reads what a token and its ERC-20 have logged, and what only a firm with a token logs."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from ledger import call, keccak
+from period_ledger import Event, event_of
+
+NOBODY = "0x" + "00" * 20
+OF_FIRM = ["DepositsTaken(bytes32)", "WithdrawalRequested(address,bytes32)", "Collected(address,address,bytes32)"]
+
+
+def logs(url: str, address: str, signature: str, last: int) -> Iterator[tuple[Any, list[str]]]:
+    """Each with its indexed arguments, as addresses."""
+    wanted = {"address": address, "topics": [keccak(signature.encode())], "fromBlock": "0x0", "toBlock": hex(last)}
+    for log in call(url, "eth_getLogs", wanted, timeout=120):
+        yield log, ["0x" + topic[-40:] for topic in log["topics"][1:]]
+
+
+def final_events(url: str, token: str, firm: str, holders: list[str], last: int) -> Iterator[Event]:
+    """What the firm credits is left out, since the model must work that out for itself."""
+    for signature in OF_FIRM:
+        kind = signature.partition("(")[0]
+        for log, named in logs(url, firm, signature, last):
+            yield event_of(kind, log) | ({"worker": named[0]} if kind == "Collected" else {})
+    for log, (sender, to, _) in logs(url, token, "ConfidentialTransfer(address,address,bytes32)", last):
+        if to == firm.lower():
+            yield event_of("Funded", log)
+        elif sender in holders:
+            yield event_of("Cashed" if to == NOBODY else "Sent", log) | {"worker": sender, "to": to}
+
+
+def arrivals(url: str, token: str, last: int) -> list[tuple[int, int]]:
+    """Each change of the ERC-20 that the token holds, with its block."""
+    asset = "0x" + call(url, "eth_call", {"to": token, "data": keccak(b"asset()")[:10]}, "finalized", timeout=30)[-40:]
+    return [
+        (int(log["blockNumber"], 16), int(log["data"], 16) * (1 if to == token else -1))
+        for log, (sender, to) in logs(url, asset, "Transfer(address,address,uint256)", last)
+        if token in (sender, to)
+    ]
