@@ -2,7 +2,7 @@
 
 *2027-01-08*
 
-**The problem.** Payroll is only books: a worker can never spend a cent. This entry is the first half of the cure, a token that holds real money. **Payroll does not use it yet.** [The manual](../docs/token.md) says how it works.
+**The problem.** Payroll is only books: a worker can never spend a cent. This entry is the first half of the cure, a token that holds real money. [Backing payroll](backing-payroll.md) is the second. [The manual](../docs/token.md) says how it works.
 
 ## The options
 
@@ -44,11 +44,10 @@ By reading it found a fourth. The SDK said "this call has moved nothing" of a sh
 - The fault test compares the ERC-20 held with `totalSupply` at the final blocks that it sees, and with the opened balances only at its end. The plaintext fuzz test does both after every step. The audit does not know the token.
 - Spends of one account take turns, and their processes still contend for nonces: six take about 250 blocks.
 - An open spend cannot be called off, other than by a change of the balance. It expires after an hour.
-- A deposit whose `approve` the ERC-20 refuses is tried until the time runs out.
 
 ## How a pay run would be backed
 
-None of this is built. [Payroll left room for it](rebuilding-payroll.md#room-for-money): a first payment takes 346,488 gas of its 420,000.
+This was the plan. [What was built](backing-payroll.md) departs from it in places. [Payroll left room for it](rebuilding-payroll.md#room-for-money): a first payment takes 346,488 gas of its 420,000.
 
 1. **The token trusts genuine firms,** since nobody may read a firm's whole holding. It keeps its `Releases`, and gains `take` and `credit`. Both require that this network's app registry made the caller from `Proxy`, and that its code names that `Releases` and "payroll".
    A firm's credits have large bounds, so `credit` refuses one above 2^36. From then on a bug in payroll is a bug in the token.

@@ -12,11 +12,7 @@ use veilpay_payroll_rules::{
 };
 use veilpay_protocol::MAX_REQUEST_HANDLES;
 
-use super::{
-    Employer, PayPlan,
-    salaries::SalaryCheck,
-    terms::REQUESTS_IN_FLIGHT,
-};
+use super::{Employer, PayPlan, salaries::SalaryCheck, terms::REQUESTS_IN_FLIGHT};
 use crate::{
     Cents, Error,
     contract::{Member, Payroll},

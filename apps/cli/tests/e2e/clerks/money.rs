@@ -7,7 +7,7 @@ use serde_json::json;
 use veilpay_chain::Tag;
 use veilpay_client::Client;
 use veilpay_payroll_client::{TxLog, abi::Contract::FundingRequested};
-use veilpay_protocol::{Address, Handle};
+use veilpay_protocol::{Address, Handle, Identity};
 use veilpay_token::abi::Token::totalSupplyCall;
 
 use super::{Desk, assert_shows};
@@ -83,9 +83,10 @@ async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_h
     let checks: Vec<B256> =
         logs.iter().flat_map(|it| FundingRequested::decode_log_data(&it.log).unwrap().checks).collect();
     let client = Client::connect(desk.net.network().clone()).await.unwrap();
+    let stranger = Identity::from_secret(&[7; 32]).unwrap();
     let published =
-        client.decrypt_public(&Vec::from_iter(checks.into_iter().map(Handle))).unfolded().await.unwrap();
-    let limbs = published.decrypted.values.into_iter().flat_map(|it| it.limbs.unwrap());
+        client.decrypt(&stranger, &Vec::from_iter(checks.into_iter().map(Handle))).unfolded().await.unwrap();
+    let limbs = published.values.into_iter().flat_map(|it| it.limbs.unwrap());
     assert_eq!(Vec::from_iter(limbs), [0; 8 * (1 + 8 + 1)]);
 }
 
