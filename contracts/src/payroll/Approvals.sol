@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Veil} from "../Veil.sol";
 import {Signatures} from "../lib/Signatures.sol";
-import {State} from "./State.sol";
+import {Backing} from "./Backing.sol";
 import {Officers} from "./Types.sol";
 
 /// @notice A contract wallet, as ERC-1271 defines it.
@@ -15,7 +15,7 @@ interface IERC1271 {
 /// @notice The officers sign once for any number of prepared steps, such as the batches of a run.
 /// Anyone may then send those steps, each once and in any order, and can send nothing else. There is
 /// no other way to hire, pay or change a firm.
-abstract contract Approvals is State {
+abstract contract Approvals is Backing {
     struct Approval {
         /// @dev The root of a Merkle tree whose pairs are sorted. A leaf is the hash of a step's index
         /// and of the hash of its calls' hashes.
@@ -98,6 +98,7 @@ abstract contract Approvals is State {
         require(next.employer != next.approver && next.reader != address(0), InvalidOfficers());
         bytes32 message =
             keccak256(abi.encode(OFFICE_TYPE, next.employer, next.approver, _termsVersion++));
+        _handOver(next);
         _officers = next;
         _checkBoth(_officers, Signatures.digest(message), consents);
         _show(_treasury, next.reader);

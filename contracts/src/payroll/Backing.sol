@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
 import {State} from "./State.sol";
-import {Holding, MICROS_PER_CENT, Worker} from "./Types.sol";
+import {Holding, MICROS_PER_CENT, Officers, PAYEES, Worker} from "./Types.sol";
 
 /// @title The money behind a firm's books
 /// @notice All that a firm has taken from its token, less what it has credited, equals its treasury,
@@ -16,6 +16,8 @@ import {Holding, MICROS_PER_CENT, Worker} from "./Types.sol";
 abstract contract Backing is State {
     /// @dev The code of an account that delegates by EIP-7702, and so has a key too.
     uint256 private constant DELEGATION_SIZE = 23;
+
+    event PayeesChanged(address[PAYEES] payees);
 
     error NoToken();
     error InvalidPayee(address payee);
@@ -32,6 +34,27 @@ abstract contract Backing is State {
 
     function _payOut(address to, eint amount) internal {
         _token.credit(to, amount.allowTransient(address(_token)));
+    }
+
+    function _setPayees(address[PAYEES] memory next) internal {
+        for (uint256 i; i < PAYEES; ++i) {
+            _checkPayee(next[i]);
+        }
+        _payees = next;
+        emit PayeesChanged(next);
+    }
+
+    /// @dev What would go to the employer follows it to its next key, since the old one may be lost.
+    function _handOver(Officers calldata next) internal {
+        address old = _hasKey(_officers.employer) ? _officers.employer : _officers.reader;
+        address heir = _hasKey(next.employer) ? next.employer : next.reader;
+        if (!_isBacked() || heir == old) return;
+        address[PAYEES] memory payees = _payees;
+        for (uint256 i; i < PAYEES; ++i) {
+            if (payees[i] == old) payees[i] = heir;
+        }
+        _setPayees(payees);
+        if (_withdrawal.to == old) _withdrawal.to = heir;
     }
 
     function _checkPayee(address payee) internal view {

@@ -31,7 +31,6 @@ abstract contract Founding is Backing, Upgradeable {
     uint256 private constant BOOKS_ONLY_SIZE = 7 * 32;
 
     event RatesChanged(Rates rates);
-    event PayeesChanged(address[PAYEES] payees);
     event YearStarted(uint16 year);
     /// @param firstDay The first that this firm may pay for.
     event Moved(address indexed predecessor, uint16 firstDay);
@@ -128,14 +127,6 @@ abstract contract Founding is Backing, Upgradeable {
         );
         _token = Token(token);
         _setPayees(payees);
-    }
-
-    function _setPayees(address[PAYEES] memory next) private {
-        for (uint256 i; i < PAYEES; ++i) {
-            _checkPayee(next[i]);
-        }
-        _payees = next;
-        emit PayeesChanged(next);
     }
 
     /// @dev So all of a run has one year and one set of rates, and so has its reversal.

@@ -111,7 +111,7 @@ abstract contract Fundings is Sums, Treasury {
         copy = p.valueOf(input).allowThis();
     }
 
-    /// @dev The rates and the payees cannot change while a run is due.
+    /// @dev The rates cannot change while a run is due.
     function _remit(Funding memory funding) private {
         Rates memory r = _rates;
         uint16[WITHHOLDINGS] memory rates = [r.federal, r.state, r.social, r.retirement];

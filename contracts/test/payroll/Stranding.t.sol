@@ -2,8 +2,10 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
+import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Officers} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
@@ -44,6 +46,21 @@ contract StrandingTest is BackedOffice {
             _try(abi.encodeCall(Credit.settleAdvance, (check, _attest(check))));
         }
         vm.assertEq(token.pendingOf(ANN).length, 0);
+    }
+
+    /// @dev The command line makes the creator every payee that is not named.
+    function test_anEmployersOldKeyGetsNoMoreWithholdings() public {
+        _do(abi.encodeCall(Founding.setPayees, ([BOSS, BOSS, BOSS, BOSS, BOSS, BOSS])));
+        Officers memory next = Officers(vm.addr(77), address(0), address(this));
+        bytes32 consent =
+            keccak256("PayrollOffice(address employer,address approver,uint64 termsVersion)");
+        consent = keccak256(abi.encode(consent, next.employer, 0, firm.summary().termsVersion));
+        bytes[2] memory consents = _signBoth([uint256(77), 0], _digest(address(firm), consent));
+        _do(abi.encodeCall(Approvals.setOfficers, (next, consents)));
+        signers[0] = 77;
+        _pay(0, BOB, 0);
+        _fund();
+        vm.assertEq(_tokens(BOSS), 0);
     }
 
     /// @dev The firm holds $100,000, and sets $1,000,000 aside where it meant $1,000.
