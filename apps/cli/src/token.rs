@@ -12,7 +12,7 @@ use veilpay_node::identity_file;
 use veilpay_payroll::{Keys, Micros, Native};
 use veilpay_payroll_client::{Error as FirmError, Firm, HostError, Worker};
 use veilpay_protocol::{Address, Identity};
-use veilpay_token::{Account, Movement, Outcome, Token, create_test_dollars};
+use veilpay_token::{Account, Error, Movement, Outcome, Token, create_test_dollars};
 
 use crate::{
     exit::Exit,
@@ -156,13 +156,11 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let Holder { token, owner, worker, .. } = at.open().await?;
             let balance = token.balance(&owner).await.map_err(of_token)?;
             let (balance, plain) = (shown(balance.confidential), Micros(balance.plain.saturating_to()));
-            let uncollected = match OptionFuture::from(worker.as_ref().map(Worker::uncollected)).await {
-                Some(Err(FirmError::Unreadable(_) | FirmError::Host(HostError::Pruned))) => {
-                    output.warn("you also have uncollected pay. `veilpay collect` shows how much");
-                    None
-                }
-                pay => pay.transpose()?,
-            };
+            let uncollected = OptionFuture::from(worker.as_ref().map(uncollected)).await.transpose()?;
+            if uncollected == Some(None) {
+                output.warn("you also have uncollected pay. `veilpay collect` shows how much");
+            }
+            let uncollected = uncollected.flatten();
             return output.result(&Report::Balance { balance, plain, asset: token.asset(), uncollected });
         }
         Command::Deposit { order, to } => (Movement::Wrap, order, to.to),
@@ -170,20 +168,38 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Withdraw { order, to } => (Movement::Unwrap, order, to.to),
     };
     let Holder { token, client, owner, worker } = order.at.open().await?;
-    if let Some(worker) = worker
-        && let pay @ Micros(1..) = worker.collect().await?
-    {
-        output.progress(format!("Collected {pay} of pay"));
-    }
     let to = to.unwrap_or(owner.address());
-    let account = Account::new(token, &watch(&client).await?, owner);
+    let account = Account::new(token.clone(), &watch(&client).await?, owner.clone());
     output.progress("Waiting for finality");
-    let outcome = account.make(movement, to, order.amount, &order.reference).await.map_err(of_token)?;
+    let make = || account.make(movement, to, order.amount, &order.reference);
+    let mut outcome = make().await;
+    if let (&Err(Error::TooLittle { .. }), Some(worker)) =
+        (&outcome, worker.filter(|_| movement != Movement::Wrap))
+    {
+        // In this order, no pay is missed that another process collects meanwhile.
+        let pay = uncollected(&worker).await?;
+        let held = token.balance(&owner).await.map_err(of_token)?.confidential;
+        if let Some(has) = pay.map(|pay| held.saturating_add(pay.0 as u64)).filter(|&has| has < order.amount)
+        {
+            return Err(of_token(Error::TooLittle { has }));
+        }
+        output.progress(format!("Collected {} of pay", worker.collect().await?));
+        outcome = make().await;
+    }
+    let outcome = outcome.map_err(of_token)?;
     output.result(&Report::Moved {
         amount: shown(order.amount),
         to,
         done_before: outcome == Outcome::DoneBefore,
     })
+}
+
+/// `None` if there is some, whose payslips this key cannot open.
+async fn uncollected(worker: &Worker<Native>) -> Result<Option<Micros>> {
+    match worker.uncollected().await {
+        Err(FirmError::Unreadable(_) | FirmError::Host(HostError::Pruned)) => Ok(None),
+        pay => Ok(Some(pay?)),
+    }
 }
 
 async fn create(asset: Option<Address>, party: &Party, output: Output) -> Result<Report> {

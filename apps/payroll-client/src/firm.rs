@@ -229,11 +229,18 @@ impl<H: Host> Firm<H> {
             return self.send(call).await;
         }
         let (call, expires_at) = (Bytes::from(call.abi_encode()), self.host.now() + VALIDITY_S);
-        let nonce = self.view(Contract::nonceOfCall { signer }).await?;
-        let message =
-            Message::call(&self.host.network(), self.address, signer, call.clone(), nonce, expires_at);
-        let signature = self.host.sign(signer, &message).await?;
-        self.send(Contract::relayCall { signer, call, expiresAt: expires_at, signature }).await
+        loop {
+            let nonce = self.view(Contract::nonceOfCall { signer }).await?;
+            let message =
+                Message::call(&self.host.network(), self.address, signer, call.clone(), nonce, expires_at);
+            let (call, signature) = (call.clone(), self.host.sign(signer, &message).await?);
+            match self.send(Contract::relayCall { signer, call, expiresAt: expires_at, signature }).await {
+                // A call of another process, or of one that was interrupted, has taken the nonce.
+                Err(Error::Refused(Contract::ContractErrors::NotSignedBy(_)))
+                    if self.view(Contract::nonceOfCall { signer }).await? != nonce => {}
+                sent => return sent,
+            }
+        }
     }
 
     /// For inputs that nobody has to make again.

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, LazyLock,
+        Arc, LazyLock, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::{Duration, SystemTime},
@@ -31,6 +31,7 @@ use crate::{
     Error,
     firm::COPY_LIMB,
     outcome::{refusing_for_good, within},
+    relayed,
     sheet::Row,
 };
 
@@ -70,6 +71,8 @@ struct Shared {
     timeout: Duration,
     /// Only whoever sends transactions has to follow the ledger's blocks.
     sender: OnceCell<Sender>,
+    /// The URL of whoever sends in its place.
+    relayer: OnceLock<String>,
     pool: Semaphore,
     has_changed: AtomicBool,
     snapshot: Mutex<Option<Snapshot>>,
@@ -100,6 +103,7 @@ impl Native {
             reader,
             timeout,
             sender,
+            relayer: OnceLock::new(),
             pool,
             has_changed: false.into(),
             snapshot: Mutex::default(),
@@ -125,6 +129,16 @@ impl Native {
     /// That suits a reader who waits for nobody else.
     pub fn read_one_block(&self) {
         *self.0.snapshot.lock() = Some(Snapshot::default());
+    }
+
+    /// From now on the network's relayer sends a worker's calls, if there is one and this key has no gas.
+    pub async fn relay_without_gas(&self) -> Result<(), Error> {
+        if let (Some(url), None) = (&self.client().network().registrar_url, &self.0.keys.payer)
+            && self.patiently(|| self.client().rpc().balance(self.sender(), Tag::Head)).await?.is_zero()
+        {
+            self.0.relayer.get_or_init(|| url.clone());
+        }
+        Ok(())
     }
 
     /// Whether one of its transactions has taken effect.
@@ -180,9 +194,23 @@ impl Native {
         within(timeout, pending.included()).await?;
         drop(place);
         let logs = within(timeout, pending.finalized()).await?.logs.clone();
+        self.note_change();
+        Ok(logs)
+    }
+
+    async fn relay(&self, url: &str, to: Address, data: Bytes) -> Result<Vec<Log>, Error> {
+        match relayed::send(self.client().rpc(), url, to, data, self.0.timeout).await {
+            // Anyone can still settle an advance that was requested.
+            Err(error @ Error::NotRelayed { .. }) if self.has_changed() => {
+                Err(Error::Unknown(error.to_string()))
+            }
+            sent => sent.inspect(|_| self.note_change()),
+        }
+    }
+
+    fn note_change(&self) {
         self.0.has_changed.store(true, Ordering::Relaxed);
         self.with_snapshot(|it| *it = Snapshot::default());
-        Ok(logs)
     }
 
     fn with_snapshot<T>(&self, act: impl FnOnce(&mut Snapshot) -> T) -> Option<T> {
@@ -239,7 +267,7 @@ impl Host for Native {
     }
 
     fn sender(&self) -> Address {
-        self.sending_key().address()
+        if self.0.relayer.get().is_some() { Address::ZERO } else { self.sending_key().address() }
     }
 
     fn now(&self) -> u64 {
@@ -304,6 +332,9 @@ impl Host for Native {
     }
 
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
+        if let Some(url) = self.0.relayer.get() {
+            return self.relay(url, to, data).await.map_err(failure);
+        }
         let tx = Tx::raw(to, data).known_widths().spare_gas(SPARE_GAS);
         self.transact(gas.into_iter().fold(tx, Tx::gas)).await.map_err(failure)
     }

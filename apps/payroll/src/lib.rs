@@ -19,6 +19,7 @@ mod idempotency;
 mod outcome;
 mod payslips;
 mod rejection;
+mod relayed;
 mod statement;
 mod worker;
 

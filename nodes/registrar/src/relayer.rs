@@ -163,6 +163,7 @@ fn account_in(call: &[u8]) -> Option<Address> {
     match ContractCalls::abi_decode(call).ok()? {
         ContractCalls::requestAdvance(it) => Some(it.request.account),
         ContractCalls::claimCover(it) => Some(it.account),
+        ContractCalls::collect(it) => Some(it.account),
         ContractCalls::setKeys(it) => Some(it.account),
         ContractCalls::recover(it) => Some(it.account),
         ContractCalls::reissue(it) => Some(it.payment.account),

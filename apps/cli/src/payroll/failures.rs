@@ -62,7 +62,8 @@ fn exit_of(error: &Error) -> Exit {
         }
         // A read that failed says nothing of what was asked for, whatever its words.
         Error::Ledger(_) => Exit::Down,
-        Error::NoGas => Exit::Refused,
+        Error::NotRelayed { may_pass: true, .. } => Exit::Delayed,
+        Error::NoGas | Error::NotRelayed { .. } => Exit::Refused,
         Error::Send(SendError::Halted(_)) => Exit::Alarm,
         Error::Send(SendError::TooDear { .. }) => Exit::Delayed,
         Error::Send(_) => Exit::Refused,

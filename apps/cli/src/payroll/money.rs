@@ -17,10 +17,33 @@ use crate::exit::Exit;
 
 impl Office<'_> {
     pub async fn treasury(&self) -> Result<()> {
-        if self.employer.has_deposits().await? {
-            self.output.warn("tokens were sent to the firm, which the next `pay` or `release` adds to this");
-        }
+        self.warn_of_deposits().await?;
         self.output.result(&Treasury { treasury: self.employer.treasury().await? })
+    }
+
+    /// Nobody can read their sum until the firm has taken them in.
+    pub async fn warn_of_deposits(&self) -> Result<bool> {
+        let has_some = !self.summary.token.is_zero() && self.employer.has_deposits().await?;
+        if has_some {
+            self.output.warn("tokens were sent to the firm, which `pay` or `release` adds to this treasury");
+        }
+        Ok(has_some)
+    }
+
+    /// Fails if a firm with a token cannot pay `total` even with them.
+    pub async fn take_deposits_for(&self, total: Option<Cents>) -> Result<()> {
+        if self.summary.token.is_zero() || self.is_approver() {
+            return Ok(());
+        }
+        self.employer.take_deposits().await?;
+        let Some(asked) = total else { return Ok(()) };
+        match self.employer.treasury().await? {
+            treasury if Micros::from(asked) <= treasury => Ok(()),
+            treasury => Err(Exit::Refused.because(format!(
+                "no payment was sent: {}. Deposit more with `veilpay payroll fund`",
+                Error::OverTreasury { asked, treasury }
+            ))),
+        }
     }
 
     /// The money is the caller's own, so it takes no approval.
@@ -43,11 +66,6 @@ impl Office<'_> {
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
         let outcome = account.make(Movement::Wrap, firm, amount, &once).await.map_err(of_token)?;
-        self.employer.take_deposits().await.map_err(|error| {
-            Exit::Unknown.because(format!(
-                "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"
-            ))
-        })?;
         let when = match outcome {
             Outcome::Done => When::Now,
             Outcome::DoneBefore if !reference.is_empty() => When::Before,
@@ -57,6 +75,11 @@ impl Office<'_> {
                 )));
             }
         };
+        self.employer.take_deposits().await.map_err(|error| {
+            Exit::Unknown.because(format!(
+                "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"
+            ))
+        })?;
         self.fund_limits().await;
         self.output.result(&Done::of_deposit(cents, false, when))
     }

@@ -3,12 +3,12 @@
 use anyhow::{Context, Result};
 use veilpay_client::Work;
 use veilpay_payroll::{
-    Micros, Outcome,
+    Outcome,
     contract::PAYMENT,
     sheet::{Layout, Sheet},
 };
 use veilpay_payroll_client::{Amounts, Error, Job, PayPeriod, Payday};
-use veilpay_payroll_rules::Summary;
+use veilpay_payroll_rules::{Finding, Summary};
 use veilpay_protocol::Address;
 
 use super::{
@@ -36,6 +36,7 @@ impl Office<'_> {
     ) -> Result<()> {
         let Sheet { rows, unused, skipped } = file.read(Layout::payments)?;
         let (size, payday) = (rows.len(), Payday { period, label, rows });
+        let mut to_cover = None;
         if !self.is_approver() {
             self.begin_review().await?;
             let due = self.employer.due(&payday).await?.into_iter();
@@ -47,26 +48,21 @@ impl Office<'_> {
             if !hold && work != Work::default() {
                 self.refuse_other_due(&period, "nothing was sent", Exit::BadInput).await?;
             }
-            if !review.dry_run {
-                self.employer.take_deposits().await?;
-            }
             if review.dry_run || work != Work::default() {
-                let found = self.employer.review(&payday, unused, skipped).await?;
+                let mut found = self.employer.review(&payday, unused, skipped).await?;
+                if self.warn_of_deposits().await? {
+                    found.findings.retain(|it| !matches!(it, Finding::TreasuryShort { .. }));
+                }
                 review.settle(&found, self.output)?;
-                if let Summary::Pay { total, treasury, .. } = found.summary
-                    && Micros::from(total) > treasury
-                    && !(hold || self.summary.token.is_zero())
-                {
-                    return Err(Exit::Refused.because(format!(
-                        "nothing was sent: {}. Deposit more with `veilpay payroll fund`",
-                        Error::OverTreasury { asked: total, treasury }
-                    )));
+                if let (Summary::Pay { total, .. }, false) = (found.summary, hold) {
+                    to_cover = Some(total);
                 }
             }
         }
         if review.dry_run || quota.check_quota {
             return Ok(());
         }
+        self.take_deposits_for(to_cover).await?;
         let Some(sent) = self.apply(&Job::Pay(payday)).await? else { return Ok(()) };
         let is_due = self.due_periods().await?.iter().any(|it| it.is_same(&period));
         if is_due && !hold {

@@ -85,6 +85,15 @@ impl WorkerArgs {
         self.at.firm().await
     }
 
+    /// The same for a command that sends calls.
+    async fn firm_to_call(&mut self) -> Result<Option<Firm<Native>>> {
+        let firm = self.firm().await?;
+        if firm.is_some() {
+            self.host().await?.relay_without_gas().await?;
+        }
+        Ok(firm)
+    }
+
     async fn worker(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
         let host = self.at.party.host().await?;
         name_employer(firm.summary().await?.officers.employer, output);
@@ -204,7 +213,7 @@ async fn earlier_part(
 }
 
 pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {
-    let (firm, at) = (args.who.firm().await?, &args.who.at);
+    let (firm, at) = (args.who.firm_to_call().await?, &args.who.at);
     match firm {
         Some(firm) => at.party.conclude(draw(&firm, &args, output).await),
         None => first_release::worker::advance(at, args.amount, &args.reference.reference, output).await,
@@ -247,7 +256,7 @@ async fn is_repeat(host: &Native, worker: &Worker<Native>, block: u64) -> Result
 }
 
 pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
-    let firm = who.firm().await?.ok_or_else(needs_move)?;
+    let firm = who.firm_to_call().await?.ok_or_else(needs_move)?;
     let collect = async {
         let worker = who.worker(&firm, output).await?;
         let (collected, token) = (worker.collect().await?, firm.summary().await?.token);
@@ -258,7 +267,7 @@ pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
 
 pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()> {
     let (RecoveryCommand::Set { who, .. } | RecoveryCommand::Use { who, .. }) = &mut command;
-    let firm = who.firm().await?.ok_or_else(needs_move)?;
+    let firm = who.firm_to_call().await?.ok_or_else(needs_move)?;
     let (RecoveryCommand::Set { who, .. } | RecoveryCommand::Use { who, .. }) = &command;
     let done = async {
         let done = match command {

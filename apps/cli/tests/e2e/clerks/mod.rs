@@ -8,6 +8,7 @@ mod months;
 mod moving;
 mod outsiders;
 mod quotas;
+mod relayed;
 
 use std::{fs, path::Path};
 

@@ -36,9 +36,9 @@ impl Desk {
 async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_has_an_owner() {
     let (desk, token) = Desk::backed().await;
     let [ann, bob, court] = ["ann", "bob", "court"].map(|name| desk.party(name));
-    desk.net.fund(&[ann]).await.unwrap();
     desk.boss("fund 10000").await.succeeded();
     desk.boss("hire staff.csv").await.succeeded();
+    // Neither worker has gas yet.
     desk.run("ann", "advance 300").await.succeeded();
     assert_eq!(desk.tokens("ann").await["balance"], "300.00");
     assert_eq!(desk.treasury().await, "9000.00");
@@ -56,12 +56,13 @@ async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_h
     assert_shows(&desk.tokens("ann").await, &[("/balance", "300.00"), ("/uncollected", "2760.00")]);
 
     let worker = async {
+        desk.net.fund(&[ann]).await.unwrap();
         desk.run("ann", &format!("token send 1000 --to {bob} --reference rent")).await.succeeded();
         desk.run("ann", "token withdraw 2060.01 --reference cash").await.failed(4, "it is $2,060.00");
         desk.run("ann", "token withdraw 2060 --reference cash").await.succeeded();
     };
     let employer = async {
-        assert_eq!(desk.run("bob", "collect --payer boss").await.json()["collected"], "1876.00");
+        assert_eq!(desk.run("bob", "collect").await.json()["collected"], "1876.00");
         desk.boss("withdraw 790.01 --reference rest").await.failed(4, "which is $790.00");
         for when in ["now", "before"] {
             assert_eq!(desk.boss("withdraw 790 --reference rest").await.json()["when"], when);
@@ -97,12 +98,12 @@ async fn no_command_pays_or_lends_money_that_a_firm_does_not_hold() {
     desk.boss("fund 1000000 --restart").await.failed(3, "your own money");
     desk.boss(&format!("payees --state-to {token}")).await.failed(4, "could never spend");
     desk.boss("hire staff.csv").await.succeeded();
-    desk.run("ann", "advance 1 --payer boss").await.failed(4, "not yet funded");
+    desk.run("ann", "advance 1").await.failed(4, "not yet funded");
 
     desk.boss("fund 5000").await.succeeded();
     desk.boss("fund 5000").await.failed(3, "--reference");
     assert_eq!(desk.run("ann", "advance").await.json()["headroom"], "1000.00");
-    desk.boss("pay pay.csv --period 2027-01 --yes").await.failed(4, "nothing was sent");
+    desk.boss("pay pay.csv --period 2027-01 --yes").await.failed(4, "no payment was sent");
     desk.boss("pay pay.csv --period 2027-01 --yes --hold").await.succeeded();
     desk.boss("release").await.failed(4, "lacks $4,100.00");
     assert_eq!(desk.run("bob", "payslip").await.json()["is_due"], true);
