@@ -6,6 +6,7 @@ use futures::future::join_all;
 use serde_json::json;
 use veilpay_chain::Tag;
 use veilpay_client::Client;
+use veilpay_localnet::Registrar;
 use veilpay_payroll_client::{TxLog, abi::Contract::FundingRequested};
 use veilpay_protocol::{Address, Handle, Identity};
 use veilpay_token::abi::Token::totalSupplyCall;
@@ -16,7 +17,7 @@ use crate::support::command::veilpay;
 impl Desk {
     /// The boss has $20,000 of test dollars, and federal tax goes to `irs`. Gives the token too.
     async fn backed() -> (Self, Address) {
-        let mut desk = Self::open().await;
+        let mut desk = Self::with(Registrar::OnRequest).await;
         let [boss, ann, bob, irs] = ["boss", "ann", "bob", "irs"].map(|name| desk.party(name));
         let fund = format!("fund {boss} --dollars 20000 --key funder.key --network network.toml --json");
         let token =

@@ -6,12 +6,15 @@ use axum::{Router, http::StatusCode, routing::post};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
+use veilpay_localnet::Registrar;
 
 use super::Desk;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_advance_needs_no_gas_and_no_relayer_can_have_one_called_done_that_is_not() {
-    let (desk, _) = Desk::staffed().await;
+    let desk = Desk::with(Registrar::OnRequest).await;
+    desk.write("staff.csv", format!("address,salary,limit\n{},5000,1000\n", desk.party("ann")));
+    desk.boss("hire staff.csv").await.succeeded();
     assert_eq!(desk.run("ann", "advance 300").await.json()["headroom"], "700.00");
     // Both sign with one nonce. The relayer may turn one away as busy, but the firm must refuse neither.
     for ran in join_all([(); 2].map(|()| desk.run("ann", "advance 100 --reference a"))).await {
