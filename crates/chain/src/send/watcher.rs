@@ -51,7 +51,7 @@ impl Watcher {
     /// With a cap of its own on what a unit of gas may cost, in place of the [process's](super::set_max_fee_gwei).
     pub async fn start_with_cap(rpc: Rpc, max_fee_gwei: u64) -> Result<Self, RpcError> {
         let (chain_id, priority_fee_wei, [finalized, head]) =
-            tokio::try_join!(rpc.chain_id(), rpc.priority_fee_wei(), rpc.tips())?;
+            tokio::try_join!(rpc.chain_id(), rpc.priority_fee_wei(), crate::until_found(|| rpc.tips()))?;
         let base_fee_wei = head.base_fee_per_gas.into();
         let market = Market { base_fee_wei, priority_fee_wei, max_fee_gwei, tip_doublings: 0 };
         let shared = Arc::new(Shared::new(rpc.clone(), chain_id, head.number, market));
