@@ -3,10 +3,11 @@
 //! All of this is only a cache, since a handle that it lacks is asked for. But no liar can empty it: a vote that too
 //! few share takes room of its own operator's, and without room it is not counted.
 
-use veilpay_protocol::Handle;
+use veilpay_protocol::{Handle, Vote};
 use veilpay_reads::Generations;
 
-use super::tally::{Accepted, Ballot, Room, SignedVote};
+use super::tally::{Accepted, Ballot, Room, VoteRecords};
+use super::votes::SignedVote;
 
 /// An honest operator can be this far ahead of the seventh fastest, which is two seconds of a rush.
 const DOUBTFUL_VOTES: usize = 1 << 14;
@@ -18,6 +19,7 @@ pub struct DigestTable {
     /// The ballots of handles that nobody wants yet.
     open: Generations<Handle, Ballot>,
     rooms: Vec<Room>,
+    quorum: usize,
     may_be_bad: usize,
     aged_ms: u64,
     streams: u64,
@@ -31,25 +33,38 @@ impl DigestTable {
             // All liars together cannot fill a generation.
             open: Generations::new(4 * (may_be_bad + 1) * DOUBTFUL_VOTES),
             rooms: (0..operators).map(|_| Room::default()).collect(),
+            quorum,
             may_be_bad,
             aged_ms: 0,
             streams: 0,
         }
     }
 
-    /// Counts a vote on a handle that is neither wanted nor accepted. Returns how many share it.
-    pub fn cast(&mut self, signed: SignedVote) -> usize {
-        let (handle, room) = (signed.vote.handle, &self.rooms[signed.operator]);
-        let ballot = self.open.get_mut(&handle);
-        let others = ballot.as_ref().map_or(0, |ballot| ballot.voters_of(signed.vote.digest).len());
-        if others < self.may_be_bad && room.taken() >= DOUBTFUL_VOTES {
-            return others;
-        }
-        let ballot = match ballot {
-            Some(ballot) => ballot,
-            None => self.open.insert(handle, Ballot::since(self.streams)),
+    /// Counts a vote on a handle that no request lacks a digest of.
+    pub fn cast(&mut self, signed: SignedVote, records: &mut VoteRecords) {
+        let (&Vote { handle, digest }, room) = (signed.vote, &self.rooms[signed.operator]);
+        let has_room = room.taken() < DOUBTFUL_VOTES;
+        // No handle is in both tables. Most votes are for the open one, which is small enough to be in the cache.
+        let ballot = if let Some(ballot) = self.open.get_mut(&handle) {
+            ballot
+        } else if let Some(Accepted { backing, .. }) = self.accepted.get_mut(&handle) {
+            if backing.digest == digest {
+                backing.voters = backing.voters.with(signed.operator);
+            } else {
+                records.blame(signed.operator, handle, backing.digest, Some(signed));
+            }
+            return;
+        } else if has_room {
+            self.open.insert(handle, Ballot::since(self.streams))
+        } else {
+            return;
         };
-        ballot.cast(signed, self.may_be_bad, room).len()
+        if (has_room || ballot.voters_of(digest).len() >= self.may_be_bad)
+            && ballot.cast(signed, self.may_be_bad, room).len() >= self.quorum
+        {
+            let ballot = self.take_ballot(handle);
+            self.accepted.insert(handle, records.close(handle, &ballot, digest));
+        }
     }
 
     /// The votes so far on a handle that is now wanted, or has its quorum.

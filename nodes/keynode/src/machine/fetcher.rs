@@ -18,7 +18,8 @@ use veilpay_reads::{Flow, NodeSet};
 use super::digests::DigestTable;
 use super::prover::Prover;
 use super::sources::Sources;
-use super::tally::{Accepted, Backing, Ballot, CheckedVotes, VoteRecords};
+use super::tally::{Accepted, Backing, Ballot, VoteRecords};
+use super::votes::CheckedVotes;
 
 /// Each message costs an operator a signature, and this node a check of it. A lone handle goes at once, and those
 /// that follow it within this time share a message.
@@ -267,7 +268,7 @@ impl CiphertextFetcher {
         self.records.remember(votes);
         let may_be_bad = self.links.len() - self.quorum;
         for signed in votes.votes() {
-            let Vote { handle, digest } = signed.vote;
+            let Vote { handle, digest } = *signed.vote;
             if let Some(Wanted { stage: Stage::Digest { ballot, .. }, due_ms }) = self.wanted.get_mut(&handle)
             {
                 if ballot.cast(signed, may_be_bad, self.records.room_of(operator)).len() >= self.quorum {
@@ -275,15 +276,8 @@ impl CiphertextFetcher {
                 } else if due_ms.is_none() {
                     self.proofs_due.insert((*due_ms.insert(proof_due_ms(0, now_ms)), handle));
                 }
-            } else if let Some(Accepted { backing, .. }) = self.digests.accepted.get_mut(&handle) {
-                if backing.digest == digest {
-                    backing.voters = backing.voters.with(operator);
-                } else {
-                    self.records.blame(operator, handle, backing.digest, Some(&signed));
-                }
-            } else if self.digests.cast(signed) >= self.quorum {
-                let ballot = self.digests.take_ballot(handle);
-                self.digests.accepted.insert(handle, self.records.close(handle, &ballot, digest));
+            } else {
+                self.digests.cast(signed, &mut self.records);
             }
         }
     }

@@ -20,6 +20,7 @@ mod prover;
 mod sources;
 mod subscriber;
 mod tally;
+mod votes;
 mod want;
 
 use std::collections::BTreeMap;
@@ -39,7 +40,8 @@ pub use interface::{
 };
 use pool::{Outcome, RequestPool};
 use subscriber::{Subscriber, Wait};
-pub use tally::{CheckedVotes, Evidence};
+pub use tally::Evidence;
+pub use votes::CheckedVotes;
 pub use want::{CheckedWant, WantChecker};
 
 /// For each gateway, since a bad one may cancel nothing.

@@ -4,58 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use veilpay_protocol::checkpoint::{SharedPath, Tree};
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{B256, Digest, Handle, Network, Signature, SignedVotes, Vote};
 use veilpay_reads::NodeSet;
+
+use super::votes::{CheckedVotes, KeptVote, SignedVote};
 
 /// Each operator's newest votes are kept with their signatures, in case one turns out wrong. A [`Ballot`] keeps those
 /// that are in doubt for longer, but this also catches liars who are too many for that.
 const KEPT_VOTES: usize = MAX_ASK;
 /// So many of one operator's votes are kept in ballots. The earlier ones stay, so a liar cannot push any out.
 const DOUBTFUL_VOTES: usize = 8 * MAX_ASK;
-
-/// A batch whose signature has been checked. Checking is slow, so it is done before the machine is entered.
-#[derive(Clone, Debug)]
-pub struct CheckedVotes {
-    operator: usize,
-    votes: Arc<[(Vote, SharedPath)]>,
-    signature: Arc<Signature>,
-}
-
-/// One vote of a batch, with all that it takes to show it to others.
-#[derive(Clone)]
-pub struct SignedVote {
-    pub operator: usize,
-    pub vote: Vote,
-    path: SharedPath,
-    signature: Arc<Signature>,
-}
-
-impl CheckedVotes {
-    /// Takes only the votes of the operator whose stream carried them.
-    pub fn check(network: &Network, operator: usize, batch: SignedVotes) -> Option<Self> {
-        let tree = (batch.votes.len() <= MAX_ASK).then(|| Tree::new(&batch.votes))?;
-        (SignedVotes::voter_of_root(network, tree.root(), &batch.signature) == Some(operator)).then(|| Self {
-            operator,
-            votes: batch.votes.into_iter().zip(tree.shared_paths()).collect(),
-            signature: Arc::new(batch.signature),
-        })
-    }
-
-    pub fn operator(&self) -> usize {
-        self.operator
-    }
-
-    pub(super) fn votes(&self) -> impl Iterator<Item = SignedVote> {
-        self.votes.iter().map(|(vote, path)| SignedVote {
-            operator: self.operator,
-            vote: *vote,
-            path: path.clone(),
-            signature: self.signature.clone(),
-        })
-    }
-}
 
 /// An operator's signature on a digest other than the accepted one. Anyone can check it against the
 /// handle's checkpoint.
@@ -100,9 +59,10 @@ pub struct Accepted {
 pub struct Ballot {
     /// How many streams had opened when it began. An operator on a later one may have lost what it voted on.
     pub since: u64,
+    voters: NodeSet,
     backings: Vec<Backing>,
     /// The votes that may be wrong, even if they have been replaced. Two of one operator are enough: one of them is.
-    doubtful: Vec<(SignedVote, Room)>,
+    doubtful: Vec<(KeptVote, Room)>,
 }
 
 /// An operator's room for votes in doubt. Each of them holds a clone, so they are counted however their ballots end.
@@ -117,11 +77,11 @@ impl Room {
 
 impl Ballot {
     pub fn since(since: u64) -> Self {
-        Self { since, backings: Vec::new(), doubtful: Vec::new() }
+        Self { since, voters: NodeSet::default(), backings: Vec::new(), doubtful: Vec::new() }
     }
 
     pub fn voters(&self) -> NodeSet {
-        self.backings.iter().fold(NodeSet::default(), |all, backing| all.union(backing.voters))
+        self.voters
     }
 
     pub fn voters_of(&self, digest: Digest) -> NodeSet {
@@ -141,32 +101,39 @@ impl Ballot {
     /// A digest is beyond doubt once it has more voters than may be bad.
     pub fn cast(&mut self, signed: SignedVote, may_be_bad: usize, room: &Room) -> NodeSet {
         let (operator, digest) = (signed.operator, signed.vote.digest);
-        let voters = self.voters_of(digest).with(operator);
-        self.backings.retain_mut(|backing| {
-            backing.voters = backing.voters.without(operator);
-            backing.digest != digest && !backing.voters.is_empty()
+        let is_first = !self.voters.contains(operator);
+        if !is_first {
+            self.backings.retain_mut(|backing| {
+                backing.voters = backing.voters.without(operator);
+                !backing.voters.is_empty()
+            });
+        }
+        let at = self.backings.iter().position(|backing| backing.digest == digest).unwrap_or_else(|| {
+            self.backings.push(Backing { digest, voters: NodeSet::default() });
+            self.backings.len() - 1
         });
-        self.backings.push(Backing { digest, voters });
+        let voters = self.backings[at].voters.with(operator);
+        (self.backings[at].voters, self.voters) = (voters, self.voters.with(operator));
 
         let earlier = || self.kept().filter(|kept| kept.operator == operator);
-        if voters.len() > may_be_bad {
-            self.doubtful.retain(|(kept, _)| kept.vote.digest != digest);
-            self.doubtful.shrink_to_fit();
-        } else if room.taken() < DOUBTFUL_VOTES
-            && earlier().count() < 2
-            && earlier().all(|kept| kept.vote.digest != digest)
+        if voters.len() == may_be_bad + 1 {
+            self.doubtful.retain(|(kept, _)| kept.signed().vote.digest != digest);
+        } else if voters.len() <= may_be_bad
+            && room.taken() < DOUBTFUL_VOTES
+            && (is_first || earlier().count() < 2 && earlier().all(|kept| kept.vote.digest != digest))
         {
-            self.doubtful.push((signed, room.clone()));
+            self.doubtful.reserve(if self.doubtful.is_empty() { may_be_bad + 2 } else { 1 });
+            self.doubtful.push((signed.keep(), room.clone()));
         }
         voters
     }
 
-    fn kept(&self) -> impl Iterator<Item = &SignedVote> {
-        self.doubtful.iter().map(|(kept, _)| kept)
+    fn kept(&self) -> impl Iterator<Item = SignedVote<'_>> {
+        self.doubtful.iter().map(|(kept, _)| kept.signed())
     }
 
     /// Those who have voted against `accepted`, each with its signed vote if that was kept here.
-    pub fn dissent(&self, accepted: Digest) -> impl Iterator<Item = (usize, Option<&SignedVote>)> {
+    pub fn dissent(&self, accepted: Digest) -> impl Iterator<Item = (usize, Option<SignedVote<'_>>)> {
         let wrong = move || self.kept().filter(move |kept| kept.vote.digest != accepted);
         let still = self.voters().except(self.voters_of(accepted));
         let all = wrong().fold(still, |all, kept| all.with(kept.operator));
@@ -203,14 +170,14 @@ impl VoteRecords {
     }
 
     pub fn remember(&mut self, batch: &CheckedVotes) {
-        let record = &mut self.records[batch.operator];
-        record.held_votes += batch.votes.len();
+        let record = &mut self.records[batch.operator()];
+        record.held_votes += batch.len();
         while record.held_votes > KEPT_VOTES
             && let Some(oldest) = record.batches.pop_back()
         {
-            record.held_votes -= oldest.votes.len();
+            record.held_votes -= oldest.len();
         }
-        if !batch.votes.is_empty() {
+        if batch.len() > 0 {
             record.batches.push_front(batch.clone());
         }
     }
@@ -222,7 +189,7 @@ impl VoteRecords {
     }
 
     /// Without `signed`, the vote is looked for among the operator's newest.
-    pub fn blame(&mut self, operator: usize, handle: Handle, accepted: Digest, signed: Option<&SignedVote>) {
+    pub fn blame(&mut self, operator: usize, handle: Handle, accepted: Digest, signed: Option<SignedVote>) {
         let record = &mut self.records[operator];
         record.wrong_votes += 1;
         let is_wrong = |signed: &SignedVote| signed.vote.handle == handle && signed.vote.digest != accepted;
@@ -230,9 +197,9 @@ impl VoteRecords {
         let is_due = record.wrong_votes <= KEPT_VOTES as u64 || record.wrong_votes.is_power_of_two();
         let search = || record.batches.iter().filter(|_| is_due).flat_map(CheckedVotes::votes).find(is_wrong);
         if record.exhibits < Evidence::MAX_PER_OPERATOR
-            && let Some(SignedVote { vote, path, signature, .. }) = signed.cloned().or_else(search)
+            && let Some(signed) = signed.or_else(search)
         {
-            let (voted, path, signature) = (vote.digest, path.siblings(vote), *signature);
+            let (voted, path, signature) = (signed.vote.digest, signed.path(), signed.signature());
             self.evidence.push(Evidence { operator, handle, accepted, voted, path, signature });
             record.exhibits += 1;
         }
