@@ -215,8 +215,10 @@ impl Gateway {
     async fn poll_forever(self: Arc<Self>) -> Infallible {
         let mut polls = interval(Duration::from_millis(POLL_MS));
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut is_odd = false;
         loop {
             polls.tick().await;
+            is_odd = !is_odd;
             let hung_up = std::mem::take(&mut *self.hung_up.lock());
             self.with_state(|State { pool, callers, key_nodes }, now_ms| {
                 for id in hung_up {
@@ -226,7 +228,10 @@ impl Gateway {
                     }
                 }
                 pool.poll(now_ms);
-                for (&(lane, key_node), outbox) in key_nodes.iter() {
+                // A message costs both ends more than a want does, and old values come one by one.
+                for (&(lane, key_node), outbox) in
+                    key_nodes.iter().filter(|((lane, _), _)| is_odd || *lane != Lane::Narrow)
+                {
                     outbox.fill(|| pool.next_message(key_node, lane));
                 }
             });

@@ -18,6 +18,9 @@ use super::{Caller, NoCredit, SubscriberId};
 
 /// What a gateway may have under way on its covered stream. It is about half a second of a key node's work.
 const WINDOW_LIMBS: u64 = 1 << 16;
+/// On a busy stream, so much credit waits so long for the next outcome, and thus takes no message of its own.
+const UNANNOUNCED_LIMBS: u64 = WINDOW_LIMBS / 16;
+const UNANNOUNCED_MS: u64 = 50;
 
 /// What an unproven want waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +75,7 @@ pub struct Subscriber {
     credit: i64,
     /// Credit that has been paid for, and is yet to be pushed.
     earned: u64,
+    pushed_ms: u64,
     /// The credit that is unpaid in each class but its own.
     borrowed: PerClass<HashMap<Borrower, u64>>,
     outcomes: VecDeque<(RequestId, Result<Answer, Refused>)>,
@@ -92,6 +96,7 @@ impl Subscriber {
             held: BTreeSet::new(),
             credit: 0,
             earned: 0,
+            pushed_ms: 0,
             borrowed: PerClass::default(),
             outcomes: VecDeque::new(),
         }
@@ -250,11 +255,13 @@ impl Subscriber {
                 Err(refused) => push.refused.push((id, refused)),
             }
         }
-        if self.outcomes.is_empty() {
+        let has_plenty = self.credit.saturating_add_unsigned(UNANNOUNCED_LIMBS) > WINDOW_LIMBS as i64;
+        let may_wait = has_plenty && push == Shares::default() && now_ms < self.pushed_ms + UNANNOUNCED_MS;
+        if self.outcomes.is_empty() && !may_wait {
             push.credit = std::mem::take(&mut self.earned);
         }
         self.credit = self.credit.saturating_add_unsigned(push.credit);
-        (push != Shares::default()).then_some(push)
+        (push != Shares::default()).then_some(push).inspect(|_| self.pushed_ms = now_ms)
     }
 
     /// Leaving does not clear a caller's debts. The next stream gets its window from its own class's budget, so that
