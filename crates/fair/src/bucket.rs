@@ -46,6 +46,10 @@ impl TokenBucket {
     pub fn spend(&mut self, amount: u64) {
         self.level = self.level.saturating_sub(thousandths(amount));
     }
+
+    pub fn refund(&mut self, amount: u64) {
+        self.level = self.burst.min(self.level.saturating_add(thousandths(amount)));
+    }
 }
 
 fn thousandths(amount: u64) -> i64 {

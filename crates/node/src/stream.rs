@@ -132,12 +132,13 @@ impl Peer {
         ))
     }
 
-    /// Keeps a stream open, and opens another whenever it ends. What the peer pushes may take `percent` of a core.
+    /// Keeps a stream open, and opens another whenever it ends. What the peer pushes may take `percent` of a core,
+    /// and as much time more as `on_event` says that it has earned.
     pub async fn stay_subscribed<S: Subscription>(
         &self,
         class: Class,
         percent: u32,
-        mut on_event: impl FnMut(StreamEvent<S>),
+        mut on_event: impl FnMut(StreamEvent<S>) -> Duration,
     ) -> Infallible {
         let (mut budget, mut has_warned) = (CpuBudget::new(percent), false);
         loop {
@@ -145,15 +146,16 @@ impl Peer {
                 Ok((outbox, mut inbox)) => {
                     on_event(StreamEvent::Opened(outbox));
                     while let Some(bytes) = inbox.messages.recv().await {
-                        let mut take_in =
-                            || wire::decode(&bytes).map(|push| on_event(StreamEvent::Pushed(push)));
-                        let is_sound = || bytes.is_empty() || take_in().is_ok();
-                        if !budget.charge(is_sound, |_| MESSAGE_OVERHEAD_BYTES + bytes.len()).0 {
-                            break;
-                        }
+                        let take_in = || match bytes.is_empty() {
+                            true => Ok(Duration::ZERO),
+                            false => wire::decode(&bytes).map(|push| on_event(StreamEvent::Pushed(push))),
+                        };
+                        let (outcome, _) = budget.charge(take_in, |_| MESSAGE_OVERHEAD_BYTES + bytes.len());
+                        let Ok(earned) = outcome else { break };
+                        budget.refund(earned);
                         budget.wait().await;
                     }
-                    budget.charge(|| on_event(StreamEvent::Closed), |()| 0);
+                    budget.charge(|| on_event(StreamEvent::Closed), |_| 0);
                     budget.wait().await;
                 }
                 Err(error @ (PeerError::WrongNode(_) | PeerError::OtherVersion(_))) if !has_warned => {

@@ -144,6 +144,10 @@ impl CpuBudget {
         }
     }
 
+    pub fn refund(&mut self, time: Duration) {
+        self.microseconds.refund(time.as_micros() as u64);
+    }
+
     /// Does `work` on this thread, and says what it cost.
     pub fn charge<T>(&mut self, work: impl FnOnce() -> T, bytes: impl FnOnce(&T) -> usize) -> (T, Duration) {
         let before = thread_cpu_time();

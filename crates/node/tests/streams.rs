@@ -127,7 +127,10 @@ async fn a_subscriber_leaves_a_peer_that_has_gone_silent_and_opens_another_strea
     tokio::spawn(async move {
         let on_event =
             |event| report.send(if let StreamEvent::Opened(outbox) = event { Some(outbox) } else { None });
-        peer.stay_subscribed::<Echo>(Class::Covered, 100, |event| on_event(event).ok().unwrap()).await
+        peer.stay_subscribed::<Echo>(Class::Covered, 100, |event| {
+            on_event(event).map(|()| Duration::ZERO).ok().unwrap()
+        })
+        .await
     });
     let accept = async || accept_async(listener.accept().await.unwrap().0).await.unwrap();
 

@@ -251,6 +251,7 @@ impl Gateway {
                     pool.on_stream(key_node, lane, false);
                 }
             });
+            Duration::ZERO
         };
         self.key_nodes[key_node].stay_subscribed(lane.class(), KEY_NODE_PERCENT, on_event).await
     }

@@ -13,7 +13,7 @@ mod shell;
 
 pub use machine::{
     AccessCheck, Action, Bounds, Caller, CheckedVotes, CheckedWant, Evidence, Job, KeyNode, Load, NoCredit,
-    RootQuery, Stats, SubscriberId, Ticket, WantChecker,
+    RootQuery, Stats, SubscriberId, Ticket, Useful, WantChecker,
 };
 pub use sealer::Sealer;
 pub use shell::{Status, run};

@@ -49,6 +49,7 @@ impl DigestTable {
             ballot
         } else if let Some(Accepted { backing, .. }) = self.accepted.get_mut(&handle) {
             if backing.digest == digest {
+                records.useful(signed.operator).votes += u32::from(!backing.voters.contains(signed.operator));
                 backing.voters = backing.voters.with(signed.operator);
             } else {
                 records.blame(signed.operator, handle, backing.digest, Some(signed));

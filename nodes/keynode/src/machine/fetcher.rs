@@ -315,6 +315,7 @@ impl CiphertextFetcher {
             }
             is_right
         });
+        self.records.useful(operator).ciphertexts += reply.len() as u32;
         self.sources.on_reply(operator, |handle| self.wanted.contains_key(handle), now_ms);
         reply
     }

@@ -40,7 +40,7 @@ pub use interface::{
 };
 use pool::{Outcome, RequestPool};
 use subscriber::{Subscriber, Wait};
-pub use tally::Evidence;
+pub use tally::{Evidence, Useful};
 pub use votes::CheckedVotes;
 pub use want::{CheckedWant, WantChecker};
 
@@ -171,6 +171,11 @@ impl KeyNode {
         for (handle, ciphertext) in pool.fetcher.on_ciphertexts(operator, reply, now_ms) {
             pool.on_ciphertext(handle, &ciphertext);
         }
+    }
+
+    /// What the operator has been of use with since the last call.
+    pub fn take_useful(&mut self, operator: usize, class: Class) -> Useful {
+        std::mem::take(self.pools[class].fetcher.records.useful(operator))
     }
 
     pub fn on_sealed(&mut self, ticket: Ticket, answer: Answer) {

@@ -141,6 +141,15 @@ impl Ballot {
     }
 }
 
+/// What an operator has sent that no liar could send more of than is computed and read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Useful {
+    /// For accepted digests, and one for each.
+    pub votes: u32,
+    /// Right ones that were lacking.
+    pub ciphertexts: u32,
+}
+
 /// What each operator has lately signed, and what is held against it.
 pub struct VoteRecords {
     records: Vec<Record>,
@@ -154,6 +163,7 @@ struct Record {
     room: Room,
     wrong_votes: u64,
     exhibits: usize,
+    useful: Useful,
 }
 
 impl VoteRecords {
@@ -163,6 +173,10 @@ impl VoteRecords {
 
     pub fn room_of(&self, operator: usize) -> &Room {
         &self.records[operator].room
+    }
+
+    pub fn useful(&mut self, operator: usize) -> &mut Useful {
+        &mut self.records[operator].useful
     }
 
     pub fn doubtful_votes(&self) -> usize {
@@ -185,7 +199,9 @@ impl VoteRecords {
     /// Ends a ballot in favour of `digest`, and blames those who voted otherwise.
     pub fn close(&mut self, handle: Handle, ballot: &Ballot, digest: Digest) -> Accepted {
         ballot.dissent(digest).for_each(|(operator, signed)| self.blame(operator, handle, digest, signed));
-        Accepted { backing: Backing { digest, voters: ballot.voters_of(digest) }, since: ballot.since }
+        let voters = ballot.voters_of(digest);
+        voters.iter().for_each(|operator| self.useful(operator).votes += 1);
+        Accepted { backing: Backing { digest, voters }, since: ballot.since }
     }
 
     /// Without `signed`, the vote is looked for among the operator's newest.

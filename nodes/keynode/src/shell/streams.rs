@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use metrics::counter;
 use tokio::task::JoinSet;
@@ -10,10 +11,13 @@ use veilpay_protocol::stream::{Results, WantResults, WantShares};
 use veilpay_protocol::{Class, Seat};
 
 use super::service::Service;
-use crate::{Caller, CheckedVotes, SubscriberId};
+use crate::{Caller, CheckedVotes, SubscriberId, Useful};
 
-/// The part of a core that one operator's stream may take. An honest one needs half of it at a key node's peak.
+/// The part of a core that one operator's stream may take with what is of no use.
 const OPERATOR_PERCENT: u32 = 6;
+/// About twice what each costs. An honest operator's stream is thus never slowed, however much is computed.
+const EARNED_BY_A_VOTE: Duration = Duration::from_micros(2);
+const EARNED_BY_A_CIPHERTEXT: Duration = Duration::from_micros(8);
 
 pub fn caller_of(account: &Account) -> Caller {
     match account.caller.seat() {
@@ -65,7 +69,7 @@ pub fn follow_operators(service: &Arc<Service>) -> JoinSet<Infallible> {
 }
 
 async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -> Infallible {
-    let on_event = |event: StreamEvent<WantResults>| match event {
+    let take_in = |event: StreamEvent<WantResults>| match event {
         StreamEvent::Opened(outbox) => {
             let mut state = service.state.lock();
             state.operators.insert((class, operator), outbox);
@@ -87,6 +91,11 @@ async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -
             state.operators.remove(&(class, operator));
             state.node.on_stream(operator, class, false, service.now_ms());
         }
+    };
+    let on_event = |event| {
+        take_in(event);
+        let Useful { votes, ciphertexts } = service.state.lock().node.take_useful(operator, class);
+        EARNED_BY_A_VOTE * votes + EARNED_BY_A_CIPHERTEXT * ciphertexts
     };
     service.operators[operator].stay_subscribed(class, OPERATOR_PERCENT, on_event).await
 }

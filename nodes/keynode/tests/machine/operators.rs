@@ -221,7 +221,7 @@ fn a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt() {
 
 #[test]
 fn a_wrong_vote_can_be_shown_wherever_it_stands_in_its_batch_and_shows_no_other() {
-    for (size, at) in (1..12).flat_map(|size| (0..size).map(move |at| (size, at))) {
+    for (size, at) in (1..20).flat_map(|size| (0..size).map(move |at| (size, at))) {
         let mut world = with_bad(1, Conduct::Lying);
         world.submit_final([request(1, &[at])]);
         world.vote(0, Class::Covered, &Vec::from_iter((0..size).map(handle)));
@@ -305,4 +305,20 @@ fn an_operator_that_never_finishes_its_proofs_is_not_asked_for_more() {
         }
     }
     assert_eq!(calls.iter().max(), Some(&1), "{calls:?}");
+}
+
+#[test]
+fn an_operator_earns_time_only_with_its_first_right_vote_and_with_bytes_that_were_lacking() {
+    let mut world = with_bad(1, Conduct::Lying);
+    for _ in 0..3 {
+        (0..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
+        (1..7).for_each(|operator| world.vote(operator, Class::Covered, &[handle(11)]));
+    }
+    world.submit_final([request(1, &[10])]);
+    for (operator, sent) in [(0, 11), (1, 10), (1, 10), (2, 10)] {
+        let reply = vec![(handle(10), crate::world::ciphertext(handle(sent)))];
+        world.node.on_ciphertexts(operator, Class::Covered, reply, world.now_ms);
+    }
+    let useful = [0, 1, 2, 19].map(|operator| world.node.take_useful(operator, Class::Covered));
+    assert_eq!(useful.map(|it| (it.votes, it.ciphertexts)), [(0, 0), (1, 1), (1, 0), (1, 0)]);
 }
