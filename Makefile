@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-nginx programs pages tools
+.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -54,7 +54,7 @@ mutants:
 
 # The independent review's fault test: about seven minutes for each seed in SEED. See docs/audit.md.
 audit: tools node_modules/.package-lock.json
-	cargo build --locked --release -p veilpay-cli
+	cargo build --locked --release -p veilpay-cli -p veilpay-harness
 	npm run build -w sdk -w testing/audit
 	failed=0; for seed in $(SEED); do node testing/audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
@@ -92,7 +92,7 @@ SIDE_BY_SIDE := $(shell [ $(CORES) -ge 24 ] && echo -j)
 test:
 	$(MAKE) -j -Otarget lint test-contracts test-alerts test-record check-web test-programs
 	$(MAKE) -k $(SIDE_BY_SIDE) -o check-web -o test-programs test-rust test-web
-	$(MAKE) test-nginx
+	$(MAKE) test-harness test-nginx
 
 lint:
 	cargo fmt --all --check
@@ -135,6 +135,9 @@ check-web: pages
 test-web: tools check-web test-programs
 	tools/chromium.sh
 	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npx vitest run
+
+test-harness: test-programs
+	testing/harness/test.py
 
 test-nginx: tools test-programs
 	deploy/nginx/test.sh target/debug/veilpay

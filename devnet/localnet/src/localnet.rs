@@ -138,6 +138,10 @@ impl Localnet {
         self.nodes.terminate(id).await
     }
 
+    pub fn signal(&self, id: NodeId, signal: Signal) -> Result<()> {
+        self.nodes.signal(id, signal)
+    }
+
     pub fn pause(&self, id: NodeId) -> Result<()> {
         self.nodes.signal(id, Signal::STOP)
     }

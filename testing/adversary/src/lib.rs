@@ -18,7 +18,6 @@ mod ailments;
 mod balancer;
 mod behaviour;
 mod conduct;
-mod disk;
 mod endpoint;
 mod front;
 mod injection;

@@ -10,18 +10,16 @@ use tokio::sync::Mutex;
 use tokio::time::sleep;
 use veilpay_chain::{Rpc, RpcError};
 use veilpay_checker::{Record, Recorder};
+use veilpay_harness::{copy_disk, mirror};
 use veilpay_localnet::{Localnet, NodeId};
 use veilpay_scenario::{Fate, FaultKind, Pad, Role};
 
 use crate::ailments::Ailments;
 use crate::behaviour::slow;
-use crate::disk;
 use crate::injection::{Injected, InjectionLog};
 use crate::leader::LeaderFinder;
 use crate::rig::{Exposure, Rig};
 
-/// SIGSTOP takes hold once each thread is out of its current system call.
-pub const TIME_TO_STOP: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A reorganization is never repeated for want of a reply, and a paused ledger replies late.
 const REORG_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -64,7 +62,7 @@ impl Saboteur {
         self.injections.begin(Injected::fault(named, kind));
         match kind {
             FaultKind::Wipe => self.net.wipe(node),
-            FaultKind::Rewind => disk::mirror(&self.old_copy(node), &self.net.plan().node(node).data_dir())
+            FaultKind::Rewind => mirror(&self.old_copy(node), &self.net.plan().node(node).data_dir())
                 .await
                 .with_context(|| format!("cannot rewind {node}")),
             _ => Ok(()),
@@ -116,10 +114,9 @@ impl Saboteur {
     pub(crate) async fn copy_disks(&self) -> Result<()> {
         let nodes = self.exposure.iter().filter(|(_, kinds)| kinds.contains(&FaultKind::Rewind));
         let copy = |node| async move {
-            self.net.pause(node)?;
-            sleep(TIME_TO_STOP).await;
-            let copied = disk::mirror(&self.net.plan().node(node).data_dir(), &self.old_copy(node)).await;
-            self.net.resume(node)?;
+            let pid = self.net.pid(node).with_context(|| format!("{node} is not running"))?;
+            let (data, copy) = (self.net.plan().node(node).data_dir(), self.old_copy(node));
+            let copied = copy_disk(Some(pid), |signal| _ = self.net.signal(node, signal), &data, &copy).await;
             copied.with_context(|| format!("cannot copy {node}'s data"))
         };
         futures::future::try_join_all(nodes.map(|(&node, _)| copy(node))).await.map(drop)

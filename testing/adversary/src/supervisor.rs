@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsString;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
@@ -20,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use veilpay_chain::{Header, Rpc};
 use veilpay_checker::Recorder;
+use veilpay_harness::{copy_disk, mirror, wipe};
 use veilpay_localnet::{NodeId, Process, ProcessGroup, Signal, rewrite_pad};
 use veilpay_scenario::{FaultKind, Pad, Reorg, Role, Scenario};
 
@@ -30,9 +30,9 @@ use crate::conduct::Switch;
 use crate::front::{self, Guard, Notebook};
 use crate::relay::{self, ANY_PORT, Link, address_of};
 use crate::rig::{Threads, has_front, is_hostile, loses_packets};
-use crate::saboteur::{TIME_TO_STOP, order_reorganization};
+use crate::saboteur::order_reorganization;
 use crate::schedule::{Change, timelines};
-use crate::{Injected, InjectionLog, RigAsks, disk, leader};
+use crate::{Injected, InjectionLog, RigAsks, leader};
 
 /// Machines find the leader this long before a fault hits it. Afterwards, one whose clock is late could find its successor.
 const LEADER_FOUND_AHEAD: Duration = Duration::from_secs(1);
@@ -186,10 +186,7 @@ impl Supervisor {
             let signal =
                 |signal| self.nodes.lock().get_mut(&id).into_iter().for_each(|node| node.signal(signal));
             let data = self.nodes.lock()[&id].launch.data_dir.clone();
-            signal(Signal::STOP);
-            sleep(TIME_TO_STOP).await;
-            let copied = disk::mirror(&data, &data.with_extension("old")).await;
-            signal(Signal::CONT);
+            let copied = copy_disk(self.pid(id), signal, &data, &data.with_extension("old")).await;
             copied.with_context(|| format!("cannot copy {id}'s data"))?;
         }
         Ok(())
@@ -279,10 +276,8 @@ impl Supervisor {
                     self.change(victim, |ailments| ailments.begin(kind))?;
                     self.injections.begin(Injected::fault(named, kind));
                     match kind {
-                        FaultKind::Wipe if data.exists() => {
-                            tokio::task::spawn_blocking(|| fs::remove_dir_all(data)).await?
-                        }
-                        FaultKind::Rewind => disk::mirror(&data.with_extension("old"), &data).await,
+                        FaultKind::Wipe => wipe(&data).await,
+                        FaultKind::Rewind => mirror(&data.with_extension("old"), &data).await,
                         _ => Ok(()),
                     }
                     .with_context(|| format!("cannot {} {victim}", kind.name()))?;

@@ -150,7 +150,7 @@ async function play(record: RunRecord, root: string) {
   say('Reading the final ledger, and all that each operator holds')
   await copyLedger(record, ledger.url)
   await inspectOperators(record, cluster.all('operator'))
-  cluster.stop()
+  await cluster.stop()
   await searchForPlaintext(record, cluster.members)
 }
 

@@ -1,12 +1,10 @@
 /** Real processes, and the things that can be done to them. Every fault goes into the record. */
 
-import { type ChildProcess, spawn } from 'node:child_process'
-import { once } from 'node:events'
-import { existsSync, mkdirSync, openSync } from 'node:fs'
-import { cp, rename, rm } from 'node:fs/promises'
+import { existsSync, mkdirSync } from 'node:fs'
 import { join } from 'node:path'
 import { now, type RunRecord } from '../record.ts'
-import { must, sleep, until } from '../util.ts'
+import { until } from '../util.ts'
+import { Harness, type Process } from './harness.ts'
 import type { Relay } from './relay.ts'
 
 /** `ledger` is the ledger node in seat 0, and `replica` any other. Any of them may lead. */
@@ -21,7 +19,7 @@ export class Member {
   link?: Relay
   /** Its ledger endpoint is another replica than seat 0, and may be behind it. */
   readsOtherSeat = false
-  process?: ChildProcess
+  process?: Process
 
   constructor(
     readonly role: Role,
@@ -45,12 +43,14 @@ export class Member {
   }
 }
 
+const KILLED = -9
+const running = (members: Member[]) => members.flatMap(({ process }) => process ?? [])
+
 export class Cluster {
   readonly members: Member[] = []
+  readonly #harness = new Harness()
 
-  constructor(private readonly record: RunRecord) {
-    process.on('exit', () => this.stop())
-  }
+  constructor(private readonly record: RunRecord) {}
 
   all(...roles: Role[]) {
     return this.members.filter(({ role }) => roles.includes(role))
@@ -76,7 +76,7 @@ export class Cluster {
   restore(members = this.members) {
     for (const member of members) {
       member.link?.heal()
-      if (member.process) member.process.kill('SIGCONT')
+      if (member.process) this.#harness.signal([member.process], 'SIGCONT')
       else this.#spawn(member)
     }
   }
@@ -87,18 +87,12 @@ export class Cluster {
 
   async kill(members: Member[], what = 'kill') {
     if (members.length > 0) this.note(what, members)
-    await Promise.all(
-      members.map(async (member) => {
-        const child = member.process
-        member.process = undefined
-        if (child?.kill('SIGKILL')) await once(child, 'exit')
-      }),
-    )
+    await this.stop(members)
   }
 
   pause(members: Member[]) {
     this.note('pause', members)
-    for (const member of members) member.process?.kill('SIGSTOP')
+    this.#harness.signal(running(members), 'SIGSTOP')
   }
 
   /** They lose the ledger, and go on answering everyone else. */
@@ -109,54 +103,52 @@ export class Cluster {
 
   async wipe(members: Member[]) {
     await this.kill(members, 'wipe')
-    await Promise.all(
-      members.map(({ dir }) => rm(join(dir, 'data'), { recursive: true, force: true })),
-    )
+    await Promise.all(members.map(({ dir }) => this.#harness.wipe(join(dir, 'data'))))
   }
 
   /** Keeps what a crash at this moment would leave on their disks. */
   async photograph(members: Member[]) {
-    for (const member of members) member.process?.kill('SIGSTOP')
-    await sleep(200)
-    const copy = async ({ dir }: Member) => {
-      await rm(join(dir, 'old'), { recursive: true, force: true })
+    const copy = ({ dir, process }: Member) => {
       mkdirSync(join(dir, 'data'), { recursive: true })
-      await cp(join(dir, 'data'), join(dir, 'old'), { recursive: true })
+      return this.#harness.copyDisk(process, join(dir, 'data'), join(dir, 'old'))
     }
     await Promise.all(members.map(copy))
-    for (const member of members) member.process?.kill('SIGCONT')
   }
 
   async rewind(members: Member[]) {
     await this.kill(members, 'rewind')
-    for (const { dir } of members.filter(({ dir }) => existsSync(join(dir, 'old')))) {
-      await rm(join(dir, 'data'), { recursive: true, force: true })
-      await rename(join(dir, 'old'), join(dir, 'data'))
-    }
+    for (const { dir } of members.filter(({ dir }) => existsSync(join(dir, 'old'))))
+      await this.#harness.rewind(join(dir, 'data'), join(dir, 'old'))
   }
 
-  stop() {
-    for (const member of this.members) {
-      member.process?.kill('SIGKILL')
+  async stop(members = this.members) {
+    this.#harness.signal(running(members), 'SIGKILL')
+    const ending = async (member: Member) => {
+      const child = member.process
       member.process = undefined
+      const code = await child?.ended
+      if (child && code !== KILLED) this.#endedByItself(member, code)
     }
+    await Promise.all(members.map(ending))
+  }
+
+  #endedByItself({ name }: Member, code?: number) {
+    this.record.mishaps.push(`${name} ended by itself at ${now()} ms (${code})`)
   }
 
   #spawn(member: Member) {
-    const [program, ...args] = member.command
-    const log = openSync(join(member.dir, 'node.log'), 'a')
-    const child = spawn(must(program), args, { cwd: member.dir, stdio: ['ignore', log, log] })
+    const child = this.#harness.start(member.command, member.dir, join(member.dir, 'node.log'))
     member.process = child
-    child.on('exit', (code, signal) => {
+    void child.ended.then((code) => {
       if (member.process !== child) return
       member.process = undefined
-      this.record.mishaps.push(`${member.name} ended by itself at ${now()} ms (${code ?? signal})`)
+      this.#endedByItself(member, code)
     })
     if ((member.role === 'operator' || member.role === 'keynode') && !member.readsOtherSeat)
       this.#watchReturn(member, child).catch(() => {})
   }
 
-  async #watchReturn(member: Member, child: ChildProcess) {
+  async #watchReturn(member: Member, child: Process) {
     const finalizedAtStart = this.record.finality.at(-1)?.block ?? 0
     await until(member.name, async () => {
       if (member.process !== child) return true
