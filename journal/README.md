@@ -371,6 +371,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [One harness for four fault rigs](one-harness.md) | 2027-01-08 | |
 | [Faults and the checker](faults.md) | 2027-01-04 | |
 | [Checking direct reads](checking-direct-reads.md) | 2027-01-04 | |
 | [What was admitted or suspected, and had no test](admitted-and-suspected.md) | 2027-01-05 | |

@@ -123,3 +123,35 @@ The unpatched copy was clean both times. Counts are those of the expected violat
 | `subtraction-adds` | `wrong` | 987 | |
 | `thirteen-signatures` | `under_quorum` | 140 | |
 | `thirteen-votes` | `under_quorum` | 114 | |
+
+`make mutants` was run in full at `df7f49e`, in two halves, where all 32 bugs were caught and the unpatched copy was clean. One half first stopped, since `advance-unchecked` had outgrown the payroll contract's size, and was run with the patch of `9e8e2e7`.
+
+## What the simulator caught
+
+These bugs were planted in the real code, one at a time. Those marked with a star were last tried before reads moved to streams.
+
+| Planted bug | Failing seeds, of 100 |
+|---|---|
+| A key node releases before finality | 100 |
+| A quorum is one short | 19* |
+| A handle is not given a new home after a reorganization | 100* |
+| A chain's shortcut has a wrong sign | 96* |
+| A revert drops a handle that an older block also emits | 2* |
+| A checkpoint's record survives the revert of its block | 5* |
+| Abandoned ciphertexts are never reclaimed | 79* |
+| A height is found final by one call, and its block is read by another | 41* |
+| A key node remembers the grants of a reverted block | 83 |
+| A direct answer leaves one block early | 63 |
+| A frozen key node takes its head for final | 37 |
+| A grant is looked up without its reader | 97 |
+| A direct request's signature is not checked | 98 |
+| A gateway asks again for what it is owed | 100 |
+| A gateway cancels nothing | 100 |
+| A cancelled want keeps its credit | 100 |
+
+It has also found real ones. In 8 of about 5,000 seeds, requests that came back to a full key node evicted each other for
+ever (`7ec6951`). In 2 seeds of 100, a gateway refused for ever an expired request that the ledger had taken in time (`0fc8ae1`).
+On streams, a caller that asked again for whatever was shed kept a full key node from finishing anything (`a7a6285`), wants for old blocks starved those for newer
+ones (`ff9de4f`), operators kept wants that nobody had (`fd55f48`), and a stale backend's denials made readers back off for minutes (`c46396b`).
+Seeds 7,600,000 to 7,609,999, which had not been used, all passed at `df7f49e`.
+Seeds 0 to 9,999 last passed at `853db28`, before gateways took part, and seeds 0 to 5,999 at `b4cf854`. Both are older than [the fixes](README.md#bugs).
