@@ -7,6 +7,7 @@ mod api;
 mod gate;
 mod gateway;
 mod ledger;
+mod paced;
 pub mod pool;
 mod relayer;
 mod settings;
@@ -16,11 +17,12 @@ mod tests;
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Handle;
 use veilpay_chain::{Rpc, wait_until_verified};
 use veilpay_node::{BadConfig, Context};
 
 use gateway::Gateway;
+use paced::PacedRuntime;
 pub use pool::RequestPool;
 pub use settings::Settings;
 
@@ -32,9 +34,10 @@ pub async fn run(ctx: Context) -> anyhow::Result<()> {
     let (gateway, actions) =
         Gateway::new(ctx.clone(), Rpc::new(&ctx.ledger_url).context(BadConfig)?, settings);
     let gateway = Arc::new(gateway);
-    let backend =
-        Backend(Some(Builder::new_multi_thread().worker_threads(BACKEND_THREADS).enable_all().build()?));
-    let work = backend.0.as_ref().expect("it was just built").spawn({
+    // However many callers come, the work that sends them home must not queue behind the work of letting them in.
+    let backend = PacedRuntime::new("backend", BACKEND_THREADS)?;
+    let callers = PacedRuntime::new("callers", Handle::current().metrics().num_workers())?;
+    let work = backend.spawn({
         let gateway = gateway.clone();
         async move {
             let _tasks = gateway.spawn_tasks();
@@ -43,17 +46,7 @@ pub async fn run(ctx: Context) -> anyhow::Result<()> {
         }
     });
     tokio::select! {
-        served = ctx.serve_public(api::router(gateway)) => served,
+        served = callers.spawn(async move { ctx.serve_public(api::router(gateway)).await }) => served?,
         failed = work => failed?,
-    }
-}
-
-/// The threads that deal with key nodes and the ledger. Callers are served on others, so that however many of them
-/// come, the work that sends them home does not queue behind the work of letting them in.
-struct Backend(Option<Runtime>);
-
-impl Drop for Backend {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
