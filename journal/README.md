@@ -304,11 +304,12 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [Long totals wait behind statements](long-totals.md) | 2027-01-08 | |
 | [Tasks, their order, and a standby](operator-tasks.md) | 2027-01-08 | |
 | [The store: loose values and packs](operator-store.md) | 2027-01-08 | |
 | [An operator returns in seconds](catching-up.md) | 2027-01-05 | |
 | [Attacking an operator's return](attacking-the-return.md) | 2027-01-05 | |
-| [Strict priorities, and one kind of lane](lanes.md) | 2027-01-05 | |
+| [Strict priorities, and one kind of lane](lanes.md) | 2027-01-05 | The place of long totals is superseded by [long-totals](long-totals.md) |
 | [Where an operator's time, disk and memory go](operator-costs.md) | 2027-01-05 | |
 | [The operator's state, and reorganizations](operator.md) | 2027-01-04 | Its copying of the past is superseded by [catching-up](catching-up.md) |
 | [Which operation goes next](scheduling.md) | 2027-01-04 | Partly superseded by [payslips-first](payslips-first.md), [best-effort](best-effort.md) and [lanes](lanes.md) |
