@@ -48,6 +48,7 @@ enum Order {
     Rates(Percents),
     Year(u16),
     CloseDebt(Address),
+    Payees([Address; 6]),
     Job(Job),
 }
 
@@ -67,6 +68,7 @@ impl Order {
             Self::Rates(percents) => Job::call(Contract::setRatesCall { next: percents.rates()? }),
             Self::Year(next) => Job::call(Contract::startYearCall { next }),
             Self::CloseDebt(account) => Job::call(Contract::closeDebtCall { account }),
+            Self::Payees(next) => Job::call(Contract::setPayeesCall { next }),
             Self::Job(job) => job,
         })
     }

@@ -51,14 +51,17 @@ function createVisitor(site: Site, account: Account, transport: Transport) {
   }
 }
 
+/** For a key that the page holds. */
+export const visitAs = (site: Site, account: Account): Visitor =>
+  createVisitor(site, account, ledgerTransport(site.network))
+
 export async function sampleSession(
   site: Site,
   firm: Address,
   { key }: SampleAccount,
 ): Promise<Session> {
   const payroll = await verifyPayroll(site, firm)
-  const visitor = createVisitor(site, privateKeyToAccount(key), ledgerTransport(site.network))
-  return { ...visitor, payroll, firm: payroll.address }
+  return { ...visitAs(site, privateKeyToAccount(key)), payroll, firm: payroll.address }
 }
 
 /** With an `address` that the wallet offers already, its user is asked nothing. */

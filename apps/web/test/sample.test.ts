@@ -1,4 +1,4 @@
-/** The sample firm, as a newcomer meets it. */
+/** The sample firm, as a newcomer meets it. The stories of the token share its network. */
 
 import { join } from 'node:path'
 import { getAddress } from 'viem'
@@ -10,6 +10,7 @@ import { installMetaMask } from './support/metamask.ts'
 import { act, apply, outcomeOf, send, somebody, turnTo } from './support/office.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 import './story/token.ts'
+import './story/money.ts'
 
 async function signIn(path: string, { name }: Person) {
   const page = await browser.newPage()

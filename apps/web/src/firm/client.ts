@@ -12,7 +12,7 @@ import { Opener } from './opener.ts'
 import { callAt } from './refusals.ts'
 import { needsRelayer } from './relayer.ts'
 import { Sender } from './sender.ts'
-import type { OfAnyone, OfEmployer, OfWorker, Plan, Purpose } from './types.ts'
+import type { Backing, OfAnyone, OfEmployer, OfWorker, Plan, Purpose } from './types.ts'
 
 async function answer<T>(call: () => Promise<string> | string): Promise<T> {
   await loadRules()
@@ -54,6 +54,7 @@ export const asAnyone = (session: Session) =>
 export const asWorker = (session: Session, reader?: LocalAccount) =>
   asking<OfWorker>(wasm.as_worker, keysOf(session, reader), session.firm, [
     'advance',
+    'collect',
     'set_keys',
     'recover',
     'payslip',
@@ -120,10 +121,11 @@ export function officeOf(session: Session, reader: LocalAccount) {
 /** The rates are in percent. Asking twice for the same firm gives the same address. */
 export async function createFirm(
   visitor: Visitor,
-  terms: { name: string; year: number; rates: string[] },
+  terms: { name: string; year: number; rates: string[]; backing?: Backing },
 ): Promise<Address> {
   const host = hostOf(keysOf(visitor))
   const firmWith = (reader: Address) => JSON.stringify({ ...terms, reader })
+  if (terms.backing) await visitor.wallet.verifyToken({ address: terms.backing.token })
   // A mistyped rate is refused before the wallet is asked anything.
   await answer(() => wasm.address_of(host, firmWith(visitor.address)))
   const firm = firmWith((await deriveReaderTwice(visitor)).address)

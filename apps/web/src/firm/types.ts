@@ -18,6 +18,17 @@ export const LINE_LABELS = {
 }
 export type Lines = Record<keyof typeof LINE_LABELS, string>
 
+/** The lines that go to a payee, in the contract's order. */
+export const WITHHELD = [
+  'federal',
+  'state',
+  'social',
+  'retirement',
+  'garnishment',
+  'deductions',
+] as const
+export type Backing = { token: Address; payees: Address[] }
+
 export type PayPeriod = { dates: Dates; off_cycle: string | null }
 export type Summary = {
   employer: Address
@@ -36,6 +47,10 @@ export type Summary = {
   is_moving: boolean
   /** The first day after that move, counted from 1970. */
   first_day: number
+  /** The token that it pays in. Without one it only keeps books. */
+  token: Address | null
+  /** A new credit limit or a withdrawal waits for the next release. */
+  awaits_funding: boolean
 }
 export type Run = { run: number; period: PayPeriod; year: number; is_itemised: boolean }
 export type StaffMember = { worker: Address; name: string; is_employed: boolean; owes: boolean }
@@ -86,6 +101,7 @@ type NewTerms = Record<'salary' | 'limit' | 'name', string | null>
 export type Job =
   | { name: string }
   | { deposit: { cents: string; reference: string; is_whole: boolean } }
+  | { withdraw: { cents: string; to: Address; reference: string } }
   | { hire: { rows: Row<Newcomer>[]; takes_back: boolean } }
   | { set_terms: Row<NewTerms>[] }
   | { dismiss: Address[] }
@@ -98,7 +114,12 @@ export type Job =
         consents: Record<Address, Hex>
       }
     }
-export type Order = { job: Job } | { rates: string[] } | { year: number } | { close_debt: Address }
+export type Order =
+  | { job: Job }
+  | { rates: string[] }
+  | { year: number }
+  | { close_debt: Address }
+  | { payees: Address[] }
 
 /** It has more fields, which only the client reads. */
 export type Proposal = { expires_at: number; countersignature: Hex }
@@ -126,6 +147,7 @@ export type OfEmployer = {
   years: [number, WorkerLines[]]
   outsiders: [null, Address[]]
   fund: [null, null]
+  take_deposits: [null, null]
   /** Says whether the outsider held anything. */
   revoke: [Address, boolean]
   apply: [[Order, reviewed: number | null], Applied]
@@ -149,6 +171,8 @@ export type OfWorker = {
   owed: [null, string | null]
   /** Says whether this request drew it. */
   advance: [[dollars: string, reference: string], boolean]
+  /** Gives what this request moved into the token. */
+  collect: [null, string]
   set_keys: [{ reader: Address; recovery: Address | null }, null]
   recover: [Address, null]
 }

@@ -56,17 +56,22 @@ export async function enter(page: Page, firm: Address, path = 'employer') {
   return page
 }
 
-export async function askToCreate(page: Page) {
+export async function askToCreate(page: Page, more: Record<string, string> = {}) {
   await page.goto('/#/employer')
   await page.getByText('Create a firm').click()
   const rates = { Federal: '22', State: '5', Social: '6.2%', Retirement: '4' }
-  for (const [label, value] of Object.entries({ name: 'Crumb & Co', 'tax year': '2027', ...rates }))
+  for (const [label, value] of Object.entries({
+    name: 'Crumb & Co',
+    'tax year': '2027',
+    ...rates,
+    ...more,
+  }))
     await page.getByLabel(label).fill(value)
   await press(page, /^Create with/)
 }
 
-export async function createFirm(page: Page) {
-  await askToCreate(page)
+export async function createFirm(page: Page, more?: Record<string, string>) {
+  await askToCreate(page, more)
   await expectOffice(page)
   return new URL(page.url()).searchParams.get('firm') as Address
 }

@@ -1,6 +1,6 @@
 import { useState } from 'preact/hooks'
 import { type Address, getAddress } from 'viem'
-import { parseYear } from '../../format.ts'
+import { parseAddress, parseYear } from '../../format.ts'
 import { visitWith } from '../../session.ts'
 import type { Site } from '../../site.ts'
 import { useTask } from '../../ui/hooks.ts'
@@ -8,6 +8,7 @@ import { Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Wallet } from '../../wallets.ts'
 import { createFirm } from '../client.ts'
+import { PayeeFields, payeesOf } from './Payees.tsx'
 import { percentsOf, RateFields } from './RateFields.tsx'
 
 export type CreateProps = {
@@ -20,12 +21,21 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
   const [name, setName] = useState('')
   const [year, setYear] = useState(`${new Date().getFullYear()}`)
   const [rates, setRates] = useState(['', '', '', ''])
+  const [token, setToken] = useState('')
+  const [payees, setPayees] = useState<string[]>([])
   const task = useTask<void>()
   const create = (wallet: Wallet) =>
     task.start(async () => {
       if (!name.trim()) throw new Error("Enter the firm's name.")
       const firm = { name: name.trim(), year: parseYear(year), rates: percentsOf(rates) }
-      onCreated(getAddress(await createFirm(await visitWith(site, wallet), firm)), wallet)
+      const visitor = await visitWith(site, wallet)
+      const backing = token.trim()
+        ? {
+            token: parseAddress(token.trim(), "the token's address"),
+            payees: payeesOf(payees, visitor.address),
+          }
+        : undefined
+      onCreated(getAddress(await createFirm(visitor, { ...firm, backing })), wallet)
     })
   if (wallets.length === 0) return null
   return (
@@ -38,6 +48,13 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
         </div>
         <p class="muted">These rates are public, and apply to all pay that is not itemised.</p>
         <RateFields rates={rates} onInput={setRates} />
+        <TextField
+          label="The token that it pays in, for good"
+          placeholder="None: it only keeps books"
+          value={token}
+          onInput={setToken}
+        />
+        {token.trim() && <PayeeFields payees={payees} onInput={setPayees} />}
         {wallets.map((wallet) => (
           <button key={wallet.id} type="button" disabled={task.busy} onClick={() => create(wallet)}>
             Create with {wallet.name}

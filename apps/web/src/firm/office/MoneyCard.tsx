@@ -5,9 +5,11 @@ import { useLoad } from '../../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Books } from './books.ts'
-import { carryOut, JobState, useJob } from './job.tsx'
+import { JobState, useJob } from './job.tsx'
+import { deposit, release, takeBack } from './treasury.ts'
 
-export function MoneyCard({ office, summary }: Books) {
+export function MoneyCard(books: Books) {
+  const { office, summary } = books
   const treasury = useLoad(
     (signal) => office.ask('treasury', null, { signal }).then(microsOf),
     [summary.treasury],
@@ -17,22 +19,20 @@ export function MoneyCard({ office, summary }: Books) {
   const job = useJob()
   const due = summary.runs - summary.funded_runs
 
-  const deposit = () =>
+  const enter = (work: typeof deposit) =>
     job.start(async (watch) => {
-      const deposit = { cents: parseDollars(amount), reference: reference.trim(), is_whole: false }
-      const outcome = await carryOut(office, { job: { deposit } }, watch, 'The deposit is final.', {
-        doneBefore: {
-          tone: 'bad',
-          words: 'Nothing was added: this deposit was made before, with the same reference.',
-        },
-      })
+      const outcome = await work(
+        books,
+        { cents: parseDollars(amount), reference: reference.trim() },
+        watch,
+      )
       setAmount('')
       setReference('')
       return outcome
     })
   const fund = () =>
     confirm('Release all payments that are due? None of them can be reversed afterwards.') &&
-    job.start((watch) => office.ask('fund', null, watch).then(() => 'All that was due is paid.'))
+    job.start((watch) => release(books, watch))
 
   return (
     <Card title="Treasury" aside={<Badge tone="idle">Tax year {summary.year}</Badge>}>
@@ -40,14 +40,19 @@ export function MoneyCard({ office, summary }: Books) {
         <div class="figure">
           <Amount micros={treasury.busy ? undefined : treasury.result} />
         </div>
-        <p class="muted">Deposits, less all payments that are paid or due.</p>
+        <p class="muted">
+          Deposits, less all payments that are paid or due
+          {summary.token && ', and all credit limits'}.
+        </p>
       </div>
       <Failure error={treasury.error} />
       <JobState job={job} />
-      {due > 0 && !job.busy && (
+      {(due > 0 || summary.awaits_funding) && !job.busy && (
         <Notice tone="warn">
           <div class="row apart">
-            {plural(due, 'run')} due, and not yet paid.
+            {due > 0
+              ? `${plural(due, 'run')} due, and not yet paid.`
+              : 'A new credit limit or a withdrawal waits for its release.'}
             <button type="button" class="primary" onClick={fund}>
               Release what is due
             </button>
@@ -58,10 +63,18 @@ export function MoneyCard({ office, summary }: Books) {
         <TextField label="Deposit, in dollars" value={amount} onInput={setAmount} />
         <TextField label="Its reference, such as a date" value={reference} onInput={setReference} />
       </div>
+      {summary.token && (
+        <p class="muted">A deposit comes from your plain balance, and anyone can see its amount.</p>
+      )}
       <div class="row">
-        <button type="button" disabled={job.busy} onClick={deposit}>
+        <button type="button" disabled={job.busy} onClick={() => enter(deposit)}>
           Deposit
         </button>
+        {summary.token && (
+          <button type="button" disabled={job.busy} onClick={() => enter(takeBack)}>
+            Take that much back
+          </button>
+        )}
       </div>
     </Card>
   )

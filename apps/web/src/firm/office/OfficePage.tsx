@@ -5,6 +5,7 @@ import { useEffect, useState } from 'preact/hooks'
 import { isAddressEqual } from 'viem'
 import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
+import { TokenCard } from '../../token/TokenCard.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { Tabs } from '../../ui/Tabs.tsx'
@@ -18,6 +19,7 @@ import { MoneyCard } from './MoneyCard.tsx'
 import { OutsidersCard } from './OutsidersCard.tsx'
 import { OutsiderView } from './OutsiderView.tsx'
 import { PayCard } from './PayCard.tsx'
+import { PayeesCard } from './Payees.tsx'
 import { QuotaCard } from './QuotaCard.tsx'
 import { RunsCard } from './RunsCard.tsx'
 import { FirmCard, GasCard } from './SettingsCards.tsx'
@@ -96,13 +98,23 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
             <>
               <MoneyCard {...books} />
               {summary.approver && <FinishCard {...books} />}
+              {summary.token && (
+                <TokenCard
+                  visitor={session}
+                  address={summary.token}
+                  holdsFor={`${summary.treasury} ${summary.funded_runs} ${summary.awaits_funding}`}
+                />
+              )}
               <QuotaCard quota={quota} />
             </>,
           ),
           Staff: columns(<StaffCard {...books} />, <StaffFileCards {...books} />),
           Reports: columns(<YearCard {...books} />, <OutsidersCard {...books} />),
           Settings: columns(
-            <FirmCard {...books} />,
+            <>
+              <FirmCard {...books} />
+              {summary.token && <PayeesCard {...books} />}
+            </>,
             <>
               <OfficersCard {...books} />
               <GasCard {...books} />

@@ -3,7 +3,7 @@
 import { type Address, getAddress } from 'viem'
 import { formatMicros, microsOf, plural } from '../../format.ts'
 import { describePeriod } from '../figures.ts'
-import type { Order, Pay } from '../types.ts'
+import { LINE_LABELS, type Order, type Pay, WITHHELD } from '../types.ts'
 import { describeOfficers } from './KeyCards.tsx'
 
 type Cells = Record<string, string | number | null>
@@ -34,7 +34,17 @@ export function describe(order: Order): Description {
   }
   if ('year' in order) return { words: `Start tax year ${order.year}.` }
   if ('close_debt' in order) return { words: `Close the debt of ${getAddress(order.close_debt)}.` }
+  if ('payees' in order) {
+    const each = WITHHELD.map(
+      (it, i) => `${LINE_LABELS[it]} to ${getAddress(order.payees[i] ?? '')}.`,
+    )
+    return { words: `Pay what is withheld like this. ${each.join(' ')}` }
+  }
   const { job } = order
+  if ('withdraw' in job)
+    return {
+      words: `Take ${dollars(job.withdraw.cents)} from the treasury, for ${getAddress(job.withdraw.to)}.`,
+    }
   if ('name' in job) return { words: `Rename the firm to "${job.name}".` }
   if ('deposit' in job) {
     const { cents, reference, is_whole } = job.deposit

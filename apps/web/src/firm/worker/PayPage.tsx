@@ -15,6 +15,7 @@ import { useSummary } from '../useSummary.ts'
 import { AdvanceCard } from './AdvanceCard.tsx'
 import type { Account } from './account.ts'
 import { historyOf } from './history.ts'
+import { MoneyCards } from './MoneyCards.tsx'
 import { PayslipCard } from './PayslipCard.tsx'
 import { RecoverCard, RecoveryAddressCard } from './RecoveryCards.tsx'
 
@@ -35,16 +36,19 @@ export function PayPage({ session }: { session: Session }) {
             This firm has not hired you. Give your employer this address:{' '}
             <code>{session.address}</code>
           </Notice>
-          <TokenCard visitor={session} />
+          <TokenCard visitor={session} address={summary.token ?? undefined} />
           <RecoverCard ask={ask} />
         </div>
       ) : isAddressEqual(record.owner, session.address) ? (
         <Reading session={session} ask={ask} summary={summary} record={record} />
       ) : (
-        <Notice tone="warn">
-          Your recovery address, <code>{getAddress(record.owner)}</code>, has taken over. Sign in
-          with that.
-        </Notice>
+        <div class="stack narrow">
+          <Notice tone="warn">
+            Your recovery address, <code>{getAddress(record.owner)}</code>, has taken over. Sign in
+            with that.
+          </Notice>
+          {summary.token && <TokenCard visitor={session} address={summary.token} />}
+        </div>
       )}
     </>
   )
@@ -63,7 +67,7 @@ function Reading(account: Account) {
   const askWithReader = useMemo(() => reader && asWorker(session, reader), [reader])
   if (isOwnKey && !hasCode.result) return <Cards {...account} />
   if (askWithReader && reader && isAddressEqual(reader.address, record.reader))
-    return <Cards {...account} ask={askWithReader} />
+    return <Cards {...account} ask={askWithReader} reader={reader} />
 
   const unlock = () =>
     unlocking.start(async (_, signal) => {
@@ -96,16 +100,17 @@ function Reading(account: Account) {
   )
 }
 
-function Cards(account: Account) {
-  const { session } = account
+function Cards(account: Account & { reader?: LocalAccount }) {
+  const { session, summary } = account
   return (
     <>
       <p class="in-print">To print a payslip, first press “Full payslip”.</p>
       <div class="columns private">
         <PayslipCard {...account} />
         <div class="stack">
+          {summary.token && <MoneyCards {...account} />}
           <AdvanceCard {...account} />
-          <TokenCard visitor={session} />
+          {!summary.token && <TokenCard visitor={session} />}
           <ReadersCard session={session} history={historyOf(account)} />
           <RecoveryAddressCard {...account} />
         </div>
