@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{Address, B256, Bytes, Log};
+use alloy_primitives::{Address, B256, Bytes, Log, U256};
 use alloy_sol_types::{SolEvent, SolInterface};
 use axum::http::StatusCode;
 use lru::LruCache;
@@ -26,6 +26,8 @@ use crate::budget::{Budget, Denial, REMEMBERED, Worker};
 
 /// The most that one call may cost.
 const GAS: u64 = 2_000_000;
+/// A tenth of an ether is kept, so that relaying never stops the granting of quotas.
+const RESERVE_WEI: u64 = 100_000_000_000_000_000;
 
 #[derive(Deserialize)]
 pub struct Call {
@@ -116,6 +118,9 @@ impl Relayer {
         let tx = Tx::raw(firm, data).known_widths().gas(GAS);
         // It checks the signature, so no stranger is charged to a worker.
         sender.simulate(&tx, Tag::Head).await?;
+        if sender.rpc().balance(sender.address(), Tag::Head).await? < U256::from(RESERVE_WEI) {
+            return Err(unavailable("this account is down to its reserve of gas"));
+        }
         let now_ms = self.started.elapsed().as_millis() as u64;
         self.budget.lock().begin(sponsor, worker, now_ms).map_err(|denial| match denial {
             Denial::Busy => Refusal::Busy,
