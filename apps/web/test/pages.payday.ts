@@ -23,6 +23,7 @@ import {
   somebody,
 } from './support/office.ts'
 import { net, startForTest } from './support/stage.ts'
+import { threadEngine } from './support/threads.ts'
 
 const { WORKERS = '2000', REPORT = 'target/report.json', NETWORK = '', BROWSER_CORES } = process.env
 const LIMIT_MS = 3_600_000
@@ -98,7 +99,9 @@ test('a payday in the browser', { timeout: LIMIT_MS }, async () => {
   // A payday begins in a tab that has opened no salary yet.
   await page.reload()
   await expectOffice(page)
-  const client = net.walletOf(boss.key).extend(veilActions({ network: net.network }))
+  const client = net
+    .walletOf(boss.key)
+    .extend(veilActions({ network: net.network, engine: threadEngine() }))
   const fromBlock = await client.getBlockNumber()
   const bonuses = fileOf('bonus', (it) => it.bonus)
   prompts.length = 0
