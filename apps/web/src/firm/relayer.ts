@@ -33,7 +33,7 @@ export async function relay(
   if (response?.status === REVERTED) return undefined
   if (response && !response.ok && response.status < 500)
     throw new Error(
-      `You have no gas, and the network's relayer did not send this: ${await response.text()}. Try again later, or ask whoever runs the network to send gas to ${address}.`,
+      `You have no gas, and the network's relayer says that it did not send this: ${await response.text()}. It is safe to try the same again later. Or ask whoever runs the network to send gas to ${address}.`,
     )
   const hash = (await response?.json().catch(() => undefined))?.hash
   return isHash(hash)

@@ -86,6 +86,7 @@ test('a worker is paid in a token, sends a part and withdraws the rest, and the 
   await Promise.all([asAnn(), asBob()])
 
   const taxmans = await enter((await pageOf(taxman)).page, firm, 'worker')
+  await turnTo(office, 'Settings')
   for (const page of [taxmans, office]) await press(page, 'Show balance')
   // 27% of the gross and Ann's part, and 10.2% and what was taken back.
   expect(await balancesOn(taxmans)).toEqual(['$2,081.2954', '$0.00'])

@@ -98,13 +98,7 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
             <>
               <MoneyCard {...books} />
               {summary.approver && <FinishCard {...books} />}
-              {summary.token && (
-                <TokenCard
-                  visitor={session}
-                  address={summary.token}
-                  holdsFor={`${summary.treasury} ${summary.funded_runs} ${summary.awaits_funding}`}
-                />
-              )}
+
               <QuotaCard quota={quota} />
             </>,
           ),
@@ -114,6 +108,13 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
             <>
               <FirmCard {...books} />
               {summary.token && <PayeesCard {...books} />}
+              {summary.token && (
+                <TokenCard
+                  visitor={session}
+                  address={summary.token}
+                  holdsFor={`${summary.treasury} ${summary.funded_runs} ${summary.awaits_funding}`}
+                />
+              )}
             </>,
             <>
               <OfficersCard {...books} />
