@@ -130,3 +130,13 @@ Each was refused or could be corrected. The five workers' gross pay for the year
 | The guide did not say that the file to fill in lists hourly staff, how to pay part of a month, or what to do after an early dismissal. | It does. |
 
 Still awkward: a firm with hourly staff ticks "left out" for its first file of each month, and the totals are by run, not by period.
+
+## Moving tokens from a page that stores nothing
+
+A movement happens once for each reference, and the page has nowhere to keep one.
+
+| Option | Why not |
+|---|---|
+| The user types one, as on the command line | Somebody who is unsure types a new one, and pays twice. Its hash is public too. Not built. |
+| A random one for each press | It is lost with the tab, while anyone can still finalize its spend. Not built. |
+| **`page-1`, `page-2`, …: the first that was unused when the balance was shown** | Chosen. Finding it takes about 2 log n calls. Two tabs, or a press after a reload, then compete for one reference. |

@@ -9,6 +9,7 @@ import {
   getAddress,
   type Hex,
   numberToHex,
+  toFunctionSelector,
   zeroHash,
 } from 'viem'
 import { expect, test } from 'vitest'
@@ -20,6 +21,7 @@ import {
   choosePay,
   createFirm,
   deposit,
+  drop,
   enter,
   firmAbi,
   giveGas,
@@ -34,6 +36,7 @@ import {
 } from './support/office.ts'
 import { net, startForFile } from './support/stage.ts'
 
+const SETTLE = toFunctionSelector('settleAdvance(bytes32,bytes)')
 const boss = somebody()
 /** Three batches. */
 const STAFF = Array.from({ length: 70 }, somebody)
@@ -45,14 +48,17 @@ let firm: Address
 type Verdict = 'pass' | 'drop' | 'lose the reply' | 'hold'
 
 /** Decides what becomes of each large transaction that the page sends, by their order. */
-async function meddle(page: Page, verdictOn: (index: number) => Verdict | Promise<Verdict>) {
+async function meddle(
+  page: Page,
+  verdictOn: (index: number, raw: Hex) => Verdict | Promise<Verdict>,
+) {
   let count = 0
   await page.route(net.network.ledger, async (route) => {
     const body = route.request().postDataJSON()
     const isStep = ({ method, params }: Json) =>
       method === 'eth_sendRawTransaction' && params[0].length > 5000
     if (![body].flat().some(isStep)) return route.continue()
-    const verdict = await verdictOn(count++)
+    const verdict = await verdictOn(count++, [body].flat().find(isStep).params[0])
     if (verdict === 'hold') return
     if (verdict === 'pass') return route.continue()
     if (verdict === 'lose the reply') return route.fetch().then(() => route.abort())
@@ -78,13 +84,37 @@ async function expectAllPaidOnce(page: Page, period: string) {
 
 startForFile()
 
-test('a firm of 70 is hired', async () => {
+test('a firm of 70 is hired, with the time left on show, and a question before that is left', async () => {
   await giveGas(boss)
   const { page } = await pageOf(boss)
   firm = await createFirm(page)
   await deposit(page, '1000000')
   const staff = ['name,address,salary', ...STAFF.map((it, i) => `Baker ${i},${it.address},1000`)]
-  expect(await apply(page, 'Hire', staff)).toContain('is hired')
+  const batches = new Set<Hex>()
+  await meddle(page, (_, raw) => {
+    batches.add(raw)
+    return 'drop'
+  })
+  await turnTo(page, 'Staff')
+  await drop(page, 'Hire', staff)
+  await send(page, 'Hire')
+  await expect.poll(() => batches.size).toBeGreaterThanOrEqual(2)
+  const pass = (index: number) =>
+    net.walletOf(boss.key).sendRawTransaction({ serializedTransaction: [...batches][index] as Hex })
+  await pass(0)
+  await see(page, '1 of 6 batches')
+  await pass(1)
+  await see(page, /2 of 6 batches are final. About \d+ \w+ left/)
+  page.removeAllListeners('dialog')
+  const asked = page.waitForEvent('dialog').then((it) => it.dismiss().then(() => it.message()))
+  await press(page, 'Sign out')
+  expect(await asked).toContain('still being sent')
+  await page.unrouteAll({ behavior: 'wait' })
+  expect(await outcomeOf(card(page, 'Hire'))).toContain('is hired')
+  await page.context().grantPermissions(['clipboard-read', 'clipboard-write'])
+  await press(page, /^Baker 0$/)
+  await see(page, 'Copied')
+  expect(await page.evaluate('navigator.clipboard.readText()')).toBe(STAFF[0]?.address)
 })
 
 test('a tab that is closed during a run loses nothing, and another browser pays only the rest', async () => {
@@ -234,4 +264,39 @@ test('any of 50,000 staff can be found by name or address, or paged to', async (
   await staff.getByRole('searchbox').fill('baker')
   await see(staff, '1–10 of 70')
   await page.unrouteAll({ behavior: 'ignoreErrors' })
+})
+
+test('advances without gas are drawn once, although the relayer is killed with their requests on the way', async () => {
+  const workers = Array.from({ length: 4 }, somebody)
+  const staff = ['address,salary,limit', ...workers.map((it) => `${it.address},4000,500`)]
+  expect(await apply((await openOffice(boss, firm)).page, 'Hire', staff)).toContain('is hired')
+  const [ledger, { address }] = [net.walletOf(boss.key), net.identityOf('registrar')]
+  const relayed = () => ledger.getTransactionCount({ address, blockTag: 'pending' })
+  const before = await relayed()
+  // Each worker first has two calls relayed, which prove its limit.
+  const killed = expect
+    .poll(relayed)
+    .toBeGreaterThan(before + 2 * workers.length)
+    .then(() => net.kill('registrar'))
+  const draw = async (worker: (typeof workers)[number]) => {
+    const page = await enter((await pageOf(worker)).page, firm, 'worker')
+    // Or a worker who is far ahead could finish first.
+    await page.route('**/v1/relay', async (route) => {
+      if (route.request().postDataJSON().data.startsWith(SETTLE)) await killed
+      await route.continue()
+    })
+    await press(page, 'Show headroom')
+    await page.getByLabel('Amount of the advance').fill('120')
+    expect(await act(page, 'Advance', 'Take advance')).toContain('relayer did not answer')
+    return page
+  }
+  const pages = await Promise.all(workers.map(draw))
+  await giveGas(...workers)
+  await Promise.all(
+    pages.map(async (page) => {
+      expect(await act(page, 'Advance', 'Take advance')).toContain('advanced')
+      await press(page, 'Show headroom')
+      await see(card(page, 'Advance'), '$380.00')
+    }),
+  )
 })

@@ -18,6 +18,7 @@ test('the dashboard shows the committees, and follows a handle to its checkpoint
     await route.fulfill({ response, json: { ...(await response.json()), rejected: true } })
   })
   await page.goto('/#/network')
+  await page.getByRole('heading', { name: 'Registrar' }).waitFor()
   await see(card(page, 'Operators'), '4 of 4 up, 3 needed')
   await see(card(page, 'Key nodes'), '4 of 4 up, 3 needed')
   await page.getByRole('textbox', { name: 'Handle' }).fill(salary)

@@ -98,7 +98,6 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
             <>
               <MoneyCard {...books} />
               {summary.approver && <FinishCard {...books} />}
-
               <QuotaCard quota={quota} />
             </>,
           ),
