@@ -103,7 +103,7 @@ test('a payday in the browser', { timeout: LIMIT_MS }, async () => {
     .walletOf(boss.key)
     .extend(veilActions({ network: net.network, engine: threadEngine() }))
   const fromBlock = await client.getBlockNumber()
-  const bonuses = fileOf('bonus', (it) => it.bonus)
+  const bonuses = fileOf('bonus', (it) => it.bonus, staff)
   prompts.length = 0
   const pay_s = await timed('final and due', () => pay(page, '2027-01', bonuses))
   const approvals = prompts.length
