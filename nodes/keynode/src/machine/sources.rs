@@ -6,6 +6,8 @@ use veilpay_protocol::Handle;
 
 /// Below this, waiting longer costs nobody anything that they would notice.
 const LEAST_PATIENCE_MS: u64 = 100;
+/// A wait that was set in an overload must not outlast it by minutes.
+const MOST_PATIENCE_MS: u64 = 2_000;
 /// The wait is three times the median of this many fetches. So a busy network is not asked for everything twice.
 const REMEMBERED_FETCHES: usize = 15;
 
@@ -43,7 +45,10 @@ impl Sources {
     pub fn patience_ms(&self) -> u64 {
         let mut took_ms = Vec::from(self.took_ms.clone());
         took_ms.sort_unstable();
-        took_ms.get(took_ms.len() / 2).map_or(0, |median| 3 * median).max(LEAST_PATIENCE_MS)
+        took_ms
+            .get(took_ms.len() / 2)
+            .map_or(0, |median| 3 * median)
+            .clamp(LEAST_PATIENCE_MS, MOST_PATIENCE_MS)
     }
 
     pub fn on_fetch(&mut self, operator: usize, handles: Vec<Handle>, now_ms: u64) {

@@ -322,3 +322,28 @@ fn an_operator_earns_time_only_with_its_first_right_vote_and_with_bytes_that_wer
     let useful = [0, 1, 2, 19].map(|operator| world.node.take_useful(operator, Class::Covered));
     assert_eq!(useful.map(|it| (it.votes, it.ciphertexts)), [(0, 0), (1, 1), (1, 0), (1, 0)]);
 }
+
+#[test]
+fn after_a_spell_of_slow_fetches_one_that_fails_is_tried_elsewhere_within_seconds() {
+    let mut world = World::new();
+    // Asks for a listed handle, and says which operator its bytes are fetched from.
+    let fetch = |world: &mut World, number| {
+        (0..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(number)]));
+        world.submit_final([request(number, &[number])]);
+        world.node.poll(world.now_ms);
+        let mut message = |operator| world.node.next_message(operator, Class::Covered, world.now_ms);
+        (0..20).find(|&operator| message(operator).is_some_and(|it| !it.fetch.is_empty())).unwrap()
+    };
+    for number in 100..200 {
+        let operator = fetch(&mut world, number);
+        world.now_ms += 100_000;
+        let reply = vec![(handle(number), crate::world::ciphertext(handle(number)))];
+        world.node.on_ciphertexts(operator, Class::Covered, reply, world.now_ms);
+        world.run_ms(10);
+    }
+    let operator = fetch(&mut world, 10);
+    world.node.on_ciphertexts(operator, Class::Covered, Vec::new(), world.now_ms);
+    world.compute([10]);
+    world.run_ms(2_100);
+    assert!(world.is_answered(10));
+}
