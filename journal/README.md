@@ -10,6 +10,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | Bug | What happened | Promises | State |
 |---|---|---|---|
 | [`lone-log-end`](bugs/lone-log-end.md) | A lone ledger whose log has lost its end starts, and replaces final blocks. | B1, B15, L1, L11 | Fixed |
+| [`patience-outlasts-an-overload`](bugs/patience-outlasts-an-overload.md) | Reads slept for minutes after an overload had ended. |  | Fixed |
 | [`restore-replays-checkpoints`](bugs/restore-replays-checkpoints.md) | After a ledger is restored, a stranger can record a lost block's checkpoint, and every operator halts for good. | B2, O5, O10 | Fixed |
 | [`index-gap`](bugs/index-gap.md) | A ready node serves an index with a hole, and runs a final transaction twice. | B1, L9, L11, L12 | Fixed |
 | [`torn-journal`](bugs/torn-journal.md) | After a power cut, a node refuses to start. | L1, L12 | Fixed |
@@ -286,6 +287,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | Entry | Date | Superseded? |
 |---|---|---|
 | [Reads without votes: lists and paths](lists-and-paths.md) | 2027-01-08 | |
+| [Old values behind statements, and what a key node costs](statements-apart.md) | 2027-01-08 | |
 | [A quarter of payday, and two more ways to collapse](a-quarter-of-payday.md) | 2027-01-05 | |
 | [A benchmark for the whole payday](a-benchmark-for-the-whole-payday.md) | 2027-01-08 | |
 | [The benchmark on the new payroll](the-benchmark-on-the-new-payroll.md) | 2027-01-08 | |

@@ -36,4 +36,7 @@ No wrong value can be accepted in this way. `a_wrong_vote_is_kept_while_its_oper
 Asking for such votes again was not written. It would cost honest operators a round trip when their backlog is longest, and a liar would simply not repeat its vote.
 There is no small cure. A key node cannot tell which of a liar's early votes is the wrong one, and only the liar can sign it again. So to show any of them it must keep all, which is the 3 to 10 GB above, in memory or on disk.
 
+**With lists, it was thought through again, and nothing was built.** To stop reading an operator that has no room could stall a quorum, if honest operators compute in different orders.
+Spilling batches to disk lets a liar fill that. Keeping a random sample would catch a buried vote only by chance, and would lose the guarantee for the earliest.
+
 **Commits.** cfe5090, ee39b77.
