@@ -68,4 +68,9 @@ test('spends of one owner that overtake each other all go through', async () => 
   }
   await Promise.all([0, 1, 2].map(unwrap))
   expect(await di.getTokenBalance({ token })).toBe(69n)
+  // These two also take one nonce.
+  const atOnce = (reference: string) =>
+    di.moveTokens({ token, kind: 'unwrap', amount: 10n, reference })
+  await Promise.all(['a', 'b'].map(atOnce))
+  expect(await di.getTokenBalance({ token })).toBe(49n)
 })

@@ -54,6 +54,7 @@ const KINDS = { wrap: 1, transfer: 2, unwrap: 3 }
 const MAX_IDLE_STEPS = 6
 /** A credit is dearer if another lands first, and so is work that the quota no longer covers. */
 const GAS = 2_000_000n
+const NONCE_TAKEN = /nonce too low|replacement transaction underpriced/i
 
 /** One that runs this network's code. Anyone can make one, of any asset, so check that too. */
 export type Token = App & { readonly asset: Address }
@@ -289,6 +290,7 @@ function ownerOf({ client }: Context): Account {
 function isOvertaken(error: unknown) {
   const kinds = [TransactionFailedError, TransactionUnknownError, NotPublicError, AccessDeniedError]
   if (kinds.some((kind) => error instanceof kind)) return true
+  if (error instanceof BaseError && NONCE_TAKEN.test(error.details)) return true
   const revert =
     error instanceof BaseError &&
     error.walk((cause) => cause instanceof ContractFunctionRevertedError)
