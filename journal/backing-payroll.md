@@ -66,9 +66,19 @@ It also pointed out that the fault test's `backed` compares the ERC-20 with the 
 
 Seed 81523, with `--token`, a development build, and eight cores that builds were using too: 4,009 commands, 195 payments, 82 advances, 36 collections, 63 transfers and 60 withdrawals, through 42 reorganizations. All 15 checks held. It made only one withdrawal by an employer.
 
+Seed 30977, with `--token --further`, after the last change to the contracts: 2,460 commands, and all 15 checks held. The run still exited 1, because one of the spoiled records was not caught: it removed a deposit whose command had not exited 0.
+That spoiler had been corrected meanwhile, and the same record, judged again, passes.
+
+Five guards were removed in turn: that a limit is funded, the reserve under a debt, that only a paid balance is kept, the count of fundings, and the registry's record. Tests failed for each, and the fuzz test alone for the third.
+
+Two other tests failed once on a crowded machine.
+
+- An upgrade on anvil exited 6 just after a reorganization. Its message can only come from the one read of the ledger's tips with which a sender starts, so that is now repeated like other reads. The failure was not reproduced.
+- Of three spends in the SDK, one ended as unknown. Begun at the same moment they fail at once, because the ledger refuses a nonce that the other has taken. The SDK now tries again. That this was the first failure's cause is likely, and not shown.
+
 ## What is left
 
-1. **A token is not the default.** For that a network must name one, and `veilpay fund` give test dollars unasked. The sample, the benchmark and the employer's page must deposit tokens. `fund --restart` has no meaning then, which breaks scripts.
+1. **A token is not the default.** For that a network must name one, and `veilpay fund` give test dollars unasked. The sample and the benchmark must deposit tokens. `fund --restart` has no meaning then, which breaks scripts.
 2. **The benchmark's firms only keep books,** so no payday has run with a token. Its funding already goes through the shipped client. With one payee for all firms, each credit builds on the one before, which is untried.
 3. A firm that keeps books, or moves from the first release, cannot get a token.
 4. Spending needs gas, since the token takes no signed calls. So does opening a payslip that went to a former key, without `--payer`.

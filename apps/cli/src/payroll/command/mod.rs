@@ -33,9 +33,9 @@ pub enum Command {
         /// Use the contract of the first release
         #[arg(long, hide = true)]
         first_release: bool,
-        // Off by default. Gain: pay is money, for 30,000 more gas a payment in a firm of 30. Why off: the employer's
-        // page, the sample and the benchmark cannot deposit tokens yet, and a network names no token of its own. Turn on:
-        // for any firm that is run from the command line. See journal/backing-payroll.md.
+        // Off by default. Gain: pay is money, for 30,000 more gas a payment in a firm of 30. Why off: the sample and the
+        // benchmark cannot deposit tokens yet, and a network names no token of its own. Turn on: for any firm that is to
+        // move money. See journal/backing-payroll.md.
         /// Pay in this confidential token, for all the firm's life. Without it, the firm only keeps books
         #[arg(long, value_name = "ADDRESS", conflicts_with = "first_release")]
         token: Option<Address>,
