@@ -5,7 +5,6 @@ use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::Mutex;
 use rand::{CryptoRng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use rayon::ThreadPool;
 use veilpay_chain::{Rpc, Tag, verify_network};
 use veilpay_cipher::{InputContext, InputKey, PublicKeys};
 use veilpay_protocol::wire::Answer;
@@ -14,6 +13,7 @@ use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 use crate::gateways::Gateways;
 use crate::quota::Quotas;
 use crate::sitting::{Epoch, Sitting};
+use crate::threads::{Provers, Threads, Verifiers, off_thread};
 use crate::{App, Error};
 
 type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
@@ -24,7 +24,7 @@ type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) on_lie: Arc<OnLie>,
-    pub(crate) verifiers: Option<Arc<ThreadPool>>,
+    pub(crate) verifiers: Arc<dyn Threads>,
 }
 
 pub(crate) struct Shared {
@@ -74,7 +74,7 @@ impl Client {
             first,
             rpc,
         };
-        Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), verifiers: None })
+        Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), verifiers: Verifiers::global() })
     }
 
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
@@ -99,9 +99,9 @@ impl Client {
         Self { on_lie: Arc::new(keep), ..self }
     }
 
-    /// Verifies and decodes answers on these threads, instead of on rayon's global pool.
-    pub fn verifying_on(self, threads: Arc<ThreadPool>) -> Self {
-        Self { verifiers: Some(threads), ..self }
+    /// Verifies and decodes answers on these threads, instead of on [`Verifiers::global`]. A pool of rayon's will do.
+    pub fn verifying_on(self, threads: Arc<impl Threads + 'static>) -> Self {
+        Self { verifiers: threads, ..self }
     }
 
     /// With the members who sat when the client connected.
@@ -136,7 +136,7 @@ impl Client {
         sender: Address,
     ) -> Result<EncryptedInput, Error> {
         let client = self.clone();
-        off_thread(None, move || client.encrypt_blocking(value, limbs, app, sender)).await
+        off_thread(&Provers, move || client.encrypt_blocking(value, limbs, app, sender)).await
     }
 
     /// Like [`encrypt`](Self::encrypt), with all randomness drawn from `seed`, so that whoever has it can make the same
@@ -150,7 +150,7 @@ impl Client {
         seed: [u8; 32],
     ) -> Result<EncryptedInput, Error> {
         let (client, mut rng) = (self.clone(), ChaCha20Rng::from_seed(seed));
-        off_thread(None, move || client.encrypt_with(value, limbs, app, sender, &mut rng)).await
+        off_thread(&Provers, move || client.encrypt_with(value, limbs, app, sender, &mut rng)).await
     }
 
     /// [`encrypt`](Self::encrypt) on the caller's thread. The proof takes milliseconds.
@@ -188,23 +188,4 @@ impl Shared {
             tracing::warn!(%key_node, "a key node signed a wrong answer");
         }
     }
-}
-
-/// Runs curve arithmetic on a pool with one thread for each core, however many requests are in flight.
-pub(crate) async fn off_thread<T: Send + 'static>(
-    pool: Option<&ThreadPool>,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    let (done, result) = tokio::sync::oneshot::channel();
-    // Work whose caller has given up is dropped, or a reader that is behind would finish nothing in time.
-    let job = move || {
-        if !done.is_closed() {
-            drop(done.send(work()));
-        }
-    };
-    match pool {
-        Some(pool) => pool.spawn_fifo(job),
-        None => rayon::spawn_fifo(job),
-    }
-    result.await.expect("rayon aborts on a panic, and so always finishes the job")
 }

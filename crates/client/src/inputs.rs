@@ -11,7 +11,7 @@ use veilpay_cipher::{InputContext, PublicKeys};
 use veilpay_protocol::abi::Committees;
 use veilpay_protocol::{Event, Handle, Input, Operation};
 
-use crate::client::off_thread;
+use crate::threads::{Provers, off_thread};
 use crate::{Client, Error};
 
 /// What the operators make of an input that a transaction submitted.
@@ -71,6 +71,6 @@ impl Client {
         let context =
             InputContext { chain_id, executor: executor.into(), app: app.into(), sender: sender.into() };
         let shared = self.shared.clone();
-        off_thread(None, move || shared.input_key.verify(&bytes, limbs, &context).is_ok()).await
+        off_thread(&Provers, move || shared.input_key.verify(&bytes, limbs, &context).is_ok()).await
     }
 }

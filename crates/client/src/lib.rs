@@ -30,6 +30,7 @@ mod public;
 mod quota;
 mod session;
 mod sitting;
+mod threads;
 
 pub use app::{App, AppCode};
 pub use carries::{Witness, carry_inputs};
@@ -42,4 +43,5 @@ pub use hedge::Hedge;
 pub use inputs::InputVerdict;
 pub use public::{Attested, DecryptPublic};
 pub use quota::{Bucket, Prices, QUOTAS_PATH, Quota, Quotas, RequestQuotaError, Shortfall, Work};
+pub use threads::{Threads, Verifiers};
 pub use veilpay_protocol::gateway::{HandleStage, HandleStatus};

@@ -12,10 +12,10 @@ use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::gateway::{AnswerGroup, DecryptCall, DecryptUpdate, Problem, ProblemKind};
 use veilpay_protocol::{RequestId, SignedRequest};
 
-use crate::client::off_thread;
 use crate::collector::{Collector, Verified};
 use crate::gateways::{Blame, Updates};
 use crate::hedge::Hedge;
+use crate::threads::off_thread;
 use crate::{Client, Error, Opened, Waiting};
 
 const HEAD_POLL: Duration = Duration::from_millis(200);
@@ -92,7 +92,7 @@ impl<'a> DecryptSession<'a> {
         let opening = timeout_at(self.deadline, async {
             Box::pin(self.client.shared.sitting.refresh(self.client.rpc())).await;
             let verified = self.collect(collector).await?;
-            Ok(off_thread(self.client.verifiers.as_deref(), move || verified.decode(expected)).await?)
+            Ok(off_thread(&*self.client.verifiers, move || verified.decode(expected)).await?)
         })
         .await;
         opening.unwrap_or_else(|_| Err(self.hedge.waiting().into()))
@@ -176,7 +176,7 @@ impl<'a> DecryptSession<'a> {
         }
         let epoch = self.client.shared.sitting.newest();
         let network = epoch.network.clone();
-        let (findings, collector) = off_thread(self.client.verifiers.as_deref(), move || {
+        let (findings, collector) = off_thread(&*self.client.verifiers, move || {
             (collector.absorb(answers, &epoch.network, &epoch.combiner), collector)
         })
         .await;

@@ -15,7 +15,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use veilpay_adversary::{DirectProbe, RigAsks};
 use veilpay_chain::{Pending, Rpc, Sender, Status, Tx, Watcher};
 use veilpay_checker::Recorder;
-use veilpay_client::Client;
+use veilpay_client::{Client, Threads, Verifiers};
 use veilpay_node::usage::Usage;
 use veilpay_protocol::{Identity, Network};
 
@@ -35,7 +35,7 @@ pub struct LoadContext {
     pub client: Client,
     /// People have devices of their own. With one queue for all, a payslip would be verified after a whole flood,
     /// or after other people's statements.
-    pub bulk_verifiers: Arc<rayon::ThreadPool>,
+    pub bulk_verifiers: Arc<Verifiers>,
     pub recorder: Recorder,
     /// When answers stop counting.
     pub deadline_s: f64,
@@ -71,7 +71,7 @@ impl LoadContext {
             deadline_s: population.scenario.last_due_s() + population.scenario.drain_s,
             population: Arc::new(population),
             client: Client::connect(network.clone()).await?,
-            bulk_verifiers: Arc::new(rayon::ThreadPoolBuilder::new().build()?),
+            bulk_verifiers: Arc::default(),
             network,
             recorder,
             waits: Waits::default(),
@@ -99,8 +99,8 @@ impl LoadContext {
         self.clock.set(clock).expect("the clock starts once");
         let bulk_verifiers = self.bulk_verifiers.clone();
         self.time_queue("clients", on_runtime(tokio::runtime::Handle::current()));
-        self.time_queue("verifiers", rayon::spawn_fifo);
-        self.time_queue("bulk_verifiers", move |job| bulk_verifiers.spawn_fifo(job));
+        self.time_queue("verifiers", |job| Verifiers::global().run(job));
+        self.time_queue("bulk_verifiers", move |job| bulk_verifiers.run(job));
     }
 
     /// Samples how long work waits in one of the benchmark's own queues, for as long as there is load.
