@@ -21,6 +21,19 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 const BLOCK_LAG: Duration = Duration::from_secs(1);
 /// The calls of one address count as having come at least this far apart, unless that would put them in the future.
 const SPACING_MS: u64 = 10;
+/// A spare call may be its reader's only hope, so one whose time has come is passed by no more calls than this.
+const CALLS_PER_SPARE: usize = 15;
+
+/// What the gate can tell of a call before it is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    /// The time at which it counts as having come.
+    pub queued_ms: u64,
+    pub address: IpAddr,
+    /// It is for several values, and another gateway was asked first. In a rush every statement brings two such calls.
+    /// They outlast any setback, since they wait for operators, and would then stand ahead of all that is new.
+    pub is_spare: bool,
+}
 
 /// Turns are given in this order. Finishing comes before beginning, so nothing is taken on that cannot be finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,8 +43,8 @@ enum Work {
     /// The same for a request of several values. Thousands of statements can open at once, so while others wait, these
     /// get every second turn. That is still as many as there can be new calls.
     WideReply,
-    /// Checking a new call, which counts as having come at this time.
-    Call { queued_ms: u64, caller: IpAddr },
+    /// Checking a new call.
+    Call(Caller),
 }
 
 /// Too many are waiting.
@@ -50,13 +63,20 @@ struct Queue {
     replies: BTreeMap<u64, oneshot::Sender<Turn>>,
     wide_replies: BTreeMap<u64, oneshot::Sender<Turn>>,
     is_wide_next: bool,
+    calls: Lines,
+    spares: Lines,
+    calls_since_spare: usize,
+    arrivals: u64,
+    /// When the calls' times began.
+    started: Instant,
+}
+
+#[derive(Default)]
+struct Lines {
     lines: HashMap<IpAddr, Line>,
     /// Each line, by the time at which its first call counts as having come.
     order: BTreeSet<(u64, IpAddr)>,
     calls: usize,
-    arrivals: u64,
-    /// When the calls' times began.
-    started: Instant,
 }
 
 /// The calls that wait from one address.
@@ -73,11 +93,7 @@ impl Line {
     }
 }
 
-impl Queue {
-    fn waiting(&self) -> usize {
-        self.replies.len() + self.wide_replies.len() + self.calls
-    }
-
+impl Lines {
     fn change_line<T>(&mut self, caller: IpAddr, change: impl FnOnce(&mut Line) -> T) -> T {
         let mut line = self.lines.remove(&caller).unwrap_or_default();
         let place = |line: &Line| line.oldest_ms().map(|at_ms| (at_ms.max(line.not_before_ms), caller));
@@ -92,6 +108,28 @@ impl Queue {
         outcome
     }
 
+    fn next_ms(&self) -> Option<u64> {
+        self.order.first().map(|&(at_ms, _)| at_ms)
+    }
+
+    fn pop(&mut self, now_ms: u64) -> Option<oneshot::Sender<Turn>> {
+        let &(at_ms, caller) = self.order.first()?;
+        self.change_line(caller, |line| {
+            line.not_before_ms = now_ms.min(at_ms + SPACING_MS);
+            line.calls.pop_first().map(|(_, call)| call)
+        })
+    }
+}
+
+impl Queue {
+    fn waiting(&self) -> usize {
+        self.replies.len() + self.wide_replies.len() + self.calls.calls + self.spares.calls
+    }
+
+    fn lines_of(&mut self, caller: Caller) -> &mut Lines {
+        if caller.is_spare { &mut self.spares } else { &mut self.calls }
+    }
+
     fn pop(&mut self) -> Option<oneshot::Sender<Turn>> {
         let is_wide_next =
             std::mem::replace(&mut self.is_wide_next, true) || self.wide_replies.len() == self.waiting();
@@ -102,11 +140,13 @@ impl Queue {
         if let Some((_, reply)) = self.replies.pop_first() {
             return Some(reply);
         }
-        let (&(at_ms, caller), now_ms) = (self.order.first()?, self.started.elapsed().as_millis() as u64);
-        self.change_line(caller, |line| {
-            line.not_before_ms = now_ms.min(at_ms + SPACING_MS);
-            line.calls.pop_first().map(|(_, call)| call)
-        })
+        let is_spare_next = self.spares.next_ms().is_some_and(|spare_ms| {
+            let is_due = |call_ms| spare_ms <= call_ms && self.calls_since_spare >= CALLS_PER_SPARE;
+            self.calls.next_ms().is_none_or(is_due)
+        });
+        self.calls_since_spare = if is_spare_next { 0 } else { self.calls_since_spare + 1 };
+        let lines = if is_spare_next { &mut self.spares } else { &mut self.calls };
+        lines.pop(self.started.elapsed().as_millis() as u64)
     }
 }
 
@@ -131,9 +171,9 @@ impl Gate {
             replies: BTreeMap::new(),
             wide_replies: BTreeMap::new(),
             is_wide_next: true,
-            lines: HashMap::new(),
-            order: BTreeSet::new(),
-            calls: 0,
+            calls: Lines::default(),
+            spares: Lines::default(),
+            calls_since_spare: 0,
             arrivals: 0,
             started,
         })))
@@ -143,15 +183,16 @@ impl Gate {
     /// call is sent away or left to a long wait, it is looked at again.
     pub async fn call_turn(
         &self,
-        queued_ms: u64,
-        caller: IpAddr,
+        caller: Caller,
         may_be_payslip: impl Fn() -> bool,
     ) -> Result<Option<Turn>, Full> {
         if may_be_payslip() {
             return Ok(None);
         }
         let (mut turn, lag_ends) = (
-            pin!(maybe_done(self.turn(Work::Call { queued_ms, caller: veilpay_node::caller_at(caller) }))),
+            pin!(maybe_done(
+                self.turn(Work::Call(Caller { address: veilpay_node::caller_at(caller.address), ..caller }))
+            )),
             Instant::now() + BLOCK_LAG,
         );
         _ = timeout_at(lag_ends, &mut turn).await;
@@ -196,13 +237,18 @@ impl Gate {
         }
         queue.arrivals += 1;
         let (arrival, (give, given)) = (queue.arrivals, oneshot::channel());
-        if let Work::Call { queued_ms, caller } = work {
-            let own = queue.lines.get(&caller);
-            let has_few = 2 * own.map_or(0, |line| line.calls.len()) * queue.lines.len() < queue.calls;
+        if let Work::Call(caller @ Caller { queued_ms, address, .. }) = work {
+            let (calls, spares) = (&queue.calls, &queue.spares);
+            let own = || [calls, spares].into_iter().filter_map(|it| it.lines.get(&address));
+            let (own_calls, lines) = (
+                own().map(|line| line.calls.len()).sum::<usize>(),
+                calls.lines.len().max(spares.lines.len()),
+            );
+            let has_few = 2 * own_calls * lines < calls.calls + spares.calls;
             if queue.waiting() >= queue.capacity && !has_few {
-                return Err(Full { oldest_ms: own.and_then(Line::oldest_ms).unwrap_or(queued_ms) });
+                return Err(Full { oldest_ms: own().find_map(Line::oldest_ms).unwrap_or(queued_ms) });
             }
-            queue.change_line(caller, |line| line.calls.insert((queued_ms, arrival), give));
+            queue.lines_of(caller).change_line(address, |line| line.calls.insert((queued_ms, arrival), give));
         } else if work == Work::WideReply {
             queue.wide_replies.insert(arrival, give);
         } else {
@@ -228,9 +274,9 @@ impl Drop for Waiter<'_> {
         match self.1 {
             (Work::Reply, arrival) => queue.replies.remove(&arrival),
             (Work::WideReply, arrival) => queue.wide_replies.remove(&arrival),
-            (Work::Call { queued_ms, caller }, arrival) => {
-                queue.change_line(caller, |line| line.calls.remove(&(queued_ms, arrival)))
-            }
+            (Work::Call(caller), arrival) => queue
+                .lines_of(caller)
+                .change_line(caller.address, |line| line.calls.remove(&(caller.queued_ms, arrival))),
         };
     }
 }
@@ -251,7 +297,15 @@ mod tests {
     }
 
     fn call_from(host: u8, queued_ms: u64) -> Work {
-        Work::Call { queued_ms, caller: [10, 0, 0, host].into() }
+        Work::Call(caller(host, queued_ms))
+    }
+
+    fn spare(host: u8, queued_ms: u64) -> Work {
+        Work::Call(Caller { is_spare: true, ..caller(host, queued_ms) })
+    }
+
+    fn caller(host: u8, queued_ms: u64) -> Caller {
+        Caller { queued_ms, address: [10, 0, 0, host].into(), is_spare: false }
     }
 
     /// What happens to each, in the order in which it happens, if all come while the one turn is taken.
@@ -279,6 +333,22 @@ mod tests {
         let wide = Work::WideReply;
         let order = served(9, &[wide, wide, wide, wide, wide, call(3), call(5), Work::Reply]).await;
         assert_eq!(order, [wide, Work::Reply, wide, call(3), wide, call(5), wide, wide].map(Ok));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spare_calls_get_every_sixteenth_turn_once_their_time_has_come_and_all_that_nobody_else_wants() {
+        let arrivals = [vec![spare(2, 0); 4], vec![spare(3, 5_900)], vec![call(900); 80]].concat();
+        let order = served(99, &arrivals).await;
+        let places: Vec<_> = (0..order.len()).filter(|&at| order[at] != Ok(call(900))).collect();
+        assert_eq!(places, [15, 31, 47, 63, 84]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_that_fills_the_gate_with_spare_calls_keeps_only_itself_out() {
+        let arrivals = [vec![spare(1, 0); 100], vec![call(0), spare(2, 0), call_from(3, 0)]].concat();
+        let order = served(100, &arrivals).await;
+        assert_eq!(order[..2], [Err((call(0), 0)), Ok(call_from(3, 0))]);
+        assert!(order[2..4].contains(&Ok(spare(2, 0))));
     }
 
     #[tokio::test(start_paused = true)]
@@ -320,8 +390,7 @@ mod tests {
     async fn outcome(capacity: usize, marked_after_ms: u64) -> Option<(Result<bool, Full>, u128)> {
         let (gate, start) = (gate(capacity), Instant::now());
         let _taken = gate.reply_turn(1).await;
-        let turn = gate
-            .call_turn(7, [10, 0, 0, 1].into(), || start.elapsed() >= Duration::from_millis(marked_after_ms));
+        let turn = gate.call_turn(caller(1, 7), || start.elapsed() >= Duration::from_millis(marked_after_ms));
         let turn = timeout_at(start + 60 * BLOCK_LAG, turn).await.ok()?;
         assert_eq!(gate.waiting(), 0);
         Some((turn.map(|turn| turn.is_some()), start.elapsed().as_millis()))

@@ -20,7 +20,7 @@ use veilpay_protocol::stream::WantShares;
 use veilpay_protocol::{Class, RequestId};
 use veilpay_reads::Marks;
 
-use crate::gate::{Full, Gate, Turn};
+use crate::gate::{Caller, Full, Gate, Turn};
 use crate::ledger::LedgerAction;
 use crate::pool::{Action, Call, Cursor, Lane, POLL_MS, Signature, Status, queued_ms, too_many};
 use crate::{RequestPool, Settings};
@@ -140,7 +140,8 @@ impl Gateway {
     /// For a call that has had no turn. Anyone can name a payslip, or send nonsense, and one who was refused at once
     /// could come back at once.
     pub async fn refuse(&self, problem: Problem, caller: IpAddr) -> Problem {
-        _ = self.gate.call_turn(self.now_ms(), caller, || false).await;
+        let caller = Caller { queued_ms: self.now_ms(), address: caller, is_spare: false };
+        _ = self.gate.call_turn(caller, || false).await;
         problem
     }
 
@@ -177,10 +178,12 @@ impl Gateway {
         self.pool(|pool, now_ms| pool.status(self.ctx.is_ready(), now_ms))
     }
 
-    async fn turn_for(&self, call: &DecryptCall, caller: IpAddr) -> Result<Option<Turn>, Problem> {
-        let queued_ms = queued_ms(self.now_ms(), Call::bounded_hedge(&self.ctx.network, call.hedge));
-        let turn =
-            self.gate.call_turn(queued_ms, caller, || self.marks.await_reads_of(&call.request.handles));
+    async fn turn_for(&self, call: &DecryptCall, address: IpAddr) -> Result<Option<Turn>, Problem> {
+        let (handles, hedge) = (&call.request.handles, Call::bounded_hedge(&self.ctx.network, call.hedge));
+        let (queued_ms, is_spare) = (queued_ms(self.now_ms(), hedge), hedge > 0 && handles.len() > 1);
+        let turn = self
+            .gate
+            .call_turn(Caller { queued_ms, address, is_spare }, || self.marks.await_reads_of(handles));
         turn.await.map_err(|Full { oldest_ms }| {
             counter!("veilpay_gateway_turned_away_total").increment(1);
             too_many(self.now_ms().saturating_sub(oldest_ms))
