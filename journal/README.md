@@ -286,6 +286,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 
 | Entry | Date | Superseded? |
 |---|---|---|
+| [Cheaper gateways](cheaper-gateways.md) | 2027-01-08 | |
 | [Reads without votes: lists and paths](lists-and-paths.md) | 2027-01-08 | |
 | [Old values behind statements, and what a key node costs](statements-apart.md) | 2027-01-08 | |
 | [A quarter of payday, and two more ways to collapse](a-quarter-of-payday.md) | 2027-01-05 | |
