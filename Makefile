@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx programs pages tools
+.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx openapi programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -141,6 +141,10 @@ test-harness: test-programs
 
 test-nginx: tools test-programs
 	deploy/nginx/test.sh target/debug/veilpay
+
+# Writes nodes/gateway/openapi.json from the code.
+openapi:
+	WRITE_OPENAPI=1 cargo test --locked -p veilpay-gateway --lib openapi
 
 programs:
 	cargo build --locked --release --workspace

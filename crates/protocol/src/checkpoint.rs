@@ -10,8 +10,9 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
+use utoipa::ToSchema;
 
-use crate::{Digest, Handle, Identity, MAX_LIMBS, Network, Signature, Tier, Vote, abi::typed};
+use crate::{Digest, Handle, Identity, MAX_LIMBS, Network, Signature, Tier, Vote, abi::typed, schema};
 
 const LEAF: u8 = 0;
 const BRANCH: u8 = 1;
@@ -176,10 +177,14 @@ impl ManifestPage {
 }
 
 /// Shows that a handle has `digest` in the checkpoint of `batch`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct InclusionProof {
+    /// Block n's batches are 2n and 2n + 1.
+    #[schema(value_type = u64)]
     pub batch: BatchId,
+    #[schema(value_type = schema::Word)]
     pub digest: Digest,
+    #[schema(value_type = Vec<schema::Word>)]
     pub path: Vec<B256>,
 }
 

@@ -4,6 +4,7 @@
 //! that an amount is large by watching its reader ask again.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Handle;
 
@@ -13,7 +14,7 @@ const MAX_FOLDED_LIMBS: u8 = 3;
 const MAX_FOLDED_BOUND: u64 = 1 << 26;
 
 /// Whether key nodes decrypt every limb of a value by itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Fold {
     /// They do. The carries for `Veil.normalize` cannot be worked out from less.

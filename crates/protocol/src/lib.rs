@@ -23,6 +23,7 @@ mod platform;
 mod program;
 mod program_code;
 mod request;
+pub mod schema;
 pub mod stream;
 mod vote;
 pub mod wire;

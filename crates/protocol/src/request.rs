@@ -3,12 +3,14 @@
 use alloy_primitives::{Address, B256, I256, address, b256};
 use alloy_sol_types::SolStruct;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     Approval, Fold, Handle, Identity, MAX_GRANTS, MAX_LIMBS, Network, Partner, Verifier,
     abi::{Decryption, typed},
     approval::pair_hash,
     bounded::at_most,
+    schema,
 };
 
 pub const MAX_REQUEST_HANDLES: usize = 32;
@@ -28,23 +30,30 @@ const NEVER: u64 = (1 << 53) - 1;
 pub type RequestId = B256;
 
 /// The reader signs all of this, so whoever passes a request on can change nothing about how it is served.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Request {
+    #[schema(value_type = schema::Address)]
     pub reader: Address,
+    #[schema(value_type = schema::Handles)]
     pub handles: Vec<Handle>,
     /// A one-time X25519 key, to which the shares are sealed.
+    #[schema(value_type = schema::Word)]
     pub public_key: B256,
-    /// Unix seconds. It counts only at inclusion.
+    /// Unix seconds. On the ledger it counts only at inclusion. A direct request is not answered after it.
     pub expiry: u64,
-    /// The lists of the permanent grants that the request relies on.
+    /// The lists of the permanent grants that the request relies on. A list of one handle, and the request's own
+    /// list, need not be shown.
     #[serde(deserialize_with = "at_most::<MAX_GRANTS, _, _>")]
+    #[schema(value_type = Vec<schema::Handles>, max_items = 32)]
     pub grants: Vec<Vec<Handle>>,
+    /// Signed as the flag `viaLedger`. With `ledger` it goes on the ledger even if permanent grants cover it.
     pub via: Via,
+    /// Signed as the flag `isFolded`. With `high`, key nodes fold each value's high limbs into one first.
     pub fold: Fold,
 }
 
 /// The ways that a request may take to the key nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Via {
     /// Directly if permanent grants cover it, and otherwise by the ledger.

@@ -136,6 +136,13 @@ fn conforms(value: &Value, schema: &Value, api: &Value) -> bool {
     if let Some(names) = schema["enum"].as_array() {
         return names.contains(value);
     }
+    if let Some(types) = schema["type"].as_array() {
+        return types.iter().any(|one| {
+            let mut schema = schema.clone();
+            schema["type"] = one.clone();
+            conforms(value, &schema, api)
+        });
+    }
     match (schema["type"].as_str().unwrap(), value) {
         ("object", Value::Object(fields)) => schema["properties"].as_object().is_none_or(|properties| {
             schema["required"]

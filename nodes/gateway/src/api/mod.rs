@@ -3,6 +3,7 @@
 mod claims;
 mod decrypt;
 mod handles;
+mod openapi;
 mod overview;
 
 use std::net::SocketAddr;
@@ -20,11 +21,11 @@ use tower_http::cors::{Any, CorsLayer};
 use veilpay_node::{Hold, Meter};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimCall, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind};
 
+use self::openapi::{NETWORK_PATH, OVERVIEW_PATH, STATUS_PATH};
 use crate::Gateway;
 use crate::gateway::MAX_REPLY_BYTES;
 use crate::pool::rate_limited;
 
-const OPENAPI: &str = include_str!("../../openapi.json");
 /// Room for a request that shows as many lists as it may.
 const MAX_DECRYPT_BYTES: usize = 80 << 10;
 const MAX_CLAIM_BYTES: usize = 1 << 20;
@@ -69,10 +70,13 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route(DECRYPT_PATH, post(decrypt).layer(DefaultBodyLimit::max(MAX_DECRYPT_BYTES)))
         .route(CLAIMS_PATH, post(claim).layer(DefaultBodyLimit::max(MAX_CLAIM_BYTES)))
         .route(&format!("{HANDLES_PATH}/{{handle}}"), get(handle))
-        .route("/v1/network", get(async move || Json(network)))
-        .route("/v1/status", get(async move || Json(status.status())))
-        .route("/v1/overview", get(async move || Json(overviews.get().await)))
-        .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .route(NETWORK_PATH, get(async move || Json(network)))
+        .route(STATUS_PATH, get(async move || Json(status.status())))
+        .route(OVERVIEW_PATH, get(async move || Json(overviews.get().await)))
+        .route(
+            "/openapi.json",
+            get(([(header::CONTENT_TYPE, "application/json")], Bytes::from(openapi::json()))),
+        )
         .layer(cors)
 }
 

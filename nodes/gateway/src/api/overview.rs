@@ -8,8 +8,9 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
+use utoipa::ToSchema;
 use veilpay_node::Peer;
-use veilpay_protocol::Address;
+use veilpay_protocol::{Address, schema};
 
 use crate::Gateway;
 use crate::gateway::brief;
@@ -19,7 +20,7 @@ use crate::pool::Status;
 const CACHED_FOR: Duration = Duration::from_millis(900);
 const CALL_TIMEOUT: Duration = Duration::from_millis(800);
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Overview {
     operator_quorum: usize,
     key_threshold: usize,
@@ -29,11 +30,14 @@ pub struct Overview {
     gateways: Vec<Member>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 struct Member {
     index: usize,
+    #[schema(value_type = schema::Address)]
     address: Address,
     up: bool,
+    /// The node's own `/v1/status`, unchecked.
+    #[schema(value_type = Option<Object>, required)]
     status: Option<Map<String, Value>>,
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use metrics::histogram;
 use serde::Serialize;
+use utoipa::ToSchema;
 use veilpay_protocol::ChainUpdate;
 use veilpay_protocol::gateway::ProblemKind;
 
@@ -24,13 +25,15 @@ pub struct Stats {
     waits: VecDeque<(u64, u64)>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Status {
     pub ready: bool,
     pub head: u64,
     pub finalized: u64,
+    /// Seen since this gateway started.
     pub reorgs: u64,
     pub last_reorg_depth: u64,
+    /// Requests for which a caller is waiting.
     pub open_requests: usize,
     pub served: u64,
     pub denied: u64,
@@ -38,10 +41,12 @@ pub struct Status {
     pub key_nodes_up: usize,
     /// Which those are. A stream stays open to a key node that can answer nothing new, so their number says too little.
     pub key_nodes_reached: Vec<usize>,
+    /// From arrival to answer, over the latest requests of the last minute.
+    #[schema(required)]
     pub wait_s: Option<Waits>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 pub struct Waits {
     count: usize,
     p50: f64,
