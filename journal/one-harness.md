@@ -28,3 +28,6 @@ An independent review found the change as strict, but for one thing. A node that
 
 The first run of payroll under faults on it (seed 4101, `--further`) kept every promise, and failed its own test of the judge. That test lost a deposit whose command had been killed, which no check has to notice.
 It now loses one that was confirmed, and the same record was judged again.
+
+The first audit on it (seed 4101) failed. It ran a debug build on eight shared cores, at a load of up to 760, and took 31 minutes instead of seven. No answer was wrong, early or leaked, and no node ended by itself.
+But 5,025 reads timed out, no reader named a liar in one window, and key nodes still owed an answer two minutes after the load had ended. Starvation may explain the first two. The cause of the third was not found.
