@@ -116,7 +116,7 @@ pub enum Error {
     NotEmployed(Address),
     #[error("{0} left a debt, and can be hired again once `veilpay payroll close-debt` has closed it")]
     StillOwes(Address),
-    #[error("{}", crate::rejection::describe(.0))]
+    #[error("{}", describe_rejections(.0))]
     Rejected(Vec<Rejection>),
     #[error("there is no such payslip: {0} was not paid in that run, or not yet at all")]
     NoPayslip(Address),
@@ -239,6 +239,17 @@ pub(crate) fn is_lost(error: &RpcError) -> bool {
 /// All of them, since each is somebody's money.
 pub(crate) fn lines(items: &[impl std::fmt::Display]) -> String {
     items.iter().map(|item| format!("\n  {item}")).collect()
+}
+
+/// What is known to be rejected, and then what could not be checked, each under its own heading.
+fn describe_rejections(rejections: &[Rejection]) -> String {
+    const REJECTED: &str = "the network rejected these amounts, and counts each as $0.00";
+    const UNCHECKED: &str = "these payments are final, but their salaries could not be checked, and may have counted \
+        as $0.00: each has been replaced, and the ledger no longer shows the old one";
+    let (unchecked, rejected): (Vec<&Rejection>, _) =
+        rejections.iter().partition(|it| matches!(it, Rejection::UncheckedSalary { .. }));
+    let parts = [(REJECTED, rejected), (UNCHECKED, unchecked)].into_iter().filter(|(_, all)| !all.is_empty());
+    parts.map(|(heading, all)| format!("{heading}{}", lines(&all))).collect::<Vec<_>>().join("\n")
 }
 
 fn over_limit(asked: Cents, headroom: Micros) -> String {

@@ -10,7 +10,6 @@ use veilpay_client::InputVerdict;
 use crate::{
     Error, Firm, Rejection,
     contract::Payroll::{self, PayrollEvents},
-    error::lines,
 };
 
 #[derive(Clone, Deserialize)]
@@ -75,17 +74,6 @@ impl Firm {
         let filter = json!([{ "address": self.address(), "blockHash": hash, "topics": topics }]);
         Ok(until_found(|| self.rpc().request("eth_getLogs", filter.clone())).await?)
     }
-}
-
-/// What is known to be rejected, and then what could not be checked, each under its own heading.
-pub(crate) fn describe(rejections: &[Rejection]) -> String {
-    const REJECTED: &str = "the network rejected these amounts, and counts each as $0.00";
-    const UNCHECKED: &str = "these payments are final, but their salaries could not be checked, and may have counted \
-        as $0.00: each has been replaced, and the ledger no longer shows the old one";
-    let (unchecked, rejected): (Vec<&Rejection>, _) =
-        rejections.iter().partition(|it| matches!(it, Rejection::UncheckedSalary { .. }));
-    let parts = [(REJECTED, rejected), (UNCHECKED, unchecked)].into_iter().filter(|(_, all)| !all.is_empty());
-    parts.map(|(heading, all)| format!("{heading}{}", lines(&all))).collect::<Vec<_>>().join("\n")
 }
 
 pub(crate) fn refuse_any(rejections: Vec<Rejection>) -> Result<(), Error> {

@@ -5,16 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Field::{
-        self, Bonus, Deductions, Federal, FirstName, Garnishment, Gross, Hours, LastName, Limit, Medicare,
-        Name, Net, Note, Rate, Reimbursement, Retirement, Salary, Social, State,
+        Bonus, Deductions, Federal, FirstName, Garnishment, Gross, Hours, LastName, Limit, Medicare, Name,
+        Net, Note, Rate, Reimbursement, Retirement, Salary, Social, State,
     },
     Layout, Sheet, SheetError,
-    field::Form,
+    field::{Form, NAMES},
     rows::Cells,
 };
 use crate::{AMOUNT_LIMBS, Cents};
 
-pub(super) const NAMES: &[Field] = &[Name, FirstName, LastName];
 const HIRE: Form = Form { required: Some(Salary), amounts: &[Limit], texts: &[] };
 const REGULAR: Form = Form { required: Some(Bonus), amounts: &[], texts: &[] };
 /// Its bonus only says what part of the gross is one. That may be negative, so it is read apart.

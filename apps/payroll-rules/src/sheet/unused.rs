@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{amount::Notation, header::simplified, kinds::NAMES};
+use super::{amount::Notation, field::NAMES, header::simplified};
 use crate::Period;
 
 /// A header that ends in one of these words announces numbers that are no money.
