@@ -8,8 +8,37 @@ Those two missed the limits for statements (91 and 99 s against 82) and old valu
 
 **Does the quarter now hold all its limits on gateways of two cores?** One machine has no wire to fill, and too few cores for the rush. The whole payday costs five times as much, and should not be the first to say.
 
+**It collapsed.** [One run](../results/rehearsals/payday-quarter-502d17c7.json) of `502d17c7`, on 39 machines with 105 Zen 4 cores, had no violation:
+
+| p99, in seconds | Payslip | Statement | Totals | Advances | Old value | Inclusion |
+|---|---|---|---|---|---|---|
+| The run | **13.8** | **171** | 226 | **312** | **172** | 7.0 |
+| Limit | 9 | 82 | | 30 | 2 | |
+
+| The clock | What happened |
+|---|---|
+| 900 to 1,100 s | The flood alone. Old values took about 0.5 s, with the gateways' machines 0.55 to 0.75 busy. |
+| 1,100 to 1,180 | The rush filled them. Old values took 3 to 8 s, and payslips still 7.2. So the quarter would have missed without what followed. |
+| 1,180 to 1,380 | Other tenants took 0.4 to 0.6 of the ledger's machine, and for 100 s nearly half of one gateway's. Inclusion took up to 45 s, and each gate filled with 131,000 calls. |
+| By 1,480 | The gateways had caught up by themselves, two minutes after the flood. |
+
+- A full gateway's own process got 0.85 of the two cores. The rest went to the tunnel, the virtual network and stolen time.
+- The slow old values in the rush were the third whose first gateway was the slowest one. The second and third calls for statements never hang up, so after 5 s they stood ahead of new old values at its gate.
+- I first guessed that readers prefer the first gateway, and that waiting reads cost time. The samples showed a slower host, and that a statement costs when it opens at three gateways.
+- A budget for a reader's hedges was not built. Each worker's device makes one or two reads, so only a benchmark that shares a budget among people would gain.
+- With six operators bad, the slowest of the other 14 sets the pace. One that lost half its machine kept only 0.7 or 0.8 of its slots busy.
+
 ## The question for a first national payday
 
 Its gateways are expected to miss. But 25,000 firms, 6,000 payments a second and 960 slots have met the ledger and the operators only one at a time, and twenty such operators do not fit on one machine.
 
 **What else gives way at ten times the rate: set-up, inclusion, the operators or the key nodes?**
+
+**Set-up gives way, and so the rest is still unknown.** On 55 machines, `317aef7c` had given 22,133 of the 25,000 quotas after six minutes, and it gives them twice. I ended the run, which had cost 53 core-hours.
+An account sends one transaction for each round trip, so that they arrive in order. Through a mirror that was about 60 a second. On one machine a round trip is too short to show it.
+
+## The question for a fourth quarter
+
+Statements' later calls now stand behind all others at a gate, gateways wake at a beat, and they exchange fewer messages with key nodes. The first rests on a rough model, since one machine cannot fill three gateways.
+
+**Do those hold old values to 2 s in the rush?** The gateways keep their two cores. The ledger gets 8 for 4, and honest operators 3 for 2, so that stolen time there does not hide the answer again.
