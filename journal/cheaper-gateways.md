@@ -26,11 +26,13 @@ By estimate, a reader with a connection of its own cannot cost much under 80 us:
 | | Context switches for it | 6.1 | 3.6 |
 | | Its median wait | 51 ms | 53 ms |
 | | Time for a payment, at 28 a second | 1,547 us | **1,832 us** |
-| A reader verifies on threads that do not spin | The kernel's part of those threads' time | 60% | Not measured |
+| A reader verifies on threads that do not spin (`ab4a1470`) | The kernel's part of those threads' time | 60% | 8% |
+| | The reader's time for an old value, with the benchmark's records | 1,696 and 1,861 us | 1,195 us |
 
 The reader's time fell by 9% between the beat's two runs, with no change, so that much of its gain is noise. A nearly idle gateway loses by the beat, since each rest is one more wake-up. A full one never rests, and gains nothing.
+The same holds for a reader: in a run with a backlog, the old threads had no time to spin, and it took 1,119 us.
 
-**The targets are missed.** An old value still costs a gateway three times its 200 us at this rate.
+**The targets are missed.** An old value still costs a gateway three times its 200 us at this rate, and a reader nearly twice its 650.
 
 ## Why old values took 5 s
 
