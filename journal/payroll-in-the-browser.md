@@ -140,3 +140,16 @@ A movement happens once for each reference, and the page has nowhere to keep one
 | The user types one, as on the command line | Somebody who is unsure types a new one, and pays twice. Its hash is public too. Not built. |
 | A random one for each press | It is lost with the tab, while anyone can still finalize its spend. Not built. |
 | **`page-1`, `page-2`, …: the first that was unused when the balance was shown** | Chosen. Finding it takes about 2 log n calls. Two tabs, or a press after a reload, then compete for one reference. |
+
+## Timing a large run
+
+These are single runs of the test behind `make bench-pages`, with four operators and four key nodes. They shared the browser's eight cores, on a machine that was busy with other work. Every payslip was checked.
+
+| Workers | Review | Checks | Encrypting | Sending, until final | In all | Prompts | 2,000 raises |
+|---|---|---|---|---|---|---|---|
+| 2,000, before inputs were verified | 5.9 s | 1.8 | 10.3 | 11.2 | 29.2 | 1 | 26.9 |
+| 2,000 | 4.9 | 1.4 | 9.6 | 9.4 | 25.3 | 1 | 21.9 |
+| 20,000 | 52 | 17 | 101 | 37 | 207 | 1 | 41.9 |
+
+Each goal was met, so nothing was made faster. The load hides what verifying an input costs. The first three phases grow with the workers, and 20,000 stay under ten times 2,000 only because finality is waited for once.
+Hiring 2,000 by name is the slowest job, at 65 to 133 s, since each name adds two inputs for its secret. It has no goal.
