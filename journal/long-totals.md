@@ -73,3 +73,11 @@ A lane that is narrower than its own traffic is none, so it has 8%. It saves up 
 
 - **`rush-mixed` cannot hold both limits** on about half of the seeds, as that table shows. `rush` is more than 3 s above the ideal on 3 of those 30.
 - **`outage` recovers in 17 to 25 s** on four seeds, against 20.
+- **Payslips of `payday-full` miss on seeds 4 and 7** of the first ten. The old order misses too under this fuller load, but on seed 4 the second lane adds 2.6 s. Narrower lanes only move the miss to totals, so they stay. These runs lost no slot time:
+
+| Payslips / totals | Seed 4, limits 30.5 / 120 | Seed 7, limits 28.8 / 120 |
+|---|---|---|
+| The old order | **33.3** / 111 | **29.5** / 96 |
+| Kept. Payslips are the same with 4% for advances. | **35.9** / 119 | **29.1** / 92 |
+| 4% for short totals and 2% for long ones | **32.9** / **154** | 28.2 / 110 |
+| No lane for long ones | **31.8** / **228** | 26.6 / **229** |

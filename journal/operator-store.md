@@ -52,6 +52,18 @@ An independent review found that an operator whose newest segment was lost repai
 It now begins at once, pauses only after a round of all peers, and first asks the peer that was quick last time. On a busy machine, 396 small packs took 11 ms each with one peer of three down.
 Cutting the catalog back might be quicker still, but the store would then claim fewer blocks, which its test of damage forbids. Repairs still go one at a time, so tens of thousands take minutes.
 
+## Copying a whole history
+
+A wiped operator asked for each page's values in the order of a hash table, so its peer searched the index and read a chunk for every one. Since `6b5d79a5` it asks in the pack's order.
+One run each of `veilpay-lab wipe --operations 2500000`, on a busy machine and from a warm cache:
+
+| | Peers' time to give one value | Complete after | Longest wait for a vote | Peak memory |
+|---|---|---|---|---|
+| Before | 10.5 us | 111 s | 8.0 s | 589 MB |
+| After | 2.2 us | 101 s | 9.9 s | 603 MB |
+
+Manifests cost the peers 1 us more. At that pace the 32 million values of an hour and a half of payday would take 21 minutes, which has not been tried.
+
 ## Tests that were replaced
 
 The store's unit tests about rows have counterparts on packs, and one more damages every file in four ways. The campaign on real processes now draws from the new kinds of file.
