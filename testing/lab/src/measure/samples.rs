@@ -199,7 +199,7 @@ impl Sampler {
                     values: read(count).await,
                 };
                 if let Err(error) = json_lines::append(&file, std::slice::from_ref(&sample)) {
-                    return tracing::error!("{name} is no longer sampled: {error:#}");
+                    tracing::error!("a sample of {name} is lost: {error:#}");
                 }
                 let mut latest = latest.lock();
                 // The disk is not scanned for every sample.
