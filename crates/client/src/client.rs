@@ -80,11 +80,20 @@ impl Client {
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
     /// lied. It is cheap: the two share their sockets and the network's key.
     pub fn separate(&self) -> Self {
-        let Shared { first, rpc, gateways, quotas, sitting, input_key, .. } = &*self.shared;
+        self.through(self.shared.gateways.separate())
+    }
+
+    /// Like [`separate`](Self::separate), with connections of its own to the gateways.
+    pub fn with_own_connections(&self) -> Self {
+        self.through(Gateways::new(&self.network().gateways))
+    }
+
+    fn through(&self, gateways: Gateways) -> Self {
+        let Shared { first, rpc, quotas, sitting, input_key, .. } = &*self.shared;
         let shared = Shared {
             first: first.clone(),
             rpc: rpc.clone(),
-            gateways: gateways.separate(),
+            gateways,
             quotas: quotas.clone(),
             sitting: sitting.clone(),
             input_key: input_key.clone(),

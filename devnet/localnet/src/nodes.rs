@@ -1,6 +1,6 @@
 //! The processes of a plan's nodes.
 
-use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path, process::ExitStatus, time::Duration};
+use std::{collections::BTreeMap, fs, path::Path, process::ExitStatus, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
@@ -49,8 +49,8 @@ impl Nodes {
         let log = registrar.dir.join("node.log");
         *self.registrar.lock() =
             Some(self.group.spawn(&mut launch::registrar_command(&self.plan, registrar)?, &log)?);
-        wait_ready("the registrar", registrar.listen, &log, || self.registrar.lock().as_mut()?.exit_status())
-            .await
+        let url = format!("http://{}", registrar.listen);
+        wait_ready("the registrar", &url, &log, || self.registrar.lock().as_mut()?.exit_status()).await
     }
 
     /// Hands over a node's process, which ends when it is dropped.
@@ -88,19 +88,19 @@ impl Nodes {
 
     pub async fn wait_ready(&self, id: NodeId) -> Result<()> {
         let node = self.plan.node(id);
-        wait_ready(&id.to_string(), node.listen, &node.log_file(), || self.exit_status(id)).await
+        wait_ready(&id.to_string(), &node.direct_url(), &node.log_file(), || self.exit_status(id)).await
     }
 }
 
 /// Waits for this node alone, since its peers may be down or yet to start. Fails at once, with the end of its log, if the process ends meanwhile.
 async fn wait_ready(
     name: &str,
-    listen: SocketAddr,
+    url: &str,
     log: &Path,
     exit_status: impl Fn() -> Option<ExitStatus>,
 ) -> Result<()> {
     let client = veilpay_node::http::client();
-    let url = format!("http://{listen}/readyz?alone");
+    let url = format!("{url}/readyz?alone");
     let deadline = Instant::now() + PATIENCE;
     loop {
         if let Some(status) = exit_status() {

@@ -3,6 +3,7 @@
 use std::{env, path::PathBuf};
 
 use anyhow::{Result, ensure};
+use veilpay_node::TlsFiles;
 use veilpay_protocol::{Address, Identity, Network};
 
 use crate::{Pad, PadMode};
@@ -17,6 +18,10 @@ pub struct Options {
     pub key_nodes: usize,
     pub key_threshold: usize,
     pub gateways: usize,
+    // Off by default. Gain: readers' handshakes can be measured. Why off: every caller must trust the certificate.
+    // Turn on: to measure; `veilpay-lab costs --tls` does. See journal/what-a-read-costs.md.
+    /// Gateways serve with this certificate, which must be for 127.0.0.1.
+    pub gateway_tls: Option<TlsFiles>,
     // Off by default. Gain: quotas; `CommitteeFile` has the figures. Why off: most tests need none, and each
     // sponsor would have to get one. Turn on: to test quotas. `veilpay up` does. See journal/best-effort.md.
     pub registrar: Registrar,
@@ -62,6 +67,7 @@ impl Default for Options {
             key_nodes: 13,
             key_threshold: 9,
             gateways: 3,
+            gateway_tls: None,
             registrar: Registrar::None,
             pad: Pad { mode: PadMode::Cpu, slots: 2, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 },
             ledger: Ledger::Bundled { nodes: 1, control: false },

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use veilpay_node::{identity_file, network_file};
+use veilpay_node::{TlsFiles, identity_file, network_file};
 use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
 use crate::{
@@ -63,6 +63,7 @@ pub struct NodePlan {
     pub dir: PathBuf,
     pub identity: Identity,
     pub listen: SocketAddr,
+    pub(crate) tls: Option<TlsFiles>,
     /// Where the others are told to find it.
     pub url: String,
     /// Its own way to the ledger, in place of the network file's.
@@ -74,23 +75,25 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
-    fn new(network_dir: &Path, id: NodeId, listen: SocketAddr) -> Result<Self> {
+    fn new(network_dir: &Path, id: NodeId, listen: SocketAddr, tls: Option<TlsFiles>) -> Result<Self> {
         let dir = network_dir.join(id.to_string());
-        Ok(Self {
+        let node = Self {
             id,
             identity: keep_identity(&dir, IDENTITY_FILE)?,
             dir,
             listen,
-            url: format!("http://{listen}"),
+            tls,
+            url: String::new(),
             ledger_url: None,
             peer_urls: BTreeMap::new(),
             settings: toml::Table::new(),
-        })
+        };
+        Ok(Self { url: node.direct_url(), ..node })
     }
 
     /// The node itself, whatever stands at [`url`](Self::url).
     pub fn direct_url(&self) -> String {
-        format!("http://{}", self.listen)
+        format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.listen)
     }
 
     pub fn data_dir(&self) -> PathBuf {
@@ -156,7 +159,8 @@ impl Plan {
         for id in
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }))
         {
-            nodes.insert(id, NodePlan::new(&dir, id, ports.take()?)?);
+            let tls = options.gateway_tls.clone().filter(|_| id.role == Role::Gateway);
+            nodes.insert(id, NodePlan::new(&dir, id, ports.take()?, tls)?);
         }
         let controls = (0..ledgers).filter(|_| control).map(|_| ports.take()).collect::<Result<_>>()?;
         if ledgers > 1 {
@@ -181,7 +185,7 @@ impl Plan {
     /// Plans an operator or key node that has no seat. It runs once [`Localnet::replace`] gives it one.
     pub fn add_newcomer(&mut self, role: Role) -> Result<NodeId> {
         let id = self.next_id(role);
-        self.nodes.insert(id, NodePlan::new(&self.dir, id, self.free_address()?)?);
+        self.nodes.insert(id, NodePlan::new(&self.dir, id, self.free_address()?, None)?);
         Ok(id)
     }
 

@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use veilpay_node::{identity_file, network_file};
+use veilpay_node::{TlsFiles, identity_file, network_file};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::Scenario;
 
@@ -37,6 +37,9 @@ pub struct NetworkArgs {
     /// Give each of a `junk` attack's inputs this many random bytes, which every operator has to keep on its disk
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1536))]
     pub junk_input_bytes: u16,
+    /// Gateways serve with this certificate, and every person connects to them anew.
+    #[arg(skip)]
+    pub gateway_tls: Option<TlsFiles>,
     #[command(flatten)]
     pub start: StartArgs,
     #[command(flatten, next_help_heading = "A network that was started elsewhere")]

@@ -21,7 +21,7 @@ use crate::{
     args::NetworkArgs,
     attack::{Attacks, census},
     commit,
-    context::LoadContext,
+    context::{LoadContext, Sockets},
     generator::{LoadGenerator, Prepared, add_gas},
     indexer::ChainIndexer,
     measure::{
@@ -56,7 +56,7 @@ pub async fn run(args: &NetworkArgs, scenario: Scenario, history: &Path) -> Resu
         }
         None => {
             eprintln!("starting the network, and generating its key");
-            Target::start(&scenario, recorder.clone(), sampler).await?
+            Target::start(&scenario, args.gateway_tls.clone(), recorder.clone(), sampler).await?
         }
     };
     let cores = args.cores.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
@@ -67,7 +67,9 @@ pub async fn run(args: &NetworkArgs, scenario: Scenario, history: &Path) -> Resu
         ..Measurements::new(scenario)
     };
     let NetworkArgs { ref start, junk_input_bytes, .. } = *args;
-    let lead = Lead { shard: Shard::WHOLE, history, recorder, sampler, start, junk_input_bytes, began };
+    let sockets = if args.gateway_tls.is_some() { Sockets::Own } else { Sockets::Shared };
+    let lead =
+        Lead { sockets, shard: Shard::WHOLE, history, recorder, sampler, start, junk_input_bytes, began };
     let outcome = lead.measure(&mut target, measured).await;
     sampler.stop().await;
     target.close(history).context("cannot keep the nodes' logs")?;
@@ -81,6 +83,7 @@ pub struct Lead<'a> {
     pub sampler: &'a Sampler,
     pub start: &'a StartArgs,
     pub junk_input_bytes: u16,
+    pub sockets: Sockets,
     /// Set-up is timed from here.
     pub began: Instant,
 }
@@ -90,7 +93,9 @@ impl Lead<'_> {
     pub async fn measure(&self, target: &mut Target, mut measured: Measurements) -> Result<()> {
         let scenario = measured.scenario.clone();
         let population = block_in_place(|| Population::new(scenario.clone(), &target.funder, self.shard));
-        let ctx = LoadContext::connect(population, target.network.clone(), self.recorder.clone()).await?;
+        let ctx =
+            LoadContext::connect(population, target.network.clone(), self.sockets, self.recorder.clone())
+                .await?;
         let (indexer, prepared, attacks) = self.set_up(target, &ctx).await?;
         measured.setup_s = self.began.elapsed().as_secs_f64();
         measured.other_shards = target.other_shards().iter().map(|shard| shard.writer.clone()).collect();

@@ -28,6 +28,13 @@ use crate::{
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
 const ERRORS_KEPT: usize = 20;
 
+/// Whether people share their connections to the gateways.
+#[derive(Clone, Copy)]
+pub enum Sockets {
+    Shared,
+    Own,
+}
+
 pub struct LoadContext {
     pub population: Arc<Population>,
     pub network: Arc<Network>,
@@ -48,6 +55,7 @@ pub struct LoadContext {
     /// What the flood's strangers have asked of key nodes.
     pub asks: RigAsks,
     pub delays: Delays,
+    sockets: Sockets,
     watcher: Watcher,
     clock: OnceLock<Clock>,
     load: TaskTracker,
@@ -62,6 +70,7 @@ impl LoadContext {
     pub async fn connect(
         population: Population,
         network: Arc<Network>,
+        sockets: Sockets,
         recorder: Recorder,
     ) -> Result<Arc<Self>> {
         let watcher = Watcher::start(Rpc::new(&network.ledger)?).await.context("cannot reach the ledger")?;
@@ -81,6 +90,7 @@ impl LoadContext {
             probe: DirectProbe::default(),
             asks: RigAsks::default(),
             delays: Delays::default(),
+            sockets,
             watcher,
             clock: OnceLock::new(),
             load: TaskTracker::new(),
@@ -89,6 +99,14 @@ impl LoadContext {
             errors: Mutex::default(),
             lateness_s: Mutex::default(),
         }))
+    }
+
+    /// The client of someone who has just arrived.
+    pub fn new_client(&self) -> Client {
+        match self.sockets {
+            Sockets::Shared => self.client.separate(),
+            Sockets::Own => self.client.with_own_connections(),
+        }
     }
 
     pub fn rpc(&self) -> &Rpc {

@@ -1,12 +1,17 @@
 //! What each role spends on one read. A process cannot say which work its time went to, so the scenario is played
 //! several times, with one more kind of read each time, and the differences are divided by the reads that were added.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use tempfile::TempDir;
+use veilpay_node::{TlsFiles, tls};
 use veilpay_scenario::{PadMode, Scenario};
 
 use crate::{
@@ -29,6 +34,12 @@ pub struct CostsArgs {
     /// How often to measure each. The spread shows how much of a figure is noise
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     repeats: u8,
+    // Off by default. Gain: the figures include what people on devices of their own cost a gateway. Why off: scenarios
+    // let people share sockets, and a proxy may end TLS. Turn on: to size a gateway that ends TLS itself. See
+    // journal/what-a-read-costs.md.
+    /// Have every reader open a TLS connection of its own
+    #[arg(long)]
+    tls: bool,
 }
 
 /// In the order in which they are added.
@@ -65,6 +76,9 @@ struct Spent {
 
 pub async fn run(args: &CostsArgs) -> Result<()> {
     let (whole, mut costs) = (args.scenario.read()?, Costs::new());
+    let folder = TempDir::with_prefix("veilpay-certificate-")?;
+    let gateway_tls = args.tls.then(|| trusted_certificate(folder.path())).transpose()?;
+    let network = &NetworkArgs { gateway_tls, ..NetworkArgs::default() };
     for _ in 0..args.repeats {
         let mut last: Option<Spent> = None;
         for &read in &args.reads {
@@ -74,21 +88,44 @@ pub async fn run(args: &CostsArgs) -> Result<()> {
             }
             let before = match last.take().filter(|last| last.scenario == without) {
                 Some(played) => played,
-                None => play(without).await?,
+                None => play(network, without).await?,
             };
-            for (role, cost_us) in difference_us(&before, last.insert(play(with).await?), read.class()) {
+            for (role, cost_us) in
+                difference_us(&before, last.insert(play(network, with).await?), read.class())
+            {
                 costs.entry(read).or_default().entry(role).or_default().push(cost_us);
             }
         }
     }
     ensure!(!costs.is_empty(), "the scenario has none of these reads");
-    for (read, roles) in &costs {
-        println!("{read:?}, in microseconds:");
-        roles.iter().for_each(|(role, costs_us)| println!("  {role:<16}{costs_us:?}"));
-    }
-    let report = serde_json::json!({ "scenario": whole.name, "seed": whole.seed, "commit": commit::current(), "cost_us": costs });
+    print!("{}", table(&costs));
+    let report = serde_json::json!({
+        "scenario": whole.name, "seed": whole.seed, "commit": commit::current(),
+        "lanes": veilpay_cipher::lanes(), "tls": args.tls, "cost_us": costs,
+    });
     fs::write(&args.report, format!("{report:#}\n"))
         .with_context(|| format!("cannot write {}", args.report.display()))
+}
+
+/// A new one for the loopback, which every client of this process trusts.
+fn trusted_certificate(folder: &Path) -> Result<TlsFiles> {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let files = TlsFiles { certificate: folder.join("certificate.pem"), key: folder.join("key.pem") };
+    fs::write(&files.certificate, made.cert.pem())?;
+    fs::write(&files.key, made.signing_key.serialize_pem())?;
+    tls::trust(&files.certificate).map(|()| files)
+}
+
+/// In Markdown, with a row for each role, and every repeat in its cell.
+fn table(costs: &Costs) -> String {
+    let mut rows = BTreeMap::<&str, String>::new();
+    for (role, costs_us) in costs.values().flatten() {
+        let repeats: Vec<_> = costs_us.iter().map(f64::to_string).collect();
+        *rows.entry(role).or_default() += &format!(" {} |", repeats.join(", "));
+    }
+    let heads: String = costs.keys().map(|read| format!(" {read:?} |")).collect();
+    let rows: String = rows.iter().map(|(role, cells)| format!("| {role} |{cells}\n")).collect();
+    format!("| Microseconds |{heads}\n|{}\n{rows}", "---|".repeat(1 + costs.len()))
 }
 
 /// The pad waits, since its noise alone would be larger than the cost of a read.
@@ -101,9 +138,9 @@ fn keeping(whole: &Scenario, keeps: impl Fn(Read) -> bool) -> Scenario {
     scenario
 }
 
-async fn play(scenario: Scenario) -> Result<Spent> {
+async fn play(network: &NetworkArgs, scenario: Scenario) -> Result<Spent> {
     let history = TempDir::with_prefix("veilpay-history-")?;
-    bench::run(&NetworkArgs::default(), scenario.clone(), history.path()).await?;
+    bench::run(network, scenario.clone(), history.path()).await?;
     ensure!(report::conclude(history.path(), None)? != Outcome::Failed, "a run has failed");
     let measured = Measurements::load(history.path())?.context("the run left no measurements")?;
     let (mut cpu_s, mut requests) = (BTreeMap::new(), BTreeMap::new());

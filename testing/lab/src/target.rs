@@ -14,7 +14,7 @@ use veilpay_adversary::{Injected, InjectionLog, Signer, Testbed, Witness, prowl}
 use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{NodeId, Options, Registrar};
-use veilpay_node::Peer;
+use veilpay_node::{Peer, TlsFiles};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
 
@@ -61,10 +61,16 @@ enum Kind {
 
 impl Target {
     /// Starts all nodes, unpadded until [`Self::pad_on`].
-    pub async fn start(scenario: &Scenario, recorder: Recorder, sampler: &Sampler) -> Result<Self> {
+    pub async fn start(
+        scenario: &Scenario,
+        gateway_tls: Option<TlsFiles>,
+        recorder: Recorder,
+        sampler: &Sampler,
+    ) -> Result<Self> {
         let folder = TempDir::with_prefix("veilpay-bench-")?;
         let registrar = Arc::new(Identity::generate(&mut rand::thread_rng()));
         let options = Options {
+            gateway_tls,
             pad: scenario.pad.free(),
             registrar: Registrar::Account(registrar.address()),
             ..Options::default()

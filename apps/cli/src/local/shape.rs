@@ -127,6 +127,7 @@ impl Shape {
         let Pace { block_ms, pad_scale: scale } = self.pace(dir)?;
         ensure!((0.0..=100.0).contains(&scale), "--pad-scale must be from 0 to 100");
         let options = Options {
+            gateway_tls: None,
             binary: env::current_exe()?,
             operators,
             operator_quorum: (self.operator_quorum.or(self.operators.map(fewest_safe)))

@@ -38,7 +38,7 @@ impl Person {
 
 impl LoadContext {
     pub fn person(&self, identity: &Arc<Identity>) -> Person {
-        Person { identity: identity.clone(), client: self.client.separate(), is_via_ledger: false }
+        Person { identity: identity.clone(), client: self.new_client(), is_via_ledger: false }
     }
 
     /// The same person, whose answers are verified apart from payslips.
@@ -50,7 +50,7 @@ impl LoadContext {
     /// Signs a request of someone who has just arrived. `entitled` says that it is owed an answer even if it
     /// never reaches the ledger.
     pub fn request(&self, reader: &Identity, handles: &[Handle], entitled: bool) -> Decrypt {
-        self.request_through(&self.client.separate(), reader, handles, None, false, entitled)
+        self.request_through(&self.new_client(), reader, handles, None, false, entitled)
     }
 
     fn request_through(
@@ -170,7 +170,7 @@ impl LoadContext {
     /// The value of a publicly decryptable handle, with the key nodes' signatures. Whether that is owed depends
     /// on a transaction that may yet be dropped, so the ledger decides.
     pub async fn read_public(&self, handle: Handle, on_request: impl Fn(RequestId)) -> (i128, Bytes) {
-        let client = self.client.separate();
+        let client = self.new_client();
         loop {
             let request = client.decrypt_public(&[handle]).timeout(Duration::MAX);
             let id = request.id();
