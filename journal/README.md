@@ -363,6 +363,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | Entry | Date | Superseded? |
 |---|---|---|
 | [The benchmark](benchmark.md) | 2027-01-04 | |
+| [What a read costs with a connection of its own](what-a-read-costs.md) | 2027-01-08 | |
 | Figures up to the first release: [the first design](early-figures/first-design.md), [on one machine](early-figures/one-machine.md), [the second](early-figures/round-2.md), [the third](early-figures/round-3.md), and [what its fixes cost](early-figures/cost-of-fixes.md) | 2027-01-06 | By [the current figures](../docs/figures.md) |
 | [The baseline](baseline.md) | 2027-01-04 | |
 | [Separate people, stalling gateways and pesterers](separate-people.md) | 2027-01-04 | Its time-outs are superseded by [hedged-reads](hedged-reads.md) |

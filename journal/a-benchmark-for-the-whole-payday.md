@@ -91,3 +91,23 @@ On one machine, 37 nodes and all their readers share 32 cores, and no byte cross
 
 **With the new read path and operator, does a rush that meets the flood and the loss of two key nodes hold its limits, on gateways of two cores?** At `b170554` the gateways' machines were full, and old values took 273 s.
 The same run gives each role's share of its machine, the growth of memory and disk, and the times for set-up and the check. Those decide the layout of `payday-full`, which costs over four times as much.
+
+## From the quarter to the whole
+
+The quarter's samples, the code, and two cut-down runs showed what would not last four times as long, or with 25,000 firms. [The ledger](the-ledgers-memory.md) has an entry of its own.
+
+| Found | Cure | Gain by itself |
+|---|---|---|
+| A key node's front kept each want until its outcome, and a cancelled want has none. Nobody saw it, since fronts' memory was not sampled. | It forgets those that are outside its sample, and its memory is in the report. | A 64th is left. Not measured. |
+| The quarter's check took 92 and 138 s, and part of that grows with the square. Each of 12 parts decoded the whole history. | Frames are decoded on several threads, once for all the parts that run together. | A synthetic payday: 1,266 core-seconds before, 517 after, 11 GB for both. One run each; the machine's load differed too much to compare wall times. |
+| Saving the ledger took 39 s of those 92, on one task. Each shard then walked all blocks again for gas, one at a time. | Both run side by side. | Not measured apart. |
+| With tiny firms, the payslips' verifiers waited 2.4 s at p99, and those of the flood 0.03. Employers' totals and proofs were in the payslips' queue. | Totals go with the other reads. Proofs have a queue of their own, which is timed too. | Not measured. |
+| One failed call in the last copy of a machine's records failed the run, and one failed write ended a process's samples. | Both go on. | |
+| Two tables of millions doubled while readers waited for them. Being half a second late once makes the benchmark a bottleneck. | They are reserved in set-up. | Not measured. |
+| `machine_busy` included stolen time. | `machine_stolen` is apart. | |
+| Ten million operations take a wiped operator five to six minutes on this machine. A wipe at 5,400 s left a small machine half an hour for thirty million. | It is at 4,000 s, and bad operators have three cores. | |
+
+A thirtieth of `payday-full`, on a committee of four with every kind of its faults, its attack and the wipe, was clean, and timed the return.
+
+**Still open for `national`.** At its rate of firms, with a tenth of its payments, nothing was wrong or lost, but inclusion took 17 s at p99. The leader had half a core of a crowded machine, so this neither shows a bottleneck nor rules one out.
+The registrar sends 25,000 quotas one by one, twice, which took 100 and 170 s there. By the quarter's costs, the flood needs about 20 of the 24 cores that three gateways can have.

@@ -15,3 +15,22 @@ A whole payday would have added the two, since its set-up alone fills the cache.
 | The index's cache has 128 MiB | Keys are hashes, and a worker's slots are read once for each payday. The system caches the same files, and gives that memory back. |
 | Old blocks that were read whole are cached up to 128 MiB, and not 512 | The bound counts transactions and receipts, and a block takes about three times that. Nothing expires, so an operator that is late in set-up leaves the largest blocks there for hours. |
 | The benchmark hires at most 6,000 workers a second | In the quarter, operators with two cores were 80 to 100% busy at 6,800. More would only have made larger blocks, and a backlog. |
+
+## What the caches gain
+
+`veilpay-ledger-bench --nodes 1 --followers 1 --rate 800 --seconds 470 --seed 7`, which is a quarter of a payday. Both versions ran at once on a busy machine, once each.
+
+| | When paying begins | Two minutes later | At the end | Processor time for a payment |
+|---|---|---|---|---|
+| Before (`793fc71d`) | 1.22 GB | 1.57 GB | 2.20 GB | 736 us |
+| With the smaller caches | 1.01 GB | 1.03 GB | 1.17 GB | 738 us |
+
+The two caches were not measured apart. No follower was meant to be late, so the gain should be the index's. A disk that the system cannot cache was not tried.
+
+## What remains
+
+With the smaller caches, 1.5 million workers were hired and paid on one node that had too few cores, so that its pool stayed nearly full. It peaked at **3.8 GB** while it hired flat out, and stayed between 2.5 and 3.1 GB
+while the pay was behind. So memory no longer grows with history, but a flood of transactions can still take a node near the limit.
+The pace of set-up only avoids that. The pool holds each transaction twice, as bytes and decoded, and the newest blocks are held both plain and compressed. Those are next, if it matters.
+
+The paced set-up has not been run at full size.

@@ -109,10 +109,11 @@ pub async fn run(args: &CostsArgs) -> Result<()> {
 
 /// A new one for the loopback, which every client of this process trusts.
 fn trusted_certificate(folder: &Path) -> Result<TlsFiles> {
-    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    let certificate = rcgen::CertificateParams::new(["127.0.0.1".to_owned()])?.self_signed(&key)?;
     let files = TlsFiles { certificate: folder.join("certificate.pem"), key: folder.join("key.pem") };
-    fs::write(&files.certificate, made.cert.pem())?;
-    fs::write(&files.key, made.signing_key.serialize_pem())?;
+    fs::write(&files.certificate, certificate.pem())?;
+    fs::write(&files.key, key.serialize_pem())?;
     tls::trust(&files.certificate).map(|()| files)
 }
 
