@@ -172,7 +172,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`pruned-dealings`](bugs/pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
 | [`rehired-before-final`](bugs/rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |
 | [`rejected-on-a-gateways-word`](bugs/rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
-| [`replays-at-an-operator`](bugs/replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Open |
+| [`replays-at-an-operator`](bugs/replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Partly fixed |
 | [`resumed-hire-forgets-its-first-batch`](bugs/resumed-hire-forgets-its-first-batch.md) | A resumed hire ended well although a reorganization had dropped its first batch. | C18 | Fixed |
 | [`rest-of-another-run`](bugs/rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
 | [`restart-in-a-rush`](bugs/restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |

@@ -1,5 +1,5 @@
 # replays-at-an-operator: a bad gateway can have served payslips computed ahead of new ones at an operator that returns
-**State:** open
+**State:** partly fixed
 
 **Found by.** An independent review of the fix of [too-few-want-a-payslip](too-few-want-a-payslip.md).
 
@@ -14,7 +14,7 @@ The first way is the older one: with standing wants switched off, it still put a
 By reading, no count bounds it, since a priority never falls, and the gateway can cancel and go on to the next. It reaches every payslip that the operator lacks, that has no checkpoint, and whose request the gateway has seen and has not expired.
 So new payslips can wait for as long as those take to compute again, which is minutes in a long rush. Small firms' payslips have their lane. An operator that only lags should be open to the same, which was not played.
 
-**Fix.** None. Two were built and measured, and neither was kept. Each passed simulator seeds 7,500,000 to 7,500,299 and the twelve cases of [too-few-want-a-payslip](too-few-want-a-payslip.md). Each also made readers who really wait after an outage wait about twice as long.
+**Fix.** At first none. Two were built and measured, and neither was kept. Each passed simulator seeds 7,500,000 to 7,500,299 and the twelve cases of [too-few-want-a-payslip](too-few-want-a-payslip.md). Each also made readers who really wait after an outage wait about twice as long.
 
 *At the key node.* A pool took ciphertexts that another class had accepted, and each operator was told of only so many standing wants a second. This is the wait in seconds, in the simulator, with 300 payslips, on four seeds. The operator computes ten a second.
 
@@ -49,4 +49,14 @@ A cure needs a new protocol: either readers keep signing that they still wait, w
 **Test.** The simulator's `replayed_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns` is expected to fail. `served_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns` is the same without replays, and passes. Nothing was played on real processes.
 The first counts the replays that have been computed when the new payslip is served, and so also those done while it only waits for finality. It passed with the budget of four. It still failed with the operator's fix, which would need a test of the wait itself.
 
-**Attack.** An independent review found it. There is no fix to attack.
+**Attack.** An independent review found it.
+
+## With lists
+
+Lists go to all key nodes, asked or not. So a gateway can no longer arrange that four lack a vote, and the reasoning above fails for a gateway that is alone.
+
+**Fix.** A key node says which wants only stand by. Five wants are a demand only if one of them does not. `replays_of_payslips_that_no_key_node_lacks_are_no_demand` has none of the 100 computed first, on two seeds, and the twelve cases of `too-few-want-a-payslip` still pass.
+
+**Cost.** One more list in `WantResults`, and 16 bytes for each handle that is wanted at an operator.
+
+**What is still open.** One bad key node can say that it lacks them all, and the expected failure now plays that. By reading, an honest key node that has restarted lacks them too. With one restarted in the simulator, under half stood ahead, and I did not find out why.

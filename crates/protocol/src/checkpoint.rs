@@ -4,7 +4,6 @@
 //! order of first emission. Pairs are hashed in sorted order, so a proof needs no index.
 
 use std::fmt;
-use std::sync::Arc;
 
 use alloy_primitives::B256;
 use bytes::Bytes;
@@ -89,19 +88,6 @@ impl Tree {
         self.path_from(0, index)
     }
 
-    /// The path of each entry, in order.
-    pub fn shared_paths(&self) -> Vec<SharedPath> {
-        let at_root = vec![SharedPath(None); self.levels.last().map_or(0, Vec::len)];
-        self.levels.iter().rev().skip(1).fold(at_root, |above, level| {
-            let below = level.chunks(2).zip(above).flat_map(|(pair, above)| {
-                let path =
-                    if let [a, b] = *pair { SharedPath(Some(Arc::new((a ^ b, above)))) } else { above };
-                std::iter::repeat_n(path, pair.len())
-            });
-            below.collect()
-        })
-    }
-
     /// Cuts the manifest that this tree was made of into pages.
     pub fn pages(&self, manifest: &[Vote]) -> impl Iterator<Item = ManifestPage> {
         manifest.chunks(PAGE_ENTRIES).enumerate().map(|(index, votes)| ManifestPage {
@@ -119,25 +105,6 @@ impl Tree {
             .filter_map(|(above, level)| level.get((index >> above) ^ 1))
             .copied()
             .collect()
-    }
-}
-
-/// An entry's path, which shares its steps with the other paths of its tree. So all of them together take one step for
-/// each entry, and one that outlives the others holds on to its own steps only.
-///
-/// A step is the XOR of two siblings, which gives either one to whoever has the other.
-#[derive(Clone, Debug)]
-pub struct SharedPath(Option<Arc<(B256, SharedPath)>>);
-
-impl SharedPath {
-    /// What [`Tree::path`] gives. `entry` must be the one whose path this is.
-    pub fn siblings(&self, entry: Vote) -> Vec<B256> {
-        let (mut siblings, mut below, mut rest) = (Vec::new(), leaf(entry.handle, entry.digest), self);
-        while let Some((pair, above)) = rest.0.as_deref() {
-            siblings.push(*pair ^ below);
-            (below, rest) = (branch(below, *pair ^ below), above);
-        }
-        siblings
     }
 }
 

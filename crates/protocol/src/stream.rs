@@ -119,7 +119,11 @@ pub enum Refused {
 pub struct WantResults {
     #[serde(deserialize_with = "at_most::<MAX_ASK, _, _>")]
     pub cancel: Vec<Handle>,
-    /// Each gets one vote, as soon as the operator has computed it. What enough key nodes want is computed first.
+    /// Wanted only for the sake of other key nodes, which may lack the vote and be too few to make a demand.
+    #[serde(deserialize_with = "at_most::<MAX_ASK, _, _>")]
+    pub stand_by: Vec<Handle>,
+    /// Each gets one vote, as soon as the operator has computed it. What enough key nodes want is computed first, unless
+    /// they all only stand by.
     #[serde(deserialize_with = "at_most::<MAX_ASK, _, _>")]
     pub add: Vec<Handle>,
     /// Unless it is empty, this gets one [`Results::Ciphertexts`] at once.

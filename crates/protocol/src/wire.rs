@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Of all calls and streams between nodes. `vectors/messages.json` holds their bytes, and changes only with this.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 /// The most handles, requests or blocks that one call may name, and the most votes in one batch.
 pub const MAX_ASK: usize = 4096;
 /// The most handles in one [`AskOperands`].

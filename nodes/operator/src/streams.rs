@@ -137,7 +137,7 @@ impl Stream {
     fn take_in(&self, wants: WantResults) -> Result<(Option<Results>, Vec<Handle>), Refusal> {
         let subscriptions = &self.operator.subscriptions[self.class];
         // The store is read only afterwards, so a result that comes in between is found one way or the other.
-        let changed = subscriptions.lock().change(self.id, &wants.cancel, &wants.add);
+        let changed = subscriptions.lock().change(self.id, &wants);
         let unknown = changed
             .map_err(|MustClose| Refusal::bad_call("the stream wants too much, or has been replaced"))?;
         // Other streams rely on this look-up, and would wait for ever if the operator carried on without it.

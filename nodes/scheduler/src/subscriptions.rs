@@ -4,12 +4,13 @@
 //! before anyone has asked. Only the other results get a vote for each subscriber that wants them.
 //!
 //! Wants are also its demand, since a direct read leaves nothing on the ledger. Some key nodes may lie, and could have
-//! any work put first. So a handle counts as demanded once more of them want it than may be bad.
+//! any work put first. So a handle counts as demanded once more of them want it than may be bad. One of them must
+//! lack its digest, or a gateway could have served payslips put first by bringing their requests again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::map::{HashMap, HashSet};
-use veilpay_protocol::stream::MAX_WANTED_HANDLES;
+use veilpay_protocol::stream::{MAX_WANTED_HANDLES, WantResults};
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{Block, Class, Digest, Handle, Network, Tier, Vote};
 use veilpay_reads::Generations;
@@ -37,11 +38,30 @@ struct Subscriber {
     unsent: BTreeMap<Handle, Digest>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Waiting {
+    /// A bit for each slot that waits for the handle.
+    slots: u128,
+    /// The key nodes among them that do not just stand by.
+    lacking: u64,
+}
+
+impl Waiting {
+    /// Returns whether anyone is left.
+    fn leave(&mut self, bit: u128) -> bool {
+        (self.slots, self.lacking) = (self.slots & !bit, self.lacking & !key_nodes_in(bit));
+        self.slots != 0
+    }
+
+    fn is_demand(self, key_nodes: u32) -> bool {
+        self.lacking != 0 && key_nodes_in(self.slots).count_ones() >= key_nodes
+    }
+}
+
 pub struct Subscriptions {
     class: Class,
     key_nodes_for_demand: u32,
-    /// A bit for each slot that waits for the handle.
-    wanted: HashMap<Handle, u128>,
+    wanted: HashMap<Handle, Waiting>,
     subscribers: BTreeMap<u32, Subscriber>,
     last_serial: u64,
     new_demand: BTreeSet<Handle>,
@@ -81,40 +101,43 @@ impl Subscriptions {
         }
     }
 
-    /// Returns those of `add` for which nobody was waiting. The caller must look them up, and pass those that are
+    /// Returns the handles for which nobody was waiting. The caller must look them up, and pass those that are
     /// computed already to [`Self::on_computed`]. So the store is searched once for a handle, and not for each key node.
     pub fn change(
         &mut self,
         id: SubscriptionId,
-        cancel: &[Handle],
-        add: &[Handle],
+        WantResults { cancel, stand_by, add, .. }: &WantResults,
     ) -> Result<Vec<Handle>, MustClose> {
         let subscriber =
             self.subscribers.get_mut(&id.slot).filter(|it| it.serial == id.serial).ok_or(MustClose)?;
         let bit = 1 << id.slot;
         for handle in cancel {
             subscriber.unsent.remove(handle);
-            if let Some(slots) = self.wanted.get_mut(handle).filter(|slots| **slots & bit != 0) {
-                (*slots, subscriber.waiting) = (*slots & !bit, subscriber.waiting - 1);
-                if *slots == 0 {
+            if let Some(waiting) = self.wanted.get_mut(handle).filter(|it| it.slots & bit != 0) {
+                subscriber.waiting -= 1;
+                if !waiting.leave(bit) {
                     self.wanted.remove(handle);
                     self.new_demand.remove(handle);
                 }
             }
         }
         let class = if id.slot < FIRST_STRANGER { self.class } else { Class::BestEffort };
-        if (subscriber.waiting + subscriber.unsent.len() + add.len()) as u64
+        if (subscriber.waiting + subscriber.unsent.len() + stand_by.len() + add.len()) as u64
             > class.part_of(MAX_WANTED_HANDLES)
         {
             return Err(MustClose);
         }
         let mut unknown = Vec::new();
-        for &handle in add {
-            let slots = self.wanted.entry(handle).or_default();
-            unknown.extend((*slots == 0).then_some(handle));
-            subscriber.waiting += usize::from(*slots & bit == 0);
-            *slots |= bit;
-            if self.class != Class::BestEffort && key_nodes_in(*slots) == self.key_nodes_for_demand {
+        let lacked = add.iter().map(|handle| (handle, key_nodes_in(bit)));
+        for (&handle, lacking) in stand_by.iter().map(|handle| (handle, 0)).chain(lacked) {
+            let waiting = self.wanted.entry(handle).or_default();
+            let was_demand = waiting.is_demand(self.key_nodes_for_demand);
+            unknown.extend((waiting.slots == 0).then_some(handle));
+            subscriber.waiting += usize::from(waiting.slots & bit == 0);
+            waiting.slots |= bit;
+            waiting.lacking |= lacking;
+            if self.class != Class::BestEffort && !was_demand && waiting.is_demand(self.key_nodes_for_demand)
+            {
                 self.new_demand.insert(handle);
             }
         }
@@ -155,7 +178,7 @@ impl Subscriptions {
         for &Vote { handle, digest } in votes {
             let is_listed = self.expected.remove(&handle).is_some() && self.unlisted.len() < MAX_UNLISTED;
             self.unlisted.extend(is_listed.then_some(Vote { handle, digest }));
-            let Some(slots) = self.wanted.remove(&handle) else { continue };
+            let Some(Waiting { slots, .. }) = self.wanted.remove(&handle) else { continue };
             self.new_demand.remove(&handle);
             for (&slot, subscriber) in self.subscribers.iter_mut().filter(|&(slot, _)| slots >> slot & 1 == 1)
             {
@@ -184,8 +207,8 @@ impl Subscriptions {
     /// So demand for the handles that a new block covers, or pays for, counts as new.
     pub fn on_block(&mut self, handles: impl Iterator<Item = Handle>) {
         if self.class != Class::BestEffort && !self.wanted.is_empty() {
-            let key_nodes = |handle: &Handle| self.wanted.get(handle).map_or(0, |&slots| key_nodes_in(slots));
-            self.new_demand.extend(handles.filter(|handle| key_nodes(handle) >= self.key_nodes_for_demand));
+            let is_demand = |waiting: &Waiting| waiting.is_demand(self.key_nodes_for_demand);
+            self.new_demand.extend(handles.filter(|handle| self.wanted.get(handle).is_some_and(is_demand)));
         }
     }
 
@@ -195,15 +218,12 @@ impl Subscriptions {
 
     fn vacate(&mut self, slot: u32) {
         if self.subscribers.remove(&slot).is_some_and(|subscriber| subscriber.waiting > 0) {
-            self.wanted.retain(|_, slots| {
-                *slots &= !(1 << slot);
-                *slots != 0
-            });
+            self.wanted.retain(|_, waiting| waiting.leave(1 << slot));
             self.new_demand.retain(|handle| self.wanted.contains_key(handle));
         }
     }
 }
 
-fn key_nodes_in(slots: u128) -> u32 {
-    (slots & ((1 << FIRST_STRANGER) - 1)).count_ones()
+fn key_nodes_in(slots: u128) -> u64 {
+    (slots & ((1 << FIRST_STRANGER) - 1)) as u64
 }

@@ -1,5 +1,6 @@
 //! Scripted rushes, in which a payslip needs the vote of an operator that has not computed it.
 
+use veilpay_protocol::stream::WantResults;
 use veilpay_protocol::{
     Address, B256, Class, Computation, Event, Grantor, Handle, Identity, Operation, PermanentGrant, Program,
     Request, SignedRequest,
@@ -72,7 +73,8 @@ pub fn work_ahead_of_a_straggler(seed: u64, mishap: Mishap) -> usize {
 
 /// An operator that the quorum needs is wiped after a hundred payslips have been served, and then a new one is paid. How
 /// many of those has it computed again when the new one is served, if a bad gateway replays them on a stream of this class?
-pub fn served_payslips_ahead_of_a_new_one(seed: u64, replays: Option<Class>) -> usize {
+/// If `one_lacks`, a bad key node says that it lacks their votes.
+pub fn served_payslips_ahead_of_a_new_one(seed: u64, replays: Option<Class>, one_lacks: bool) -> usize {
     let has_room = |world: &World| {
         world.gateways.iter().all(|it| !it.is_tiny) && world.key_nodes.iter().all(|it| it.bounds.grants > 100)
     };
@@ -90,6 +92,12 @@ pub fn served_payslips_ahead_of_a_new_one(seed: u64, replays: Option<Class>) -> 
     world.crash_operator(OPERATOR);
     world.bad_gateway.classes.extend(replays);
     world.run_until(world.now_ms + STEP_MS / 5);
+    if one_lacks {
+        let SimOperator { streams, subscriptions, .. } = &mut world.operators[OPERATOR];
+        let stream = streams.iter().find(|it| it.class == Class::Awaited).expect("key nodes are back");
+        let wants = WantResults { add: served.clone(), ..WantResults::default() };
+        subscriptions[Class::Awaited].change(stream.id, &wants).expect("the stream is open");
+    }
     world.pay(Operation::Neg(base), 1);
     world.settle("the new payslip", 30 * STEP_MS, World::still_waiting);
     world.percent_computed(&served)

@@ -89,9 +89,10 @@ impl World {
     /// `None` if the stream must be closed.
     fn take_wants(&mut self, index: usize, VoteStream { class, id, end }: &mut VoteStream) -> Option<()> {
         while end.has_room()
-            && let Some(WantResults { cancel, add, fetch }) = end.recv(&mut self.wire)
+            && let Some(wants) = end.recv(&mut self.wire)
         {
-            let unknown = self.operators[index].subscriptions[*class].change(*id, &cancel, &add).ok()?;
+            let unknown = self.operators[index].subscriptions[*class].change(*id, &wants).ok()?;
+            let WantResults { fetch, .. } = wants;
             let vote = |handle| Some(Vote { handle, digest: Digest::of(&self.stored(index, handle)?) });
             let computed: Vec<_> = unknown.into_iter().filter_map(vote).collect();
             self.operators[index].subscriptions[*class].on_computed(&computed);

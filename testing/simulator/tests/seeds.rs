@@ -74,18 +74,25 @@ fn a_payslip_that_too_few_key_nodes_lack_does_not_wait_for_the_rush() {
 
 #[test]
 fn served_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns() {
-    assert_eq!(served_payslips_ahead_of_a_new_one(0, None), 0);
+    assert_eq!(served_payslips_ahead_of_a_new_one(0, None, false), 0);
 }
 
 #[test]
 fn replays_on_the_covered_stream_ask_no_operator_for_what_has_been_listed() {
-    assert_eq!(served_payslips_ahead_of_a_new_one(0, Some(Class::Covered)), 0);
+    assert_eq!(served_payslips_ahead_of_a_new_one(0, Some(Class::Covered), false), 0);
+}
+
+#[test]
+fn replays_of_payslips_that_no_key_node_lacks_are_no_demand() {
+    let ahead = [0, 1].map(|seed| served_payslips_ahead_of_a_new_one(seed, Some(Class::Awaited), false));
+    assert_eq!(ahead, [0, 0]);
 }
 
 /// Known issue: replays-at-an-operator
 #[test]
 #[should_panic(expected = "replays stood ahead")]
 fn replayed_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns() {
-    let ahead = [Class::Awaited, Class::Covered].map(|it| served_payslips_ahead_of_a_new_one(0, Some(it)));
+    let ahead =
+        [Class::Awaited, Class::Covered].map(|it| served_payslips_ahead_of_a_new_one(0, Some(it), true));
     assert!(ahead.iter().all(|&percent| percent < 50), "replays stood ahead: {ahead:?}");
 }

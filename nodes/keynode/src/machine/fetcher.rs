@@ -236,8 +236,8 @@ impl CiphertextFetcher {
             message.cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
             // A handle may be cancelled and then wanted again, so no addition passes a cancellation.
             let mut room = if link.cancel.is_empty() { MAX_ASK } else { 0 };
-            message.add.extend(std::iter::from_fn(|| link.decided.pop_first()).take(room));
-            room -= message.add.len();
+            message.stand_by.extend(std::iter::from_fn(|| link.decided.pop_first()).take(room));
+            room -= message.stand_by.len();
             while room > 0
                 && let Some(flow) = link.turns.pop_front()
             {
@@ -253,10 +253,10 @@ impl CiphertextFetcher {
                 }
                 untold.next().into_iter().for_each(|(&(_, next), _)| link.owe(flow, next));
             }
-            for handle in &message.add {
+            for handle in message.stand_by.iter().chain(&message.add) {
                 self.standing.entry(*handle).and_modify(|it| it.told = it.told.with(operator));
             }
-            if !message.add.is_empty() || !message.cancel.is_empty() {
+            if [&message.cancel, &message.stand_by, &message.add].iter().any(|list| !list.is_empty()) {
                 link.next_ms = now_ms + PACE_MS;
             }
         }

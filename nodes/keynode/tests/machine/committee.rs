@@ -85,11 +85,12 @@ impl World {
 
     pub fn serve_streams(&mut self) {
         for (class, operator) in Class::ALL.into_iter().flat_map(|class| (0..20).map(move |at| (class, at))) {
-            let Some(WantResults { cancel, add, fetch }) =
+            let Some(WantResults { cancel, stand_by, add, fetch }) =
                 self.node.next_message(operator, class, self.now_ms)
             else {
                 continue;
             };
+            let add = [stand_by, add].concat();
             let Committee { owing, computed, questions, fetched, conduct, .. } = &mut self.operators;
             (*questions, *fetched) = (*questions + add.len(), *fetched + fetch.len());
             for handle in cancel {

@@ -1,12 +1,16 @@
 //! What key nodes want of an operator: its votes, and, once enough of them agree, its haste.
 
-use veilpay_protocol::stream::MAX_WANTED_HANDLES;
+use veilpay_protocol::stream::{MAX_WANTED_HANDLES, WantResults};
 use veilpay_protocol::{
     Address, B256, Class, Committee, Digest, Handle, KeyNodeInfo, Network, Operation, Vote,
 };
 use veilpay_scheduler::{MustClose, SubscriptionId, Subscriptions};
 
 use crate::rig::Rig;
+
+fn wants(cancel: &[Handle], add: &[Handle]) -> WantResults {
+    WantResults { cancel: cancel.to_vec(), add: add.to_vec(), ..WantResults::default() }
+}
 
 /// Nine of thirteen key nodes, each with an open stream.
 fn subscribed(class: Class) -> (Subscriptions, [SubscriptionId; 13]) {
@@ -33,7 +37,7 @@ fn vote(number: u64) -> Vote {
 
 /// Each of `streams` wants `handles`. Returns what is then newly demanded.
 fn want(subscriptions: &mut Subscriptions, streams: &[SubscriptionId], handles: &[Handle]) -> Vec<Handle> {
-    streams.iter().for_each(|&stream| _ = subscriptions.change(stream, &[], handles).unwrap());
+    streams.iter().for_each(|&stream| _ = subscriptions.change(stream, &wants(&[], handles)).unwrap());
     subscriptions.take_demand()
 }
 
@@ -57,7 +61,7 @@ fn a_key_node_that_asks_for_everything_loses_only_its_own_demand() {
     want(&mut subscriptions, &streams[..4], &[handle(0)]);
     let most: Vec<_> = (1..=Class::Awaited.part_of(MAX_WANTED_HANDLES)).map(handle).collect();
     want(&mut subscriptions, &streams[4..5], &most);
-    assert_eq!(subscriptions.change(streams[4], &[], &[handle(0)]), Err(MustClose));
+    assert_eq!(subscriptions.change(streams[4], &wants(&[], &[handle(0)])), Err(MustClose));
     subscriptions.close(streams[4]);
 
     assert_eq!(want(&mut subscriptions, &streams[..4], &[handle(1)]), []);
@@ -68,14 +72,14 @@ fn a_key_node_that_asks_for_everything_loses_only_its_own_demand() {
 fn a_vote_goes_once_to_each_stream_that_still_wants_it() {
     let (mut subscriptions, streams) = subscribed(Class::Covered);
     want(&mut subscriptions, &streams[..4], &[handle(1), handle(2)]);
-    subscriptions.change(streams[1], &[handle(1)], &[]).unwrap();
+    subscriptions.change(streams[1], &wants(&[handle(1)], &[])).unwrap();
     let newer = subscriptions.open(Some(2)).unwrap();
-    assert_eq!(subscriptions.change(streams[2], &[], &[handle(1)]), Err(MustClose));
+    assert_eq!(subscriptions.change(streams[2], &wants(&[], &[handle(1)])), Err(MustClose));
     want(&mut subscriptions, &[newer], &[handle(2)]);
     subscriptions.close(streams[2]);
 
     subscriptions.on_computed(&[vote(1), vote(2), vote(3)]);
-    subscriptions.change(streams[3], &[handle(2)], &[]).unwrap();
+    subscriptions.change(streams[3], &wants(&[handle(2)], &[])).unwrap();
     let open = [streams[0], streams[1], newer, streams[3], streams[4]];
     let sent = open.map(|stream| subscriptions.next_votes(stream).unwrap_or_default());
     assert_eq!(sent, [vec![vote(1), vote(2)], vec![vote(2)], vec![vote(2)], vec![vote(1)], vec![]]);
@@ -88,13 +92,13 @@ fn a_vote_goes_once_to_each_stream_that_still_wants_it() {
 fn a_handle_is_looked_up_once_however_many_wait_for_it_and_again_once_nobody_does() {
     let (mut subscriptions, streams) = subscribed(Class::Covered);
     let handles = [1, 2, 3].map(handle);
-    let looked_up = streams.map(|stream| subscriptions.change(stream, &[], &handles).unwrap());
+    let looked_up = streams.map(|stream| subscriptions.change(stream, &wants(&[], &handles)).unwrap());
     assert_eq!(looked_up.concat(), handles);
 
     subscriptions.on_computed(&[vote(1)]);
     assert!(streams.iter().all(|&stream| subscriptions.next_votes(stream) == Some(vec![vote(1)])));
-    streams.iter().for_each(|&stream| _ = subscriptions.change(stream, &[handle(2)], &[]).unwrap());
-    assert_eq!(subscriptions.change(streams[0], &[], &handles), Ok(vec![handle(1), handle(2)]));
+    streams.iter().for_each(|&stream| _ = subscriptions.change(stream, &wants(&[handle(2)], &[])).unwrap());
+    assert_eq!(subscriptions.change(streams[0], &wants(&[], &handles)), Ok(vec![handle(1), handle(2)]));
 }
 
 #[test]
@@ -120,4 +124,17 @@ fn demand_counts_if_it_comes_before_its_block_and_outlives_a_reorganization() {
         subscriptions.on_computed(&Vec::from_iter(rig.engine.take_results().iter().map(|it| it.vote())));
         assert_eq!(subscriptions.next_votes(streams[0]).unwrap()[0].handle, wanted);
     }
+}
+
+#[test]
+fn key_nodes_that_stand_by_make_a_demand_only_with_one_that_lacks_the_vote() {
+    let (mut subscriptions, streams) = subscribed(Class::Awaited);
+    let handles = [1, 2, 3].map(handle);
+    want(&mut subscriptions, &streams[12..], &handles[..2]);
+    subscriptions.change(streams[12], &wants(&[handle(2)], &[])).unwrap();
+    let stand_by = WantResults { stand_by: handles.into(), ..WantResults::default() };
+    streams[..12].iter().for_each(|&stream| _ = subscriptions.change(stream, &stand_by).unwrap());
+    let stranger = subscriptions.open(None).unwrap();
+    assert_eq!(want(&mut subscriptions, &[stranger], &handles), [handle(1)]);
+    assert_eq!(want(&mut subscriptions, &streams[..1], &[handle(3)]), [handle(3)]);
 }

@@ -98,6 +98,7 @@ impl Targets {
         WantResults {
             fetch: handles.iter().copied().take(MAX_FETCH).collect(),
             cancel: handles.clone(),
+            stand_by: Vec::new(),
             add: handles,
         }
     }
