@@ -14,5 +14,6 @@ While each honest operator had a fetch under way, only liars were idle, and the 
 **Cost.** Where fetches take longer than that, a handle is asked of more operators. Each still has only one fetch at a time.
 
 **Test.** `after_a_spell_of_slow_fetches_one_that_fails_is_tried_elsewhere_within_seconds` fails without the fix.
+The scenario was played once more with it, on other starved cores. Every payslip was served before the backlog had drained, the slowest in 60 s. The cause in the first run was read, and not traced.
 
 **Attack.** None yet.
