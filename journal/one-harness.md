@@ -31,3 +31,4 @@ It now loses one that was confirmed, and the same record was judged again.
 
 The first audit on it (seed 4101) failed. It ran a debug build on eight shared cores, at a load of up to 760, and took 31 minutes instead of seven. No answer was wrong, early or leaked, and no node ended by itself.
 But 5,025 reads timed out, no reader named a liar in one window, and key nodes still owed an answer two minutes after the load had ended. Starvation may explain the first two. The cause of the third was not found.
+The harness may have had a part in it. It first ran in a session of its own, to outlive Ctrl-C, and Linux can share processors among sessions. It now stays in its rig's.

@@ -29,8 +29,7 @@ class Harness:
     """Its processes are killed when this one ends, however it ends."""
 
     def __init__(self) -> None:
-        # In a session of its own, so that after Ctrl-C it still obeys a rig that cleans up.
-        self.child = subprocess.Popen([program()], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True)
+        self.child = subprocess.Popen([program()], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.ids, self.lock = itertools.count(), threading.Lock()
         self.replies: dict[int, futures.Future] = {}
         self.endings: dict[int, futures.Future] = {}

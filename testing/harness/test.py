@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Each fault that the harness offers really happens, on real processes."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -89,6 +90,13 @@ class Faults(unittest.TestCase):
         until(self.log.read_text)
         process.fill_disk(0)
         self.assertEqual(process.wait(120), 7)
+
+    def test_nodes_are_in_the_rigs_session_and_can_be_stopped_after_ctrl_c(self) -> None:
+        process = self.harness.start(["sleep", "600"], self.log)
+        self.assertEqual(os.getsid(process.pid), os.getsid(0))
+        self.harness.child.send_signal(signal.SIGINT)
+        process.terminate()
+        self.assertEqual(process.wait(120), -signal.SIGTERM)
 
     def test_a_paused_node_does_not_outlive_a_rig_that_is_killed(self) -> None:
         rig = f"""

@@ -56,6 +56,9 @@ struct Running(Arc<Mutex<HashMap<Id, Process>>>);
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
+    // These reach the rig too, which may still give orders as it cleans up. A session of our own would also keep them
+    // away, but Linux shares processors among sessions, so the nodes would then get another part than their clients.
+    let _ignored = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (group, running) = (ProcessGroup::new()?, Running::default());
     let (mut lines, mut endings) = (BufReader::new(stdin()).lines(), signal(SignalKind::child())?);
     loop {

@@ -22,7 +22,6 @@ function program() {
 export class Harness {
   readonly #child = spawn(process.env.VEILPAY_HARNESS ?? program(), {
     stdio: ['pipe', 'pipe', 'inherit'],
-    detached: true,
   })
   readonly #replies = new Map<number, (error?: string) => void>()
   readonly #endings = new Map<number, (code: number) => void>()
