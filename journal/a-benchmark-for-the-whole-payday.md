@@ -110,4 +110,5 @@ The quarter's samples, the code, and two cut-down runs showed what would not las
 A thirtieth of `payday-full`, on a committee of four with every kind of its faults, its attack and the wipe, was clean, and timed the return.
 
 **Still open for `national`.** At its rate of firms, with a tenth of its payments, nothing was wrong or lost, but inclusion took 17 s at p99. The leader had half a core of a crowded machine, so this neither shows a bottleneck nor rules one out.
-The registrar sends 25,000 quotas one by one, twice, which took 100 and 170 s there. By the quarter's costs, the flood needs about 20 of the 24 cores that three gateways can have.
+The registrar sent 25,000 quotas one by one, twice, which took 100 and 170 s there. I took that to be bearable, and was wrong: on 55 machines it sent 55 a second, and the run was given up in set-up. It now has 64 on their way at once (`Tx::pipelined`), and the first pass takes 6 s on this machine, which was less crowded by then.
+By the quarter's costs, the flood needs about 20 of the 24 cores that three gateways can have.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use alloy_primitives::Address;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use veilpay_chain::Sender;
+use veilpay_chain::{Sender, Tx};
 use veilpay_client::{Bucket, Prices, Quotas, Work};
 use veilpay_protocol::Identity;
 use veilpay_scenario::{Attack, Pad};
@@ -71,7 +71,7 @@ impl Registrar {
             .into_iter()
             .map(|(sponsor, _)| self.quotas.set_quota(sponsor, FOR_SETUP));
         let all = stream::iter(quotas.chain([self.quotas.set_prices(prices(&self.population.scenario.pad))]));
-        let sent = all.map(async |tx| self.sender.send(tx).await?.included().await.map(drop));
+        let sent = all.map(async |tx: Tx| self.sender.send(tx.pipelined()).await?.included().await.map(drop));
         sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas for set-up")
     }
 
@@ -80,7 +80,8 @@ impl Registrar {
         let all = for_the_run(&self.population)
             .into_iter()
             .map(|(sponsor, bucket)| self.quotas.set_quota(sponsor, bucket));
-        let sent = stream::iter(all).map(async |tx| self.sender.send(tx).await?.finalized().await.map(drop));
+        let sent = stream::iter(all)
+            .map(async |tx: Tx| self.sender.send(tx.pipelined()).await?.finalized().await.map(drop));
         sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas")
     }
 }

@@ -83,7 +83,12 @@ impl Account {
         // Moved on before the broadcast, so that a caller who gives up waiting cannot have the nonce reused.
         next.nonce = Some(free.max(nonce + 1));
 
+        let held = (tx.is_probe || !tx.is_pipelined).then_some(next);
         if let Reply::Rejected(error) = broadcast(rpc, &signed).await {
+            let mut next = match held {
+                Some(next) => next,
+                None => self.next.lock().await,
+            };
             if tx.is_probe {
                 shared.outbox.lock().remove(slot);
                 *next = Next { nonce: Some(free), funds_wei: None };

@@ -23,6 +23,7 @@ pub struct Tx {
     pub(super) least_tip_wei: u128,
     pub(super) is_once: bool,
     pub(super) is_probe: bool,
+    pub(super) is_pipelined: bool,
     pub(super) has_known_widths: bool,
 }
 
@@ -79,6 +80,14 @@ impl Tx {
     /// this is for finding a ledger's limits with transactions that do nothing.
     pub fn probe(self) -> Self {
         Self { is_probe: true, ..self }
+    }
+
+    // Off by default. Gain: one account sends up to 64 transactions in a round trip, where one each made 55 a second
+    // through a mirror. Why off: they may arrive out of order, and some chains keep few behind a gap. Turn on: for
+    // thousands from one account. See journal/a-benchmark-for-the-whole-payday.md.
+    /// Lets the account's next transaction leave before this one's broadcast is answered. A probe never does.
+    pub fn pipelined(self) -> Self {
+        Self { is_pipelined: true, ..self }
     }
 
     // Off by default. Gain: the ledger runs the call once, and not twice. Why off: an input of the wrong
