@@ -1,13 +1,30 @@
-/** A gateway's binary reply, read and written as docs/gateways.md describes it. */
+/** A gateway's reply in either encoding, read and written as docs/gateways.md describes it. */
 
 import type { Hex } from 'viem'
+import { must } from '../util.ts'
 import { decode, decryptUpdate, encode } from '../wire.ts'
 
 export type Update = ReturnType<typeof decryptUpdate.read>
 export type Line = Update | { error: string; message: string }
 
+type Body = NonNullable<Response['body']>
+
 /** The signal is the SDK's, which hangs up with it. */
-export async function* linesOf(body: NonNullable<Response['body']>, signal?: AbortSignal) {
+export const encodingOf = ({ headers }: Response) =>
+  headers.get('content-type') === 'application/x-ndjson'
+    ? { read: jsonLines, write: (line: Line) => Buffer.from(`${JSON.stringify(line)}\n`) }
+    : { read: frames, write: frameOf }
+
+async function* jsonLines(body: Body, signal?: AbortSignal) {
+  let unread = ''
+  for await (const chunk of body.pipeThrough(new TextDecoderStream(), { signal })) {
+    const lines = (unread + chunk).split('\n')
+    unread = must(lines.pop())
+    yield* lines.map((line): Line => JSON.parse(line))
+  }
+}
+
+async function* frames(body: Body, signal?: AbortSignal) {
   let [unread, latest] = [Buffer.alloc(0), [] as Hex[]]
   for await (const chunk of body.pipeThrough(new TransformStream(), { signal })) {
     unread = Buffer.concat([unread, chunk])
@@ -24,7 +41,7 @@ export async function* linesOf(body: NonNullable<Response['body']>, signal?: Abo
   }
 }
 
-export function frameOf(line: Line) {
+function frameOf(line: Line) {
   const body = 'error' in line ? Buffer.from(JSON.stringify(line)) : encode(decryptUpdate, line)
   const head = Buffer.of(Number('error' in line), 0, 0, 0)
   head.writeUIntBE(body.length, 1, 3)

@@ -17,10 +17,12 @@ import { KEY_NODES, THRESHOLD, typed } from '../formats.ts'
 import { now, type Read, type RunRecord } from '../record.ts'
 import { type Dice, hex, lower, must, sha256, unhex } from '../util.ts'
 import type { Asked, SignedRequest } from '../wire.ts'
-import { frameOf, type Line, linesOf, type Update } from './frames.ts'
+import { encodingOf, type Line, type Update } from './frames.ts'
 
 /** Longer than any outage that the audit causes. A read that takes longer is a violation. */
 const PATIENCE_MS = 150_000
+/** One call in so many asks for no encoding, as a client of the first release does. */
+const JSON_EVERY = 4
 
 export const engineOf = (script: string) =>
   workerEngine(() => {
@@ -71,12 +73,13 @@ export class Readers {
       ),
     )
     const untapped = fetch
+    let calls = 0
     globalThis.fetch = (url, options) => {
-      const reply = untapped(url, options)
       const read = this.#reading.getStore()
-      return read && `${url}`.endsWith('/v1/decrypt')
-        ? this.#tap(read, must(options), reply)
-        : reply
+      if (!read || !`${url}`.endsWith('/v1/decrypt')) return untapped(url, options)
+      const headers = new Headers(options?.headers)
+      if (++calls % JSON_EVERY === 0) headers.delete('accept')
+      return this.#tap(read, must(options), untapped(url, { ...options, headers }))
     }
   }
 
@@ -147,7 +150,8 @@ export class Readers {
 
     const response = await pending
     if (!response.ok) return response
-    const lines = linesOf(must(response.body), signal ?? undefined)
+    const encoding = encodingOf(response)
+    const lines = encoding.read(must(response.body), signal ?? undefined)
     const handed = new Set<number>()
     const pass = (truth: Line) => {
       const line = this.#hear(request, response.url, truth)
@@ -166,7 +170,7 @@ export class Readers {
     // Lines are recorded as they come, however slowly the SDK reads them.
     const body = new ReadableStream({
       async start(body) {
-        const send = (line: Line) => body.enqueue(frameOf(line))
+        const send = (line: Line) => body.enqueue(encoding.write(line))
         if (opening) send(opening)
         for await (const truth of lines) send(pass(truth))
         body.close()
