@@ -278,6 +278,8 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`stop-hides-pay`](bugs/stop-hides-pay.md) | Stop returns to the file picker in silence, and everyone is paid. | C18 | Fixed |
 | [`disk-error-exits-3`](bugs/disk-error-exits-3.md) | A passing disk error ended a node with the code for a bad configuration. | D1 | Fixed |
 | [`snapshot-of-block-0`](bugs/snapshot-of-block-0.md) | With a large genesis, an empty replica took the same snapshot for ever. | L7, L8 | Fixed |
+| [`half-failed-leader`](bugs/half-failed-leader.md) | An operator's leader that was cut off kept its healthy standby from working. | O15 | Fixed |
+| [`one-pack-a-minute`](bugs/one-pack-a-minute.md) | A segment that no peer had was given up one pack a minute. | O4, O5 | Fixed |
 | [`unfit-while-sealing`](bugs/unfit-while-sealing.md) | A good chain was refused if it was sealing a block. |  | Fixed |
 | [`worker-taken-for-a-total`](bugs/worker-taken-for-a-total.md) | A quoted line that said "total" was skipped. | Y2 | Fixed |
 | [`resized-before-the-key`](bugs/resized-before-the-key.md) | A key committee that changes its size before there is a key never makes one, or makes one that three bad seats know. | B7, R16, D3 | Fixed |
@@ -393,3 +395,4 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [The first review of security](first-review-of-security.md), and [of the code](first-review-of-the-code.md) | 2027-01-04 | |
 | [The checks of the first release](checks-of-the-first-release.md) | 2027-01-06 | |
 | [Checking the new stores](checking-the-new-stores.md) | 2027-01-08 | |
+| [Checking standbys, the prover, the read path and money](checking-standbys-and-money.md) | 2027-01-08 | |
