@@ -48,7 +48,7 @@ A round of the standby's run is one to four random blows to either machine, amon
 | The same with `--token` | 82b4f06c, debug | 92041 | 4,202 commands, 208 payments, 102 spends; one withdrawal and no dismissal | All 15 were kept. |
 | The solvency fuzzer | Before 595b9be3 | 92021, 92022 | 412 histories of 30 steps | Held. |
 | The audit, three ledger nodes | 4639ac0e, debug | 92031 | All but the last act | **No verdict.** It was starved, and was stopped after 27 minutes. |
-| The audit, one ledger node | 82b4f06c, debug | 92032 | Every act | No verdict is recorded. |
+| The audit, one ledger node | 82b4f06c, debug | 92032 | 5,348 reads through 633 faults of nodes | **Failed** `answered` once: a request that is final on the ledger was never opened. The other 14 checks were kept. |
 
 `crowds.rs` first failed its own guard, twice: with 250 statements, no key node was spared. With 600, and grants that are final first, some are, and every read opened.
 
