@@ -21,7 +21,14 @@ const engine = engineOf('./own-cipher-thread.js')
 
 /** It is held back until the key node calls block `after` final. */
 type Question = { id: Hex; block: number; want: Want; after: number; isWanted?: boolean }
-type Own = { key: KeyPair; isPublic: boolean; epoch: number; shares: Map<number, Buffer> }
+type Own = {
+  key: KeyPair
+  isPublic: boolean
+  /** The blocks in which the request was seen. */
+  blocks: number[]
+  epoch: number
+  shares: Map<number, Buffer>
+}
 type Shown = { signed: SignedRequest; untilMs: number; answeredBy: Set<number> }
 
 const MAX_QUESTIONS = 2000
@@ -48,13 +55,14 @@ export class Intruder {
 
   /** The intruder holds this request's one-time key, and opens whatever it is given. */
   own(request: Hex, key: KeyPair, isPublic: boolean) {
-    this.#own.set(request, { key, isPublic, epoch: 0, shares: new Map() })
+    this.#own.set(request, { key, isPublic, blocks: [], epoch: 0, shares: new Map() })
   }
 
   /** It goes on until each key node has given shares, or says that the block holds no such request. */
   pursue(id: Hex, block: number) {
     if (this.#asked.has(`${id}@${block}`)) return
     this.#asked.add(`${id}@${block}`)
+    this.#own.get(id)?.blocks.push(block)
     for (const open of this.#open)
       open.add({ id, block, want: { onLedger: { id, block } }, after: 0 })
     this.#pursueShared(id, block)
@@ -175,19 +183,20 @@ export class Intruder {
     const digests = answer.ciphertexts.map((bytes) => hex(sha256(unhex(bytes))))
     const { block, epoch } = answer
     this.record.releases.push({ request, keyNode, way, block, epoch, digests, ms: now() })
-    this.#collect(request, keyNode, way, answer).catch((error) =>
+    this.#collect(request, keyNode, answer).catch((error) =>
       this.record.mishaps.push(`opening ${request}: ${error}`),
     )
   }
 
-  async #collect(id: Hex, keyNode: number, way: Release['way'], answer: Answer) {
+  async #collect(id: Hex, keyNode: number, answer: Answer) {
     const own = this.#own.get(id)
     if (!own || own.shares.size >= THRESHOLD) return
     // Shares of two epochs do not combine, so whoever gave an older one is asked again.
-    const { block, epoch } = answer
+    const { epoch } = answer
     const outdated = epoch > own.epoch ? [...own.shares.keys()] : epoch < own.epoch ? [keyNode] : []
-    for (const seat of way === 'ledger' ? outdated : [])
-      must(this.#open[seat]).add({ id, block, want: { onLedger: { id, block } }, after: 0 })
+    for (const seat of outdated)
+      for (const block of own.blocks)
+        must(this.#open[seat]).add({ id, block, want: { onLedger: { id, block } }, after: 0 })
     if (epoch < own.epoch) return
     if (epoch > own.epoch) Object.assign(own, { epoch, shares: new Map() })
     own.shares.set(keyNode, unseal(own.key, id, keyNode, answer.sealed))
