@@ -42,3 +42,15 @@ An account sends one transaction for each round trip, so that they arrive in ord
 Statements' later calls now stand behind all others at a gate, gateways wake at a beat, and they exchange fewer messages with key nodes. The first rests on a rough model, since one machine cannot fill three gateways.
 
 **Do those hold old values to 2 s in the rush?** The gateways keep their two cores. The ledger gets 8 for 4, and honest operators 3 for 2, so that stolen time there does not hide the answer again.
+
+**They do, and the quarter holds all its limits.** [The figures](../docs/figures.md#half-an-hour-of-payday) have the run.
+
+- It is one run, and its hosts were quicker (Zen 5) and less crowded than the third's. So it cannot say what the code gained by itself. The first quarter also had Zen 5 hosts.
+- No gateway was ever over 0.68 busy, so the new order at a full gate is still untried on many machines.
+- [The model](long-totals.md) gave statements 60 s, totals 91 and the slowest total 318. The run gave 62, 91 and 338. So the earlier gap between the two was not the operators'.
+- **The largest firms pay for the statements.** In the rush, the slowest totals took over five minutes, and that firm's funding six. No limit counts that.
+- In the flood, half of a gateway's machine was idle. Its own code took 21%, the kernel on its behalf 8%, and the tunnel 12%. No function took over 1.5%.
+
+## The question for a second national payday
+
+The registrar now sends 64 quotas at once. **What gives way next?**
