@@ -64,3 +64,17 @@ Replies for several values also get only every second turn while others wait (`6
 | No recovery at the gateway | A forged call could then spend a reader's allowance and a payslip's mark. |
 | A later purge of freed pages | Page faults took 14% in the collapse, but memory doubled meanwhile, so I took them for growth. Not measured. |
 | Less memory for a waiting call; a read that skips the router's layers; recovery on the lanes | No time. These are next. |
+
+## Against the release, without IFMA
+
+`flood`, emulated, with `b170554` and `56500e8a` in turn on 32 AMD EPYC cores that lack AVX-512 IFMA and ran nothing else. No run had a violation.
+
+| Seeds 22096, 22097, 22098 | `b170554` | `56500e8a` |
+|---|---|---|
+| Payslip, p99 in seconds | 7.44, 7.53, **9.08** | 7.18, 7.23, 7.16 |
+| Old value, against a limit of 1 | **13.3, 22.6, 28.6** | **26.3, 21.5, 9.3** |
+| Core-seconds for the whole run | 2,417, 2,520, 2,534 | 2,504, 2,497, 2,300 |
+| Busy cores, median: key nodes, readers, gateways, operators | 7.4, 6.7, 1.4, 3.0 | 7.2, 5.7, 1.2, 1.9 |
+
+**There the new read path gains nothing for old values.** The benchmark named its own verifiers a bottleneck in four of the six runs. With IFMA and Zen 5 cores, the same scenario takes 0.24 s.
+It was not profiled. My guess is that a full machine makes every read late, and a late read goes to three gateways and 13 key nodes, which undoes the savings.

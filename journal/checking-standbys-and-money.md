@@ -51,7 +51,8 @@ A round of the standby's run is one to four random blows to either machine, amon
 | The audit, one ledger node | 82b4f06c, debug | 92032 | 5,348 reads through 633 faults of nodes | **Failed** `answered` once: a request that is final on the ledger was never opened. The other 14 checks were kept. |
 
 In 92032 the unopened request was one of the intruder's own, made during a change of key nodes. All 13 answered it, but eight in the old epoch and five in the new, and no node's share of both is on record.
-So the likely fault is the audit's own: `#collect` in `intruder.ts` drops the old shares at a newer epoch's first answer, but asks for them again only if that answer came by the ledger. Every read through the SDK ended as it should. That is not mended, and the run was not repeated.
+So the likely fault is the audit's own: `#collect` in `intruder.ts` drops the old shares at a newer epoch's first answer, but asks for them again only if that answer came by the ledger. Every read through the SDK ended as it should. The run was not repeated.
+`cf11ff7e` asks again either way. A second independent review found that as strict, and confirmed the cause from the record: the first newer answer came the direct way. No test forces that order.
 
 `crowds.rs` first failed its own guard, twice: with 250 statements, no key node was spared. With 600, and grants that are final first, some are, and every read opened.
 

@@ -78,7 +78,7 @@ I guessed that the 120,000 extra additions of totals that are summed in parallel
 **Does the head start cure the old values, and does the quarter hold through the payroll that new firms get?** One machine cannot say: it has no wire to fill, and `payday-local` uses all its cores.
 The whole payday should not be tried on a contract that has run only in small scenarios.
 
-**It does not cure them.** [One run](../results/payday-quarter.json) of `a4080668`, on the same layout and seed, had no violation:
+**It does not cure them.** [One run](../results/lists-and-paths/payday-quarter-a4080668.json) of `a4080668`, on the same layout and seed, had no violation:
 
 | p99, in seconds | Payslip | Statement | Totals | Advances | Old value | Funded | Drain | Gas a payment |
 |---|---|---|---|---|---|---|---|---|
