@@ -54,3 +54,27 @@ Statements' later calls now stand behind all others at a gate, gateways wake at 
 ## The question for a second national payday
 
 The registrar now sends 64 quotas at once. **What gives way next?**
+
+**The read path does, with over half of its processors idle.** `567860a9` was set up in 204 s, on 55 machines with 408 Zen 5 cores. I ended the run after 205 of its 341 s, since the load machines had used up their 20,000 open files. So its answers were never checked, and it never met the larger flood.
+
+| The clock | Payslip, p99 | Old value, p99 | Waiting at the fullest gateway | At one key node | Gateways' machines busy |
+|---|---|---|---|---|---|
+| 30 to 105 s, with 5,000 old values a second | 7.1 to 7.6 | 0.3 to 1.4 | 2,000 to 6,000 | 3,000 to 9,000 | 0.2 to 0.4 |
+| 105 to 120, as the peak begins | 7.6 to 8.2 | 25 to 39 | 17,000 to 41,000 | 10,000 | 0.3 to 0.4 |
+| 120 to 160 | Over 30 | Over 30 | Up to 188,000 | Falling to under 1,000 | 0.35 to 0.55 |
+| Then | Almost nothing opened | | | | |
+
+- **The ledger kept up:** inclusion took 2.8 s at p99, against 3. Its leader used 3.5 cores and 2.3 GB.
+- **Operators kept their 960 slots busy,** on at most 4.8 cores and 2.2 GB. Their backlog reached 1.3 million operations, and was falling.
+- **First a limit that is not the processor.** Requests piled up in the gateways' pools while key nodes held no more, and were 0.4 busy. One gateway lost a third of its machine to other tenants just then.
+  The suspects are the key nodes' credit and their allowance for a gateway, and the one lock and poll of a gateway's pool. None is proved.
+- **Then connections.** One payslip reader in 50 has connections of its own, as a real one would, and late readers call all three gateways. Each gateway had over 19,000 connections for 13,856 places, and up to 15,000 more just closed.
+  Its callers' threads then spent most on the kernel's locks and on one closure, which the profile did not name.
+  The lead alone held about 20,000 sockets, many more than its late cold readers should need. So it may not close those that it gives up.
+
+What to do before the next try:
+
+1. Find the first limit on one machine, with one gateway of eight cores and as few other nodes as will do.
+2. Fill a gateway's places there, and make it go on serving payslips.
+3. Count a late reader's sockets, and have the benchmark keep its own files open.
+4. Profile `flood` [without IFMA](cheaper-gateways.md#against-the-release-without-ifma).
