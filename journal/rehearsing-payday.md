@@ -67,9 +67,9 @@ The registrar now sends 64 quotas at once. **What gives way next?**
 - **The ledger kept up:** inclusion took 2.8 s at p99, against 3. Its leader used 3.5 cores and 2.3 GB.
 - **Operators kept their 960 slots busy,** on at most 4.8 cores and 2.2 GB. Their backlog reached 1.3 million operations, and was falling.
 - **First a limit that is not the processor.** Requests piled up in the gateways' pools while key nodes held no more, and were 0.4 busy. One gateway lost a third of its machine to other tenants just then.
-  The suspects are the key nodes' credit and their allowance for a gateway, and the one lock and poll of a gateway's pool. None is proved.
+  The suspects are the key nodes' credit, whose constants (`GATEWAY_LIMBS_PER_S`, `CONGESTION_FACTOR`, `SEALING_LIMBS`) take no account of their cores, and the one lock and poll of a gateway's pool. None is proved.
 - **Then connections.** One payslip reader in 50 has connections of its own, as a real one would, and late readers call all three gateways. Each gateway had over 19,000 connections for 13,856 places, and up to 15,000 more just closed.
-  Its callers' threads then spent most on the kernel's locks and on one closure, which the profile did not name.
+  Its callers' threads then spent most on the kernel's locks and on one closure. The hashing and `retain` beside it fit `laggards` in `room.rs`, which looks at up to 512 connections for each newcomer to a full room.
   The lead alone held about 20,000 sockets, many more than its late cold readers should need. So it may not close those that it gives up.
 
 What to do before the next try:
