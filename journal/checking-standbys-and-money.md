@@ -74,3 +74,15 @@ Some new tests of the pages and the command line, and the benchmark's own load a
 ## Not run
 
 No run had a change after 82b4f06c. `powercut`, `storm`, `succession`, `make mutants` and the simulator's 10,000 seeds were not run. Malformed frames were checked by reading alone, and so was the token's card on the worker's page.
+
+## After the last fixes
+
+Release builds of `567860a9`, all three at once on an otherwise quiet machine.
+
+| Run | Seed | Result |
+|---|---|---|
+| Payroll under faults, `--token` | 93003 | **Failed** `right` once: [a stale read](bugs/stale-read-at-a-follower.md). The other 14 checks were kept. |
+| The audit, with three ledger nodes and with one | 93001, 93002 | Each **failed** `recovers` once, since an operator gave the audit no vote. The other 14 were kept. |
+
+The audit is wrong there. `6d5bf2d7` added `stand_by` to `WantResults`, and the audit's own codec lacks it, which no test in `make test` notices. Its impostors of operators read the same message, so these runs may have tried them less.
+The cure is `standBy: handles` after `cancel` in `streams.results` of `wire.ts`, and `standBy: []` where `encores.ts` and `main.ts` send it. **That is not applied yet, so `make audit` fails.**
