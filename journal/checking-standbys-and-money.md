@@ -86,3 +86,6 @@ Release builds of `567860a9`, all three at once on an otherwise quiet machine.
 
 The audit is wrong there. `6d5bf2d7` added `stand_by` to `WantResults`, and the audit's own codec lacks it, which no test in `make test` notices. Its impostors of operators read the same message, so these runs may have tried them less.
 The cure is `standBy: handles` after `cancel` in `streams.results` of `wire.ts`, and `standBy: []` where `encores.ts` and `main.ts` send it. **That is not applied yet, so `make audit` fails.**
+
+With that cure in a scratch copy, 93002 kept all 15 checks. 93001 was stopped for want of time after 15 minutes, with no verdict. Three of its acts had been slow, which is unexplained and may be a stall:
+the partition took 121 s, the cut streams 226, and the change of members 183.
