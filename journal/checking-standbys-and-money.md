@@ -88,4 +88,4 @@ The audit is wrong there. `6d5bf2d7` added `stand_by` to `WantResults`, and the 
 The cure is `standBy: handles` after `cancel` in `streams.results` of `wire.ts`, and `standBy: []` where `encores.ts` and `main.ts` send it. **That is not applied yet, so `make audit` fails.**
 
 With that cure in a scratch copy, 93002 kept all 15 checks. 93001 was stopped for want of time after 15 minutes, with no verdict. Three of its acts had been slow, which is unexplained and may be a stall:
-the partition took 121 s, the cut streams 226, and the change of members 183.
+the partition took 121 s, the cut streams 226, and the change of members 183. In its first run they took 28, 52 and 40.
