@@ -78,3 +78,9 @@ What to do before the next try:
 2. Fill a gateway's places there, and make it go on serving payslips.
 3. Count a late reader's sockets, and have the benchmark keep its own files open.
 4. Profile `flood` [without IFMA](cheaper-gateways.md#against-the-release-without-ifma).
+
+## The question for the whole payday
+
+The quarter held, but it is half an hour: a backlog, a store or a queue that grows slowly has had no time to show. Twenty operators with 40 million operations each need 350 GB of disk, which one machine here lacks.
+
+**Does the whole hold its limits for two hours, what grows, and how long does a wiped operator take to return?** The model expects statements of 99 s and totals of 91.
