@@ -45,7 +45,7 @@ export async function votesAmiss(node: Pick<Member, 'url' | 'get'>, add: Hex[], 
       if (owed.size === 0) stream.close()
     },
   )
-  stream.send({ cancel: [], add, fetch: [] })
+  stream.send({ cancel: [], standBy: [], add, fetch: [] })
   const patience = setTimeout(() => stream.close(), FIRST_REPLY_MS)
   await stream.closed
   clearTimeout(patience)

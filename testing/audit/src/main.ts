@@ -45,7 +45,7 @@ function voteStream(record: RunRecord, { url, index: operator }: Member) {
       opening.then(({ closed }) => closed.then(forget), forget)
     }
     opening.then(
-      (stream) => stream.send({ cancel: [], add: handles, fetch: handles }),
+      (stream) => stream.send({ cancel: [], standBy: [], add: handles, fetch: handles }),
       () => {},
     )
   }

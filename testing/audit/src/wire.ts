@@ -199,7 +199,7 @@ export const streams = {
   ),
   results: call(
     'results',
-    struct({ cancel: handles, add: handles, fetch: handles }),
+    struct({ cancel: handles, standBy: handles, add: handles, fetch: handles }),
     oneOf({ votes: signedVotes, ciphertexts: list(struct({ handle: bytes, bytes })) }),
   ),
 }
