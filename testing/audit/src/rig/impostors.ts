@@ -131,8 +131,8 @@ function pushResults(
     const subscriber = { owed: new Set<Hex>(), push }
     subscribers.add(subscriber)
     stream.closed.then(() => subscribers.delete(subscriber))
-    stream.onMessage = async ({ add, fetch: handles }) => {
-      for (const handle of add) subscriber.owed.add(handle)
+    stream.onMessage = async ({ standBy, add, fetch: handles }) => {
+      for (const handle of [...standBy, ...add]) subscriber.owed.add(handle)
       if (handles.length === 0) return
       const found = await fetch(handles).catch(() => [])
       const named = (bytes: Hex | null, i: number) =>
