@@ -3,6 +3,7 @@
 import { execFileSync } from 'node:child_process'
 import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { join, relative } from 'node:path'
+import { performance } from 'node:perf_hooks'
 import type { Hex } from 'viem'
 import { ACTS } from './acts.ts'
 import { BROKEN_STREAMS } from './broken-streams.ts'
@@ -24,6 +25,14 @@ import { report } from './verdict/report.ts'
 import { ask, calls, streams } from './wire.ts'
 
 const say = (text: string) => console.log(`${`${Math.round(now() / 1000)}`.padStart(4)} s  ${text}`)
+
+/** Users, recorder and intruder share this thread. While it is full, an act is slow whatever the nodes do. */
+async function watchingOwnThread(work: Promise<unknown>) {
+  const before = performance.eventLoopUtilization()
+  await work
+  const { utilization } = performance.eventLoopUtilization(before)
+  say(`  (the audit's own thread was ${Math.round(100 * utilization)}% busy)`)
+}
 
 /** Asks an operator on a stream, which is opened anew if it has ended. Bytes count as a vote for their digest. */
 function voteStream(record: RunRecord, { url, index: operator }: Member) {
@@ -126,7 +135,7 @@ async function play(record: RunRecord, root: string) {
     )) {
     say(name)
     cluster.note(name)
-    await attempt(name, act({ record, cluster, load, readers }, dice.fork(name)))
+    await watchingOwnThread(attempt(name, act({ record, cluster, load, readers }, dice.fork(name))))
     cluster.restore()
   }
 

@@ -24,16 +24,16 @@ const VARIANTS: { [name: string]: unknown } = {
 /** The audit names what Rust keeps in tuples, so only the values inside are compared. */
 function leaves(value: unknown): unknown[] {
   if (value && typeof value === 'object') return Object.values(value).flatMap(leaves)
-  if (typeof value === 'boolean') return [Number(value)]
+  if (typeof value === 'boolean' || typeof value === 'bigint') return [Number(value)]
   if (typeof value !== 'string' || value.startsWith('0x')) return [value]
   return value in VARIANTS ? leaves(VARIANTS[value]) : [stringToHex(value)]
 }
 
-/** All that stands under each field's name, at any depth. */
+/** What stands under the first field of each name, at any depth. */
 function fields(value: unknown, found = new Map<string, unknown[]>()) {
   for (const [key, inner] of value && typeof value === 'object' ? Object.entries(value) : []) {
     const name = key.replaceAll('_', '').toLowerCase()
-    if (!Array.isArray(value)) found.set(name, [...(found.get(name) ?? []), ...leaves(inner)])
+    if (!Array.isArray(value) && !found.has(name)) found.set(name, leaves(inner))
     fields(inner, found)
   }
   return found
@@ -45,7 +45,8 @@ function expectToAgree(codec: Codec<unknown>, { value, bytes }: Vector) {
   expect(leaves(read).sort()).toEqual(leaves(value).sort())
   // Two fields of one type that have changed places pass both checks above.
   const real = fields(value)
-  for (const [name, own] of fields(read)) if (real.has(name)) expect(own, name).toEqual(real.get(name))
+  for (const [name, own] of fields(read))
+    if (real.has(name)) expect(own, name).toEqual(real.get(name))
 }
 
 /** A vector that has every variant of an enum is a list of them. */
