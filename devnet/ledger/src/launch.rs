@@ -104,7 +104,8 @@ pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
     let chain = Chain::new(view);
     let parts = Arc::new(Parts::new(chain.clone(), args.execution_thread_count()));
-    let (mut node, mut tasks) = (Node { parts, replica: None, mirror }, JoinSet::new());
+    let mut node = Node { parts, replica: None, mirror, read_index: Default::default() };
+    let mut tasks = JoinSet::new();
     tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if let Some((seat, secret)) = membership {
         let (replica, log_writer) = Replica::open(&args, seat, secret, &node)?;
@@ -127,6 +128,7 @@ pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
     tasks.spawn(store::keep_indexed(chain.clone(), index, args.clone()));
     tasks.spawn(store::check_index(chain.clone(), node.shutdown.clone()));
     tasks.spawn(store::report_damage(chain.clone(), alone, node.shutdown.clone()));
+    tasks.spawn(node.clone().keep_confirming());
     let replica_routes = node.replica.clone().map(replica::routes).unwrap_or_default();
     tasks.spawn(serve(server, rpc::routes().merge(replica_routes), node.clone()));
     if let Some(control) = control {

@@ -29,6 +29,7 @@ mod nonce_floor;
 mod parts;
 mod pool;
 mod producer;
+mod read_index;
 mod record;
 mod replica;
 mod rpc;

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U64};
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Client, RequestBuilder, Url};
+use reqwest::{Client, RequestBuilder, Response, Url};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -26,6 +27,8 @@ use crate::parts::Parts;
 use crate::store::LogEndFile;
 use crate::view::View;
 
+/// Marks a reply that may not be of the present.
+pub const STALE_HEADER: &str = "ledger-stale";
 pub const FEED_PATH: &str = "/mirror/v1";
 /// For how long a source may be silent. It doubles with each round of failures, so that a slow link works too.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -127,6 +130,16 @@ impl Mirror {
         download(request.body(call), FORWARD_TIMEOUT).await
     }
 
+    /// No node has called a higher block final before this call, since the source confirms its own answer.
+    pub async fn highest_final(&self) -> anyhow::Result<u64> {
+        let call =
+            json!({"jsonrpc": "2.0", "id": 0, "method": "eth_getHeaderByNumber", "params": ["finalized"]});
+        let response = self.feed_client.post(self.source().clone()).json(&call).send().await?;
+        ensure!(!response.headers().contains_key(STALE_HEADER), "it is out of touch itself");
+        let reply: Value = serde_json::from_slice(&read_body(response, PATIENCE).await?)?;
+        Ok(U64::deserialize(&reply["result"]["number"])?.to())
+    }
+
     /// Waits until a source answers.
     pub async fn fetch_genesis(&self) -> (Rules, Block) {
         loop {
@@ -223,7 +236,11 @@ impl Mirror {
 
 /// The time-out is on silence, since a full block on a slow link must still arrive.
 async fn download(request: RequestBuilder, patience: Duration) -> anyhow::Result<Bytes> {
-    let mut response = timeout(patience, request.send()).await??.error_for_status()?;
+    read_body(timeout(patience, request.send()).await??, patience).await
+}
+
+async fn read_body(response: Response, patience: Duration) -> anyhow::Result<Bytes> {
+    let mut response = response.error_for_status()?;
     let mut body =
         Vec::with_capacity(response.content_length().map_or(0, |it| it as usize).min(MAX_REPLY_BYTES));
     while let Some(chunk) = timeout(patience, response.chunk()).await?? {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::mirror::Mirror;
 use crate::parts::Parts;
+use crate::read_index::ReadIndex;
 use crate::replica::Replica;
 
 pub struct Node {
@@ -13,6 +14,7 @@ pub struct Node {
     /// A lone node is neither of these.
     pub replica: Option<Arc<Replica>>,
     pub mirror: Option<Arc<Mirror>>,
+    pub read_index: ReadIndex,
 }
 
 impl Deref for Node {
@@ -27,6 +29,22 @@ impl Node {
     pub fn out_of_touch_for(&self) -> Duration {
         let of_mirror = self.mirror.as_deref().map(Mirror::out_of_touch_for);
         self.replica.as_deref().map(Replica::out_of_touch_for).or(of_mirror).unwrap_or_default()
+    }
+
+    /// Waits until it holds final all that any node does, and says whether it got there.
+    pub async fn confirm_finality(&self) -> bool {
+        (self.replica.is_none() && self.mirror.is_none()) || self.read_index.reach(&self.chain).await
+    }
+
+    pub async fn keep_confirming(self: Arc<Self>) -> anyhow::Result<()> {
+        let ask = || async {
+            match (&self.replica, &self.mirror) {
+                (Some(replica), _) => replica.highest_final().await,
+                (_, Some(mirror)) => mirror.highest_final().await,
+                _ => Ok(self.chain.view().finalized()),
+            }
+        };
+        self.read_index.keep_asking(ask).await
     }
 
     pub fn render_metrics(&self) -> String {

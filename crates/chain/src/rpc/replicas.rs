@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use reqwest::header::ACCEPT_ENCODING;
+use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL};
 use reqwest::{Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -180,8 +180,12 @@ impl Rpc {
 
     /// A failure comes with whether the call is known not to have been carried out.
     async fn attempt(&self, index: usize, body: &Value) -> Result<Response, (RpcError, bool)> {
-        let (request, started) =
+        let (mut request, started) =
             (self.endpoint.http.post(self.endpoint.replicas.url(index).clone()), Instant::now());
+        if self.takes_stale {
+            // It spares the replica asking its leader what is final.
+            request = request.header(CACHE_CONTROL, "max-stale");
+        }
         let sent = timeout(self.timeout, request.header(ACCEPT_ENCODING, "zstd").json(body).send()).await;
         let response = sent.map_err(|_| (RpcError::TimedOut, false))?.map_err(|error| {
             let was_never_sent = error.is_connect();

@@ -249,6 +249,12 @@ impl Replica {
         }
     }
 
+    /// No node has called a higher block final before this call.
+    pub async fn highest_final(&self) -> anyhow::Result<u64> {
+        let ((_, head), _) = self.ask_leader(Request::Head, || self.head_here()).await?;
+        Ok(head.saturating_sub(self.inbox.chain().view().rules().depth))
+    }
+
     /// The sequence and height of a head that includes all that was committed before the call. A leader
     /// that has stalled gives none, so that no replica claims to be in touch with a chain that has stopped.
     async fn head_here(&self) -> anyhow::Result<(u64, u64)> {

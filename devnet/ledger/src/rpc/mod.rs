@@ -18,7 +18,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::{ConnectInfo, Extension, Request, State};
-use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::response::Builder;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::map_request;
@@ -29,6 +29,7 @@ use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 use veilpay_node::{Meter, caller_at};
 
+use crate::mirror::STALE_HEADER;
 use crate::node::Node;
 use crate::producer::Deposed;
 use envelope::{Answer, Call, Reply, answer, respond};
@@ -39,7 +40,6 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(7_200);
 /// A replica that has been out of touch this long marks its replies, so that clients move to another.
 const STALE_AFTER: Duration = Duration::from_millis(1_500);
-const STALE_HEADER: &str = "ledger-stale";
 /// Longer than an election, during which a load balancer should not drop every replica.
 const UNREADY_AFTER: Duration = Duration::from_secs(5);
 /// Shorter than an election, so that two replicas do not both claim to lead.
@@ -84,7 +84,8 @@ async fn call(
     let caller = caller_at(from.ip());
     let handle = |call| methods::handle(node.clone(), caller, call, meter.hold());
     // Catching up before the reply is sent makes what was read no newer.
-    let was_stale = is_stale(&node);
+    let was_stale =
+        is_stale(&node) || (wants_newest_final(&head.headers, &body) && !node.confirm_finality().await);
     let reply = respond(&body, meter.hold(), handle).await;
     let mut response = send(&node, &meter, reply, accepts_zstd(&head.headers)).await?;
     if was_stale || is_stale(&node) {
@@ -95,6 +96,12 @@ async fn call(
 
 fn is_stale(node: &Node) -> bool {
     node.out_of_touch_for() > STALE_AFTER
+}
+
+/// The tags stand in many places among the parameters, and a false match only costs a round trip.
+fn wants_newest_final(headers: &HeaderMap, body: &[u8]) -> bool {
+    headers.get(CACHE_CONTROL).is_none_or(|value| value != "max-stale")
+        && str::from_utf8(body).is_ok_and(|body| body.contains("\"finalized\"") || body.contains("\"safe\""))
 }
 
 fn require_ready(node: &Node) -> Result<(), StatusCode> {

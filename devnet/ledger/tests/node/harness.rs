@@ -87,8 +87,10 @@ impl Client {
         Self { url: format!("http://{addr}"), http: veilpay_node::http::client() }
     }
 
+    /// It asks as nodes do, and so sees what a replica shows before any leader has confirmed it.
     pub async fn post(&self, body: &Value) -> reqwest::Result<Value> {
-        self.http.post(&self.url).json(body).send().await?.error_for_status()?.json().await
+        let request = self.http.post(&self.url).header("cache-control", "max-stale");
+        request.json(body).send().await?.error_for_status()?.json().await
     }
 
     /// The error is the JSON-RPC error object, or a string if there was no answer.

@@ -17,6 +17,7 @@ mod link;
 mod malformed;
 mod mirrors;
 mod network;
+mod read_index;
 mod refusals;
 mod reorgs;
 mod replicas;

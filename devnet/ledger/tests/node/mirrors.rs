@@ -9,12 +9,12 @@ use crate::harness::*;
 use crate::network::*;
 use crate::witness::Witness;
 
-fn mirror_of(site: &Site, name: &str, sources: &[Client]) -> Args {
+pub fn mirror_of(site: &Site, name: &str, sources: &[Client]) -> Args {
     let mirror_of = sources.iter().map(|source| source.url.parse().unwrap()).collect();
     Args { mirror_of, listen: free_addr(), min_free_mb: 0, ..Args::local(site.path(name)) }
 }
 
-async fn start_ready(args: Args) -> (Ledger, Client) {
+pub async fn start_ready(args: Args) -> (Ledger, Client) {
     let (ledger, client) = start(args).await;
     client.ready().await;
     (ledger, client)
