@@ -19,7 +19,8 @@ import { sleep, until } from '../util.ts'
 export async function rpc<T = any>(url: string, method: string, ...params: unknown[]): Promise<T> {
   const response = await fetch(url, {
     method: 'POST',
-    headers: { 'content-type': 'application/json' },
+    // A replica that first caught up with its leader would hide what it had lost.
+    headers: { 'content-type': 'application/json', 'cache-control': 'max-stale' },
     body: JSON.stringify({ jsonrpc: '2.0', id: 1, method, params }),
     signal: AbortSignal.timeout(15_000),
   })
