@@ -1,10 +1,12 @@
 //! Operations are scheduled in groups, and nobody may wait longer for that.
 
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{
     Handle,
     Operation::{self, Add, Constant, Mul},
 };
-use veilpay_scheduler::plain;
+use veilpay_scheduler::{Policy, plain};
 
 use crate::rig::Rig;
 
@@ -147,4 +149,64 @@ fn a_very_large_firms_total_is_summed_in_parallel() {
     rig.commit();
     let took_s = rig.work_until(|rig| rig.has(total));
     assert!(took_s < 10.0, "a chain of 60 s took {took_s} s");
+}
+
+/// Emits and asks for work of this covered priority of docs/quotas.md, counted from the highest.
+fn work_of_priority(rig: &mut Rig, stored: Handle, priority: u8) -> Handle {
+    let firm = 10 + priority;
+    let handle = match priority {
+        2 => pay(rig, firm, stored, stored, 0).0[0],
+        3 => request_total(rig, firm, stored, 30),
+        4 => request_total(rig, firm, stored, 700),
+        _ => rig.products(firm, 1)[0],
+    };
+    if priority == 0 {
+        rig.mark(handle);
+    }
+    if priority < 5 {
+        rig.request(handle);
+    }
+    handle
+}
+
+#[test]
+fn the_priorities_hold_in_whatever_order_their_work_came() {
+    for seed in 0..40 {
+        let (mut rig, stored) = with_a_stored_value(1);
+        let (mut order, mut handles) = ([0, 1, 2, 3, 4, 5], [stored; 6]);
+        order.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        for priority in order {
+            handles[usize::from(priority)] = work_of_priority(&mut rig, stored, priority);
+        }
+        rig.commit();
+        for (priority, &handle) in handles.iter().enumerate() {
+            assert!(!rig.has(handle), "priority {priority} passed a higher one, in the order {order:?}");
+            while !rig.has(handle) {
+                let job = rig.next_job().unwrap();
+                rig.finish(job);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_largest_firms_total_ends_in_a_rush_that_does_not() {
+    let (mut rig, stored) = with_a_stored_value(1);
+    let [largest, _] =
+        [(1, 3000), (2, 700)].map(|(firm, workers)| request_total(&mut rig, firm, stored, workers));
+    let ageing_blocks = Policy::default().ageing_blocks as usize;
+    // Its chain takes 15 s, and may have 6% of the time. Its payments take 90 s.
+    for _second in 0..ageing_blocks + 250 + 90 {
+        let rush = rig.products(3, 45);
+        rig.commit();
+        rig.engine.demand(&rush);
+        let mut spent_us = 0;
+        while spent_us < 1_000_000 {
+            let job = rig.next_job().unwrap();
+            spent_us += job.pad_us();
+            rig.finish(job);
+        }
+        assert!(!rig.has(largest) || rig.chain.len() > ageing_blocks, "the rush had a lull");
+    }
+    assert!(rig.has(largest));
 }

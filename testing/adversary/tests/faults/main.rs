@@ -4,6 +4,7 @@
 
 mod crowds;
 mod damage;
+mod demand;
 mod direct;
 mod disks;
 mod folders;
