@@ -84,8 +84,7 @@ Release builds of `567860a9`, all three at once on an otherwise quiet machine.
 | Payroll under faults, `--token` | 93003 | **Failed** `right` once: [a stale read](bugs/stale-read-at-a-follower.md). The other 14 checks were kept. |
 | The audit, with three ledger nodes and with one | 93001, 93002 | Each **failed** `recovers` once, since an operator gave the audit no vote. The other 14 were kept. |
 
-The audit is wrong there. `6d5bf2d7` added `stand_by` to `WantResults`, and the audit's own codec lacks it, which no test in `make test` notices. Its impostors of operators read the same message, so these runs may have tried them less.
-The cure is `standBy: handles` after `cancel` in `streams.results` of `wire.ts`, and `standBy: []` where `encores.ts` and `main.ts` send it. **That is not applied yet, so `make audit` fails.**
+The audit was wrong there. `6d5bf2d7` added `stand_by` to `WantResults`, and the audit's own codec lacked it, which no test in `make test` noticed. Its impostors of operators read the same message, so these runs tried them less.
 
-With that cure in a scratch copy, 93002 kept all 15 checks. 93001 was stopped for want of time after 15 minutes, with no verdict. Three of its acts had been slow, which is unexplained and may be a stall:
-the partition took 121 s, the cut streams 226, and the change of members 183. In its first run they took 28, 52 and 40.
+With the field added in a scratch copy, 93002 kept all 15 checks, and 93001 was stopped after 15 minutes, with no verdict.
+[The next review](checks-of-the-second-release.md#the-audits-codec) mended the codec, gave it a test, and found that 93001 had been starved by benchmarks beside it.

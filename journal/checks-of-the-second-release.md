@@ -1,0 +1,56 @@
+# The checks of the second release
+
+An independent review of `76e0de56`, and of the changes after it. It wrote none of that code.
+The earlier ones are of [the stores](checking-the-new-stores.md), and of [standbys, reads and money](checking-standbys-and-money.md).
+
+## The latest check
+
+This is the newest verdict of each kind of run. [The promises](../docs/promises.md) rest on it.
+
+| Run | Build | Seed | Result |
+|---|---|---|---|
+| The audit, one ledger node | `567860a9` | 93002 | All 15 checks were kept. |
+| The audit, three ledger nodes | `567860a9` | 93001 | 14 were kept. `recovers` **failed**, by [the audit's own fault](#the-audits-codec). |
+| Payroll under faults, `--token` | `567860a9` | 93003 | 14 were kept. `right` **failed** by [a stale read](bugs/stale-read-at-a-follower.md), which is fixed. |
+| Payroll under faults | `793fc71d` | 92011 | All 14 were kept. |
+| `powercut.py snapshot` and `backup` | `9290e92f` | 90701, 90702 | Held. |
+| `final_reads.py` | `638e5d66` | 94102 | Held. |
+
+## The audit's codec
+
+The cure of `6a73bb20` read `stand_by` rightly, but was a little weaker than the audit had been. Its lying operators voted only on `add`, where those wants used to come too. They now vote on both.
+`wire.test.ts` holds each of the audit's messages to the vectors that the Rust tests keep true. It fails with the old codec, and if a field changes places. It cannot see a change to the rule of credit, which the audit also copies.
+
+## Why seed 93001 was slow
+
+Its second play had acts of 121, 226 and 183 s, where the first had 28, 52 and 40. It left no record, so this comes from the nodes' logs and a copy of its ledger.
+
+**The nodes did not stall.** All through the two longest acts, the ledger sealed 40 blocks in every 20 s, and no covered checkpoint came over 13 blocks after its block.
+Three benchmarks ran beside it, at a load of up to 87, and starved the audit's one process:
+
+| Act | What it waited for |
+|---|---|
+| The partition | With every node down, the audit took 32 s to rewrite 25 small files. Its 16.5 s of sleep and three calls then took about a minute. |
+| The cut streams | Six calls of `encryptInput` waited about 180 s in the SDK's queue of jobs. The faults then took about 40 s. |
+| The change of members | Both changes were final after 30 s. One read then took 150 s, which is its time-out. So a verdict would very likely have **failed** `answered`. |
+
+Seed 93002 played beside it, and left a record. There a read took a median of 60 s after the SDK had nine answers in hand, and under 3.3 s before the benchmarks began.
+The backlog did not drain in the two quiet minutes that were left. A wrong guess: that the SDK gives each thread only one job for each turn of a busy event loop. 400 empty jobs took four threads 20 turns.
+The audit now prints how busy its own thread was in each act.
+
+## Findings
+
+1. **The command line took the relayer's word.** A relayer that sent a call and answered 403 got exit 4 for a change that had landed (C4, C5). One that answered 409 had the worker sign the same call again under each next nonce: it landed 41 times, and the command outlived its time-out (C6).
+2. The cure of the stale read made the witnesses of three fault rigs weaker. A replica now catches up before it names its final block, which would hide one that had fallen back. They now take stale replies.
+
+The proofs of a dealing were read, and no flaw was found. Each is bound to its sharing, dealer, commitments, seat and key. A range proof can be forged only with that seat's own dealing key, and spoils only that seat's share. The hint fixes a limb's randomness, so a dealer must know each share even then, and cannot cancel others' secrets.
+
+## The runs
+
+Each seed was played once. Unless a row says otherwise, the build is a debug build, on seven shared cores of a machine whose load was 100 to 150.
+
+| Run | Build | Seed | Reached | Result |
+|---|---|---|---|---|
+| `final_reads.py`, as a control | `567860a9`, release | 94101 | 155 replies | **Failed**, as it should, before any fault: a mirror was a block behind. |
+| `final_reads.py` | `638e5d66` | 94102 | 15,267 unmarked replies, through 42 faults | Held. |
+| `stand_by` at a real operator, the six covered priorities in 40 orders, and the largest total in an endless rush | `638e5d66` | | | Held. They are new tests in `make test`. |
