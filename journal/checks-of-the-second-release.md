@@ -54,3 +54,5 @@ Each seed was played once. Unless a row says otherwise, the build is a debug bui
 | `final_reads.py`, as a control | `567860a9`, release | 94101 | 155 replies | **Failed**, as it should, before any fault: a mirror was a block behind. |
 | `final_reads.py` | `638e5d66` | 94102 | 15,267 unmarked replies, through 42 faults | Held. |
 | `stand_by` at a real operator, the six covered priorities in 40 orders, and the largest total in an endless rush | `638e5d66` | | | Held. They are new tests in `make test`. |
+| Payroll under faults with workers who have no gas, 240 s, without `raw` and `strangers` | `638e5d66` | 94111 | 782 commands, 24 relayed advances | All 15 checks were kept. |
+| The solvency fuzzer, for a firm that takes a token after 15 steps of books | Before it landed | | 24 histories | Held. It has too few members for the third finding. |

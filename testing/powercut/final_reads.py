@@ -1,6 +1,14 @@
 #!/usr/bin/env python3
 """Reads `finalized` at replicas and mirrors while they fail. Exits 1 if an unmarked reply is older than one before it."""
-import argparse, collections, http.client, json, random, signal, sys, threading, time
+import argparse
+import collections
+import http.client
+import json
+import random
+import signal
+import sys
+import threading
+import time
 
 from rig import COUNTER, Broken, Node, Rig
 
@@ -42,7 +50,7 @@ def read(rig: Rig, node: Node, highest: collections.Counter, lock: threading.Loc
             rig.faults.append(f"node {node.seat} gave the final {what} {number}, asked after {floor} was given")
 
 
-def strike(rig: Rig, mirrors: list[Node], tally: collections.Counter) -> None:
+def strike(rig: Rig, mirrors: list[Mirror], tally: collections.Counter) -> None:
     rng, (leader, *followers) = rig.rng, rig.roles()
     victims = rng.choice([[leader], [leader], followers[:1], followers, [leader, followers[0]], [rng.choice(mirrors)]])
     kind = rng.choice(["pauses", "pauses", "kills", "wipes"])
@@ -63,7 +71,7 @@ def strike(rig: Rig, mirrors: list[Node], tally: collections.Counter) -> None:
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--seconds", type=int, default=120)
 parser.add_argument("--seed", type=int, default=1)
-args, tally = parser.parse_args(), collections.Counter()
+args, tally = parser.parse_args(), collections.Counter[str]()
 with Rig(3, args.seed, slots=20, can_lose_power=False, reorganizes=True) as rig:
     near = Mirror(rig, 3, rig.nodes)
     mirrors, shared = [near, Mirror(rig, 4, [near])], [collections.Counter(), threading.Lock(), tally]
