@@ -135,7 +135,7 @@ impl Rpc {
     }
 
     /// The same endpoint, for a caller that must never wait behind the calls of this one's clones.
-    pub(crate) fn with_own_limit(&self) -> Self {
+    pub fn with_own_limit(&self) -> Self {
         Self { in_flight: Arc::default(), ..self.clone() }
     }
 

@@ -22,6 +22,9 @@ const OTHERS_BLOCKS_PER_S: u64 = 2;
 const BURST_OF_BLOCKS_S: u64 = 8;
 /// So many blocks are read at once for a gateway in one class, or a slow ledger would keep it far below its rate.
 const GATEWAY_LOADS: usize = 8;
+/// Each stream has one access check under way, and a gateway's covered streams share so many more. Those hold a whole
+/// window, so a slow ledger costs old values its delay once, and does not limit their rate.
+const GATEWAY_SPARE_CHECKS: usize = 15;
 /// Other callers may have no more checkpoints' roots looked up than blocks read.
 const GATEWAY_ROOTS_PER_S: u64 = 512;
 /// So many bytes are charged as one more block.
@@ -64,6 +67,7 @@ pub struct Budget {
     /// Those that are being read. The caller's streams share them, but none waits for another caller's read.
     pub loading: BTreeSet<u64>,
     max_loads: usize,
+    pub spare_checks: usize,
 }
 
 /// A want that has been judged, and is yet to be paid for.
@@ -101,6 +105,11 @@ impl Budget {
             odd_bytes: 0,
             loading: BTreeSet::new(),
             max_loads: if caller == Caller::Other { 1 } else { GATEWAY_LOADS },
+            spare_checks: if caller != Caller::Other && class == Class::Covered {
+                GATEWAY_SPARE_CHECKS
+            } else {
+                0
+            },
         }
     }
 

@@ -11,8 +11,6 @@ use super::subscriber::{Place, Subscriber, Unproven, Wait};
 use super::want::{Basis, CheckedWant};
 use super::{AccessCheck, Action, Caller, KeyNode, Load, NoCredit, SubscriberId};
 
-/// Keeps one check within the gas that ledger clients allow an `eth_call`.
-const LIMBS_PER_CHECK: u64 = 4_096;
 /// An event or operation is charged as this many bytes, if that comes to more than the block's receipts took.
 const BYTES_PER_EVENT: usize = 256;
 
@@ -78,11 +76,18 @@ impl KeyNode {
     /// For each request of `check`: its handles' grantors, if permanent grants alone allow it at `check.block`, or if it is
     /// [shared](AccessCheck::shared) and the ledger took it in the block that was named. `None` if the ledger gave no answer.
     pub fn on_access(&mut self, check: &AccessCheck, verdicts: Option<Vec<Option<Vec<Grantor>>>>) {
+        let budgets = self.budgets.get_mut(&check.caller).expect("a caller's budgets are kept");
+        budgets[check.class].spare_checks += usize::from(check.is_spare);
         let Some(subscriber) = self.subscribers.get_mut(&check.subscriber) else { return };
-        subscriber.is_checking = false;
-        for ((id, signed, shared_in), grantors) in check.requests.iter().zip(verdicts.unwrap_or_default()) {
-            let subscriber = self.subscribers.get_mut(&check.subscriber).expect("judging closes no stream");
-            let Some(mut unproven) = subscriber.take_unproven(*id, Wait::Access) else { continue };
+        subscriber.is_checking &= check.is_spare;
+        let mut verdicts = verdicts.into_iter().flatten();
+        for (id, signed, shared_in) in &check.requests {
+            let (subscriber, verdict) = (self.subscriber(check.subscriber), verdicts.next());
+            let Some(mut unproven) = subscriber.take_unproven(*id, Wait::Verdict) else { continue };
+            let Some(grantors) = verdict else {
+                subscriber.place(*id, Place::Unproven(Wait::Access, unproven));
+                continue;
+            };
             let allowed =
                 grantors.filter(|grantors| grantors.len() == signed.request.handles.len()).map(|grantors| {
                     match *shared_in {
@@ -136,29 +141,16 @@ impl KeyNode {
     pub(super) fn poll_intake(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
         actions.extend(std::iter::from_fn(|| self.next_load(now_ms)).map(Action::Load));
         for (&id, subscriber) in &mut self.subscribers {
-            if subscriber.is_checking {
-                continue;
-            }
-            let (mut requests, mut limbs) = (Vec::new(), 0);
-            for want in subscriber.waiting(Wait::Access, 0) {
-                let (signed, shared_in) = match &want.basis {
-                    Basis::Grants(signed, _) => (signed, None),
-                    Basis::Shared(signed) => (signed, Some(want.block)),
-                    Basis::Ledger | Basis::Nothing => continue,
-                };
-                if limbs >= LIMBS_PER_CHECK {
-                    break;
-                }
-                limbs += want.credit;
-                requests.push((want.id, signed.clone(), shared_in));
-            }
-            if !requests.is_empty() {
-                subscriber.is_checking = true;
-                actions.push(Action::CheckAccess(AccessCheck {
-                    block: self.finalized,
-                    requests,
-                    subscriber: id,
-                }));
+            let (caller, class) = (subscriber.caller, subscriber.class);
+            let budget = &mut self.budgets.get_mut(&caller).expect("a caller's budgets are kept")[class];
+            while (!subscriber.is_checking || budget.spare_checks > 0)
+                && subscriber.waiting(Wait::Access, 0).next().is_some()
+            {
+                let is_spare = std::mem::replace(&mut subscriber.is_checking, true);
+                budget.spare_checks -= usize::from(is_spare);
+                let (block, requests) = (self.finalized, subscriber.next_check());
+                let check = AccessCheck { block, caller, class, requests, subscriber: id, is_spare };
+                actions.push(Action::CheckAccess(check));
             }
         }
     }

@@ -102,9 +102,14 @@ pub struct Load {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AccessCheck {
     pub block: BlockId,
+    /// Those of the stream that it is for.
+    pub caller: Caller,
+    pub class: Class,
     /// A shared request comes with the block that is said to hold it.
     pub(super) requests: Vec<(RequestId, Arc<SignedRequest>, Option<u64>)>,
     pub(super) subscriber: SubscriberId,
+    /// The stream's own check was under way, so this one is its budget's.
+    pub(super) is_spare: bool,
 }
 
 impl AccessCheck {

@@ -5,15 +5,16 @@
 //! in that class, which holds no credit.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Shares};
 use veilpay_protocol::wire::{Answer, MAX_ASK};
-use veilpay_protocol::{B256, Class, PerClass, RequestId, Requested, cost_of_reading};
+use veilpay_protocol::{B256, Class, PerClass, RequestId, Requested, SignedRequest, cost_of_reading};
 use veilpay_reads::Flow;
 
 use super::budget::{Borrower, Budget, Debt, Width};
-use super::want::{CheckedWant, ReadPath};
+use super::want::{Basis, CheckedWant, ReadPath};
 use super::{Caller, NoCredit, SubscriberId};
 
 /// What a gateway may have under way on its covered stream. It is about half a second of a key node's work.
@@ -21,6 +22,8 @@ const WINDOW_LIMBS: u64 = 1 << 16;
 /// On a busy stream, so much credit waits so long for the next outcome, and thus takes no message of its own.
 const UNANNOUNCED_LIMBS: u64 = WINDOW_LIMBS / 16;
 const UNANNOUNCED_MS: u64 = 50;
+/// Keeps one check within the gas that ledger clients allow an `eth_call`.
+const LIMBS_PER_CHECK: u64 = 4_096;
 
 /// What an unproven want waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,8 +34,10 @@ pub enum Wait {
     Finality,
     /// Its block, which is final, to be read again.
     Load,
-    /// The ledger's word on its grants.
+    /// Its turn to be held against the ledger's access list.
     Access,
+    /// The ledger's reply to that.
+    Verdict,
     /// The ledger's roots for the values that came with it.
     Roots,
 }
@@ -203,6 +208,23 @@ impl Subscriber {
             Place::Unproven(_, unproven) => Some(&unproven.want),
             Place::Pool { .. } | Place::Held { .. } => None,
         })
+    }
+
+    /// The requests of one access check. Their wants then wait for its verdict.
+    pub fn next_check(&mut self) -> Vec<(RequestId, Arc<SignedRequest>, Option<u64>)> {
+        let (mut requests, mut limbs) = (Vec::new(), 0);
+        while limbs < LIMBS_PER_CHECK {
+            let Some(id) = self.waiting(Wait::Access, 0).next().map(|want| want.id) else { break };
+            let unproven = self.take_unproven(id, Wait::Access).expect("it waits for that");
+            requests.push(match &unproven.want.basis {
+                Basis::Grants(signed, _) => (id, signed.clone(), None),
+                Basis::Shared(signed) => (id, signed.clone(), Some(unproven.want.block)),
+                Basis::Ledger | Basis::Nothing => unreachable!("the ledger's state can allow neither"),
+            });
+            limbs += unproven.want.credit;
+            self.place(id, Place::Unproven(Wait::Verdict, unproven));
+        }
+        requests
     }
 
     /// Blocks are read in rotation, so that no stream of wants for other blocks can starve one. It runs downward, since

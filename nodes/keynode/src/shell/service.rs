@@ -22,7 +22,7 @@ use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Class, Granto
 use super::disk::{Disk, save_newest};
 use super::workers::Workers;
 use super::{CALL_TIMEOUT, LEDGER_RETRY};
-use crate::{AccessCheck, Action, Bounds, KeyNode, Load, Sealer, SubscriberId, WantChecker};
+use crate::{AccessCheck, Action, Bounds, Caller, KeyNode, Load, Sealer, SubscriberId, WantChecker};
 
 /// What comes in between two polls goes out in one message.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -43,6 +43,8 @@ pub struct Service {
     pub checker: WantChecker,
     pub operators: Vec<Peer>,
     rpc: Rpc,
+    /// Each has its own limit on calls in flight, so that nobody's checks wait behind another's.
+    checkers: Mutex<BTreeMap<(Caller, Class), Rpc>>,
     /// The block of the last access check, which the next is likely to name too.
     checked_at: Mutex<Option<Arc<Header>>>,
     loads: PerClass<GasLimiter>,
@@ -76,6 +78,7 @@ impl Service {
             started: Instant::now(),
             ctx,
             rpc,
+            checkers: Mutex::default(),
             checked_at: Mutex::default(),
             loads: PerClass::new(|_| GasLimiter::new(LOADING_MGAS)),
             disk,
@@ -202,11 +205,13 @@ impl Service {
         counter!("veilpay_keynode_access_checks_total").increment(check.requests().count() as u64);
         let decryption = self.ctx.network.contracts.decryption;
         let at = self.header_of(check.block).await?;
-        let reply = self.rpc.may_read(decryption, check.reads(), &at).await?;
+        let own = || self.rpc.with_own_limit();
+        let rpc = self.checkers.lock().entry((check.caller, check.class)).or_insert_with(own).clone();
+        let reply = rpc.may_read(decryption, check.reads(), &at).await?;
         let mut is_proven: Vec<bool> = reply.iter().map(|access| access.isPermanent).collect();
         let look_ups: Vec<_> = check.shared().map(|(_, id, _)| id).collect();
         if !look_ups.is_empty() {
-            let mut taken_in = self.rpc.requested_at(decryption, look_ups, &at).await?.into_iter();
+            let mut taken_in = rpc.requested_at(decryption, look_ups, &at).await?.into_iter();
             for (place, _, block) in check.shared().filter(|&(place, ..)| place < reply.len()) {
                 // Zero stands for a request that no block holds.
                 is_proven[place] = taken_in.next() == Some(block) && block != 0 && reply[place].isPublic;

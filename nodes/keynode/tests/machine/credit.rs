@@ -5,7 +5,7 @@ use veilpay_protocol::Class::{self, Awaited, BestEffort, Covered};
 use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Want};
 use veilpay_protocol::{Grantor, wire};
 
-use crate::world::{BAD_GATEWAY, FIRM, GATEWAY, World, by, grantor, request, word};
+use crate::world::{BAD_GATEWAY, FIRM, GATEWAY, World, by, grant, grantor, request, word};
 
 #[test]
 fn a_busy_node_gives_credit_slowly_so_that_the_backlog_stays_at_the_gateway() {
@@ -159,4 +159,28 @@ fn an_insiders_wide_reads_get_no_more_of_the_covered_budget_than_its_narrow_ones
         narrow > 3_000 && wide > narrow * 3 / 4,
         "{wide} beside wide reads, and {narrow} beside narrow ones"
     );
+}
+
+/// How long a window's worth of old values takes, if the ledger must be asked for all their grants.
+fn old_values_take_ms(check_ms: u64) -> u64 {
+    let mut world = World::bounded(Bounds { grants: 0, ..Bounds::default() });
+    (world.answers_per_tick, world.check_ms) = (Some(1_000), check_ms);
+    let list: Vec<_> = (10..24).collect();
+    world.commit_events([grant(FIRM, &list), grant(FIRM, &[1])]);
+    world.finalize(1);
+    world.compute(10..24);
+    let read = |nonce| Want::direct(world.direct(nonce, &[10 + nonce % 14], &[&list]), 1);
+    let reads: Vec<_> = (0..2_800).map(read).collect();
+    world.flood(reads);
+    while world.node.stats().released < 2_800 && world.now_ms < 60_000 {
+        world.run_ms(10);
+    }
+    world.now_ms
+}
+
+#[test]
+fn a_slow_ledger_costs_old_values_one_round_trip_however_many_wait() {
+    assert!(old_values_take_ms(0) < 300);
+    let took_ms = old_values_take_ms(500);
+    assert!((500..800).contains(&took_ms), "{took_ms} ms");
 }

@@ -96,13 +96,35 @@ fn checks_for_strangers_bad_gateways_and_heavy_reads_delay_no_payslips_check() {
 
     world.on(BAD_GATEWAY, Awaited).flood(heavy.clone());
     world.on(GATEWAY, Covered).flood(heavy);
-    // The ledger never replies to these, and each stream has only one question open.
-    assert!((0..10).map(|_| world.node.poll(world.now_ms).len()).sum::<usize>() <= 3);
+    // The ledger never replies to these. Only a gateway's covered streams have more than one question open.
+    let open: Vec<_> = (0..10).flat_map(|_| world.node.poll(world.now_ms)).collect();
+    let is_covered = |action: &&Action| matches!(action, Action::CheckAccess(it) if it.class == Covered);
+    let covered = open.iter().filter(is_covered).count();
+    assert!(covered <= 16 && open.len() - covered <= 2);
     // The block that the gateway names lacks the grant, so the ledger must be asked.
     let signed = world.direct(0, &[10], &[&[10, 11]]);
     let id = world.on(GATEWAY, Awaited).want(Want::direct(signed, 2));
     assert!(matches!(world.outcome_within(id, 50), Some(Ok(_))));
     assert!(world.log.iter().all(|action| size(action) <= 16));
+}
+
+#[test]
+fn a_gateways_further_streams_each_get_only_one_more_check_under_way() {
+    let mut world = World::new();
+    world.check_ms = 60_000;
+    world.commit_final([]);
+    let wide: Vec<_> = (100..132).collect();
+    let heavy: Vec<_> = (0..300).map(|nonce| Want::direct(world.direct(nonce, &wide, &[]), 1)).collect();
+    let checks = |world: &mut World| {
+        world.flood(heavy.clone());
+        world.run_ms(1_000);
+        world.total(|action| usize::from(matches!(action, Action::CheckAccess(_))))
+    };
+    assert_eq!(checks(world.on(BAD_GATEWAY, Covered)), 16);
+    assert_eq!(checks(world.open_another()), 17);
+    world.reconnect();
+    assert_eq!(checks(&mut world), 18);
+    assert_eq!(checks(world.on(GATEWAY, Covered)), 18 + 16);
 }
 
 #[test]

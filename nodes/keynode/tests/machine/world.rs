@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{Ciphertext, SealingKey};
-use veilpay_keynode::{Action, Bounds, Caller, Evidence, Job, KeyNode, Sealer, WantChecker};
+use veilpay_keynode::{AccessCheck, Action, Bounds, Caller, Evidence, Job, KeyNode, Sealer, WantChecker};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{
     Address, B256, BatchId, Block, ChainUpdate, Class, Event, Grantor, Handle, Identity, KeyNodeInfo,
@@ -45,6 +45,9 @@ pub struct World {
     pub block_bytes: Option<usize>,
     /// What the ledger's state says when it is asked for roots.
     pub recorded: BTreeMap<BatchId, B256>,
+    /// How long the ledger takes over an access check.
+    pub check_ms: u64,
+    checks: VecDeque<(u64, AccessCheck)>,
     jobs: PerClass<VecDeque<Job>>,
 }
 
@@ -142,6 +145,8 @@ impl World {
             answers_per_tick: None,
             block_bytes: Some(0),
             recorded: BTreeMap::new(),
+            check_ms: 0,
+            checks: VecDeque::new(),
             jobs: PerClass::default(),
             network,
             dealer,
@@ -194,6 +199,7 @@ impl World {
         let finalized = &self.chain[self.node.finalized() as usize];
         self.node = KeyNode::new(&self.network, 0, Bounds::default(), finalized.id(), finalized.timestamp);
         (self.streams, self.earlier_streams, self.jobs, self.operators.owing) = Default::default();
+        self.checks.clear();
         self.connect();
     }
 
@@ -203,6 +209,10 @@ impl World {
             for action in self.node.poll(self.now_ms) {
                 self.log.push(action.clone());
                 self.perform(action);
+            }
+            while let Some((_, check)) = self.checks.pop_front_if(|(due_ms, _)| *due_ms <= self.now_ms) {
+                let verdicts = check.requests().map(|it| self.access(it, check.block.number)).collect();
+                self.node.on_access(&check, Some(verdicts));
             }
             self.serve_streams();
             self.work();
@@ -309,10 +319,7 @@ impl World {
                     self.node.on_loaded(load, Some((&self.chain[load.block as usize], size_bytes)));
                 }
             }
-            Action::CheckAccess(check) => {
-                let verdicts = check.requests().map(|it| self.access(it, check.block.number)).collect();
-                self.node.on_access(&check, Some(verdicts));
-            }
+            Action::CheckAccess(check) => self.checks.push_back((self.now_ms + self.check_ms, check)),
             Action::Seal(job) => self.jobs[job.ticket.class].push_back(job),
             Action::Keep(_) => {}
         }
