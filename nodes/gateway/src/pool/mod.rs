@@ -331,8 +331,8 @@ impl RequestPool {
         self.review_soon(serial, now_ms);
     }
 
-    /// If its own flow takes longer here than a head start, the gateway that was called first may be honest, and just as
-    /// slow. A hedged call then waits until all that came before it are answered.
+    /// If its own flow or many others take longer here than a head start, the gateway that was called first may be honest,
+    /// and just as slow. A hedged call then waits until all that came before it are answered.
     fn subscribe_in_turn(&mut self, serial: Serial, now_ms: u64) {
         let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
         let latest_ms = queued_ms(entry.opened_ms, entry.hedge);

@@ -8,9 +8,9 @@
 //! statements whenever many are under way, the others are asked only if the reader is not soon satisfied. Payslips always go to all.
 
 use veilpay_fair::FairQueue;
-use veilpay_protocol::RequestId;
 use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
 use veilpay_protocol::wire::MAX_ASK;
+use veilpay_protocol::{Class, RequestId};
 use veilpay_reads::{Flow, NodeSet};
 
 use super::{Basis, Entry, Lane, Phase, RequestPool, Route, Serial, Timer};
@@ -33,6 +33,8 @@ const STRAGGLERS_MS: u64 = 150;
 /// this part of its wait, which is less than the head start that key nodes give the first gateway.
 const STRAGGLERS_DIVISOR: u64 = 40;
 const MAX_STRAGGLERS_MS: u64 = 2_000;
+/// Nearly every request would go to one of a few slow key nodes. So one that was late is asked last for this long.
+const OFF_DUTY_MS: u64 = 2_000;
 /// With no more open requests than this, asking every key node for a statement costs little.
 const FEW_OPEN: usize = 128;
 
@@ -42,6 +44,7 @@ pub struct Link {
     is_open: bool,
     has_sent: bool,
     credit: i64,
+    off_duty_until_ms: u64,
     queue: FairQueue<Flow, Serial>,
     cancel: Vec<RequestId>,
 }
@@ -106,7 +109,7 @@ impl RequestPool {
             if entry.needs_a_carrier(tolerated) {
                 entry.asked.carriers = entry.asked.carriers.with(key_node);
             }
-            let want = entry.want(key_node);
+            let want = entry.want(key_node, self.stats.finalized);
             entry.asked.sent = entry.asked.sent.with(key_node);
             (link.credit, link.has_sent) = (link.credit.saturating_sub_unsigned(want.credit()), true);
             limbs += cost
@@ -174,7 +177,7 @@ impl RequestPool {
         entry.phase = Phase::Subscribed;
         self.fetcher.queues[route.class].remove(route.flow, entry.place_in_backlog(serial));
         if entry.answers.len() < self.threshold {
-            self.unanswered.insert(entry, serial);
+            self.unanswered.update(entry, serial);
         }
         self.backlogs[route.lane()].push(
             route.flow,
@@ -289,21 +292,30 @@ impl RequestPool {
         }
     }
 
-    /// A threshold of the key nodes that have credit. Every gateway draws the same, so a reader who calls them all has
-    /// no more answers sealed.
+    /// A threshold of the key nodes that have credit, and if possible have not been late. Every gateway draws alike, so a
+    /// reader who calls them all has few more answers sealed.
     fn on_duty(&self, lane: Lane, lot: usize) -> Option<NodeSet> {
         let first = lot % self.key_nodes;
         let has_room = |&at: &usize| {
             let link = &self.links[lane][at];
             link.credit.saturating_sub_unsigned(link.queue.total()) > 0
         };
-        let chosen = (first..self.key_nodes).chain(0..first).filter(has_room).take(self.threshold);
+        let drawn = |is_late: bool| {
+            let all = (first..self.key_nodes).chain(0..first).filter(has_room);
+            all.filter(move |&at| is_late == (self.polled_ms < self.links[lane][at].off_duty_until_ms))
+        };
+        let chosen = drawn(false).chain(drawn(true)).take(self.threshold);
         Some(chosen.fold(NodeSet::default(), NodeSet::with)).filter(|chosen| chosen.len() == self.threshold)
     }
 
     pub(super) fn ask_the_rest(&mut self, serial: Serial) {
-        let Entry { asked, answers, .. } =
+        let Entry { asked, answers, values, route, .. } =
             self.entries.get_mut(&serial).expect("only an open entry has timers");
+        if let Some(route) = route.filter(|_| asked.spares_some && !values.is_empty()) {
+            for late in asked.owing().iter() {
+                self.links[route.lane()][late].off_duty_until_ms = self.polled_ms + OFF_DUTY_MS;
+            }
+        }
         let lacks_ciphertexts = std::mem::take(&mut asked.spares_some) && !answers.bare().is_empty();
         let rest = NodeSet::all(self.key_nodes).except(asked.sent);
         self.queue_for(rest, serial);
@@ -343,13 +355,18 @@ impl Entry {
         }
     }
 
-    fn want(&self, key_node: usize) -> Want {
+    fn want(&self, key_node: usize, finalized: u64) -> Want {
+        let direct = |block| {
+            let omits_ciphertexts = !self.asked.carriers.contains(key_node);
+            let delivery = Delivery { values: self.values.clone(), omits_ciphertexts };
+            Want::Direct { signed: self.signed.clone(), block, delivery }
+        };
+        let is_covered = self.route.is_some_and(|route| route.class == Class::Covered);
         match self.route.map(|route| route.basis) {
-            Some(Basis::Grant(block) | Basis::OldGrant(block)) => {
-                let omits_ciphertexts = !self.asked.carriers.contains(key_node);
-                let delivery = Delivery { values: self.values.clone(), omits_ciphertexts };
-                Want::Direct { signed: self.signed.clone(), block, delivery }
-            }
+            // A key node waits for the block that is named, and may still be reading the newest. A covered grant that
+            // the gateway has forgotten is nearly always final.
+            Some(Basis::OldGrant(block)) if is_covered && self.denials == 0 => direct(block.min(finalized)),
+            Some(Basis::Grant(block) | Basis::OldGrant(block)) => direct(block),
             Some(Basis::Ledger(Some(block))) if self.signed.request.is_shared() => {
                 Want::Shared { handle: self.signed.request.handles[0], block }
             }

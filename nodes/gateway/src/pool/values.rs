@@ -133,6 +133,9 @@ impl RequestPool {
         let entry = self.entries.get_mut(&serial).expect("only an open entry is fetched for");
         let route = entry.route.expect("only an admitted entry is fetched for");
         entry.phase = Phase::Fetching;
+        if entry.answers.len() < self.threshold {
+            self.unanswered.update(entry, serial);
+        }
         let cost = entry.signed.request.cost();
         self.fetcher.queues[route.class].push(route.flow, entry.place_in_backlog(serial), cost);
     }

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use veilpay_gateway::Settings;
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{DecryptCall, Stage};
-use veilpay_protocol::stream::Want;
+use veilpay_protocol::stream::{Refused, Want};
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{BatchId, Event, Handle, Identity, PermanentGrant, RequestId, Tier};
+use veilpay_protocol::{Address, BatchId, Event, Grantor, Handle, Identity, PermanentGrant, RequestId, Tier};
 
-use crate::world::{FIRM, OTHER_FIRM, World, answer_of, handle, reader};
+use crate::world::{FIRM, OTHER_FIRM, World, answer_of, handle, permanent, reader};
 
 const BATCH: BatchId = BatchId::new(1, Tier::Covered);
 
@@ -212,6 +212,83 @@ fn a_hedged_call_does_not_wait_for_another_tenants_requests() {
     let id = world.call(&call);
     world.pass(10);
     assert_eq!(brought(&world, id).len(), 13);
+}
+
+/// A call for an old value of a small firm, which nobody else reads.
+fn of_a_small_firm(world: &mut World, firm: u8, hedge: u8) -> RequestId {
+    let call = DecryptCall { hedge, ..world.request() };
+    let id = world.call(&call);
+    world.screen(permanent(Grantor { account: Address::repeat_byte(firm), has_quota: true }));
+    id
+}
+
+#[test]
+fn a_hedged_call_waits_while_many_tenants_first_calls_are_slow_but_five_seconds_at_most() {
+    for (have_values, are_answered) in [(true, true), (true, false), (false, false)] {
+        let (mut world, _) = world();
+        (10..23).for_each(|firm| _ = of_a_small_firm(&mut world, firm, 0));
+        if have_values {
+            serve(&mut world, |_| Some(value(0)));
+        }
+        world.pass(310);
+        let id = of_a_small_firm(&mut world, 99, 1);
+        serve(&mut world, |_| Some(value(0)));
+        world.pass(1_000);
+        assert!(world.fetches.is_empty() && brought(&world, id).is_empty());
+        if are_answered {
+            world.conclude(0..13, &Ok(bare_answer()));
+        }
+        world.pass(if are_answered { 310 } else { 4_000 });
+        serve(&mut world, |_| Some(value(0)));
+        assert!(brought(&world, id).len() >= 9);
+    }
+}
+
+#[test]
+fn a_hedged_call_waits_neither_for_a_few_tenants_nor_for_other_tenants_hedged_calls() {
+    for (firms, hedge) in [(12, 0), (30, 1)] {
+        let (mut world, _) = world();
+        (0..60).for_each(|n| _ = of_a_small_firm(&mut world, 10 + n % firms, hedge));
+        serve(&mut world, |_| Some(value(0)));
+        world.pass(400);
+        let id = of_a_small_firm(&mut world, 99, 1);
+        serve(&mut world, |_| Some(value(0)));
+        assert!(brought(&world, id).len() >= 9);
+    }
+}
+
+#[test]
+fn an_old_grant_is_sought_at_a_final_block_unless_key_nodes_deny_it_there() {
+    let mut world = World::new();
+    world.commit_empty(9);
+    world.finalize(3);
+    let named = |world: &World| match world.held[0][0].want {
+        Want::Direct { block, .. } => block,
+        ref other => panic!("{other:?}"),
+    };
+    world.open(permanent(FIRM));
+    assert_eq!(named(&world), 3);
+    world.conclude(0..13, &Err(Refused::NotAllowed));
+    world.pass(300);
+    world.screen(permanent(FIRM));
+    assert_eq!(named(&world), 9);
+}
+
+#[test]
+fn a_key_node_that_was_late_is_spared_for_two_seconds() {
+    let (mut world, reader, _, asked) = under_load();
+    let late = asked[0];
+    world.conclude((0..13).filter(|&key_node| key_node != late), &Ok(bare_answer()));
+    world.pass(160);
+    let mut given_after = |wait_ms| {
+        world.pass(wait_ms);
+        let ids: Vec<_> = (0..40).map(|_| ask(&mut world, &reader, &[handle(1)])).collect();
+        serve(&mut world, |_| Some(value(0)));
+        assert!(ids.iter().all(|&id| brought(&world, id).len() == 9));
+        ids.iter().filter(|id| world.asked_of(late).contains(id)).count()
+    };
+    assert_eq!(given_after(0), 0);
+    assert!(given_after(2_000) > 0);
 }
 
 #[test]
