@@ -81,6 +81,8 @@ pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Resu
     }
     let mut settings = match node.id.role {
         Role::Operator => toml::Table::try_from(plan.options().pad)?,
+        // They share one machine, and each would size itself for all of it.
+        Role::Key => toml::toml! { cores = 4 },
         _ => toml::Table::new(),
     };
     let role = subcommand(node.id.role);

@@ -26,8 +26,10 @@ use crate::pool::{Action, Call, Cursor, Lane, POLL_MS, Signature, Status, queued
 use crate::{RequestPool, Settings};
 
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
-/// The part of a core that one key node's stream may take. An honest one needs a third of it at its peak.
+/// The part of a core that one key node's stream may take, beside what its answers earn.
 const KEY_NODE_PERCENT: u32 = 15;
+/// About twice what it costs. An honest key node's stream is thus never slowed, however much is read.
+const EARNED_BY_A_LIMB: Duration = Duration::from_nanos(400);
 /// With more turns at once, callers would keep the key nodes' answers from the pool's lock.
 const THREADS_PER_TURN: usize = 2;
 
@@ -232,10 +234,10 @@ impl Gateway {
                 }
                 pool.poll(now_ms);
                 // A message costs both ends more than a want does, and old values come one by one.
-                for (&(lane, key_node), outbox) in
-                    key_nodes.iter().filter(|((lane, _), _)| is_odd || *lane != Lane::Narrow)
-                {
-                    outbox.fill(|| pool.next_message(key_node, lane));
+                for (&(lane, key_node), outbox) in key_nodes.iter() {
+                    if is_odd || lane != Lane::Narrow || pool.is_backed_up(key_node, lane) {
+                        outbox.fill(|| pool.next_message(key_node, lane));
+                    }
                 }
             });
         }
@@ -243,18 +245,17 @@ impl Gateway {
 
     async fn follow_key_node(self: Arc<Self>, key_node: usize, lane: Lane) -> Infallible {
         let on_event = |event: StreamEvent<WantShares>| {
-            self.with_state(|State { pool, key_nodes, .. }, now_ms| match event {
-                StreamEvent::Opened(outbox) => {
-                    key_nodes.insert((lane, key_node), outbox);
-                    pool.on_stream(key_node, lane, true);
-                }
-                StreamEvent::Pushed(push) => pool.on_push(key_node, lane, push, now_ms),
-                StreamEvent::Closed => {
-                    key_nodes.remove(&(lane, key_node));
-                    pool.on_stream(key_node, lane, false);
-                }
-            });
-            Duration::ZERO
+            self.with_state(|State { pool, key_nodes, .. }, now_ms| {
+                match event {
+                    StreamEvent::Pushed(push) => {
+                        return EARNED_BY_A_LIMB * pool.on_push(key_node, lane, push, now_ms) as u32;
+                    }
+                    StreamEvent::Opened(outbox) => key_nodes.insert((lane, key_node), outbox),
+                    StreamEvent::Closed => key_nodes.remove(&(lane, key_node)),
+                };
+                pool.on_stream(key_node, lane, key_nodes.contains_key(&(lane, key_node)));
+                Duration::ZERO
+            })
         };
         self.key_nodes[key_node].stay_subscribed(lane.class(), KEY_NODE_PERCENT, on_event).await
     }

@@ -28,7 +28,7 @@ impl Default for Settings {
             gas_per_s: NonZeroU64::new(600_000_000).unwrap(),
             best_effort_gas_per_s: NonZeroU64::new(1_000_000).unwrap(),
             open_limbs: 8_000_000,
-            grants: 1 << 18,
+            grants: 1 << 20,
         };
         DEFAULTS
     }

@@ -14,6 +14,8 @@ use crate::grants::{GrantKeys, grant_key};
 
 /// A person may lose a reply or reload a page. A script that reads one payslip for ever is not waiting for it.
 const READS_OF_A_MARK: usize = 4;
+/// A request on the ledger can take as much memory as twenty grants.
+const MAX_REQUESTS: u64 = 1 << 16;
 
 /// A request that `block` allows, if that block becomes final.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,12 +77,12 @@ impl Marks {
 }
 
 impl LedgerIndex {
-    /// It holds `capacity` grants, and a quarter as many requests.
+    /// It holds `capacity` grants, and up to a quarter as many requests.
     pub fn new(capacity: u64, marks: u64) -> Self {
         let by_quota = [Class::BestEffort, Class::Covered].map(|class| class.part_of(capacity));
         Self {
             grants: by_quota.map(cache),
-            requests: by_quota.map(|capacity| cache(capacity / 4)),
+            requests: by_quota.map(|capacity| cache((capacity / 4).min(MAX_REQUESTS))),
             marks: Marks(Arc::new(Mutex::new(cache(marks)))),
         }
     }

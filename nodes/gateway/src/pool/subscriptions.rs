@@ -95,6 +95,11 @@ impl RequestPool {
         }
     }
 
+    /// Whether at least a whole message waits for this stream.
+    pub fn is_backed_up(&self, key_node: usize, lane: Lane) -> bool {
+        self.backlogs[lane].total() + self.links[lane][key_node].queue.total() >= LIMBS_PER_MESSAGE
+    }
+
     /// The next message for a key node. Ask only when its stream has room.
     pub fn next_message(&mut self, key_node: usize, lane: Lane) -> Option<WantShares> {
         let link = &mut self.links[lane][key_node];
@@ -119,7 +124,9 @@ impl RequestPool {
         (message != WantShares::default()).then_some(message)
     }
 
-    pub fn on_push(&mut self, key_node: usize, lane: Lane, push: Shares, now_ms: u64) {
+    /// Returns the limbs of the requests that it has answered for the first time. Only readers decide how many those are.
+    pub fn on_push(&mut self, key_node: usize, lane: Lane, push: Shares, now_ms: u64) -> u64 {
+        let mut new_limbs = 0;
         let (tolerated, link) = (self.tolerated(), &mut self.links[lane][key_node]);
         link.credit = link.credit.saturating_add_unsigned(push.credit);
         let answers = push.answers.into_iter().map(|(id, answer)| (id, Ok(answer)));
@@ -138,6 +145,7 @@ impl RequestPool {
             let (request, must_carry) = (&entry.signed.request, asked.carriers.contains(key_node));
             match outcome.and_then(|answer| entry.answers.insert(key_node, answer, request, must_carry)) {
                 Ok(()) => {
+                    new_limbs += if entry.answers.heard() > heard_before { request.cost() } else { 0 };
                     asked.answered = asked.answered.with(key_node);
                     (asked.refused, asked.doubting) =
                         (asked.refused.without(key_node), asked.doubting.without(key_node));
@@ -169,6 +177,7 @@ impl RequestPool {
             }
             self.answered.push(id);
         }
+        new_limbs
     }
 
     pub(super) fn join_backlog(&mut self, serial: Serial) {

@@ -17,6 +17,8 @@ pub const FETCH_TIMEOUT_MS: u64 = 400;
 /// A request waits no longer than this, however many are ahead of it.
 const PATIENCE_MS: u64 = 3 * FETCH_TIMEOUT_MS;
 const TRIES: u8 = 3;
+/// Calls at once. Even if each takes all of its time, they bring 9,600 values a second.
+const COVERED_CALLS: usize = 8;
 /// An operator that has not been tried ranks with one that took this long.
 const UNTRIED_MS: u64 = 100;
 
@@ -76,7 +78,8 @@ impl ValueFetcher {
     }
 
     fn best_idle(&self, class: Class) -> Option<usize> {
-        let (sources, max_calls) = (&self.sources[class], if class == Class::Covered { 4 } else { 1 });
+        let (sources, max_calls) =
+            (&self.sources[class], if class == Class::Covered { COVERED_CALLS } else { 1 });
         let idle = (0..sources.len()).filter(|&at| !sources[at].is_busy);
         let has_room = sources.len() - idle.clone().count() < max_calls;
         idle.filter(|_| has_room).min_by_key(|&at| sources[at].cost_ms)

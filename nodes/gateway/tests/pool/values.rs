@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use veilpay_gateway::Settings;
+use veilpay_gateway::pool::Lane;
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{DecryptCall, Stage};
-use veilpay_protocol::stream::{Refused, Want};
+use veilpay_protocol::stream::{Refused, Shares, Want};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Address, BatchId, Event, Grantor, Handle, Identity, PermanentGrant, RequestId, Tier};
 
@@ -289,6 +290,20 @@ fn a_key_node_that_was_late_is_spared_for_two_seconds() {
     };
     assert_eq!(given_after(0), 0);
     assert!(given_after(2_000) > 0);
+}
+
+#[test]
+fn only_a_key_nodes_first_answer_to_what_it_was_asked_earns_it_time() {
+    let mut world = World::new();
+    let (_, id) = world.open(permanent(FIRM));
+    let earned = |world: &mut World| {
+        let answers = [id, id, RequestId::ZERO].map(|id| (id, answer_of(1, 100))).to_vec();
+        world.pool.on_push(0, Lane::Narrow, Shares { answers, ..Shares::default() }, world.now_ms)
+    };
+    assert_eq!(earned(&mut world), 16);
+    world.connect(0, u64::MAX);
+    world.pass(10);
+    assert_eq!((world.asked_of(0), earned(&mut world)), (vec![id], 0));
 }
 
 #[test]

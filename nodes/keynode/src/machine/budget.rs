@@ -88,7 +88,7 @@ impl Budget {
         let (limbs_per_s, blocks_per_s) = match (caller, class) {
             (Caller::Other, _) => (bounds.best_effort_limbs_per_s, OTHERS_BLOCKS_PER_S),
             (_, Class::BestEffort) => (bounds.best_effort_limbs_per_s, GATEWAY_BLOCKS_PER_S),
-            _ => (GATEWAY_LIMBS_PER_S, GATEWAY_BLOCKS_PER_S),
+            _ => (bounds.for_cores(GATEWAY_LIMBS_PER_S), GATEWAY_BLOCKS_PER_S),
         };
         let roots_per_s = if caller == Caller::Other { blocks_per_s } else { GATEWAY_ROOTS_PER_S };
         let account = |_| Account {

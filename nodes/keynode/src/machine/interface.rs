@@ -1,6 +1,7 @@
 //! What the machine and its shell say to each other.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,10 +28,12 @@ pub struct Bounds {
     pub ciphertexts: usize,
     /// Accepted digests, kept until their checkpoints can be expected. Each takes about 90 bytes.
     pub digests: u64,
-    /// Permanent grants and marks, kept to save asking the ledger.
+    /// Permanent grants and marks of new blocks, kept to save asking the ledger.
     pub grants: u64,
     /// What each gateway may bring of best-effort reads, and what all other callers together may bring of each class.
     pub best_effort_limbs_per_s: u64,
+    /// How many the node may use. Without it, the shell gives it all of its machine's.
+    pub cores: Option<NonZeroU16>,
 }
 
 impl Default for Bounds {
@@ -40,9 +43,17 @@ impl Default for Bounds {
             answered_handles: 1 << 16,
             ciphertexts: 1 << 16,
             digests: 7 << 18,
-            grants: 1 << 18,
+            grants: 1 << 20,
             best_effort_limbs_per_s: 1_500,
+            cores: None,
         }
+    }
+}
+
+impl Bounds {
+    /// Scales a rate that is given for up to four cores. So a peer gets the same part of a larger node.
+    pub(crate) fn for_cores(&self, for_four: u64) -> u64 {
+        for_four * self.cores.map_or(4, |cores| cores.get().max(4).into()) / 4
     }
 }
 

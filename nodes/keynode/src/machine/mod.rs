@@ -46,6 +46,8 @@ pub use want::{CheckedWant, WantChecker};
 
 /// For each gateway, since a bad one may cancel nothing.
 const MAX_OPEN_PAYSLIPS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
+/// Callers can fill this cache of grants at no cost to themselves.
+const MAX_LOOKED_UP: u64 = 1 << 18;
 /// A long wait ends in a crowd, which takes a gateway longer to serve. So its head start is a twentieth of the wait.
 const HEAD_START_MS_PER_S: u64 = 50;
 const MAX_HEAD_START_MS: u64 = 2_500;
@@ -83,6 +85,7 @@ pub struct KeyNode {
 impl KeyNode {
     /// Starts key node `index` after the block `finalized`, which has this timestamp. It needs nothing older.
     pub fn new(network: &Network, index: usize, bounds: Bounds, finalized: BlockId, timestamp: u64) -> Self {
+        let looked_up = bounds.grants.min(MAX_LOOKED_UP);
         Self {
             bounds,
             operators: network.operators.len(),
@@ -92,7 +95,7 @@ impl KeyNode {
             finalized,
             index: LedgerIndex::new(bounds.grants, bounds.grants),
             subscribers: BTreeMap::new(),
-            looked_up: LedgerIndex::new(bounds.grants, bounds.grants),
+            looked_up: LedgerIndex::new(looked_up, looked_up),
             roots: Roots::default(),
             load_order: Vec::new(),
             last_subscriber: 0,

@@ -20,7 +20,7 @@ use super::fetcher::CiphertextFetcher;
 use super::want::ReadPath;
 use super::{Bounds, Job, SubscriberId, Ticket};
 
-/// Keeps the workers busy for a few polls. The rest stays in the queue, where other flows can pass it.
+/// Keeps four workers busy for a few polls. The rest stays in the queue, where other flows can pass it.
 const SEALING_LIMBS: u64 = 8_192;
 /// A request takes as much memory as this many of its handles.
 const HANDLES_PER_REQUEST: u64 = 2;
@@ -84,6 +84,7 @@ pub struct RequestPool {
     /// What `to_seal` holds of each [`Width`].
     queued_limbs: [u64; Width::ALL.len()],
     sealing_limbs: u64,
+    max_sealing_limbs: u64,
     /// The entries that rest on each block that is not final.
     unsettled: BTreeSet<(u64, u64)>,
     released: LruCache<Key, Released>,
@@ -117,6 +118,7 @@ impl RequestPool {
             to_seal: FairQueue::default(),
             queued_limbs: Default::default(),
             sealing_limbs: 0,
+            max_sealing_limbs: bounds.for_cores(SEALING_LIMBS),
             unsettled: BTreeSet::new(),
             released: LruCache::unbounded(),
             released_handles: 0,
@@ -236,7 +238,7 @@ impl RequestPool {
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
-        if self.sealing_limbs >= SEALING_LIMBS {
+        if self.sealing_limbs >= self.max_sealing_limbs {
             return None;
         }
         let (serial, cost) = self.to_seal.pop_sharing(Flow::siblings)?;
@@ -256,7 +258,7 @@ impl RequestPool {
 
     /// Whether the workers are behind with requests of this width.
     pub fn is_congested(&self, width: Width) -> bool {
-        self.queued_limbs[width as usize] > SEALING_LIMBS
+        self.queued_limbs[width as usize] > self.max_sealing_limbs
     }
 
     pub fn take_outcomes(&mut self) -> Vec<Outcome> {

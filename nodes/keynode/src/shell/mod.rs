@@ -42,7 +42,8 @@ fn own_ledger(ctx: &Context) -> Result<Rpc> {
 
 /// Runs a key node until shutdown.
 pub async fn run(ctx: Context) -> Result<()> {
-    let bounds: Bounds = ctx.settings()?;
+    let mut bounds: Bounds = ctx.settings()?;
+    bounds.cores = bounds.cores.or_else(|| std::thread::available_parallelism().ok()?.try_into().ok());
     let rpc = own_ledger(&ctx).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
     let (on_key, key) = oneshot::channel();
     let committee = async {
@@ -68,7 +69,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         service.get_or_init(|| started).clone().run(start.id()).await
     };
     tokio::select! {
-        served = ctx.serve(front.router()) => served,
+        served = ctx.serve(front.router(bounds)) => served,
         failed = committee => failed,
         failed = work => failed,
     }

@@ -17,7 +17,7 @@ use veilpay_protocol::{Class, PerClass, Seat};
 use super::disk::Disk;
 use super::service::Service;
 use super::streams::{self, caller_of};
-use crate::Stats;
+use crate::{Bounds, Stats};
 
 /// Claims are open to anyone, so they get few threads, and none of those that serve shares.
 const CLAIM_THREADS: usize = 2;
@@ -55,19 +55,16 @@ impl Front {
         Self { ctx, index, disk, service }
     }
 
-    pub fn router(self) -> Router {
+    pub fn router(self, bounds: Bounds) -> Router {
         let for_claims = TimeShare::new("claims", CLAIM_THREADS, |seat| allowance(seat, 50));
         let threads = self.ctx.network.gateways.len() + 1;
         let for_wants = PerClass::new(|class| {
-            TimeShare::new(
-                class.name(),
-                threads,
-                match class {
-                    Class::Awaited => |seat| allowance(seat, 25),
-                    Class::Covered => |seat| allowance(seat, 100),
-                    Class::BestEffort => |seat| allowance(seat, 5),
-                },
-            )
+            let percent = match class {
+                Class::Awaited => bounds.for_cores(25).min(100) as u32,
+                Class::Covered => 100,
+                Class::BestEffort => 5,
+            };
+            TimeShare::new(class.name(), threads, move |seat| allowance(seat, percent))
         });
         let front = Arc::new(self);
         let (shares, claims, disk) = (front.clone(), front.clone(), front.disk.clone());

@@ -38,6 +38,7 @@ const MAX_PROOF_BYTES: usize = 1_200;
 
 pub struct Service {
     pub ctx: Context,
+    pub bounds: Bounds,
     pub state: Mutex<State>,
     pub sealer: Arc<Sealer>,
     pub checker: WantChecker,
@@ -77,6 +78,7 @@ impl Service {
             operators: ctx.operators(),
             started: Instant::now(),
             ctx,
+            bounds,
             rpc,
             checkers: Mutex::default(),
             checked_at: Mutex::default(),
@@ -141,7 +143,7 @@ impl Service {
 
     async fn act(self: Arc<Self>) -> std::convert::Infallible {
         let mut calls = JoinSet::new();
-        let workers = Workers::start(&self.sealer);
+        let workers = Workers::start(&self.sealer, self.bounds.cores.map_or(1, u16::from));
         let mut ticks = interval(POLL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {

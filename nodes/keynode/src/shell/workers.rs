@@ -13,7 +13,6 @@ use crate::{Job, Sealer, Ticket};
 
 /// It fills the cipher's lanes. More would save little, and lengthen each answer's path to their signature.
 const JOBS_PER_BATCH: usize = 8;
-const MAX_THREADS: usize = 4;
 /// The kernel then gives payslips three quarters of the cores when all are busy, and never all of them.
 const NICENESS: i32 = 5;
 
@@ -25,13 +24,12 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn start(sealer: &Arc<Sealer>) -> Self {
+    pub fn start(sealer: &Arc<Sealer>, cores: u16) -> Self {
         let (done, sealed) = mpsc::channel();
-        let cores = thread::available_parallelism().map_or(1, usize::from);
         let batches = PerClass::new(|class| {
             let (batches, queue) = mpsc::channel();
             let queue = Arc::new(Mutex::new(queue));
-            for _ in 0..if class == Class::BestEffort { 1 } else { cores.min(MAX_THREADS) } {
+            for _ in 0..if class == Class::BestEffort { 1 } else { cores } {
                 let (sealer, queue, done) = (sealer.clone(), queue.clone(), done.clone());
                 thread::Builder::new()
                     .name(format!("seal-{}", class.name()))

@@ -184,3 +184,22 @@ fn a_slow_ledger_costs_old_values_one_round_trip_however_many_wait() {
     let took_ms = old_values_take_ms(500);
     assert!((500..800).contains(&took_ms), "{took_ms} ms");
 }
+
+#[test]
+fn a_gateways_budget_and_the_workers_load_grow_with_the_cores() {
+    let taken_and_sealing = |cores: u16| {
+        let mut world = World::bounded(Bounds { cores: cores.try_into().ok(), ..Bounds::default() });
+        world.answers_per_tick = Some(0);
+        world.submit_final((0..6_000).map(|id| request(id, &[10; 32])));
+        world.run_ms(500);
+        let before = world.node.stats().asked;
+        world.run_ms(200);
+        let taken = world.node.stats().asked - before;
+        world.compute([10]);
+        world.run_ms(200);
+        [taken, world.jobs().count() as u64]
+    };
+    let [one, four, eight] = [1, 4, 8].map(taken_and_sealing);
+    assert_eq!((one, four[1]), (four, 32));
+    assert!(four[0] > 100 && (0..2).all(|at| eight[at].abs_diff(2 * four[at]) <= 2), "{four:?}, {eight:?}");
+}

@@ -9,6 +9,7 @@ use crate::world::{BAD_GATEWAY, GATEWAY, World, handle, request, word};
 
 /// It has room for twenty requests of one handle.
 const SMALL: Bounds = Bounds {
+    cores: None,
     waiting_handles: 60,
     answered_handles: 10,
     ciphertexts: 5,
