@@ -4,8 +4,8 @@
 //! the backlog waits here, where it costs them nothing. It waits in one queue, and only its head is in one for each
 //! key node, so it costs the gateway little too.
 //!
-//! Asking every key node is quickest, but a threshold of answers is enough. So in a backlog, and for covered
-//! reads whenever many are under way, the others are asked only if the reader is not soon satisfied. Payslips always go to all.
+//! Asking every key node is quickest, but a threshold of answers is enough. So in a backlog, and for old values and
+//! statements whenever many are under way, the others are asked only if the reader is not soon satisfied. Payslips always go to all.
 
 use veilpay_fair::FairQueue;
 use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
@@ -35,7 +35,7 @@ const STRAGGLERS_DIVISOR: u64 = 40;
 const MAX_STRAGGLERS_MS: u64 = 2_000;
 /// Nearly every request would go to one of a few slow key nodes. So one that was late is asked last for this long.
 const OFF_DUTY_MS: u64 = 2_000;
-/// With no more open requests than this, asking every key node for a value that is not fetched costs little.
+/// With no more open requests than this, asking every key node for a statement costs little.
 const FEW_OPEN: usize = 128;
 
 /// One lane's stream to one key node. Its queue outlives the stream.
@@ -258,9 +258,7 @@ impl RequestPool {
             // It has started over, and the answers that it has kept would set no timer.
             _ if entry.answers.heard() > 0 => false,
             _ if has_values => self.unanswered.are_many(lane.class()),
-            Some(Basis::Grant(_) | Basis::OldGrant(_)) => {
-                lane.class() == Class::Covered && self.entries.len() > FEW_OPEN
-            }
+            Some(Basis::Grant(_)) => lane == Lane::Wide && self.entries.len() > FEW_OPEN,
             _ => false,
         };
         if may_spare && key_nodes.len() == self.key_nodes {

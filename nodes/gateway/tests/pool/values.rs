@@ -307,18 +307,6 @@ fn only_a_key_nodes_first_answer_to_what_it_was_asked_earns_it_time() {
 }
 
 #[test]
-fn in_a_crowd_a_single_value_without_a_checkpoint_goes_to_nine_key_nodes_first() {
-    let mut world = World::new();
-    world.flood(130, permanent(FIRM));
-    let (_, id) = world.open(permanent(OTHER_FIRM));
-    let asked: Vec<_> = (0..13).filter(|&key_node| world.asked_of(key_node).contains(&id)).collect();
-    assert_eq!(asked.len(), 9);
-    world.answer(asked[..5].iter().copied());
-    world.pass(160);
-    assert_eq!(brought(&world, id).len(), 8);
-}
-
-#[test]
 fn if_all_that_were_to_send_a_value_are_silent_the_others_are_asked_for_it_once() {
     let (mut world, _) = world();
     let (block, payslip) = world.pay(handle(2));
