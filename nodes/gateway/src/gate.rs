@@ -285,6 +285,7 @@ impl Drop for Waiter<'_> {
 mod tests {
     use futures::future::join_all;
     use futures::{FutureExt, poll};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
 
@@ -384,6 +385,36 @@ mod tests {
         drop((taken, given));
         assert!(last.await.is_ok());
         assert_eq!(gate.0.lock().free_turns, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_mix_of_arrivals_and_hang_ups_loses_a_turn_or_starves_a_kind_of_work() {
+        const TURNS: usize = 3;
+        for seed in 0..20 {
+            let (gate, rng) = (Gate::new(TURNS, 40, Instant::now()), &mut StdRng::seed_from_u64(seed));
+            let (mut waiting, mut held) = (Vec::new(), Vec::new());
+            // One turn ends in each step, and about two are asked for. A call waits for ever, or is likely to hang up.
+            for step in 0..3_000 {
+                tokio::time::advance(Duration::from_millis(SPACING_MS)).await;
+                let (host, now_ms) = (rng.gen_range(0..4), step * SPACING_MS);
+                let kinds = [Work::Reply, Work::WideReply, call_from(host, now_ms), spare(host, now_ms)];
+                for (work, chance) in kinds.into_iter().zip([0.2, 0.2, 0.9, 0.7]) {
+                    if rng.gen_bool(chance) {
+                        waiting.push((step, work, rng.gen_bool(0.3), gate.turn(work).boxed()));
+                    }
+                }
+                held.pop();
+                waiting.retain_mut(|(since, work, is_restless, turn)| {
+                    let most = if matches!(work, Work::Call(_)) { 1_500 } else { 20 };
+                    assert!(step - *since < most, "seed {seed}: {work:?} is starved");
+                    let is_over = turn.now_or_never().map(|turn| held.extend(turn)).is_some();
+                    !(is_over || *is_restless && rng.gen_bool(0.2))
+                });
+                assert!(held.len() <= TURNS && gate.waiting() < 80);
+            }
+            drop((waiting, held));
+            assert_eq!((gate.waiting(), gate.0.lock().free_turns), (0, TURNS));
+        }
     }
 
     /// With the one turn taken for ever: how a call ends if it shows itself a payslip after this long, and when.
