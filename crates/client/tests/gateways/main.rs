@@ -1,6 +1,7 @@
 //! The client against gateways and key nodes that misbehave.
 
 mod epochs;
+mod sockets;
 mod streams;
 mod work;
 mod world;

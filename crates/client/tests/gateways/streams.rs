@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -124,7 +125,9 @@ async fn a_refusal_that_says_when_to_come_back_is_obeyed_before_the_first_line_a
             DecryptLine::Problem(limit()),
         ]))
     });
-    for (gateway, calls) in [at_once, later] {
+    let bare = |status: StatusCode| at_first(&world, move |_, _| (status, [("retry-after", "1")]).into_response());
+    let bare = [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].map(bare);
+    for (gateway, calls) in [at_once, later].into_iter().chain(bare) {
         read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
         let [first, second] = calls.lock()[..] else { panic!("not two calls") };
         assert!(second - first >= Duration::from_millis(PAUSE_MS));

@@ -1,0 +1,127 @@
+//! How many calls and sockets late readers cost a gateway.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use axum::Router;
+use axum::response::Response;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+use veilpay_client::Client;
+use veilpay_protocol::Network;
+use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
+
+use crate::read;
+use crate::world::{Conduct, Ledger, World, held, reader, refusal};
+
+/// Stands before all gateways, and counts.
+#[derive(Clone, Default)]
+struct Door {
+    sockets: Arc<Mutex<Vec<JoinHandle<()>>>>,
+    calls: Arc<AtomicUsize>,
+}
+
+impl Door {
+    /// A call for which `script` has no reply waits, as it does at a busy gateway's gate.
+    async fn client(
+        &self,
+        world: &Arc<World>,
+        gateways: usize,
+        script: fn(&World, DecryptCall, usize) -> Option<Response>,
+    ) -> Client {
+        let (scripted, calls) = (world.clone(), self.calls.clone());
+        let gateway = Router::new().fallback(async move |call: axum::body::Bytes| {
+            let call = veilpay_protocol::wire::decode(&call).unwrap();
+            match script(&scripted, call, calls.fetch_add(1, SeqCst)) {
+                Some(reply) => reply,
+                None => std::future::pending().await,
+            }
+        });
+        let gateway = gateway.route("/readyz", axum::routing::get(async || ""));
+        let mut network = Network::clone(world.client(Ledger::default(), vec![gateway; gateways]).await.network());
+        for gateway in &mut network.gateways {
+            let (listener, sockets) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), self.sockets.clone());
+            let behind = std::mem::replace(&mut gateway.url, format!("http://{}", listener.local_addr().unwrap()));
+            tokio::spawn(async move {
+                while let Ok((mut outer, _)) = listener.accept().await {
+                    let mut inner = TcpStream::connect(behind.trim_start_matches("http://")).await.unwrap();
+                    let copy = async move { _ = tokio::io::copy_bidirectional(&mut outer, &mut inner).await };
+                    sockets.lock().push(tokio::spawn(copy));
+                }
+            });
+        }
+        Client::connect(network).await.unwrap()
+    }
+
+    fn open(&self) -> usize {
+        self.sockets.lock().iter().filter(|socket| !socket.is_finished()).count()
+    }
+
+    async fn until(&self, holds: impl Fn(usize, usize) -> bool) {
+        let counts = || (self.calls.load(SeqCst), self.open());
+        let wait = async {
+            while !holds(counts().0, counts().1) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        // An idle connection would close by itself after 30 s.
+        let ended = timeout(Duration::from_secs(20), wait).await;
+        ended.unwrap_or_else(|_| panic!("calls and open sockets stay at {:?}", counts()));
+    }
+}
+
+fn begin_reads(client: &Client, world: &World, count: usize) -> JoinSet<()> {
+    let reads = (0..count).map(|_| client.decrypt(&reader(), &[world.handle]));
+    reads.map(async |read| drop(read.await)).collect()
+}
+
+#[tokio::test]
+async fn a_gateway_that_closes_connections_again_and_again_does_not_get_one_for_each_call() {
+    const READS: usize = 200;
+    let (world, door) = (World::new(), Door::default());
+    let only_the_first = |world: &World, call, number| (number == 0).then(|| held([world.reply(&call, |_| Conduct::Honest)]));
+    let client = door.client(&world, 1, only_the_first).await;
+    read(&client, &world).await.unwrap();
+    let _reads = begin_reads(&client, &world, READS);
+    for round in 1..=4 {
+        door.until(|calls, _| calls > round * READS).await;
+        assert!(door.open() <= 1 + READS.isqrt(), "{} sockets in round {round}", door.open());
+        door.sockets.lock().iter().for_each(JoinHandle::abort);
+    }
+}
+
+#[tokio::test]
+async fn a_late_read_costs_each_gateway_one_call_and_leaves_a_socket_only_at_the_one_that_served_it() {
+    let (world, door) = (World::new(), Door::default());
+    let only_the_third = |world: &World, call, number| (number == 2).then(|| held([world.reply(&call, |_| Conduct::Honest)]));
+    let client = door.client(&world, 3, only_the_third).await;
+    read(&client, &world).await.unwrap();
+    door.until(|calls, open| (calls, open) == (3, 1)).await;
+    assert_eq!(door.sockets.lock().len(), 3);
+    drop(client);
+    door.until(|_, open| open == 0).await;
+}
+
+#[tokio::test]
+async fn reads_that_are_given_up_leave_no_socket() {
+    let (world, door) = (World::new(), Door::default());
+    let client = door.client(&world, 3, |_, _, _| None).await;
+    let reads = begin_reads(&client, &world, 2);
+    door.until(|calls, open| (calls, open) == (6, 3)).await;
+    drop(reads);
+    door.until(|calls, open| (calls, open) == (6, 0)).await;
+}
+
+#[tokio::test]
+async fn a_reader_that_is_sent_away_holds_no_socket_meanwhile() {
+    let (world, door) = (World::new(), Door::default());
+    let full = |_: &World, _, _| {
+        Some(refusal(Problem { retry_after_ms: Some(30_000), ..Problem::new(ProblemKind::RateLimited, "") }))
+    };
+    let client = door.client(&world, 3, full).await;
+    let _reads = begin_reads(&client, &world, 2);
+    door.until(|calls, open| (calls, open) == (6, 0)).await;
+}
