@@ -2,6 +2,7 @@
 
 import type { Client } from 'viem'
 import { getNewestBlock } from './blocks.ts'
+import { MAX_HOLD_MS } from './gateway/hedge.ts'
 import { sleep } from './gateway/wait.ts'
 import { LIFETIME_S } from './request.ts'
 
@@ -38,8 +39,6 @@ export async function untilHeadIsFinal(ledger: Client, signal: AbortSignal): Pro
   return false
 }
 
-/** An endpoint may lag or be stale, so no wait for finality keeps a reader from the other gateways for longer. */
-const MAX_HOLD_MS = 8000
 /** For each block that has yet to become final, up to a whole poll. */
 const POLL_PER_BLOCK_MS = 250
 

@@ -1,9 +1,11 @@
 /** Replies that are late, long or endless, and reads that compete for a browser's connections. */
 
+import type { RequestListener } from 'node:http'
+import type { Socket } from 'node:net'
 import { setImmediate } from 'node:timers/promises'
 import { afterEach, beforeEach, describe, expect, test, vi } from 'vitest'
 import { type DecryptCall, Gateway } from '../src/gateway/api.ts'
-import { raceGateways } from '../src/gateway/race.ts'
+import { type Call, raceGateways } from '../src/gateway/race.ts'
 import { GatewayRanking } from '../src/gateway/ranking.ts'
 import { ReadLimiter } from '../src/gateway/read-limiter.ts'
 import { times } from '../src/lists.ts'
@@ -98,12 +100,29 @@ test('a refusal says when to come back, before the first line and after it', asy
   const refusal = JSON.stringify({ error: 'rate_limited', message: '', retry_after_ms: 7000 })
   for (const url of [
     await serve((_, response) => response.writeHead(429).end(refusal)),
+    await serve((_, response) => response.writeHead(503, { 'retry-after': '7' }).end()),
     await serve((_, response) => response.end(`${line('queued')}${refusal}\n`)),
   ])
     await expect(stagesFrom(url)).rejects.toMatchObject({
       problem: 'rate_limited',
       retryAfterMs: 7000,
     })
+})
+
+test('a late read costs each gateway one call and one socket, and closes those that it gives up', async () => {
+  const sockets: Socket[] = []
+  const thirdServes: RequestListener = ({ socket }, response) => {
+    if (sockets.push(socket) === 3) response.end(line('ready'))
+    else if (sockets.length === 2) response.write(line('computing'))
+  }
+  const gateways = new GatewayRanking(await Promise.all(times(3, () => serve(thirdServes))))
+  const call = async ({ gateway }: Call) => {
+    for await (const { stage } of gateway.decrypt(CALL)) if (stage === 'ready') return stage
+    return undefined
+  }
+  await raceGateways({ gateways }, { call, onStage: () => {}, signal: never })
+  await expect.poll(() => sockets.slice(0, 2).map(({ closed }) => closed)).toEqual([true, true])
+  expect(sockets).toHaveLength(3)
 })
 
 test('slow reads leave a place for an urgent one, and those that give up leave theirs', async () => {

@@ -3,6 +3,7 @@
 //! A connection starts its calls one at a time, and all of them share its window. So a client with very many calls
 //! would queue them where neither it nor the gateway can tell a payslip from the rest, and needs more connections.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -11,21 +12,61 @@ use veilpay_transport::http;
 /// Each takes 1,024 calls. Further ones wait inside the HTTP library.
 const MAX_CONNECTIONS: usize = 256;
 
-/// A call holds its connection for as long as it is open.
-pub(crate) type Connection = Arc<http::Connection>;
-
 /// There are about as many connections as each has calls: one for a person, and 100 for 10,000 calls.
 #[derive(Default)]
-pub(crate) struct Connections(Mutex<Vec<Connection>>);
+pub(crate) struct Connections {
+    connector: http::Connector,
+    open: Mutex<Vec<Open>>,
+}
+
+struct Open {
+    http: Arc<http::Connection>,
+    calls: usize,
+}
+
+/// One call's hold on a connection. The last one closes it, since an idle socket takes up one of a gateway's places.
+pub(crate) struct Connection {
+    http: Arc<http::Connection>,
+    all: Arc<Connections>,
+    is_kept: bool,
+}
 
 impl Connections {
-    pub fn least_busy(&self) -> Connection {
-        let mut all = self.0.lock();
-        let calls = |connection: &&Connection| Arc::strong_count(connection) - 1;
-        let will_do =
-            |connection: &&Connection| calls(connection) <= all.len() || all.len() == MAX_CONNECTIONS;
-        let roomy = all.iter().min_by_key(calls).filter(will_do).cloned();
-        roomy.unwrap_or_else(|| all.push_mut(Arc::default()).clone())
+    pub fn least_busy(self: &Arc<Self>) -> Connection {
+        let mut all = self.open.lock();
+        let count = all.len();
+        let open = match all.iter_mut().min_by_key(|open| open.calls) {
+            Some(open) if open.calls <= count || count == MAX_CONNECTIONS => open,
+            _ => all.push_mut(Open { http: Arc::new(self.connector.connection()), calls: 0 }),
+        };
+        open.calls += 1;
+        Connection { http: open.http.clone(), all: self.clone(), is_kept: false }
+    }
+}
+
+impl Connection {
+    /// The gateway has served this call, so the connection stays open for the next.
+    pub fn keep(&mut self) {
+        self.is_kept = true;
+    }
+}
+
+impl Deref for Connection {
+    type Target = http::Connection;
+
+    fn deref(&self) -> &Self::Target {
+        &self.http
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let mut all = self.all.open.lock();
+        let Some(index) = all.iter().position(|open| Arc::ptr_eq(&open.http, &self.http)) else { return };
+        all[index].calls -= 1;
+        if all[index].calls == 0 && !self.is_kept {
+            all.swap_remove(index);
+        }
     }
 }
 
@@ -35,22 +76,22 @@ mod tests {
 
     #[test]
     fn no_number_of_calls_opens_more_than_the_most() {
-        let connections = Connections::default();
+        let connections = Arc::<Connections>::default();
         let _calls: Vec<_> = (0..70_000).map(|_| connections.least_busy()).collect();
-        assert_eq!(connections.0.lock().len(), MAX_CONNECTIONS);
+        assert_eq!(connections.open.lock().len(), MAX_CONNECTIONS);
     }
 
     #[test]
     fn two_calls_share_a_connection_and_many_are_spread_over_their_square_root() {
-        let connections = Connections::default();
+        let connections = Arc::<Connections>::default();
         let mut calls: Vec<_> = (0..2).map(|_| connections.least_busy()).collect();
-        assert_eq!(connections.0.lock().len(), 1);
+        assert_eq!(connections.open.lock().len(), 1);
         calls.extend((2..10_000).map(|_| connections.least_busy()));
-        assert_eq!(connections.0.lock().len(), 100);
-        assert!(calls.iter().all(|connection| Arc::strong_count(connection) <= 102));
+        assert_eq!(connections.open.lock().len(), 100);
+        assert!(connections.open.lock().iter().all(|open| open.calls <= 101));
 
-        drop(calls);
-        (0..10_000).for_each(|_| drop(connections.least_busy()));
-        assert_eq!(connections.0.lock().len(), 100);
+        calls.into_iter().for_each(|mut call| call.keep());
+        (0..10_000).for_each(|_| connections.least_busy().keep());
+        assert_eq!(connections.open.lock().len(), 100);
     }
 }

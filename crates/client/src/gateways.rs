@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use alloy_primitives::bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use reqwest::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use veilpay_protocol::frames::{Encoding, FrameReader};
 use veilpay_protocol::gateway::{
@@ -29,6 +30,9 @@ pub const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const LONGEST_TURN_TIMEOUT: Duration = Duration::from_secs(16);
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// So many of a client's reads, the oldest, may call further gateways. They find a bad one as well as all would, and
+/// gateways that are merely slow then get each of the others once.
+const HEDGING_READS: usize = 16;
 
 /// What is held against a gateway, mildest first. It only orders the choice: none is ever ruled out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,6 +56,7 @@ impl Blame {
 pub(crate) struct Gateways {
     gateways: Vec<Arc<Gateway>>,
     picks: AtomicUsize,
+    hedging: Semaphore,
 }
 
 struct Gateway {
@@ -75,6 +80,7 @@ impl Gateways {
         Self {
             gateways: gateways.map(gateway).collect(),
             picks: AtomicUsize::new(rand::random::<u16>().into()),
+            hedging: Semaphore::new(HEDGING_READS),
         }
     }
 
@@ -89,6 +95,11 @@ impl Gateways {
         let turn = self.picks.fetch_add(1, Ordering::Relaxed);
         ranked.chunk_by_mut(|a, b| a.0 == b.0).for_each(|alike| alike.rotate_left(turn % alike.len()));
         ranked.into_iter().map(|(_, index)| index).collect()
+    }
+
+    /// The turn lasts until the result is dropped.
+    pub async fn turn_to_hedge(&self) -> Option<SemaphorePermit<'_>> {
+        self.hedging.acquire().await.ok()
     }
 
     pub fn turns(&self) -> Turns<'_> {
@@ -131,7 +142,7 @@ impl Gateways {
     pub async fn claim(&self, gateway: usize, claim: &ClaimCall) -> Result<ClaimReply, Problem> {
         let gateway = &self.gateways[gateway];
         let connection = gateway.connections.least_busy();
-        exchange(&connection, |client| client.post(format!("{}{CLAIMS_PATH}", gateway.url)).json(claim)).await
+        exchange(connection, |client| client.post(format!("{}{CLAIMS_PATH}", gateway.url)).json(claim)).await
     }
 
     /// It has no time-out. A connection that dies in silence is found by its pings.
@@ -150,7 +161,7 @@ impl Gateways {
     ) -> Result<T, Problem> {
         let gateway = &self.gateways[gateway];
         let connection = gateway.connections.least_busy();
-        exchange(&connection, |client| client.get(format!("{}{path}", gateway.url)).timeout(timeout)).await
+        exchange(connection, |client| client.get(format!("{}{path}", gateway.url)).timeout(timeout)).await
     }
 }
 
@@ -199,7 +210,12 @@ impl Updates {
                 self.lines += 1;
                 return match line {
                     _ if self.lines > MAX_LINES => Err(unavailable("the reply has too many lines")),
-                    DecryptLine::Update(update) => Ok(Some(update)),
+                    DecryptLine::Update(update) => {
+                        if !update.answers.is_empty() {
+                            self.connection.keep();
+                        }
+                        Ok(Some(update))
+                    }
                     DecryptLine::Problem(problem) => Err(problem),
                 };
             }
@@ -212,11 +228,12 @@ impl Updates {
 }
 
 async fn exchange<T: DeserializeOwned>(
-    connection: &Connection,
+    mut connection: Connection,
     request: impl Fn(&Client) -> RequestBuilder,
 ) -> Result<T, Problem> {
     let body =
-        http::read_bounded(send(connection, request).await?, MAX_REPLY_BYTES).await.map_err(unavailable)?;
+        http::read_bounded(send(&connection, request).await?, MAX_REPLY_BYTES).await.map_err(unavailable)?;
+    connection.keep();
     serde_json::from_slice(&body).map_err(unavailable)
 }
 
@@ -229,8 +246,16 @@ async fn send(
     if status.is_success() {
         return Ok(response);
     }
+    // A proxy says it in this way, and so does a server that has no room for a body.
+    let pause_s = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
     let body = http::read_bounded(response, MAX_REPLY_BYTES).await.map_err(unavailable)?;
-    Err(serde_json::from_slice(&body).unwrap_or_else(|_| unavailable(status)))
+    Err(serde_json::from_slice(&body).unwrap_or_else(|_| match pause_s {
+        Some(pause_s) => Problem {
+            retry_after_ms: Some(pause_s.saturating_mul(1_000)),
+            ..Problem::new(ProblemKind::RateLimited, status)
+        },
+        None => unavailable(status),
+    }))
 }
 
 fn unavailable(reason: impl ToString) -> Problem {

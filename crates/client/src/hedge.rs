@@ -50,12 +50,12 @@ impl Hedge {
         Self { gateways: (0..gateways as u32).map(gateway).collect(), started: 0, is_held: false }
     }
 
-    /// No answer can exist yet, so a further gateway is called only when no call is open.
+    /// Until the release, a further gateway is called only when no call is open.
     pub fn hold(&mut self) {
         self.is_held = true;
     }
 
-    /// An answer can exist from now on.
+    /// The head start counts from now.
     pub fn release(&mut self, now: Duration) {
         self.is_held = false;
         self.schedule_rest(now + HEAD_START);

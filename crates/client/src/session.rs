@@ -1,11 +1,12 @@
 //! Calls the gateways for one request, as its [`Hedge`] says, until its [`Collector`] has enough shares.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, join};
 use futures::stream::{self, BoxStream, SelectAll, StreamExt};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use veilpay_chain::{Header, RpcError, Tag};
 use veilpay_cipher::SealingKey;
 use veilpay_protocol::abi::Decryption;
@@ -19,7 +20,7 @@ use crate::threads::off_thread;
 use crate::{Client, Error, Opened, Waiting};
 
 const HEAD_POLL: Duration = Duration::from_millis(200);
-/// A reader's endpoint may lag or be stale, so no wait for finality keeps it from the other gateways for longer.
+/// A reader's endpoint may lag, and its older reads may never end. Neither keeps it from the other gateways for longer.
 const MAX_HOLD: Duration = Duration::from_secs(8);
 
 /// Ends when the block that allows a request is final.
@@ -78,12 +79,8 @@ impl<'a> DecryptSession<'a> {
         }
     }
 
-    pub fn awaiting(mut self, finality: Option<Finality>) -> Self {
-        if let Some(finality) = finality {
-            self.hedge.hold();
-            self.finality = Some(Box::pin(async { _ = tokio::time::timeout(MAX_HOLD, finality).await }));
-        }
-        self
+    pub fn awaiting(self, finality: Option<Finality>) -> Self {
+        Self { finality, ..self }
     }
 
     pub async fn run(mut self, key: SealingKey, expected: u64) -> Result<Vec<Opened>, Error> {
@@ -101,6 +98,10 @@ impl<'a> DecryptSession<'a> {
     /// Returning drops the calls that are still open, which tells their gateways that they are not needed.
     async fn collect(&mut self, mut collector: Collector) -> Result<Verified, Error> {
         let (started, mut calls) = (Instant::now(), SelectAll::new());
+        let (finality, gateways) = (OptionFuture::from(self.finality.take()), &self.client.shared.gateways);
+        let mut hold = pin!(timeout(MAX_HOLD, join(finality, gateways.turn_to_hedge())));
+        let mut turn = None;
+        self.hedge.hold();
         loop {
             while let Some((rank, hedge)) = self.hedge.next_call(started.elapsed()) {
                 calls.push(self.call(rank, hedge).map(move |event| (rank, event)));
@@ -110,8 +111,8 @@ impl<'a> DecryptSession<'a> {
                 biased;
                 Some(event) = calls.next() => event,
                 () = sleep_until(started + due.unwrap_or(Duration::ZERO)), if due.is_some() => continue,
-                Some(()) = OptionFuture::from(self.finality.as_mut()) => {
-                    self.finality = None;
+                ended = &mut hold, if turn.is_none() => {
+                    turn = Some(ended);
                     self.hedge.release(started.elapsed());
                     continue;
                 }

@@ -1,6 +1,6 @@
 //! HTTP clients. Build every one here, so that it trusts the configured authorities.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -9,8 +9,9 @@ use reqwest::{Client, ClientBuilder, RequestBuilder, Response, redirect};
 
 use crate::tls;
 
-/// For so long, a server that refused HTTP/2 is called with HTTP/1.1. It may only have been restarting.
-const HTTP1_FOR: Duration = Duration::from_secs(60);
+/// For so long, a server is taken to speak what it last answered in. One that is full closes connections just as one
+/// without HTTP/2 does, and with HTTP/1.1 it would then get a socket for every call.
+const SPOKEN_FOR: Duration = Duration::from_secs(60);
 
 /// Why a call brought no whole reply.
 #[derive(Debug, thiserror::Error)]
@@ -76,20 +77,51 @@ pub fn multiplexed_client() -> Client {
 pub struct Connection {
     http2: Client,
     http1: OnceLock<Client>,
-    spoken: Mutex<Spoken>,
+    spoken: Arc<Mutex<Spoken>>,
 }
 
+/// Makes connections to one server, which share what they learn of its protocol.
+#[derive(Debug, Default)]
+pub struct Connector(Arc<Mutex<Spoken>>);
+
 /// What the server last answered in.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 enum Spoken {
+    #[default]
     Unknown,
-    Http2,
-    Http1 { since: Instant },
+    Http2 {
+        closing_since: Option<Instant>,
+    },
+    Http1 {
+        since: Instant,
+    },
+}
+
+impl Spoken {
+    fn may_lack_http2(self) -> bool {
+        let Self::Http2 { closing_since } = self else { return true };
+        closing_since.is_some_and(|since| since.elapsed() >= SPOKEN_FOR)
+    }
+
+    /// The server took a connection, and closed it without an answer.
+    fn on_closed(&mut self) -> Self {
+        if let Self::Http2 { closing_since } = self {
+            closing_since.get_or_insert_with(Instant::now);
+        }
+        *self
+    }
+}
+
+impl Connector {
+    /// It connects with its first call, and closes when it is dropped.
+    pub fn connection(&self) -> Connection {
+        Connection { http2: multiplexed_client(), http1: OnceLock::new(), spoken: self.0.clone() }
+    }
 }
 
 impl Default for Connection {
     fn default() -> Self {
-        Self { http2: multiplexed_client(), http1: OnceLock::new(), spoken: Mutex::new(Spoken::Unknown) }
+        Connector::default().connection()
     }
 }
 
@@ -97,20 +129,25 @@ impl Connection {
     /// Sends the request that `build` makes. It may be sent twice, so it must be safe to repeat.
     pub async fn send(&self, build: impl Fn(&Client) -> RequestBuilder) -> Result<Response, CallError> {
         let by_http1 = || Box::pin(build(self.http1.get_or_init(client)).send());
-        let spoken = *self.spoken.lock();
-        if matches!(spoken, Spoken::Http1 { since } if since.elapsed() < HTTP1_FOR) {
+        if matches!(*self.spoken.lock(), Spoken::Http1 { since } if since.elapsed() < SPOKEN_FOR) {
             return Ok(by_http1().await?);
         }
-        let reply = build(&self.http2).send().await;
-        *self.spoken.lock() = if reply.is_ok() { Spoken::Http2 } else { Spoken::Unknown };
-        match reply {
-            Err(error) if !matches!(spoken, Spoken::Http2) && !error.is_connect() && !error.is_timeout() => {
-                let reply = by_http1().await?;
-                *self.spoken.lock() = Spoken::Http1 { since: Instant::now() };
-                Ok(reply)
+        let error = match build(&self.http2).send().await {
+            Ok(reply) => {
+                *self.spoken.lock() = Spoken::Http2 { closing_since: None };
+                return Ok(reply);
             }
-            reply => Ok(reply?),
+            Err(error) => error,
+        };
+        if error.is_connect() || error.is_timeout() || !self.spoken.lock().on_closed().may_lack_http2() {
+            return Err(error.into());
         }
+        let reply = by_http1().await?;
+        let mut spoken = self.spoken.lock();
+        if spoken.may_lack_http2() {
+            *spoken = Spoken::Http1 { since: Instant::now() };
+        }
+        Ok(reply)
     }
 }
 

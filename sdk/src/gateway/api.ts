@@ -86,6 +86,13 @@ function refusal(json: unknown): GatewayError {
   return new GatewayError(message, error, retry_after_ms ?? undefined)
 }
 
+/** A proxy refuses in this way, and so does a server that has no room for a body. */
+function bareRefusal({ status, headers }: Response): GatewayError {
+  const [message, pauseS] = [`it refused with status ${status}`, headers.get('retry-after') ?? '']
+  if (!/^\d+$/.test(pauseS)) return new GatewayError(message)
+  return new GatewayError(message, 'rate_limited', 1000 * Number(pauseS))
+}
+
 /** In the order in which a handle passes through them. */
 const HANDLE_STAGES = [
   'unknown',
@@ -185,7 +192,9 @@ export class Gateway {
       text: () => stream.pipeThrough(new TextDecoderStream(), { signal }).getReader(),
     }
     if (response.ok) return reply
-    throw refusal(await jsonOf(reply.text()))
+    throw await jsonOf(reply.text())
+      .then(refusal)
+      .catch(() => bareRefusal(response))
   }
 
   #failure(error: unknown): unknown {

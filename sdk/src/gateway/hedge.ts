@@ -14,6 +14,8 @@ import type { GatewayError } from './api.ts'
 
 /** Gateways space their own work by the same step. Two bad ones cost twice this. */
 export const HEAD_START_MS = 300
+/** A reader's endpoint may lag, and its older reads may never end. Neither keeps it from the other gateways for longer. */
+export const MAX_HOLD_MS = 8000
 /**
  * Between the first two calls to one gateway. Each further pause is half as long again, so after an
  * outage a reader is back within about half of its length.
@@ -44,12 +46,12 @@ export class Hedge {
     this.#scheduleRest(0)
   }
 
-  /** No answer can exist yet, so a further gateway is called only when no call is open. */
+  /** Until the release, a further gateway is called only when no call is open. */
   hold() {
     this.#isHeld = true
   }
 
-  /** An answer can exist from now on. */
+  /** The head start counts from now. */
   release(nowMs: number) {
     this.#isHeld = false
     this.#scheduleRest(nowMs + HEAD_START_MS)

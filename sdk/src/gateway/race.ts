@@ -2,6 +2,7 @@
 
 import type { Context } from '../context.ts'
 import { RequestRejectedError } from '../errors.ts'
+import type { JobOptions } from '../job-queue.ts'
 import { at } from '../lists.ts'
 import type { Stage } from '../progress.ts'
 import { Gateway, GatewayError } from './api.ts'
@@ -26,6 +27,8 @@ export type Race<T> = {
   onStage: (stage: Stage) => void
   /** Until this resolves no answer can exist, and only one gateway is troubled. */
   finality?: Promise<void>
+  /** Reads can be many and long, so they take turns at calling further gateways. */
+  asRead?: Pick<JobOptions, 'priority'>
   signal: AbortSignal
 }
 
@@ -64,8 +67,9 @@ class Caller<T> {
     this.#ranked = context.gateways.ranked()
     this.#hedge = new Hedge(this.#ranked.length)
     race.signal.addEventListener('abort', () => clearTimeout(this.#timer))
-    if (race.finality) this.#hedge.hold()
-    void race.finality?.then(() => {
+    this.#hedge.hold()
+    const turn = race.asRead && context.gateways.turnToHedge(race.signal, race.asRead.priority)
+    void Promise.all([race.finality, turn]).then(() => {
       this.#hedge.release(this.#nowMs())
       if (!race.signal.aborted) this.callDue()
     })

@@ -9,7 +9,7 @@ use axum::response::Response;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use veilpay_client::Client;
 use veilpay_protocol::Network;
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
@@ -41,10 +41,12 @@ impl Door {
             }
         });
         let gateway = gateway.route("/readyz", axum::routing::get(async || ""));
-        let mut network = Network::clone(world.client(Ledger::default(), vec![gateway; gateways]).await.network());
+        let mut network =
+            Network::clone(world.client(Ledger::default(), vec![gateway; gateways]).await.network());
         for gateway in &mut network.gateways {
             let (listener, sockets) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), self.sockets.clone());
-            let behind = std::mem::replace(&mut gateway.url, format!("http://{}", listener.local_addr().unwrap()));
+            let behind =
+                std::mem::replace(&mut gateway.url, format!("http://{}", listener.local_addr().unwrap()));
             tokio::spawn(async move {
                 while let Ok((mut outer, _)) = listener.accept().await {
                     let mut inner = TcpStream::connect(behind.trim_start_matches("http://")).await.unwrap();
@@ -82,7 +84,8 @@ fn begin_reads(client: &Client, world: &World, count: usize) -> JoinSet<()> {
 async fn a_gateway_that_closes_connections_again_and_again_does_not_get_one_for_each_call() {
     const READS: usize = 200;
     let (world, door) = (World::new(), Door::default());
-    let only_the_first = |world: &World, call, number| (number == 0).then(|| held([world.reply(&call, |_| Conduct::Honest)]));
+    let only_the_first =
+        |world: &World, call, number| (number == 0).then(|| held([world.reply(&call, |_| Conduct::Honest)]));
     let client = door.client(&world, 1, only_the_first).await;
     read(&client, &world).await.unwrap();
     let _reads = begin_reads(&client, &world, READS);
@@ -96,7 +99,8 @@ async fn a_gateway_that_closes_connections_again_and_again_does_not_get_one_for_
 #[tokio::test]
 async fn a_late_read_costs_each_gateway_one_call_and_leaves_a_socket_only_at_the_one_that_served_it() {
     let (world, door) = (World::new(), Door::default());
-    let only_the_third = |world: &World, call, number| (number == 2).then(|| held([world.reply(&call, |_| Conduct::Honest)]));
+    let only_the_third =
+        |world: &World, call, number| (number == 2).then(|| held([world.reply(&call, |_| Conduct::Honest)]));
     let client = door.client(&world, 3, only_the_third).await;
     read(&client, &world).await.unwrap();
     door.until(|calls, open| (calls, open) == (3, 1)).await;
@@ -124,4 +128,15 @@ async fn a_reader_that_is_sent_away_holds_no_socket_meanwhile() {
     let client = door.client(&world, 3, full).await;
     let _reads = begin_reads(&client, &world, 2);
     door.until(|calls, open| (calls, open) == (6, 0)).await;
+}
+
+#[tokio::test]
+async fn of_many_late_reads_only_the_oldest_call_further_gateways_for_eight_seconds() {
+    const READS: usize = 100;
+    let (world, door) = (World::new(), Door::default());
+    let client = door.client(&world, 3, |_, _, _| None).await;
+    let (started, _reads) = (Instant::now(), begin_reads(&client, &world, READS));
+    door.until(|calls, _| calls > READS + 2 * 16).await;
+    assert!(started.elapsed() >= Duration::from_secs(8));
+    door.until(|calls, _| calls == 3 * READS).await;
 }

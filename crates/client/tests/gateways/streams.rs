@@ -125,7 +125,8 @@ async fn a_refusal_that_says_when_to_come_back_is_obeyed_before_the_first_line_a
             DecryptLine::Problem(limit()),
         ]))
     });
-    let bare = |status: StatusCode| at_first(&world, move |_, _| (status, [("retry-after", "1")]).into_response());
+    let bare =
+        |status: StatusCode| at_first(&world, move |_, _| (status, [("retry-after", "1")]).into_response());
     let bare = [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].map(bare);
     for (gateway, calls) in [at_once, later].into_iter().chain(bare) {
         read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
