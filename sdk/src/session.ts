@@ -54,7 +54,13 @@ export class DecryptSession {
     }
     report({ stage: 'queued' })
     const plaintexts = await this.context.reads.run({ priority, signal }, () =>
-      raceGateways(this.context, { call: (call) => this.#call(call), onStage, finality, asRead: { priority }, signal }),
+      raceGateways(this.context, {
+        call: (call) => this.#call(call),
+        onStage,
+        finality,
+        asRead: { priority },
+        signal,
+      }),
     )
     const job = plaintexts.map((limbs) => limbs.map((limb) => ({ ...limb, expected })))
     return this.context.engine('decodeLimbs', job, { priority, signal })

@@ -47,13 +47,14 @@ impl Epoch {
 /// The newest epoch that the ledger has shown.
 pub(crate) struct Sitting {
     newest: Mutex<Arc<Epoch>>,
+    looked_at: Mutex<Instant>,
     /// Held during a look at the ledger, so that any number of reads make one.
-    looked_at: tokio::sync::Mutex<Instant>,
+    looking: tokio::sync::Mutex<()>,
 }
 
 impl Sitting {
     pub fn new(epoch: Arc<Epoch>) -> Self {
-        Self { newest: Mutex::new(epoch), looked_at: Instant::now().into() }
+        Self { newest: Mutex::new(epoch), looked_at: Instant::now().into(), looking: ().into() }
     }
 
     pub fn newest(&self) -> Arc<Epoch> {
@@ -85,8 +86,13 @@ impl Sitting {
     }
 
     async fn look_unless_within(&self, age: Duration, patience: Duration, rpc: &Rpc) {
-        let Ok(mut looked_at) = timeout(patience, self.looked_at.lock()).await else { return };
-        if looked_at.elapsed() < age {
+        // The lock passes from one task to the next. If every read took it, a queue there would never clear.
+        let is_recent = || self.looked_at.lock().elapsed() < age;
+        if is_recent() {
+            return;
+        }
+        let Ok(_looking) = timeout(patience, self.looking.lock()).await else { return };
+        if is_recent() {
             return;
         }
         let known = self.newest();
@@ -95,6 +101,6 @@ impl Sitting {
         {
             *self.newest.lock() = Arc::new(found);
         }
-        *looked_at = Instant::now();
+        *self.looked_at.lock() = Instant::now();
     }
 }
