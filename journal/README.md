@@ -290,6 +290,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | Entry | Date | Superseded? |
 |---|---|---|
 | [Rehearsing payday](rehearsing-payday.md) | 2027-01-08 | |
+| [What a late reader costs](late-readers.md) | 2027-01-08 | |
 | [Cheaper gateways](cheaper-gateways.md) | 2027-01-08 | |
 | [Reads without votes: lists and paths](lists-and-paths.md) | 2027-01-08 | |
 | [Old values behind statements, and what a key node costs](statements-apart.md) | 2027-01-08 | |

@@ -3,7 +3,7 @@
 //!
 //! A gateway's "still computing" cannot be checked, so nothing that a gateway says earns it time. The next one is
 //! called after a fixed head start, and the earlier calls stay open. A call has no time-out of its own, so a long wait
-//! ends with every gateway asked once. The head start counts from the moment at which an answer could exist, if the
+//! ends with three gateways asked once. The head start counts from the moment at which an answer could exist, if the
 //! reader knows that from the ledger.
 
 use std::time::Duration;
@@ -19,6 +19,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const GROWTH: f64 = 1.5;
 /// This also bounds what a gateway can ask for. One that lies then keeps a reader from nobody but itself.
 const MAX_PAUSE: Duration = Duration::from_secs(30);
+/// One more than may be bad. While so many have a call or have asked for patience, the network is more likely to be
+/// slow, and each further gateway is called only after the longest pause.
+const ENOUGH_GATEWAYS: usize = 3;
 
 /// Gateways are named by their rank, in the order in which they are first called. Times count from the start.
 #[derive(Debug)]
@@ -113,7 +116,11 @@ impl Hedge {
         words.min_by_key(|&waiting| waiting == Waiting::RateLimit).unwrap_or(Waiting::Gateway)
     }
 
-    fn schedule_rest(&mut self, first: Duration) {
+    fn schedule_rest(&mut self, mut first: Duration) {
+        let is_busy = |it: &&Gateway| it.due.is_none() || it.waiting == Some(Waiting::RateLimit);
+        if self.gateways.iter().filter(is_busy).count() >= ENOUGH_GATEWAYS {
+            first += MAX_PAUSE;
+        }
         for (turn, gateway) in (0..).zip(&mut self.gateways[self.started..]) {
             gateway.due = Some(first + HEAD_START * turn);
         }

@@ -4,7 +4,7 @@
  *
  * A gateway's "still computing" cannot be checked, so nothing that a gateway says earns it time. The
  * next one is called after a fixed head start, and the earlier calls stay open. A call has no time-out
- * of its own, so a long wait ends with every gateway asked once. The head start counts from the moment
+ * of its own, so a long wait ends with three gateways asked once. The head start counts from the moment
  * at which an answer could exist, if the reader knows that from the ledger.
  */
 
@@ -24,6 +24,11 @@ const FIRST_PAUSE_MS = 200
 const GROWTH = 1.5
 /** This also bounds what a gateway can ask for. One that lies keeps a reader from nobody but itself. */
 const MAX_PAUSE_MS = 30_000
+/**
+ * One more than may be bad. While so many have a call or have asked for patience, the network is more
+ * likely to be slow, and each further gateway is called only after the longest pause.
+ */
+const ENOUGH_GATEWAYS = 3
 
 type Gateway = {
   /** Undefined while a call is open. */
@@ -106,7 +111,12 @@ export class Hedge {
     return isWaiting ? this.#gateways.slice(0, this.#started) : this.#gateways
   }
 
-  #scheduleRest(firstMs: number) {
+  #scheduleRest(soonestMs: number) {
+    const isBusy = ({ dueMs, waiting }: Gateway) =>
+      dueMs === undefined || waiting === 'rate_limited'
+    const areEnough =
+      this.#gateways.slice(0, this.#started).filter(isBusy).length >= ENOUGH_GATEWAYS
+    const firstMs = soonestMs + (areEnough ? MAX_PAUSE_MS : 0)
     for (const [turn, gateway] of this.#gateways.slice(this.#started).entries())
       gateway.dueMs = firstMs + HEAD_START_MS * turn
   }
