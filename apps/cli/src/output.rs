@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{Write, stderr, stdout},
+    io::{Write, stderr},
 };
 
 use anyhow::Result;
@@ -25,7 +25,7 @@ impl Output {
     /// Prints a command's one result.
     pub fn result(self, result: &(impl Serialize + Display)) -> Result<()> {
         let text = if self.json { serde_json::to_string_pretty(result)? } else { result.to_string() };
-        Ok(writeln!(stdout(), "{}", text.trim_end())?)
+        Ok(veilpay_node::process::print(text)?)
     }
 
     /// Says what a person should know before the command goes on. A script gets it as one line of JSON.

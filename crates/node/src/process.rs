@@ -1,6 +1,15 @@
-//! What a long-running process needs from the operating system.
+//! What a process needs from the operating system.
 
-use std::{env, io, mem, os::unix::process::CommandExt, process::Command, thread, time::Duration};
+use std::{
+    env,
+    fmt::Display,
+    io::{self, Write},
+    mem,
+    os::unix::process::CommandExt,
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use mio::{Events, Interest, Poll, Token};
 use mio_signals::{Signal, Signals};
@@ -64,6 +73,14 @@ pub fn start_again_with(variables: &[(&str, &str)]) -> io::Error {
         .args(env::args_os().skip(1))
         .envs(variables.iter().copied())
         .exec()
+}
+
+/// Writes a command's result to standard output. A reader that has left, as `head` does, is no error.
+pub fn print(result: impl Display) -> io::Result<()> {
+    match writeln!(io::stdout(), "{}", result.to_string().trim_end()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written,
+    }
 }
 
 /// The usual soft limit of 1,024 open files is below what one gateway's clients need.

@@ -98,7 +98,7 @@ pub async fn run(args: &CostsArgs) -> Result<()> {
         }
     }
     ensure!(!costs.is_empty(), "the scenario has none of these reads");
-    print!("{}", table(&costs));
+    veilpay_node::process::print(table(&costs))?;
     let report = serde_json::json!({
         "scenario": whole.name, "seed": whole.seed, "commit": commit::current(),
         "lanes": veilpay_cipher::lanes(), "tls": args.tls, "cost_us": costs,

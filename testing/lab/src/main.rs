@@ -97,7 +97,7 @@ async fn run(command: Command) -> Result<Outcome> {
     match command {
         Command::Bench(args) => bench(&args).await,
         Command::Check(CheckArgs { history, report: Some(file), figures_only: true }) => {
-            print!("{}", report::write_unchecked(&history, &file)?);
+            process::print(report::write_unchecked(&history, &file)?)?;
             Ok(Outcome::Inconclusive)
         }
         Command::Check(args) => report::conclude(&args.history, args.report.as_deref()),

@@ -160,14 +160,14 @@ pub fn conclude(history: &Path, report_file: Option<&Path>) -> Result<Outcome> {
     let measured = Measurements::load(history)?;
     let Some(measured) = measured else {
         anyhow::ensure!(report_file.is_none(), "{} holds no measurements to report", history.display());
-        print!("{verdict}");
+        veilpay_node::process::print(&verdict)?;
         return Ok(Outcome::of(&verdict, &[]));
     };
     count_open_waits(&measured, &mut verdict);
     let check_s = rounded(measured.saving_s + began.elapsed().as_secs_f64());
     let report = Report { check_s, ..Report::new(&measured, &verdict) };
     report_file.map_or(Ok(()), |file| report.write(&measured, file))?;
-    print!("{verdict}\n{report}");
+    veilpay_node::process::print(format!("{verdict}\n{report}"))?;
     Ok(Outcome::of(&verdict, &report.errors))
 }
 

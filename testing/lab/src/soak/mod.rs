@@ -79,7 +79,7 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
         "commit": commit::current(), "operations": operations, "slots": args.slots, "tenths": tenths,
         "ledger": ledger, "operator": operator, "ledger_to_operator_bytes_per_op": received,
     });
-    println!("{report:#}");
+    veilpay_node::process::print(format!("{report:#}"))?;
     Ok(fs::write(&args.report, format!("{report:#}\n"))?)
 }
 

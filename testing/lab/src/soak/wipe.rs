@@ -114,7 +114,7 @@ pub async fn run(args: &WipeArgs) -> Result<()> {
         "complete_s": seconds(complete), "peak_rss_mb": peak_rss_mb,
         "adopted": done["adopted"], "evaluated": done["evaluated"],
     });
-    println!("{report:#}");
+    veilpay_node::process::print(format!("{report:#}"))?;
     Ok(fs::write(&args.report, format!("{report:#}\n"))?)
 }
 

@@ -110,9 +110,9 @@ fn plan(args: &PlanArgs) -> Result<Outcome> {
     let plan = Plan::new(args.scenario.read()?, &layout, &args.hosts, args.first_port)?.save(&args.plan)?;
     for plan::Machine { host, cores } in &plan.machines {
         let names: Vec<_> = plan.processes_on(host).map(plan::Process::name).collect();
-        println!("{host:<16}{cores:>3} cores  {}", names.join(" "));
+        veilpay_node::process::print(format!("{host:<16}{cores:>3} cores  {}", names.join(" ")))?;
     }
-    println!("{} machines, {} cores", plan.machines.len(), plan.cores());
+    veilpay_node::process::print(format!("{} machines, {} cores", plan.machines.len(), plan.cores()))?;
     Ok(Outcome::Passed)
 }
 

@@ -43,14 +43,18 @@ pub async fn show(plan: &Plan, wait: Duration) -> Result<Outcome> {
     for (remote, line) in
         remotes.all.iter().zip(join_all(remotes.all.iter().map(|remote| describe(remote))).await)
     {
-        println!("{:<20} {}", remote.writer, line.unwrap_or_else(|_| "DOES NOT ANSWER".into()));
+        veilpay_node::process::print(format!(
+            "{:<20} {}",
+            remote.writer,
+            line.unwrap_or_else(|_| "DOES NOT ANSWER".into())
+        ))?;
     }
     if let Some(start_unix_s) = lead.noted::<f64>(Milestone::Started).await? {
-        println!(
+        veilpay_node::process::print(format!(
             "the clock reads {:.0} s, and the last load is due at {:.0} s",
             unix_s() - start_unix_s,
             plan.scenario.last_due_s()
-        );
+        ))?;
     }
     if let Some(reason) = lead.noted::<String>(Milestone::Failed).await? {
         bail!("the run has failed: {reason}");
