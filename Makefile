@@ -106,7 +106,7 @@ test-contracts: tools
 	contracts/check.sh
 
 test-alerts:
-	promtool=$$(tools/promtool.sh) && "$$promtool" test rules deploy/alerts.test.yml
+	promtool=$$(tools/from-debian.sh usr/bin/promtool promtool prometheus) && "$$promtool" test rules deploy/alerts.test.yml
 
 # The checker of payroll under faults, on two records that it once misread. Both hold answers that were not final.
 test-record:

@@ -4,7 +4,7 @@
 set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
-veilpay=$(realpath "$1") conf=$(realpath "${2:-$here/veilpay.conf}") nginx=$("$here/../../tools/nginx.sh")
+veilpay=$(realpath "$1") conf=$(realpath "${2:-$here/veilpay.conf}") nginx=$("$here/../../tools/from-debian.sh" usr/sbin/nginx nginx)
 PATH=$here/../../.tools/bin:$PATH
 work=$(mktemp -d) pids=()
 cd "$work"
