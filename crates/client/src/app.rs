@@ -6,21 +6,13 @@ use veilpay_chain::{Tag, Tx};
 use veilpay_protocol::abi::{AppRegistry, Executor};
 use veilpay_protocol::{Contracts, Handle};
 
-use crate::{Client, Error};
+use crate::{App, Client, Error};
 
 /// An application's creation code, without the constructor's arguments.
 #[derive(Clone, Debug)]
 pub struct AppCode {
     code: Bytes,
     hash: B256,
-}
-
-/// A contract that this network's registry created from known code. Only [`Client::verify_app`] gives one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct App {
-    address: Address,
-    creator: Address,
-    registry: Address,
 }
 
 impl AppCode {
@@ -40,22 +32,6 @@ impl AppCode {
         let address = on.app_registry.create2_from_code(own_salt, [&self.code[..], &arguments].concat());
         let call = AppRegistry::createCall { code: self.code.clone(), arguments: arguments.into(), salt };
         (address, Tx::call(on.app_registry, &call))
-    }
-}
-
-impl App {
-    pub fn address(&self) -> Address {
-        self.address
-    }
-
-    /// The registry that created it. An upgraded network has two.
-    pub fn registry(&self) -> Address {
-        self.registry
-    }
-
-    /// Who chose the constructor's arguments. Anyone can create a genuine application.
-    pub fn creator(&self) -> Address {
-        self.creator
     }
 }
 

@@ -118,6 +118,11 @@ impl Client {
         &self.shared.first.network
     }
 
+    /// Reads, asks for and sets quotas.
+    pub fn quotas(&self) -> Quotas {
+        self.shared.quotas.clone()
+    }
+
     pub fn rpc(&self) -> &Rpc {
         &self.shared.rpc
     }

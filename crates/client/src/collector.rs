@@ -9,11 +9,23 @@ use veilpay_protocol::gateway::{AnswerGroup, SealedShares};
 use veilpay_protocol::wire::{Answer, MAX_BYTES_PER_LIMB};
 use veilpay_protocol::{Digest, Fold, Handle, Network, Request, RequestId, cost_of_reading};
 
-use crate::Opened;
-
 /// A key node that has been repaired answers again. But a bad one can sign any number of wrong answers before the right
 /// ones can exist, and each that is kept costs a verification then.
 const ANSWERS_PER_KEY_NODE: usize = 2;
+
+/// One decrypted value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Opened {
+    pub handle: Handle,
+    pub value: i128,
+    /// Least significant first, if the request was [`unfolded`](crate::Decrypt::unfolded). For a sum they say more than
+    /// its value does.
+    pub limbs: Option<Vec<i64>>,
+    /// Of the ciphertext that the shares were proved against.
+    pub digest: Digest,
+    /// Whose shares were combined.
+    pub key_nodes: Vec<u8>,
+}
 
 pub(crate) struct Collector {
     id: RequestId,

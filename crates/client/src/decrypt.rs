@@ -9,12 +9,10 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::Tag;
 use veilpay_cipher::{MAX_BOUND, SealingKey};
-use veilpay_protocol::{
-    Digest, Fold, Handle, Identity, Request, RequestId, SignedRequest, Via, needed_grants,
-};
+use veilpay_protocol::{Fold, Handle, Identity, Request, RequestId, SignedRequest, Via, needed_grants};
 
 use crate::session::{DecryptSession, Finality, Progress, Query};
-use crate::{Client, Error, Waiting};
+use crate::{Client, Error, Opened, Waiting};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a signed request may still be put into a block, or answered directly.
@@ -30,19 +28,6 @@ pub struct Decrypted {
     pub id: RequestId,
     /// One for each handle, in the order asked.
     pub values: Vec<Opened>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Opened {
-    pub handle: Handle,
-    pub value: i128,
-    /// Least significant first, if the request was [`unfolded`](Decrypt::unfolded). For a sum they say more than
-    /// its value does.
-    pub limbs: Option<Vec<i64>>,
-    /// Of the ciphertext that the shares were proved against.
-    pub digest: Digest,
-    /// Whose shares were combined.
-    pub key_nodes: Vec<u8>,
 }
 
 /// A request that has not been sent yet. Await it.
@@ -175,7 +160,7 @@ impl Decrypt {
 
     // Off by default. Gain: a new payslip is asked of one gateway, and not of all three. Why off: only the
     // application knows the block. Turn on: whenever a value may be asked for before its grant is final. See
-    // journal/cheap-reads.md.
+    // journal/lists-and-paths.md.
     /// `finality` ends when the grant is final, as [`Client::until_final`] does. No answer can exist before that, so
     /// only one gateway is troubled until then.
     pub fn final_after(self, finality: impl Future<Output = ()> + Send + 'static) -> Self {

@@ -14,8 +14,6 @@ use tokio::sync::Semaphore;
 use veilpay_chain::{Rpc, RpcError, Tag, Tx};
 use veilpay_protocol::{Address, Network, abi::Executor};
 
-use crate::Client;
-
 /// The dearest of the calls here fills a storage slot and emits an event.
 const CALL_GAS: u64 = 100_000;
 /// Each holds a connection to the registrar until its block.
@@ -84,12 +82,6 @@ pub enum RequestQuotaError {
     NotOnRequest,
     #[error("the registrar did not answer: {0}")]
     Unanswered(#[from] reqwest::Error),
-}
-
-impl Client {
-    pub fn quotas(&self) -> Quotas {
-        self.shared.quotas.clone()
-    }
 }
 
 impl Quotas {

@@ -33,8 +33,16 @@ pub struct Localnet {
     nodes: Nodes,
 }
 
+impl Plan {
+    /// Starts the ledger, deploys the contracts unless they are there, starts every other node, and waits
+    /// until the key is active and all are ready.
+    pub async fn start(self) -> Result<Localnet> {
+        Localnet::launch(self).await
+    }
+}
+
 impl Localnet {
-    pub(crate) async fn launch(plan: Plan) -> Result<Self> {
+    async fn launch(plan: Plan) -> Result<Self> {
         let nodes = Nodes::new(plan)?;
         let plan = &nodes.plan;
         start_all(&nodes, plan.nodes_of(Role::Ledger)).await?;

@@ -13,7 +13,7 @@ use veilpay_node::{TlsFiles, identity_file, network_file};
 use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
 use crate::{
-    Ledger, Localnet, Options, Ports, Registrar, Role,
+    Ledger, Options, Ports, Registrar, Role,
     deployment::{CommitteeFile, Deployment, first_dealing_key},
 };
 
@@ -182,7 +182,7 @@ impl Plan {
         Ok(plan)
     }
 
-    /// Plans an operator or key node that has no seat. It runs once [`Localnet::replace`] gives it one.
+    /// Plans an operator or key node that has no seat. It runs once [`replace`](crate::Localnet::replace) gives it one.
     pub fn add_newcomer(&mut self, role: Role) -> Result<NodeId> {
         let id = self.next_id(role);
         self.nodes.insert(id, NodePlan::new(&self.dir, id, self.free_address()?, None)?);
@@ -225,12 +225,6 @@ impl Plan {
             file.display(),
         );
         Ok(None)
-    }
-
-    /// Starts the ledger, deploys the contracts unless they are there, starts every other node, and waits
-    /// until the key is active and all are ready.
-    pub async fn start(self) -> Result<Localnet> {
-        Localnet::launch(self).await
     }
 
     pub fn dir(&self) -> &Path {

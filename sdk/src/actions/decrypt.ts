@@ -55,7 +55,7 @@ export type DecryptParameters = WaitOptions & {
   expected?: bigint
   // Off by default. Gain: a new payslip is asked of one gateway, and not of all three. Why off: only
   // the application knows the block. Turn on: whenever a value may be asked for before its grant is
-  // final. See journal/cheap-reads.md.
+  // final. See journal/lists-and-paths.md.
   /** The block of the grant. No answer can exist before it is final, so one gateway is asked until then. */
   grantedIn?: bigint
   /** The reader. The client's account by default. */
