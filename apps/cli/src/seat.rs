@@ -44,9 +44,11 @@ pub async fn follow(
     if !has_seat {
         let member = if role == Role::Operator { "an operator" } else { "a key node" };
         if ctx.config().url.is_none() {
-            return Err(
-                anyhow!("{address} is not {member}; to wait for a seat, set `url`").context(BadConfig)
-            );
+            return Err(anyhow!(
+                "{address} is not {member}: it has left, or has yet to join. To wait for a seat, set `url` \
+                 in node.toml, above any [table]"
+            )
+            .context(BadConfig));
         }
         tracing::info!("{address} is not {member}; waiting for a seat");
     }

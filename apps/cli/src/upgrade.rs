@@ -1,4 +1,4 @@
-//! `veilpay network upgrade`.
+//! `veilpay network`: bringing a network to a new release.
 
 use std::{fmt, path::PathBuf};
 
@@ -6,12 +6,13 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use veilpay_chain::verify_network;
-use veilpay_localnet::{deployment::default_change_delay_s, upgrade};
+use veilpay_localnet::{deployment::default_change_delay_s, release, upgrade};
 use veilpay_node::{identity_file, network_file};
-use veilpay_protocol::Contracts;
+use veilpay_protocol::{Address, Contracts};
 
 use crate::{
     exit::Exit,
+    network_arg::NetworkArg,
     output::Output,
     parties::{connect, send_within},
 };
@@ -21,6 +22,21 @@ pub enum Command {
     /// Upgrade a network of the first release, once its nodes are stopped. One party does this, and hands the new
     /// file to all others. Every value, grant and app stays. `veilpay up` does it for its own folder
     Upgrade(UpgradeArgs),
+    /// Put this program's code for the contracts on the ledger. It runs once the key nodes have approved it with
+    /// `veilpay committee release`
+    DeployCode(DeployCodeArgs),
+}
+
+#[derive(Args)]
+pub struct DeployCodeArgs {
+    #[command(flatten)]
+    network: NetworkArg,
+    /// The account that pays. It gains no power
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// How long to wait for finality
+    #[arg(long, default_value_t = 3600, value_name = "SECONDS")]
+    timeout: u64,
 }
 
 #[derive(Args)]
@@ -58,7 +74,37 @@ impl fmt::Display for Upgraded {
     }
 }
 
-pub async fn run(Command::Upgrade(args): Command, output: Output) -> Result<()> {
+#[derive(Serialize)]
+struct Deployed {
+    release: Address,
+}
+
+impl fmt::Display for Deployed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "The code is on the ledger, and nothing runs it yet. Key nodes approve it with:")?;
+        writeln!(f, "  veilpay committee release {}", self.release)
+    }
+}
+
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Upgrade(args) => upgrade_first_release(args, output).await,
+        Command::DeployCode(args) => deploy_code(args, output).await,
+    }
+}
+
+async fn deploy_code(args: DeployCodeArgs, output: Output) -> Result<()> {
+    let network = args.network.read()?;
+    let payer = identity_file::read(&args.key).map_err(|error| Exit::BadInput.because(error))?;
+    let payer = connect(&network.ledger, payer).await?;
+    verify_network(payer.rpc(), &network).await?;
+    output.progress("Deploying, and waiting for finality");
+    let advice = "Run the same command again; this try has cost only gas";
+    let release = send_within(args.timeout, advice, release::deploy(&payer, &network)).await?;
+    output.result(&Deployed { release })
+}
+
+async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> {
     let read_inputs = || {
         let old = network_file::read_of_any_release(&args.network)?;
         anyhow::ensure!(old.needs_upgrade(), "{} is of this release already", args.network.display());

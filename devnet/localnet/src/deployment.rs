@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use veilpay_chain::{MAX_TX_GAS, SendError, Sender, Tag, Tx};
 use veilpay_cipher::DealingKey;
 use veilpay_protocol::{
-    Committee, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo, Platform,
+    Committee, Contracts, Creation, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo, Platform,
     abi::Create2Factory,
 };
 
@@ -111,6 +111,17 @@ pub async fn deploy(deployer: &Sender, committee: &CommitteeFile) -> Result<Depl
 
 /// Creates all but the founding contracts of `network`, from a new factory.
 pub(crate) async fn create_contracts(deployer: &Sender, network: &Network) -> Result<Deployment> {
+    let platform = |factory| Platform::derive(network, factory);
+    let (factory, deployed_at) = create_from_new_factory(deployer, |it| platform(it).creations).await?;
+    let contracts = platform(factory).contracts;
+    Ok(Deployment { chain_id: deployer.rpc().chain_id().await?, deployed_at, contracts })
+}
+
+/// Has a new factory make those of `creations` that are its own. Gives its address and its block, once all is final.
+pub(crate) async fn create_from_new_factory(
+    deployer: &Sender,
+    creations: impl FnOnce(Address) -> Vec<Creation>,
+) -> Result<(Address, u64)> {
     let send = async |tx| deployer.send(tx).await.context("cannot deploy a contract");
 
     let seed = hex::decode(include_str!("../../../contracts/artifacts/FactorySeed.bin"))?;
@@ -119,7 +130,7 @@ pub(crate) async fn create_contracts(deployer: &Sender, network: &Network) -> Re
     let factory = send(Tx::create([&seed[..], &salt[..]].concat())).await?;
     let nonce = factory.included().await?.nonce;
     let address = deployer.address().create(nonce).create2_from_code(salt, [&code[..], &owner[..]].concat());
-    let Platform { contracts, creations } = Platform::derive(network, address);
+    let creations = creations(address);
 
     let mut sent = Vec::new();
     for creation in creations.iter().filter(|creation| creation.factory == address) {
@@ -135,8 +146,7 @@ pub(crate) async fn create_contracts(deployer: &Sender, network: &Network) -> Re
     let factory = factory.finalized().await?;
     // The calls above then went to an address without code, where they succeed and create nothing.
     ensure!(factory.nonce == nonce, "a reorganization gave the factory's nonce to another transaction");
-    let deployed_at = factory.block.number;
-    Ok(Deployment { chain_id: deployer.rpc().chain_id().await?, deployed_at, contracts })
+    Ok((address, factory.block.number))
 }
 
 /// Sends each account `wei`, and returns once all have it in a block.

@@ -22,6 +22,7 @@ mod options;
 mod plan;
 mod ports;
 mod processes;
+pub mod release;
 mod roles;
 pub mod upgrade;
 

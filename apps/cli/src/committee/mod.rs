@@ -3,7 +3,7 @@
 mod proposal;
 mod report;
 
-use std::{fmt, path::PathBuf, str::FromStr};
+use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
@@ -40,7 +40,7 @@ pub enum Proposal {
     /// Approve giving seats of one committee to newcomers
     Replace {
         /// A member's address and its successor's
-        #[arg(value_name = "OLD=NEW", required = true, value_parser = pair::<Address>)]
+        #[arg(value_name = "OLD=NEW", required = true, value_parser = pair)]
         seats: Vec<(Address, Address)>,
         #[command(flatten)]
         by: KeyNodeArgs,
@@ -72,11 +72,11 @@ pub enum Proposal {
         #[command(flatten)]
         by: KeyNodeArgs,
     },
-    /// Approve new code for the network's contracts. It can do anything, so check it first
+    /// Approve running this program's code in the network's contracts, and in every firm and token
     Release {
-        /// A name, such as checkpoints, and where its new code is deployed
-        #[arg(value_name = "NAME=ADDRESS", required = true, value_parser = pair::<String>)]
-        codes: Vec<(String, Address)>,
+        /// What `veilpay network deploy-code` printed
+        #[arg(value_name = "ADDRESS")]
+        factory: Address,
         #[command(flatten)]
         by: KeyNodeArgs,
     },
@@ -113,9 +113,9 @@ pub struct KeyNodeArgs {
     timeout: u64,
 }
 
-fn pair<T: FromStr<Err: Into<anyhow::Error>>>(text: &str) -> Result<(T, Address)> {
-    let (left, right) = text.split_once('=').context("it has no `=`")?;
-    Ok((left.parse().map_err(Into::into)?, right.parse()?))
+fn pair(text: &str) -> Result<(Address, Address)> {
+    let (old, new) = text.split_once('=').context("it has no `=`")?;
+    Ok((old.parse()?, new.parse()?))
 }
 
 impl KeyNodeArgs {
@@ -123,7 +123,7 @@ impl KeyNodeArgs {
         let file = self.network.read()?;
         let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
         let sender = connect(self.ledger.as_ref().unwrap_or(&file.ledger), identity).await?;
-        verify(sender.rpc(), &file).await?;
+        verify_network(sender.rpc(), &file).await?;
         let (network, _) = sender.rpc().sitting(&file, Tag::Finalized).await?;
         match network.key_node_index(sender.address()) {
             Some(_) => Ok((sender, network)),
@@ -131,11 +131,6 @@ impl KeyNodeArgs {
                 .because(format!("{} is not a key node, and only they approve changes", sender.address()))),
         }
     }
-}
-
-async fn verify(rpc: &Rpc, network: &Network) -> Result<()> {
-    let verdict = verify_network(rpc, network).await;
-    verdict.map_err(|error| if error.is_mismatch() { Exit::BadInput } else { Exit::Down }.because(error))
 }
 
 #[derive(Serialize)]
@@ -160,7 +155,7 @@ impl fmt::Display for Outcome {
             Self::UnderWay => {
                 write!(f, "Enough key nodes have approved. `veilpay committee show` says how far it is.")
             }
-            Self::Done => write!(f, "The committee is already as you ask. Nothing was sent."),
+            Self::Done => write!(f, "The network is already as you ask. Nothing was sent."),
             Self::Withdrawn => write!(f, "You now approve no change."),
         }
     }
@@ -173,7 +168,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Show { network } => {
             let file = network.read()?;
             let rpc = Rpc::new(&file.ledger)?;
-            verify(&rpc, &file).await?;
+            verify_network(&rpc, &file).await?;
             output.result(&report::Report::read(&rpc, &file).await?)
         }
         Command::Approve(proposal) => output.result(&approve(proposal, output).await?),
@@ -193,10 +188,8 @@ async fn approve(proposal: Proposal, output: Output) -> Result<Outcome> {
     | Proposal::Refresh { by }
     | Proposal::Release { by, .. }) = &proposal;
     let (sender, network) = by.connect().await?;
-    let Some(change) = proposal.change(&network).map_err(|error| Exit::BadInput.because(error))? else {
-        return Ok(Outcome::Done);
-    };
     let rpc = sender.rpc();
+    let Some(change) = proposal.left_to_do(rpc, &network).await? else { return Ok(Outcome::Done) };
     let consequences = proposal::consequences(rpc, &network, &change).await?;
     if !consequences.is_empty() && !by.yes {
         return Err(Exit::BadInput.because(format!(

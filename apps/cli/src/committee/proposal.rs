@@ -1,23 +1,46 @@
 //! From a command line to the change that it approves, and what that would cost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use alloy_primitives::Bytes;
 use anyhow::{Result, ensure};
-use serde_json::json;
 use veilpay_chain::{Rpc, Tag};
 use veilpay_cipher::DealingKey;
 use veilpay_localnet::changes::{KEY_NODE, OPERATOR, replacement, role_of, same_roster};
-use veilpay_localnet::{Role, upgrade};
+use veilpay_localnet::{Role, release, upgrade};
 use veilpay_protocol::abi::Committees::{Change, cardOfCall, latestChangeCall, progressCall};
-use veilpay_protocol::{Address, MAX_KEY_NODES, Network, code_name};
+use veilpay_protocol::{Address, MAX_KEY_NODES, Network};
 
 use super::{Proposal, Seat, ThresholdArg};
 use crate::exit::Exit;
 
 impl Proposal {
-    /// `None` if the committee is so already. The order of the arguments does not matter, so that all approve the same.
-    pub fn change(&self, network: &Network) -> Result<Option<Change>> {
+    /// `None` if the network is so already.
+    pub async fn left_to_do(&self, rpc: &Rpc, network: &Network) -> Result<Option<Change>> {
+        match self {
+            Self::Release { factory, .. } if release::is_running(rpc, network, *factory).await? => {
+                return Ok(None);
+            }
+            Self::Release { factory, .. } if !release::is_deployed(rpc, network, *factory).await? => {
+                return Err(Exit::BadInput.because(format!(
+                    "{factory} is not this program's code. Check the address, and that you and whoever ran \
+                     `veilpay network deploy-code` have the same release"
+                )));
+            }
+            // A mistyped address would otherwise pass for one that has left already.
+            Self::Remove { members, .. } => {
+                for &member in members {
+                    if !is_or_was_a_node(rpc, network, member).await? {
+                        return Err(Exit::BadInput.because(format!("{member} has never had a seat")));
+                    }
+                }
+            }
+            _ => {}
+        }
+        self.change(network).map_err(|error| Exit::BadInput.because(error))
+    }
+
+    /// The order of the arguments does not matter, so that all approve the same.
+    fn change(&self, network: &Network) -> Result<Option<Change>> {
         let role = |member: &Address| role_of(network, *member);
         let change = match self {
             Self::Replace { seats, .. }
@@ -50,17 +73,7 @@ impl Proposal {
                 threshold.apply(change)?
             }
             Self::Refresh { .. } => same_roster(network, Role::Key),
-            Self::Release { codes, .. } => {
-                ensure!(
-                    codes.iter().all(|(name, _)| (1..=32).contains(&name.len())),
-                    "a name has 1 to 32 bytes"
-                );
-                let sorted: BTreeMap<_, _> =
-                    codes.iter().map(|(name, code)| (code_name(name), *code)).collect();
-                ensure!(sorted.len() == codes.len(), "a name is given twice");
-                let (names, codes) = sorted.into_iter().unzip();
-                Change { names, codes, ..Change::default() }
-            }
+            Self::Release { factory, .. } => release::change(network, *factory),
         };
         ensure!(!change.members.contains(&Address::ZERO), "the zero address can have no seat");
         ensure!(
@@ -74,6 +87,13 @@ impl Proposal {
         );
         Ok(Some(change))
     }
+}
+
+/// Nobody but a founder gets a seat without registering.
+async fn is_or_was_a_node(rpc: &Rpc, network: &Network, account: Address) -> Result<bool> {
+    let card = rpc.call(network.contracts.committees, &cardOfCall { account }, Tag::Finalized).await?;
+    Ok(!card.url.is_empty()
+        || [network, network.as_deployed()].iter().any(|view| role_of(view, account).is_some()))
 }
 
 impl ThresholdArg {
@@ -94,10 +114,13 @@ pub async fn consequences(rpc: &Rpc, network: &Network, change: &Change) -> Resu
     {
         found.push(format!("It cancels change {}, which is under way.", progress.serial));
     }
-    for code in &change.codes {
-        // Until it is final, a reorganization could put other code at the address.
-        if rpc.read_state::<Bytes>("eth_getCode", json!(code), tag).await?.is_empty() {
-            return Err(Exit::BadInput.because(format!("no final block has code at {code}")));
+    for &account in change.members.iter().filter(|&&member| role_of(network, member).is_none()) {
+        // Only a key node registers a dealing key.
+        let card = rpc.call(contract, &cardOfCall { account }, tag).await?;
+        let (role, name) =
+            if card.dealingKey.is_zero() { (OPERATOR, "an operator") } else { (KEY_NODE, "a key node") };
+        if !card.url.is_empty() && role != change.role {
+            found.push(format!("{account} has registered as {name}, and would sit in the other committee."));
         }
     }
     if change.role == OPERATOR

@@ -84,7 +84,8 @@ impl Underway {
         };
         if !progress.isDealing {
             for &account in &found.joining {
-                if rpc.call(contract, &cardOfCall { account }, Tag::Finalized).await?.url.is_empty() {
+                let card = rpc.call(contract, &cardOfCall { account }, Tag::Finalized).await?;
+                if card.url.is_empty() || (change.role == KEY_NODE && card.dealingKey.is_zero()) {
                     found.not_registered.push(account);
                 }
             }

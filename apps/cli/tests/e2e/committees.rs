@@ -8,7 +8,7 @@ use veilpay_chain::{Rpc, Tag, Tx};
 use veilpay_localnet::{Ledger, NodeId, Options, Role};
 use veilpay_node::NodeConfig;
 use veilpay_protocol::abi::Committees::{cardOfCall, registerCall};
-use veilpay_protocol::{B256, Operation};
+use veilpay_protocol::{B256, Identity, Operation};
 
 use crate::support::{
     calculator::Calculator,
@@ -112,6 +112,29 @@ async fn members_come_and_go_while_a_client_that_never_reconnects_computes_and_r
         (status.code == 0).then(|| status.json())
     });
     assert_eq!(status.await["key_nodes"]["ready"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistyped_leaver_and_a_newcomer_for_the_wrong_committee_are_named() {
+    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let contract = net.network().contracts.committees;
+    let [operator, key_node] = [(); 2].map(|()| Identity::generate(&mut rand::thread_rng()));
+    let [new_operator, new_key_node] = [operator.address(), key_node.address()];
+    approve(&net, 0, &format!("remove {new_operator}")).await.failed(3, "has never had a seat");
+
+    net.fund(&[new_operator, new_key_node]).await.unwrap();
+    let register = async |(identity, key): (Identity, B256)| {
+        let card = registerCall { dealingKey: key, url: net.plan().node(NodeId::key(3)).url.clone() };
+        let sender = veilpay_chain::Sender::new(net.watcher(), identity.into());
+        sender.send(Tx::call(contract, &card)).await.unwrap().finalized().await.unwrap();
+    };
+    let dealing_key = veilpay_localnet::deployment::first_dealing_key(&key_node);
+    join_all([(operator, B256::ZERO), (key_node, dealing_key)].map(register)).await;
+    approve(&net, 0, &format!("add operator {new_key_node}")).await.failed(3, "registered as a key node");
+    let add = format!("add keynode {new_operator}");
+    approve(&net, 0, &add).await.failed(3, "registered as an operator");
+    join_all([0, 1, 2].map(async |at| approve(&net, at, &format!("{add} --yes")).await.succeeded())).await;
+    assert_eq!(committee(&net, "show").await.json()["change"]["not_registered"], json!([new_operator]));
 }
 
 fn delete_dealing_keys(node_dir: &Path) {

@@ -9,6 +9,7 @@ mod moving;
 mod outsiders;
 mod quotas;
 mod relayed;
+mod release;
 
 use std::{fs, path::Path};
 

@@ -16,7 +16,7 @@ use crate::support::command::veilpay;
 
 impl Desk {
     /// The boss has $20,000 of test dollars, and federal tax goes to `irs`. Gives the token too.
-    async fn backed() -> (Self, Address) {
+    pub(super) async fn backed() -> (Self, Address) {
         let mut desk = Self::with(Registrar::OnRequest).await;
         let [boss, ann, bob, irs] = ["boss", "ann", "bob", "irs"].map(|name| desk.party(name));
         let fund = format!("fund {boss} --dollars 20000 --key funder.key --network network.toml --json");
@@ -28,7 +28,7 @@ impl Desk {
         (desk, token)
     }
 
-    async fn tokens(&self, party: &str) -> serde_json::Value {
+    pub(super) async fn tokens(&self, party: &str) -> serde_json::Value {
         self.run(party, "token balance").await.json()
     }
 }
