@@ -5,6 +5,7 @@
 
 mod cipher;
 mod protocol;
+mod sheet;
 
 use serde_json::Value;
 
@@ -15,7 +16,7 @@ struct Target {
     seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 8] = [
+const TARGETS: [Target; 9] = [
     cipher::INPUT,
     cipher::DEALING,
     cipher::SHARE,
@@ -24,6 +25,7 @@ const TARGETS: [Target; 8] = [
     protocol::PROGRAM,
     protocol::JSON,
     protocol::FRAMES,
+    sheet::SHEET,
 ];
 
 /// Plays one case, and says whether it was accepted.

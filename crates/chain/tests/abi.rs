@@ -1,0 +1,53 @@
+//! `veilpay_protocol::abi` names the part of each contract that nodes use. This holds it against what the compiler made.
+
+use alloy_json_abi::{JsonAbi, Param};
+use alloy_sol_types::{SolCall, SolEvent, SolEventInterface, SolInterface, SolType, TopicList};
+use veilpay_protocol::abi;
+
+fn compiled(contract: &str) -> JsonAbi {
+    let file = format!("{}/../../contracts/artifacts/{contract}.abi.json", env!("CARGO_MANIFEST_DIR"));
+    serde_json::from_str(&std::fs::read_to_string(file).unwrap()).unwrap()
+}
+
+fn check_call<Call: SolCall>(compiled: &JsonAbi) {
+    let function = compiled.functions().find(|it| it.signature() == Call::SIGNATURE).expect(Call::SIGNATURE);
+    let returns = Vec::from_iter(function.outputs.iter().map(Param::selector_type)).join(",");
+    assert_eq!(<Call::ReturnTuple<'_>>::SOL_NAME, format!("({returns})"), "{}", Call::SIGNATURE);
+}
+
+fn check_event<Event: SolEvent>(compiled: &JsonAbi) {
+    let event = compiled.events().find(|it| it.signature() == Event::SIGNATURE).expect(Event::SIGNATURE);
+    let data =
+        Vec::from_iter(event.inputs.iter().filter(|it| !it.indexed).map(|it| it.selector_type())).join(",");
+    assert_eq!(<Event::DataTuple<'_>>::SOL_NAME, format!("({data})"), "{}", Event::SIGNATURE);
+    assert_eq!(Event::TopicList::COUNT, event.num_topics(), "{}", Event::SIGNATURE);
+}
+
+/// Checks each item, and that the list leaves none out.
+macro_rules! check {
+    ($check:ident, $contract:ident::$all:ident: $($item:ident)*) => {
+        let compiled = compiled(stringify!($contract));
+        let checked = [$($check::<abi::$contract::$item>(&compiled)),*];
+        assert_eq!(checked.len(), abi::$contract::$all::COUNT, "list all of {} here", stringify!($all));
+    };
+}
+
+#[test]
+fn every_call_takes_and_returns_what_its_contract_does() {
+    check!(check_call, Executor::ExecutorCalls: canReadCall canUseCall appThatGrantedCall deployedAtCall setQuotaCall
+        offerQuotaCall setPricesCall setSponsorshipCall sponsorOfCall quotaOfCall pricesCall);
+    check!(check_call, Create2Factory::Create2FactoryCalls: createCall);
+    check!(check_call, AppRegistry::AppRegistryCalls: createCall originOfCall);
+    check!(check_call, Decryption::DecryptionCalls: submitCall mayReadCall requestedAtCall);
+    check!(check_call, Checkpoints::CheckpointsCalls: recordCall rootOfCall carryCall uncarriedCall sinceCall seedCall);
+    check!(check_call, Committees::CommitteesCalls: registerCall cardOfCall approveCall withdrawCall executeCall
+        idOfCall approvalOfCall latestChangeCall progressCall dealCall confirmCall ceremonyOfCall dealingOfCall
+        confirmationOfCall publicKeysCall epochsCall sittingCall);
+}
+
+#[test]
+fn every_event_has_the_topics_and_data_that_its_contract_emits() {
+    check!(check_event, Executor::ExecutorEvents: ProgramRan GrantedForever Granted Revoked MadePublic);
+    check!(check_event, Decryption::DecryptionEvents: Requested Denied);
+    check!(check_event, Checkpoints::CheckpointsEvents: Recorded);
+}
