@@ -28,4 +28,14 @@ The 144 addresses that are read are the whole share, a neighbour on the same mac
 
 ## Tests
 
-`crates/cipher/tests/sharing.rs` and `src/sharing/tests.rs`. The proofs have had no outside review.
+`crates/cipher/tests/sharing.rs` and `src/sharing/tests.rs`. No outside firm has audited the proofs.
+
+An independent review read `sharing`, `proved_limbs.rs` and the key node's `ceremony`, but not the Bulletproof's own equations, and found no fault. It asked:
+
+| Could | No, because |
+|---|---|
+| A challenge leave something out? | The transcript has the sharing, dealer, commitments, seat and key, and then the limbs. The weights come after the range proof. |
+| A seat's chosen key, such as `G` or another's, leak a share? | Each parcel has its own randomness. A copied key only gives that seat's share to the key's owner. |
+| Randomness that cancels show anything? | Only the share times `G`, which the commitments give already. |
+| A dealer that deals again, after a wipe, a reorganization or a cancelled change, add to what four seats know? | Each polynomial is new but for its constant, so points of two do not combine. |
+| Two honest nodes choose other dealings? | A verdict has no randomness, and the order is read from final blocks. |

@@ -83,7 +83,7 @@ pub struct Args {
 
     // Off by default. Gain: a party reads from a node of its own, and the source sends each block once for it, and
     // not once for each follower. Why off: it needs a ledger to follow. Turn on: beside each party's nodes. See
-    // journal/a-ledger-for-ten-paydays.md.
+    // journal/a-ledger-for-years.md.
     /// Be a read-only copy of this ledger, whose genesis options it takes. Transactions are passed on to it.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["replicas", "control", "genesis", "fund", "chain_id", "finality_depth"])]

@@ -1,0 +1,28 @@
+# A newcomer's pass over the house
+
+*2027-01-08*
+
+**The problem.** Nobody who was new to the code had followed the manual, and several habits were written down but had never run. An independent review did both.
+
+## From the manual alone
+
+On four operators and four key nodes, each party with its own folder: founding with one key node absent, a payday, replacing an operator and a key node, moving a node, restoring a node from its keys and the ledger from a backup,
+and upgrading a frozen network of `b170554` by hand. Every figure opened right afterwards. These stood in the way:
+
+| What happened | Cure |
+|---|---|
+| `committee release NAME=ADDRESS` had never been run, and nothing deployed the code. It took any name and any code, and code under the wrong name would end all changes for good. The manual's comparison by eye cannot be done for payroll's five modules. | `network deploy-code`, and `committee release` takes the factory. Each approver's own program derives the addresses, so there are no names to mix up. |
+| `committee remove` of a mistyped address said "already as you ask", and exited 0. | It refuses an address that never had a seat. |
+| An operator could be approved for a key node's seat. The change then waited for ever, and `show` named nobody. | The command asks first, and `show` names a newcomer without a dealing key. |
+| The steps of the upgrade left out the bundled ledger and a key node's `ledger` line, so no key node started. | The page has both. |
+| `url`, added at the end of the manual's `node.toml`, fell into its last table. | The message and the page say where it goes. |
+| "A key node that has left destroys its keys" read as if the node did. A restore from before the change would need them. | The page says who does it, and after which backup. |
+| `veilpay … \| head` exited 1 after its work was done, and `veilpay-lab` panicked. | A closed pipe is no error. |
+
+`committee show` still cannot list a change that has fewer than nine approvals. The state holds only its id, and a search of the logs has no bound. Each approval names who is missing.
+
+## Checks
+
+- **`cargo deny`:** licences, bans and sources pass. Its database of advisories could not be reached, so that part has never run.
+- **The nodes' ABIs** are still written by hand. Generated ones would give `Grantor` and `Access` a type in each contract, and lack `Founders`. `crates/chain/tests/abi.rs` holds every argument, result and topic against the compiler's instead.
+- **Links:** four comments named journal entries that did not exist. `tools/check_links.py` now finds those, and files in `results/` that nothing cites.
