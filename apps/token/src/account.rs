@@ -27,6 +27,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub enum Movement {
     /// From the asset into the token. The amount is public.
     Wrap = 1,
+    /// To another account, with the amount encrypted.
     Transfer = 2,
     /// From the token into the asset. The amount is public.
     Unwrap = 3,
@@ -35,7 +36,9 @@ pub enum Movement {
 /// Either way the movement is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
+    /// This call moved it.
     Done,
+    /// An earlier call with the same reference did.
     DoneBefore,
 }
 
@@ -58,6 +61,7 @@ struct Attempt<'a> {
 }
 
 impl Account {
+    /// The account of `owner`, who also pays the gas.
     pub fn new(token: Token, watcher: &Watcher, owner: Arc<Identity>) -> Self {
         Self { token, sender: Sender::new(watcher, owner.clone()), owner }
     }

@@ -3,6 +3,7 @@ use veilpay_protocol::Address;
 
 /// After any but `Unknown`, the call has moved nothing and never will.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum Error {
     #[error("{0} is not a token of this network")]
     NoToken(Address),

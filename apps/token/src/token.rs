@@ -91,6 +91,7 @@ impl Token {
         Self::open(client, address).await
     }
 
+    /// Fails unless `address` is a genuine token of the client's network.
     pub async fn open(client: &Client, address: Address) -> Result<Self, Error> {
         let app = match client.verify_app(address, &PROXY).await {
             Err(veilpay_client::Error::UnverifiedApp(_)) => return Err(Error::NoToken(address)),
@@ -111,10 +112,12 @@ impl Token {
         Self { timeout, ..self }
     }
 
+    /// The token's own contract.
     pub fn address(&self) -> Address {
         self.app.address()
     }
 
+    /// The ERC-20 that it wraps, which may be worthless.
     pub fn asset(&self) -> Address {
         self.asset
     }

@@ -22,7 +22,9 @@ const REMEMBERED_HASHES: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
 /// A block's place in its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link {
+    /// The block.
     pub id: BlockId,
+    /// The hash of the one before it.
     pub parent: B256,
 }
 
@@ -31,9 +33,11 @@ pub trait Backends {
     /// The block at this height, if the backend that answers holds it final, and [`RpcError::Missing`] if it does
     /// not. `None` if this ledger has no such call.
     fn final_hash(&self, number: u64) -> impl Future<Output = Result<Option<B256>, RpcError>>;
+    /// The finalized block of whichever backend answers, which may be old.
     fn finalized(&self) -> impl Future<Output = Result<BlockId, RpcError>>;
     /// Whatever is at these heights, with gaps, and from any fork.
     fn at_heights(&self, numbers: RangeInclusive<u64>) -> impl Future<Output = Result<Vec<Link>, RpcError>>;
+    /// The block with this hash, on any fork.
     fn by_hash(&self, hash: B256) -> impl Future<Output = Result<Link, RpcError>>;
 }
 
@@ -46,6 +50,7 @@ pub struct FinalHashes {
 }
 
 impl FinalHashes {
+    /// For a ledger that never abandons a fork of more than `max_fork_blocks`.
     pub fn new(max_fork_blocks: u64) -> Self {
         Self { max_fork_blocks, walked: Mutex::new(LruCache::new(REMEMBERED_HASHES)) }
     }

@@ -6,6 +6,7 @@
 //!   The decisions are made by [`Follower`], which does no IO.
 //! - [`Sender`] sees an account's transactions through to finality, whatever happens to the ledger meanwhile.
 //! - [`verify_network`] checks that the ledger holds the contracts that a network file promises.
+#![warn(missing_docs)]
 
 mod access;
 mod checkpoints;

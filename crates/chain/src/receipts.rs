@@ -18,17 +18,21 @@ pub struct Receipts(Vec<Bytes>);
 /// One transaction's outcome.
 #[derive(Clone, Copy, Debug)]
 pub struct RawReceipt<'a> {
+    /// False if it reverted.
     pub succeeded: bool,
     /// Gas that the block had used by the end of this transaction.
     pub cumulative_gas: u64,
     logs: &'a [u8],
 }
 
+/// A log that borrows its bytes from the block's receipts.
 #[derive(Clone, Copy, Debug)]
 pub struct RawLog<'a> {
+    /// The contract that emitted it.
     pub address: Address,
     topics: [B256; MAX_TOPICS],
     topic_count: usize,
+    /// Its fields that are not indexed.
     pub data: &'a [u8],
 }
 
@@ -68,6 +72,7 @@ impl Receipts {
         Ok(Self(encoded))
     }
 
+    /// The size of their encoding.
     pub fn size_bytes(&self) -> usize {
         self.0.iter().map(|encoded| encoded.len()).sum()
     }
@@ -96,6 +101,7 @@ impl<'a> RawReceipt<'a> {
         Ok(Self { succeeded, cumulative_gas, logs: list(&mut fields)? })
     }
 
+    /// Decodes its logs one by one, in order.
     pub fn logs(&self) -> impl Iterator<Item = Result<RawLog<'a>, RpcError>> + use<'a> {
         let mut rest = self.logs;
         std::iter::from_fn(move || {
@@ -121,6 +127,7 @@ impl<'a> RawLog<'a> {
         Ok(Self { address, topics, topic_count, data: string(&mut fields)? })
     }
 
+    /// The event's signature, and then its indexed fields.
     pub fn topics(&self) -> &[B256] {
         &self.topics[..self.topic_count]
     }

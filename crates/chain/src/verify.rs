@@ -16,6 +16,7 @@ const RETRIES_PER_WARNING: usize = 40;
 
 /// Why the ledger does not bear out a network file.
 #[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum VerifyError {
     #[error(transparent)]
     File(#[from] NetworkError),

@@ -16,11 +16,13 @@ pub struct AppCode {
 }
 
 impl AppCode {
+    /// From the compiler's `bytecode`.
     pub fn new(code: impl Into<Bytes>) -> Self {
         let code = code.into();
         Self { hash: keccak256(&code), code }
     }
 
+    /// The code as it was given.
     pub fn bytes(&self) -> &Bytes {
         &self.code
     }

@@ -15,7 +15,9 @@ const WITNESS_LIMBS: u8 = 8;
 /// The arguments of `Veil.checkNotNegative`.
 #[derive(Clone, Debug)]
 pub struct Witness {
+    /// The value again, as an input, which cannot be negative.
     pub value: Bytes,
+    /// The inputs that hide the value's parts in the published check.
     pub carries: Vec<Bytes>,
 }
 

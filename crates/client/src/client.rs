@@ -123,10 +123,12 @@ impl Client {
         self.shared.quotas.clone()
     }
 
+    /// Its ledger endpoint.
     pub fn rpc(&self) -> &Rpc {
         &self.shared.rpc
     }
 
+    /// The network key, and the public shares of the key nodes that sat when the client connected.
     pub fn public_keys(&self) -> &PublicKeys {
         &self.shared.first.keys
     }

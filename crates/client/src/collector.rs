@@ -16,7 +16,9 @@ const ANSWERS_PER_KEY_NODE: usize = 2;
 /// One decrypted value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Opened {
+    /// The value's name.
     pub handle: Handle,
+    /// The plaintext, which is exact and may be negative.
     pub value: i128,
     /// Least significant first, if the request was [`unfolded`](crate::Decrypt::unfolded). For a sum they say more than
     /// its value does.

@@ -25,6 +25,7 @@ const FINALITY_POLL: Duration = Duration::from_millis(250);
 /// Verified plaintext.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Decrypted {
+    /// Of the request that was answered.
     pub id: RequestId,
     /// One for each handle, in the order asked.
     pub values: Vec<Opened>,
@@ -105,6 +106,7 @@ impl IntoFuture for Decrypt {
 }
 
 impl Decrypt {
+    /// The id by which gateways, key nodes and the ledger know the request.
     pub fn id(&self) -> RequestId {
         self.query().id
     }

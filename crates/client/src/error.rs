@@ -5,6 +5,7 @@ use veilpay_protocol::{Address, Handle, RequestError};
 
 /// Why a call gave no result. A delay is never a verdict: asking again may succeed.
 #[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum Error {
     /// The ledger itself says so, and not just a gateway.
     #[error("the access list does not let this account read these handles")]
@@ -95,11 +96,17 @@ impl From<VerifyError> for Error {
 /// What a decryption is waiting for. This is the gateways' word, and no result rests on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Waiting {
+    /// A block that holds the request.
     Inclusion,
+    /// The block that allows it to be final.
     Finality,
+    /// A quorum of operators to agree on its ciphertexts.
     Computation,
+    /// A threshold of key nodes to answer.
     KeyNodes,
+    /// A gateway that has told it to come back later.
     RateLimit,
+    /// Any gateway to reply.
     Gateway,
 }
 

@@ -16,7 +16,9 @@ use crate::{Client, Error};
 /// A handle's one accepted ciphertext, checked against a checkpoint in a final block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProvedCiphertext {
+    /// Its bytes.
     pub ciphertext: Bytes,
+    /// The way from their digest to the checkpoint's root.
     pub proof: InclusionProof,
 }
 

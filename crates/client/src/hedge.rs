@@ -43,6 +43,7 @@ struct Gateway {
 }
 
 impl Hedge {
+    /// For so many gateways, which it names by their rank in the order of calling.
     pub fn new(gateways: usize) -> Self {
         let gateway = |rank| Gateway {
             due: Some(HEAD_START * rank),
@@ -64,6 +65,7 @@ impl Hedge {
         self.schedule_rest(now + HEAD_START);
     }
 
+    /// When [`next_call`](Self::next_call) will next give a gateway, as things stand.
     pub fn next_due(&self) -> Option<Duration> {
         self.callable().iter().filter_map(|gateway| gateway.due).min()
     }
@@ -85,6 +87,7 @@ impl Hedge {
         Some((rank, open as u8))
     }
 
+    /// Notes what a gateway says that the request waits for. That changes no call's time.
     pub fn on_stage(&mut self, rank: usize, stage: Stage) {
         self.gateways[rank].waiting = Some(match stage {
             Stage::Queued => Waiting::Inclusion,

@@ -17,6 +17,7 @@ use crate::{Client, Error};
 /// What the operators make of an input that a transaction submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InputVerdict {
+    /// The handle that the executor gave it.
     pub handle: Handle,
     /// Its proof fails, so its value is zero.
     pub is_rejected: bool,

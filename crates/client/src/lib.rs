@@ -13,6 +13,7 @@
 //! A client trusts its ledger endpoint, and its network file for who the committees are. It verifies the network's
 //! contracts when it connects, and an application's in [`Client::verify_app`]. Whatever a gateway or a key node
 //! sends is checked, and one that stalls or lies is passed over.
+#![warn(missing_docs)]
 
 mod app;
 mod carries;

@@ -12,6 +12,7 @@ pub struct App {
 }
 
 impl App {
+    /// Where it is.
     pub fn address(&self) -> Address {
         self.address
     }

@@ -19,8 +19,10 @@ use crate::{Client, Decrypt, Decrypted, Error, Opened, Waiting};
 /// Where `Veil.connect` keeps an app's Decryption contract.
 const DECRYPTION_SLOT: B256 = b256!("0xd12d21f272d96a9b9560aa2a40f6688390dac7ec773071b5767dc84b3021a501");
 
+/// Public values, with the signatures that a contract checks them by.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attested {
+    /// The values.
     pub decrypted: Decrypted,
     /// For each handle, what `checkSignatures` takes. They have been checked.
     pub signatures: Vec<Bytes>,
@@ -43,6 +45,7 @@ impl Client {
 }
 
 impl DecryptPublic {
+    /// The id by which gateways, key nodes and the ledger know the request.
     pub fn id(&self) -> RequestId {
         self.decrypt.id()
     }

@@ -29,37 +29,48 @@ pub struct Work {
     pub adds: u64,
     /// With folds.
     pub muls: u64,
+    /// Encrypted inputs, whose proofs are checked.
     pub inputs: u64,
 }
 
 /// In core-milliseconds. None may be zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Prices {
+    /// For each of [`Work::adds`].
     pub add_ms: u32,
+    /// For each of [`Work::muls`].
     pub mul_ms: u32,
+    /// For each of [`Work::inputs`].
     pub input_ms: u32,
 }
 
 /// What a registrar gives a sponsor. With no refill it is given once, and with no capacity it is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Bucket {
+    /// The most core-milliseconds that it holds.
     pub capacity_ms: u64,
+    /// The core-milliseconds that it gains in a second.
     pub refill_ms_per_s: u64,
 }
 
 /// A sponsor's bucket as it stands in the newest block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Quota {
+    /// Whose it is.
     pub sponsor: Address,
+    /// Its size and its refill.
     #[serde(flatten)]
     pub bucket: Bucket,
+    /// The core-milliseconds that it holds now.
     pub available_ms: u64,
 }
 
 /// Work that costs more than a quota holds just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Shortfall {
+    /// Of the work, in core-milliseconds.
     pub cost_ms: u64,
+    /// The quota that would pay for it.
     pub quota: Quota,
     /// When the bucket will hold enough, if nothing is spent meanwhile. `None` if it never will.
     pub fits_in_s: Option<u64>,
@@ -76,7 +87,9 @@ pub struct Quotas {
     open_requests: Arc<Semaphore>,
 }
 
+/// Why the registrar gave no quota.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum RequestQuotaError {
     #[error("this network's registrar does not grant on request; ask whoever runs it")]
     NotOnRequest,
@@ -85,6 +98,7 @@ pub enum RequestQuotaError {
 }
 
 impl Quotas {
+    /// For a program that needs no [`Client`](crate::Client).
     pub fn new(rpc: Rpc, network: &Network) -> Self {
         Self {
             rpc,
@@ -133,6 +147,7 @@ impl Quotas {
         Ok(())
     }
 
+    /// What each kind of operation takes from a quota.
     pub async fn prices(&self) -> Result<Prices, RpcError> {
         let prices = self.rpc.call(self.executor, &Executor::pricesCall {}, Tag::Head).await?;
         Ok(Prices { add_ms: prices.addMs, mul_ms: prices.mulMs, input_ms: prices.inputMs })
@@ -173,6 +188,7 @@ impl Quotas {
 }
 
 impl Prices {
+    /// The core-milliseconds that `work` takes from a quota.
     pub fn cost_ms(&self, work: Work) -> u64 {
         let parts = [(work.adds, self.add_ms), (work.muls, self.mul_ms), (work.inputs, self.input_ms)];
         parts
@@ -182,6 +198,7 @@ impl Prices {
 }
 
 impl Quota {
+    /// `None` if it covers work of this cost.
     pub fn shortfall(self, cost_ms: u64) -> Option<Shortfall> {
         let Bucket { capacity_ms, refill_ms_per_s } = self.bucket;
         let lacking_ms = cost_ms.checked_sub(self.available_ms).filter(|&lacking_ms| lacking_ms > 0)?;

@@ -17,11 +17,13 @@ pub struct TokenBucket {
 }
 
 impl TokenBucket {
+    /// A full bucket that holds `burst` tokens, and gains `per_s` a second.
     pub fn new(per_s: u64, burst: u64) -> Self {
         let burst = thousandths(burst.max(1));
         Self { per_s: per_s.max(1), burst, level: burst, refilled_at_ms: 0 }
     }
 
+    /// Whether it holds a whole token.
     pub fn has_any(&mut self, now_ms: u64) -> bool {
         self.wait_ms(now_ms) == 0
     }
@@ -43,10 +45,12 @@ impl TokenBucket {
         Ok(())
     }
 
+    /// Takes tokens out, even if that leaves a debt.
     pub fn spend(&mut self, amount: u64) {
         self.level = self.level.saturating_sub(thousandths(amount));
     }
 
+    /// Puts tokens back, as far as they fit.
     pub fn refund(&mut self, amount: u64) {
         self.level = self.burst.min(self.level.saturating_add(thousandths(amount)));
     }
@@ -64,6 +68,7 @@ pub struct TokenBuckets<K: Hash + Eq> {
 }
 
 impl<K: Hash + Eq> TokenBuckets<K> {
+    /// Gives up to `capacity` keys a copy of `each`.
     pub fn new(each: TokenBucket, capacity: NonZeroUsize) -> Self {
         Self { full: each, buckets: LruCache::new(capacity) }
     }
@@ -73,6 +78,7 @@ impl<K: Hash + Eq> TokenBuckets<K> {
         self.buckets.get_mut(key).map_or(0, |bucket| bucket.wait_ms(now_ms))
     }
 
+    /// Takes tokens from this key's bucket, even if that leaves a debt.
     pub fn spend(&mut self, key: K, amount: u64, now_ms: u64) {
         let bucket = self.buckets.get_or_insert_mut(key, || self.full);
         bucket.wait_ms(now_ms);

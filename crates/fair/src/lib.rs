@@ -1,6 +1,7 @@
 //! Sharing what is scarce: a [`TokenBucket`] says how fast, and a [`FairQueue`] says who is next and who gives way.
 //!
 //! Neither has a clock, so state machines can use them. Times are milliseconds on any clock that never runs backward.
+#![warn(missing_docs)]
 
 mod bucket;
 mod queue;

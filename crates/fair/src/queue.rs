@@ -90,6 +90,7 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
         Some((key, cost))
     }
 
+    /// Whether no flow has anything waiting.
     pub fn is_empty(&self) -> bool {
         self.turns.is_empty()
     }
@@ -99,6 +100,7 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
         self.total
     }
 
+    /// The cost of all that one flow has waiting.
     pub fn held_by(&self, flow: F) -> u64 {
         self.flows.get(&flow).map_or(0, |flow| flow.held)
     }
@@ -119,6 +121,7 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
         self.keys_in(flow, ..)
     }
 
+    /// The keys within `range` that one flow has waiting, in order.
     pub fn keys_in(&self, flow: F, range: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = K> {
         self.flows.get(&flow).map(|flow| flow.costs.range(range)).into_iter().flatten().map(|(&key, _)| key)
     }

@@ -14,9 +14,11 @@ use crate::{Header, RawLog, Rpc, RpcError};
 /// Which of the network's events a block is decoded to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
+    /// Every event, as the endpoint gives it.
     All,
     /// Also derives each result's handle anew, so that a false endpoint cannot give a handle another value.
     Derived {
+        /// The ledger's, which every handle hashes.
         chain_id: u64,
     },
     /// Leaves out programs, which are nearly all of a block.
@@ -26,15 +28,18 @@ pub enum Scope {
 /// A block with the logs that an application asked for.
 #[derive(Clone, Debug)]
 pub struct LogBlock {
+    /// The block's.
     pub header: Header,
     /// In ledger order.
     pub logs: Vec<TxLog>,
 }
 
+/// A log, with the transaction that emitted it.
 #[derive(Clone, Debug)]
 pub struct TxLog {
     /// The hash of the transaction that emitted the log.
     pub transaction: B256,
+    /// Its contract, topics and data.
     pub log: Log,
 }
 
@@ -57,6 +62,7 @@ pub struct GasLimiter {
 }
 
 impl GasLimiter {
+    /// Lets blocks of so many million gas be read at once.
     pub fn new(mgas: u32) -> Self {
         Self { room: Arc::new(Semaphore::new(mgas as usize)), mgas }
     }

@@ -11,7 +11,9 @@ const CATCH_UP_WINDOW: u64 = 32;
 
 /// Anything that knows its place in a chain.
 pub trait Linked {
+    /// Its number and hash.
     fn id(&self) -> BlockId;
+    /// The hash of the block before it.
     fn parent(&self) -> B256;
 }
 
@@ -28,19 +30,24 @@ impl Linked for Block {
 /// Where the ledger says that it stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tips {
+    /// Its newest block.
     pub head: BlockId,
+    /// Its newest block that can no longer be replaced.
     pub finalized: BlockId,
 }
 
 /// A download. Neither kind names a block that a reorganization could swap, so late answers do no harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Want {
+    /// The block with this hash.
     Hash(B256),
     /// The final block at this height, as [`FinalHashes`](crate::FinalHashes) finds it.
     Final(u64),
 }
 
+/// Why following cannot go on. A node halts on it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum FollowError {
     #[error("the ledger rewrote finalized block {}: it was {} and is now {found}", ours.number, ours.hash)]
     FinalityViolated { ours: BlockId, found: B256 },
@@ -85,10 +92,12 @@ impl<B: Linked> Follower<B> {
         }
     }
 
+    /// The newest block that it has committed.
     pub fn head(&self) -> BlockId {
         self.committed.back().map_or(self.finalized, |block| block.id())
     }
 
+    /// The newest block that it has finalized.
     pub fn finalized(&self) -> BlockId {
         self.finalized
     }
@@ -104,6 +113,7 @@ impl<B: Linked> Follower<B> {
         self.advance()
     }
 
+    /// Takes a download that was [`wanted`](Self::wanted), and gives the updates that follow, in order.
     pub fn on_block(&mut self, want: Want, block: Arc<B>) -> Result<Vec<ChainUpdate<B>>, FollowError> {
         match want {
             Want::Hash(_) => self.by_hash.insert(block.id().hash, block),

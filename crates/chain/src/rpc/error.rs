@@ -7,6 +7,7 @@ use serde_json::Value;
 
 /// Why a call to the ledger gave no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum RpcError {
     #[error("the ledger is unreachable: {0}")]
     Unreachable(String),
@@ -65,8 +66,11 @@ impl From<reqwest::Error> for RpcError {
 /// A JSON-RPC error object.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Rejection {
+    /// Such as -32603, for an internal error.
     pub code: i64,
+    /// Each kind of endpoint words it differently.
     pub message: String,
+    /// Null if there is none.
     #[serde(default)]
     pub data: Value,
 }
@@ -117,6 +121,7 @@ impl From<Rejection> for RpcError {
 /// What a contract said when it reverted. Empty if it gave no reason, or the reason could not be had.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Revert {
+    /// An error's selector, and then its arguments.
     pub data: Bytes,
 }
 
@@ -126,6 +131,7 @@ impl Revert {
         Errors::abi_decode(&self.data).ok()
     }
 
+    /// Whether it is this error of a contract.
     pub fn is<Error: SolError>(&self) -> bool {
         self.data.starts_with(&Error::SELECTOR)
     }

@@ -15,6 +15,7 @@ use crate::receipts::{JsonReceipt, Receipts};
 /// Which state of the ledger a call reads. There is no height, since a stale backend may have another block there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tag {
+    /// After the head of whichever backend answers. A nonce then counts the transactions in its pool.
     Pending,
     /// The head of whichever backend answers. Reads that must agree take a header first, and use its tag.
     Latest,
@@ -22,6 +23,7 @@ pub enum Tag {
     Head,
     /// At least as new as any block that this `Rpc` or a clone of it has seen finalized.
     Finalized,
+    /// The block with this hash.
     Hash(B256),
 }
 
@@ -37,6 +39,7 @@ impl Serialize for Tag {
 }
 
 impl Rpc {
+    /// `eth_chainId`.
     pub async fn chain_id(&self) -> Result<u64, RpcError> {
         Ok(self.request::<U64>("eth_chainId", json!([])).await?.to())
     }
@@ -68,6 +71,7 @@ impl Rpc {
         try_join_all(decode).await
     }
 
+    /// In wei.
     pub async fn balance(&self, account: Address, tag: Tag) -> Result<U256, RpcError> {
         self.read_state("eth_getBalance", json!(account), tag).await
     }

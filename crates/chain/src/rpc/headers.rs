@@ -20,16 +20,23 @@ const KEPT_FINAL_HASHES: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Header {
+    /// Its height.
     #[serde(deserialize_with = "quantity")]
     pub number: u64,
+    /// Its own hash.
     pub hash: B256,
+    /// The hash of the block before it.
     #[serde(rename = "parentHash")]
     pub parent: B256,
+    /// In Unix seconds.
     #[serde(deserialize_with = "quantity")]
     pub timestamp: u64,
+    /// What its receipts are checked against.
     pub receipts_root: B256,
+    /// In wei.
     #[serde(default, deserialize_with = "quantity")]
     pub base_fee_per_gas: u64,
+    /// By all its transactions.
     #[serde(default, deserialize_with = "quantity")]
     pub gas_used: u64,
     /// Transaction hashes, in the order of the block's receipts.
@@ -37,6 +44,7 @@ pub struct Header {
 }
 
 impl Header {
+    /// Its number and hash.
     pub fn id(&self) -> BlockId {
         BlockId { number: self.number, hash: self.hash }
     }

@@ -47,10 +47,12 @@ impl Sender {
         Self { watcher: watcher.clone(), account: watcher.account(identity) }
     }
 
+    /// The account that signs and pays.
     pub fn address(&self) -> Address {
         self.account.address()
     }
 
+    /// The endpoint to which it sends.
     pub fn rpc(&self) -> &Rpc {
         self.watcher.rpc()
     }

@@ -10,31 +10,41 @@ use crate::{FollowError, Revert, RpcError, Tag};
 /// What a transaction did in one block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
+    /// The hash of the version that landed.
     pub transaction: B256,
+    /// The sender's nonce, which it used up.
     pub nonce: u64,
+    /// The block that holds it.
     pub block: BlockId,
+    /// False if it reverted.
     pub succeeded: bool,
+    /// By this transaction alone.
     pub gas_used: u64,
+    /// In the order in which they were emitted.
     pub logs: Vec<Log>,
 }
 
+/// How far a transaction has come.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Status {
     /// In no block, be it not yet or no longer.
     Waiting,
     /// A reorganization may still undo it, or run it again with another outcome.
     Included(Arc<Receipt>),
+    /// In a final block, where it succeeded or reverted for good.
     Final(Arc<Receipt>),
     /// A reorganization dropped a transaction that was sent [once](Tx::once).
     Dropped,
     /// A final block gave its nonce to another transaction, so it can never land.
     Failed(SendError),
+    /// The ledger broke finality, so nothing more can be told.
     Halted(FollowError),
 }
 
 /// After `Dropped`, `Abandoned` and `Halted` the outcome is unknown. Each of the others proves that
 /// the transaction has had no effect and never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum SendError {
     #[error("the transaction reverted: {0}")]
     Reverted(Revert),
@@ -85,6 +95,7 @@ pub struct Pending {
 }
 
 impl Pending {
+    /// How far it has come, without waiting.
     pub fn status(&self) -> Status {
         self.status.borrow().clone()
     }

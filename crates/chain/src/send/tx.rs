@@ -35,14 +35,17 @@ pub(super) struct SignedTx {
 }
 
 impl Tx {
+    /// Calls a function of a contract.
     pub fn call(to: Address, call: &impl SolCall) -> Self {
         Self::raw(to, call.abi_encode())
     }
 
+    /// Calls a contract with data that is encoded already.
     pub fn raw(to: Address, data: impl Into<Bytes>) -> Self {
         Self { to: to.into(), data: data.into(), ..Self::default() }
     }
 
+    /// Sends ether.
     pub fn transfer(to: Address, value_wei: U256) -> Self {
         Self { to: to.into(), value_wei, ..Self::default() }
     }

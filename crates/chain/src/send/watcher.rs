@@ -72,6 +72,7 @@ impl Watcher {
         repairer.account.clone()
     }
 
+    /// The endpoint that it follows.
     pub fn rpc(&self) -> &Rpc {
         &self.shared.rpc
     }
