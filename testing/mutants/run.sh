@@ -12,8 +12,9 @@ root=$PWD
 work=$root/target/mutants
 jobs=${JOBS:-$((($(nproc) + 7) / 8))}
 names=("$@")
-# In the order of the files that they change, so that undoing one bug and planting the next compile the same crates.
-((${#names[@]})) || names=(unpatched $(grep -m1 '^+++ ' testing/mutants/*.patch | sort -t: -k2 -r | sed 's|.*/\(.*\)\.patch:.*|\1|'))
+# By the first folder that each changes, so that undoing one bug and planting the next compile the same crates.
+by_folder() { grep '^+++ ' testing/mutants/*.patch | sort -t: -k2 | awk -F'[/.]' '!seen[$3]++ { print $3 }' | tac; }
+((${#names[@]})) || names=(unpatched $(by_folder))
 
 # Before the first long build: a patch that the source has outgrown must be written anew.
 for patch in testing/mutants/*.patch; do
