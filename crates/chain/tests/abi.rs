@@ -1,7 +1,7 @@
 //! `veilpay_protocol::abi` names the part of each contract that nodes use. This holds it against what the compiler made.
 
-use alloy_json_abi::{JsonAbi, Param};
-use alloy_sol_types::{SolCall, SolEvent, SolEventInterface, SolInterface, SolType, TopicList};
+use alloy_json_abi::{InternalType, JsonAbi, Param};
+use alloy_sol_types::{SolCall, SolEvent, SolEventInterface, SolInterface, SolStruct, SolType, TopicList};
 use veilpay_protocol::abi;
 
 fn compiled(contract: &str) -> JsonAbi {
@@ -9,16 +9,36 @@ fn compiled(contract: &str) -> JsonAbi {
     serde_json::from_str(&std::fs::read_to_string(file).unwrap()).unwrap()
 }
 
+/// A struct goes by its name, as it does in `SOL_NAME`.
+fn name_of(ty: &str, internal: Option<&InternalType>) -> String {
+    internal.and_then(InternalType::as_struct).map_or(ty, |(_, name)| name).to_owned()
+}
+
+fn type_of(param: &Param) -> String {
+    name_of(&param.ty, param.internal_type())
+}
+
+/// Each struct within `param`, as `Name(type field,…)`.
+fn structs_in(param: &Param) -> Vec<String> {
+    let fields = Vec::from_iter(param.components.iter().map(|it| format!("{} {}", type_of(it), it.name)));
+    let own = format!("{}({})", type_of(param).trim_end_matches("[]"), fields.join(","));
+    param.components.iter().flat_map(structs_in).chain([own]).collect()
+}
+
 fn check_call<Call: SolCall>(compiled: &JsonAbi) {
     let function = compiled.functions().find(|it| it.signature() == Call::SIGNATURE).expect(Call::SIGNATURE);
-    let returns = Vec::from_iter(function.outputs.iter().map(Param::selector_type)).join(",");
-    assert_eq!(<Call::ReturnTuple<'_>>::SOL_NAME, format!("({returns})"), "{}", Call::SIGNATURE);
+    let returns = Vec::from_iter(function.outputs.iter().map(type_of)).join(",");
+    // A public variable's getter returns its struct's fields, which has the same encoding.
+    let ours = <Call::ReturnTuple<'_>>::SOL_NAME.replace("Prices", "uint32,uint32,uint32");
+    assert_eq!(ours, format!("({returns})"), "{}", Call::SIGNATURE);
 }
 
 fn check_event<Event: SolEvent>(compiled: &JsonAbi) {
     let event = compiled.events().find(|it| it.signature() == Event::SIGNATURE).expect(Event::SIGNATURE);
-    let data =
-        Vec::from_iter(event.inputs.iter().filter(|it| !it.indexed).map(|it| it.selector_type())).join(",");
+    let data = Vec::from_iter(
+        event.inputs.iter().filter(|it| !it.indexed).map(|it| name_of(&it.ty, it.internal_type())),
+    )
+    .join(",");
     assert_eq!(<Event::DataTuple<'_>>::SOL_NAME, format!("({data})"), "{}", Event::SIGNATURE);
     assert_eq!(Event::TopicList::COUNT, event.num_topics(), "{}", Event::SIGNATURE);
 }
@@ -50,4 +70,21 @@ fn every_event_has_the_topics_and_data_that_its_contract_emits() {
     check!(check_event, Executor::ExecutorEvents: ProgramRan GrantedForever Granted Revoked MadePublic);
     check!(check_event, Decryption::DecryptionEvents: Requested Denied);
     check!(check_event, Checkpoints::CheckpointsEvents: Recorded);
+}
+
+#[test]
+fn every_struct_that_a_contract_returns_has_its_fields() {
+    let contracts = ["Executor", "Decryption", "Committees"].map(compiled);
+    let outputs = contracts.iter().flat_map(JsonAbi::functions).flat_map(|function| &function.outputs);
+    let returned = Vec::from_iter(outputs.flat_map(structs_in));
+    for ours in [
+        abi::Executor::Grantor::eip712_root_type(),
+        abi::Executor::Access::eip712_root_type(),
+        abi::Executor::Quota::eip712_root_type(),
+        abi::Committees::Change::eip712_root_type(),
+        abi::Committees::Roster::eip712_root_type(),
+        abi::Committees::Ceremony::eip712_root_type(),
+    ] {
+        assert!(returned.contains(&ours.to_string()), "no contract returns {ours}");
+    }
 }

@@ -18,8 +18,8 @@ pub const SHEET: Target = Target {
 };
 
 fn is_read(file: &[u8]) -> bool {
-    let layout = Layout::default();
-    layout.outline(file);
+    let sheet = Layout::default().outline(file).sheets.into_iter().next();
+    let layout = Layout { sheet, ..Layout::default() };
     layout.newcomers(file).is_ok()
         | layout.new_terms(file).is_ok()
         | layout.payments(file).is_ok()
