@@ -181,11 +181,15 @@ impl LoadContext {
         self.load.is_empty()
     }
 
-    /// Ends all load, whether or not it has its answers, and gives what was measured. `cpu_s` is what it cost.
-    pub async fn close(&self, cpu_s: f64) -> Offered {
+    /// Ends all load, whether or not it has its answers.
+    pub async fn end_load(&self) {
         self.load_ended.cancel();
         self.load.close();
         self.load.wait().await;
+    }
+
+    /// What was measured of the load. `cpu_s` is what it cost.
+    pub fn offered(&self, cpu_s: f64) -> Offered {
         Offered {
             plaintexts: self.plaintexts.counts(),
             funding_reads: self.funding_reads.load(Relaxed),

@@ -1,7 +1,7 @@
 //! One process's shard of the load, from setting up its firms to its last answer.
 
 use std::{
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
     time::Duration,
 };
@@ -15,8 +15,9 @@ use crate::{
     fixtures::Fixtures,
     indexer::ChainIndexer,
     load::Load,
-    measure::{Offered, Sampler, clients_cpu_s, waits_file},
+    measure::{JsonLines, Offered, Sampler, clients_cpu_s, waits_file},
     model::miscounted,
+    open_files::Reserve,
     progress::Progress,
     setup::Finalizing,
 };
@@ -48,23 +49,26 @@ impl Prepared {
         history: &Path,
         writer: &str,
     ) -> LoadGenerator {
-        let (indexer, waits_file) = (self.indexer, waits_file(history, writer));
+        let (indexer, waits_file) = (self.indexer, Arc::new(waits_file(history, writer)));
+        let reserve = Reserve::take();
         self.load.play(ctx);
         let mut progress = Progress {
             ctx: ctx.clone(),
             indexer: indexer.clone(),
             waits_file: waits_file.clone(),
             samples: 0,
+            has_lacked_files: false,
         };
         sampler.clients(move || progress.sample());
-        LoadGenerator { ctx: ctx.clone(), indexer, waits_file, cpu_before_s: clients_cpu_s() }
+        LoadGenerator { ctx: ctx.clone(), indexer, waits_file, reserve, cpu_before_s: clients_cpu_s() }
     }
 }
 
 pub struct LoadGenerator {
     ctx: Arc<LoadContext>,
     indexer: Arc<ChainIndexer>,
-    waits_file: PathBuf,
+    waits_file: Arc<JsonLines>,
+    reserve: Reserve,
     cpu_before_s: f64,
 }
 
@@ -78,8 +82,10 @@ impl LoadGenerator {
 
     /// Ends the load, whether or not it has its answers, and gives what was measured.
     pub async fn close(self) -> Offered {
-        let Self { ctx, indexer, waits_file, cpu_before_s } = self;
-        let mut offered = ctx.close(clients_cpu_s() - cpu_before_s).await;
+        let Self { ctx, indexer, waits_file, reserve, cpu_before_s } = self;
+        ctx.end_load().await;
+        drop(reserve);
+        let mut offered = ctx.offered(clients_cpu_s() - cpu_before_s);
         Progress::clear_line();
         offered.errors.extend(ctx.waits.save_all(&waits_file).err().map(|error| format!("{error:#}")));
 

@@ -23,6 +23,7 @@ mod load;
 mod measure;
 mod milestone;
 mod model;
+mod open_files;
 mod plan;
 mod population;
 mod progress;

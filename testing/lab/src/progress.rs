@@ -3,14 +3,16 @@
 
 use std::{
     io::{IsTerminal, stderr},
-    path::PathBuf,
     sync::Arc,
 };
+
+use anyhow::anyhow;
 
 use crate::{
     context::LoadContext,
     indexer::ChainIndexer,
-    measure::{Class, Metric, Values, Wait},
+    measure::{Class, JsonLines, Metric, Values, Wait},
+    open_files,
 };
 
 /// A terminal's one line is rewritten each second. A log gets a line this often.
@@ -19,8 +21,9 @@ const SAMPLES_PER_LOG_LINE: usize = 10;
 pub struct Progress {
     pub ctx: Arc<LoadContext>,
     pub indexer: Arc<ChainIndexer>,
-    pub waits_file: PathBuf,
+    pub waits_file: Arc<JsonLines>,
     pub samples: usize,
+    pub has_lacked_files: bool,
 }
 
 impl Progress {
@@ -30,6 +33,13 @@ impl Progress {
             ctx.note_error(&error);
             Vec::new()
         });
+        if !self.has_lacked_files && open_files::are_used_up() {
+            self.has_lacked_files = true;
+            ctx.note_error(&anyhow!(
+                "the load ran out of open files at {:.0} s; raise `ulimit -Hn`, or add load machines",
+                ctx.now_s()
+            ));
+        }
         let payslips = ended.iter().filter(|wait| wait.class == Class::Payslip);
         let (waiting, unrecorded) = (ctx.waits.open_requests(), self.indexer.counter.lock().backlog());
         if !ctx.is_closed() {

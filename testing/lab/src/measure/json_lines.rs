@@ -3,21 +3,36 @@
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Appends in one write, so that tasks which share a file do not mix their lines.
-pub fn append<T: Serialize>(path: &Path, values: &[T]) -> Result<()> {
-    let mut lines = Vec::new();
-    for value in values {
-        serde_json::to_writer(&mut lines, value)?;
-        lines.push(b'\n');
+/// It stays open from the first write on, since the load may leave no file to open it with.
+pub struct JsonLines {
+    path: PathBuf,
+    file: Mutex<Option<File>>,
+}
+
+impl JsonLines {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, file: Mutex::default() }
     }
-    let write = || File::options().create(true).append(true).open(path)?.write_all(&lines);
-    write().with_context(|| format!("cannot write {}", path.display()))
+
+    pub fn append<T: Serialize>(&self, values: &[T]) -> Result<()> {
+        let mut lines = Vec::new();
+        for value in values {
+            serde_json::to_writer(&mut lines, value)?;
+            lines.push(b'\n');
+        }
+        let write = || match &mut *self.file.lock() {
+            Some(file) => file.write_all(&lines),
+            none => none.insert(File::options().create(true).append(true).open(&self.path)?).write_all(&lines),
+        };
+        write().with_context(|| format!("cannot write {}", self.path.display()))
+    }
 }
 
 /// The values in all of a folder's files whose names have this ending. A last line that was cut short is left out.

@@ -15,7 +15,7 @@ mod waits;
 use std::{
     collections::BTreeMap,
     fs,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use anyhow::{Context, Result};
@@ -29,6 +29,7 @@ pub use self::{
     attacks::{ATTACKER_THREADS, AttackCounts, AttackOutcome, Attacked, Fates},
     delays::{Delays, Job, on_runtime},
     gas::{GasMeter, PaymentGas},
+    json_lines::JsonLines,
     operations::{Cost, Operations},
     operators::{OperatorWork, Probe, Reading, read_all},
     plaintexts::{Plaintexts, busiest_rate_per_s, rates_per_s},
@@ -100,8 +101,8 @@ pub struct Offered {
     pub errors: Vec<String>,
 }
 
-pub fn waits_file(history: &Path, writer: &str) -> PathBuf {
-    history.join(format!("{writer}{WAITS_ENDING}"))
+pub fn waits_file(history: &Path, writer: &str) -> JsonLines {
+    JsonLines::new(history.join(format!("{writer}{WAITS_ENDING}")))
 }
 
 fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {

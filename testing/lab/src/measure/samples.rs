@@ -22,8 +22,8 @@ use veilpay_node::{
 };
 use veilpay_scenario::{Role, Scenario};
 
-use super::{ATTACKER_THREADS, json_lines};
-use crate::clock::unix_s;
+use super::{ATTACKER_THREADS, json_lines::JsonLines};
+use crate::{clock::unix_s, open_files};
 
 pub const FILE_ENDING: &str = ".samples.jsonl";
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -52,6 +52,7 @@ pub enum Metric {
     RssMb,
     PeakRssMb,
     DiskMb,
+    OpenFiles,
     Ready,
     Head,
     RecordedThrough,
@@ -105,15 +106,17 @@ pub fn role_of(id: NodeId, scenario: &Scenario) -> &'static str {
 /// Writes samples to a file of the history until it is stopped or dropped.
 pub struct Sampler {
     writer: String,
-    file: PathBuf,
+    history: PathBuf,
+    file: Arc<JsonLines>,
     latest: Arc<Mutex<BTreeMap<String, Sample>>>,
     tasks: Mutex<JoinSet<()>>,
 }
 
 impl Sampler {
     pub fn new(history: &Path, writer: &str) -> Self {
-        let (file, (latest, tasks)) = (history.join(format!("{writer}{FILE_ENDING}")), Default::default());
-        Self { writer: writer.into(), file, latest, tasks }
+        let file = Arc::new(JsonLines::new(history.join(format!("{writer}{FILE_ENDING}"))));
+        let (latest, tasks) = Default::default();
+        Self { writer: writer.into(), history: history.into(), file, latest, tasks }
     }
 
     pub fn latest(&self) -> Vec<Sample> {
@@ -146,11 +149,12 @@ impl Sampler {
 
     /// The people whom this process plays. Its memory and the history's folder count as theirs.
     pub fn clients(&self, mut waiting: impl FnMut() -> Values + Send + 'static) {
-        let history = self.file.with_file_name(".");
+        let history = self.history.clone();
         self.own(CLIENTS, move || {
             let own =
                 [(Metric::CpuS, clients_cpu_s()), (Metric::DiskMb, folder_bytes(&history) as f64 / 1e6)];
-            usage(std::process::id()).into_iter().chain(own).chain(waiting()).collect()
+            let files = open_files::count().map(|count| (Metric::OpenFiles, count as f64));
+            usage(std::process::id()).into_iter().chain(own).chain(files).chain(waiting()).collect()
         });
     }
 
@@ -179,7 +183,14 @@ impl Sampler {
     }
 
     fn own(&self, role: &str, mut read: impl FnMut() -> Values + Send + 'static) {
-        self.every_second(format!("{role} of {}", self.writer), role, move |_| std::future::ready(read()));
+        self.every_second(format!("{role} of {}", self.writer), role, move |_| {
+            let mut values = read();
+            // It was read from files, and a time that falls would pass for a restart.
+            if open_files::are_used_up() {
+                values.remove(&Metric::CpuS);
+            }
+            std::future::ready(values)
+        });
     }
 
     fn every_second<F>(&self, name: String, role: &str, mut read: impl FnMut(u64) -> F + Send + 'static)
@@ -198,7 +209,7 @@ impl Sampler {
                     role: role.clone(),
                     values: read(count).await,
                 };
-                if let Err(error) = json_lines::append(&file, std::slice::from_ref(&sample)) {
+                if let Err(error) = file.append(std::slice::from_ref(&sample)) {
                     tracing::error!("a sample of {name} is lost: {error:#}");
                 }
                 let mut latest = latest.lock();

@@ -2,14 +2,13 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    path::Path,
 };
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::json_lines;
+use super::json_lines::JsonLines;
 
 /// What a wait that never ended counts as.
 pub const NEVER_S: f64 = 1e9;
@@ -157,15 +156,15 @@ impl Waits {
     }
 
     /// Moves the waits that have ended to the file, and gives them.
-    pub fn save_ended(&self, file: &Path) -> Result<Vec<Wait>> {
+    pub fn save_ended(&self, file: &JsonLines) -> Result<Vec<Wait>> {
         let (_saving, ended) = (self.saving.lock(), std::mem::take(&mut self.entries.lock().ended));
-        json_lines::append(file, &ended).map(|()| ended)
+        file.append(&ended).map(|()| ended)
     }
 
     /// At the end of the run, moves those that never ended there too.
-    pub fn save_all(&self, file: &Path) -> Result<()> {
+    pub fn save_all(&self, file: &JsonLines) -> Result<()> {
         let (_saving, all) = (self.saving.lock(), self.entries.lock().take_all());
-        json_lines::append(file, &all)
+        file.append(&all)
     }
 
     fn close(&self, Ticket(ticket): Ticket, change: impl FnOnce(Wait) -> Option<Wait>) {

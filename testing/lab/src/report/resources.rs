@@ -15,12 +15,13 @@ const STEPS_IN_THE_REPORT: f64 = 40.0;
 const SHORTEST_STEP_S: f64 = 2.0;
 
 /// The report's name for each figure. Those that count up are shown as rates.
-const FIGURES: [(&str, Metric); 10] = [
+const FIGURES: [(&str, Metric); 11] = [
     ("cores", Metric::CpuS),
     ("machine_busy", Metric::MachineBusyS),
     ("machine_stolen", Metric::MachineStolenS),
     ("memory_mb", Metric::RssMb),
     ("disk_mb", Metric::DiskMb),
+    ("open_files", Metric::OpenFiles),
     ("sent_mb_per_s", Metric::SentMb),
     ("received_mb_per_s", Metric::ReceivedMb),
     ("slots_busy", Metric::SlotsBusyS),
