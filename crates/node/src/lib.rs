@@ -48,4 +48,4 @@ pub use telemetry::{init_logs, metrics_routes};
 pub use threads::{Thread, Threads};
 pub use time_share::{Account, Paid, TimeShare};
 pub use tokio_util::sync::CancellationToken;
-pub use veilpay_transport::{cleartext, http};
+pub use veilpay_transport::{cleartext, endpoints, http};

@@ -2,6 +2,7 @@
 #![warn(missing_docs)]
 
 pub mod cleartext;
+pub mod endpoints;
 pub mod http;
 pub mod tls;
 pub mod websocket;

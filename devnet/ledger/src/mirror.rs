@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use veilpay_node::{Alarm, cleartext};
+use veilpay_node::{Alarm, cleartext, endpoints::take_preferred};
 
 use crate::Args;
 use crate::block::Block;
@@ -105,9 +105,11 @@ impl Mirror {
             ensure!(matches!(url.scheme(), "http" | "https"), "a mirror's source must be an HTTP URL");
             cleartext::check(url, "the blocks that a mirror believes")?;
         }
+        let mut sources = args.mirror_of.clone();
+        let first = take_preferred(&mut sources).unwrap_or(rand::random::<u16>().into());
         Ok(Some(Self {
-            sources: args.mirror_of.clone(),
-            current: usize::from(rand::random::<u16>()).into(),
+            sources,
+            current: first.into(),
             failures_in_a_row: 0.into(),
             warned_at: Mutex::default(),
             level_at: Mutex::new(Instant::now()),

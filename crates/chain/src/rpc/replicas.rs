@@ -1,6 +1,6 @@
 //! Which of a ledger's endpoints to call.
 //!
-//! Each client starts at one of its own choosing, which spreads the load, and stays there while it is
+//! Each client starts at the one that is marked, or else at a random one, which spreads the load. It stays there while it is
 //! answered. One call then sees what the last one saw, and a dead endpoint costs each client one delay.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,6 +12,7 @@ use reqwest::{Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
+use veilpay_transport::endpoints::take_preferred;
 
 use super::{Reply, Rpc, RpcError, is_read};
 
@@ -33,11 +34,12 @@ impl Replicas {
             Url::parse(url)
                 .map_err(|error| RpcError::Unreachable(format!("bad URL {}: {error}", without_logins(url))))
         };
-        let urls = list.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
+        let mut urls = list.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
         let mut with_login = urls.iter().filter(|url| !url.username().is_empty() || url.password().is_some());
         (with_login.try_for_each(|url| veilpay_transport::cleartext::check(url, "the ledger's password")))
             .map_err(|exposed| RpcError::Unreachable(exposed.to_string()))?;
-        Ok(Self { current: AtomicUsize::new(rand::random::<usize>() % urls.len()), urls })
+        let first = take_preferred(&mut urls).unwrap_or_else(rand::random);
+        Ok(Self { current: AtomicUsize::new(first % urls.len()), urls })
     }
 
     fn len(&self) -> usize {
@@ -217,6 +219,16 @@ fn asks_for_the_present(call: &Value) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_client_starts_at_the_marked_endpoint_and_can_leave_it() {
+        for _ in 0..20 {
+            let replicas = Replicas::parse("http://a, http://b#first, http://c").unwrap();
+            assert_eq!(replicas.url(replicas.current()).as_str(), "http://b/");
+            replicas.leave(replicas.current());
+            assert_eq!(replicas.url(replicas.current()).as_str(), "http://c/");
+        }
+    }
 
     #[test]
     fn no_password_is_shown() {
