@@ -17,7 +17,7 @@ use veilpay_scenario::{PadMode, Scenario};
 use crate::{
     args::{NetworkArgs, ScenarioArgs},
     bench, commit,
-    measure::{Class, FAULTY_OPERATOR, Measurements},
+    measure::{CLIENTS, Class, FAULTY_OPERATOR, Measurements},
     report::{self, Outcome},
 };
 
@@ -64,8 +64,24 @@ impl Read {
     }
 }
 
-/// Microseconds for each read and role, one figure for each repeat.
-type Costs = BTreeMap<Read, BTreeMap<String, Vec<f64>>>;
+/// The most that a read should cost each role, in microseconds and in the order of [`Read`].
+const GOALS_US: [(&str, [f64; 3]); 5] = [
+    ("one key node", [200.0, 650.0, 140.0]),
+    ("all gateways", [250.0, 350.0, 200.0]),
+    ("all operators", [300.0, 600.0, 60.0]),
+    (CLIENTS, [650.0, 2_300.0, 650.0]),
+    ("fronts", [700.0, 1_500.0, 700.0]),
+];
+
+/// Microseconds for each role, one figure for each repeat.
+type Column = BTreeMap<String, Vec<f64>>;
+
+#[derive(Default)]
+struct Costs {
+    reads: BTreeMap<Read, Column>,
+    /// All that a run without reads took, idling included, for each payment. No difference shows that part.
+    unread_payment: Column,
+}
 
 /// What one run took.
 struct Spent {
@@ -75,7 +91,7 @@ struct Spent {
 }
 
 pub async fn run(args: &CostsArgs) -> Result<()> {
-    let (whole, mut costs) = (args.scenario.read()?, Costs::new());
+    let (whole, mut costs) = (args.scenario.read()?, Costs::default());
     let folder = TempDir::with_prefix("veilpay-certificate-")?;
     let gateway_tls = args.tls.then(|| trusted_certificate(folder.path())).transpose()?;
     let network = &NetworkArgs { gateway_tls, ..NetworkArgs::default() };
@@ -90,18 +106,21 @@ pub async fn run(args: &CostsArgs) -> Result<()> {
                 Some(played) => played,
                 None => play(network, without).await?,
             };
-            for (role, cost_us) in
-                difference_us(&before, last.insert(play(network, with).await?), read.class())
-            {
-                costs.entry(read).or_default().entry(role).or_default().push(cost_us);
+            if before.scenario == keeping(&whole, |_| false) {
+                let payments = whole.firms.workers * whole.pay.runs;
+                add_to(&mut costs.unread_payment, &BTreeMap::new(), &before.cpu_s, payments);
             }
+            let after = last.insert(play(network, with).await?);
+            let reads = after.requests.get(&read.class()).copied().unwrap_or(1);
+            add_to(costs.reads.entry(read).or_default(), &before.cpu_s, &after.cpu_s, reads);
         }
     }
-    ensure!(!costs.is_empty(), "the scenario has none of these reads");
+    ensure!(!costs.reads.is_empty(), "the scenario has none of these reads");
     veilpay_node::process::print(table(&costs))?;
     let report = serde_json::json!({
         "scenario": whole.name, "seed": whole.seed, "commit": commit::current(),
-        "lanes": veilpay_cipher::lanes(), "tls": args.tls, "cost_us": costs,
+        "lanes": veilpay_cipher::lanes(), "tls": args.tls, "cost_us": costs.reads,
+        "unread_payment_us": costs.unread_payment,
     });
     fs::write(&args.report, format!("{report:#}\n"))
         .with_context(|| format!("cannot write {}", args.report.display()))
@@ -117,16 +136,31 @@ fn trusted_certificate(folder: &Path) -> Result<TlsFiles> {
     tls::trust(&files.certificate).map(|()| files)
 }
 
-/// In Markdown, with a row for each role, and every repeat in its cell.
+/// In Markdown, with a row for each role, and every repeat in its cell. One that misses its goal is bold.
 fn table(costs: &Costs) -> String {
-    let mut rows = BTreeMap::<&str, String>::new();
-    for (role, costs_us) in costs.values().flatten() {
-        let repeats: Vec<_> = costs_us.iter().map(f64::to_string).collect();
-        *rows.entry(role).or_default() += &format!(" {} |", repeats.join(", "));
+    let reads = costs.reads.iter().map(|(&read, column)| (Some(read), column));
+    let unread = Some((None, &costs.unread_payment)).filter(|(_, column)| !column.is_empty());
+    let (mut heads, mut rule, mut rows) = (String::new(), String::new(), BTreeMap::<&str, String>::new());
+    for (read, column) in reads.chain(unread) {
+        heads += &read.map_or(" A payment, unread |".into(), |read| format!(" {read:?} (goal) |"));
+        rule += "---|";
+        for (role, costs_us) in column {
+            let goals_us = GOALS_US.iter().find(|(name, _)| name == role);
+            let goal_us = read.zip(goals_us).map(|(read, (_, goals_us))| goals_us[read as usize]);
+            *rows.entry(role).or_default() += &format!(" {} |", cell(costs_us, goal_us));
+        }
     }
-    let heads: String = costs.keys().map(|read| format!(" {read:?} |")).collect();
     let rows: String = rows.iter().map(|(role, cells)| format!("| {role} |{cells}\n")).collect();
-    format!("| Microseconds |{heads}\n|{}\n{rows}", "---|".repeat(1 + costs.len()))
+    format!("| Microseconds |{heads}\n|---|{rule}\n{rows}")
+}
+
+fn cell(costs_us: &[f64], goal_us: Option<f64>) -> String {
+    let show = |&cost_us: &f64| match goal_us {
+        Some(goal_us) if cost_us > goal_us => format!("**{cost_us}**"),
+        _ => cost_us.to_string(),
+    };
+    let repeats: Vec<_> = costs_us.iter().map(show).collect();
+    repeats.join(", ") + &goal_us.map_or(String::new(), |goal_us| format!(" ({goal_us})"))
 }
 
 /// The pad waits, since its noise alone would be larger than the cost of a read.
@@ -158,10 +192,37 @@ async fn play(network: &NetworkArgs, scenario: Scenario) -> Result<Spent> {
     Ok(Spent { scenario, cpu_s, requests })
 }
 
-fn difference_us(before: &Spent, after: &Spent, class: Class) -> Vec<(String, f64)> {
-    let reads = after.requests.get(&class).copied().unwrap_or(1) as f64;
-    let each = |(role, cpu_s): (&String, &f64)| {
-        (role.clone(), ((cpu_s - before.cpu_s.get(role).unwrap_or(&0.0)) * 1e6 / reads).round())
-    };
-    after.cpu_s.iter().map(each).collect()
+/// Adds what each role spent more, for each of so many things.
+fn add_to(
+    column: &mut Column,
+    before_s: &BTreeMap<String, f64>,
+    after_s: &BTreeMap<String, f64>,
+    count: usize,
+) {
+    for (role, cpu_s) in after_s {
+        let more_s = cpu_s - before_s.get(role).unwrap_or(&0.0);
+        column.entry(role.clone()).or_default().push((more_s * 1e6 / count as f64).round());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_costs_the_difference_between_two_runs_and_a_miss_is_marked() {
+        let spent =
+            |fronts_s, ledger_s| BTreeMap::from([("fronts".into(), fronts_s), ("ledger".into(), ledger_s)]);
+        let mut costs = Costs::default();
+        for fronts_s in [3.0, 4.0] {
+            add_to(
+                costs.reads.entry(Read::Statement).or_default(),
+                &spent(2.0, 1.0),
+                &spent(fronts_s, 1.5),
+                1000,
+            );
+        }
+        let rows = "| fronts | 1000, **2000** (1500) |\n| ledger | 500, 500 |\n";
+        assert_eq!(table(&costs), format!("| Microseconds | Statement (goal) |\n|---|---|\n{rows}"));
+    }
 }
