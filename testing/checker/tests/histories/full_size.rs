@@ -1,7 +1,7 @@
 //! A history in the shape of a payday: many firms whose payments share blocks and checkpoints.
 
+use std::fs;
 use std::time::Instant;
-use std::{env, fs};
 
 use alloy_primitives::{B256, keccak256};
 use veilpay_checker::{
@@ -12,14 +12,36 @@ use veilpay_protocol::{Computation, Handle, Operation, Program};
 
 use crate::story::*;
 
-const PAYMENTS_IN_A_BLOCK: u64 = 200;
-const PAYMENTS_IN_A_TRANSACTION: u64 = 50;
 const OPERATIONS: usize = 27;
 const AMOUNTS: usize = 14;
-/// Which of a payment's amounts each request is for: the payslip, the statement, and two of the flood.
-const READS: [(usize, usize); 4] = [(0, 1), (1, AMOUNTS), (3, 4), (7, 8)];
 const UNRECORDED: [Gap; 4] =
     [Gap::UnwatchedOperator, Gap::UnwatchedKeyNode, Gap::UnwatchedFinality, Gap::UnknownSigners];
+
+#[derive(Clone, Copy)]
+struct Shape {
+    payments: u64,
+    firms: u64,
+    payments_in_a_transaction: u64,
+    payments_in_a_block: u64,
+    /// For each payment, beside its payslip and statement.
+    flood_reads: usize,
+}
+
+const WHOLE: Shape = Shape {
+    payments: 1_500_000,
+    firms: 3_000,
+    payments_in_a_transaction: 50,
+    payments_in_a_block: 200,
+    flood_reads: 2,
+};
+/// Every block is one of the peak.
+const NATIONAL: Shape = Shape {
+    payments: 625_000,
+    firms: 25_000,
+    payments_in_a_transaction: 25,
+    payments_in_a_block: 6_250,
+    flood_reads: 4,
+};
 
 /// The multiples of one input, the last of which goes into the firm's total.
 fn payment(serial: u64, total: Option<Handle>) -> Vec<Computation> {
@@ -35,12 +57,12 @@ fn payment(serial: u64, total: Option<Handle>) -> Vec<Computation> {
     all
 }
 
-fn record_reads(serial: u64, amounts: &[B256], record: &mut impl FnMut(Record)) {
+fn record_reads(serial: u64, amounts: &[B256], flood_reads: usize, record: &mut impl FnMut(Record)) {
     let value = |place: usize| i128::from(serial) * (place as i128 + 1);
     for (place, &handle) in amounts.iter().enumerate() {
         record(Record::Expected { handle, value: value(place), what: "a payslip".into() });
     }
-    for (from, to) in READS {
+    for (from, to) in [(0, 1), (1, AMOUNTS)].into_iter().chain((2..).zip(3..).take(flood_reads)) {
         let (request, handles) = (keccak256(&amounts[from][1..]), amounts[from..to].to_vec());
         record(Record::Asked { request, reader: WORKER, handles, entitled: true });
         let open = |place| Opened {
@@ -52,13 +74,14 @@ fn record_reads(serial: u64, amounts: &[B256], record: &mut impl FnMut(Record)) 
     }
 }
 
-fn payday(payments: u64, firms: u64, mut record: impl FnMut(Record)) {
+fn payday(shape: Shape, mut record: impl FnMut(Record)) {
+    let Shape { payments, firms, payments_in_a_transaction, payments_in_a_block, flood_reads } = shape;
     record(Record::Setup(setup()));
     let mut totals = vec![None; firms as usize];
-    for number in 1..=payments / PAYMENTS_IN_A_BLOCK {
+    for number in 1..=payments / payments_in_a_block {
         let (mut logs, mut handles) = (Vec::new(), Vec::new());
-        for serial in number * PAYMENTS_IN_A_BLOCK..(number + 1) * PAYMENTS_IN_A_BLOCK {
-            let total = &mut totals[(serial / PAYMENTS_IN_A_TRANSACTION % firms) as usize];
+        for serial in number * payments_in_a_block..(number + 1) * payments_in_a_block {
+            let total = &mut totals[(serial / payments_in_a_transaction % firms) as usize];
             let computations = payment(serial, *total);
             *total = Some(computations[OPERATIONS - 1].result);
             let results: Vec<_> = computations.iter().map(|it| it.result.0).collect();
@@ -68,7 +91,7 @@ fn payday(payments: u64, firms: u64, mut record: impl FnMut(Record)) {
                 grant_forever(results[..AMOUNTS].to_vec(), WORKER),
             ]);
             record(Record::Input { handle: results[0], value: serial.into() });
-            record_reads(serial, &results[..AMOUNTS], &mut record);
+            record_reads(serial, &results[..AMOUNTS], flood_reads, &mut record);
             handles.extend(results);
         }
         let digests: Vec<_> = handles.iter().copied().map(digest_of).collect();
@@ -85,7 +108,7 @@ fn payday(payments: u64, firms: u64, mut record: impl FnMut(Record)) {
 #[test]
 fn a_payday_that_is_checked_firm_by_firm_has_the_same_faults_as_the_whole() {
     let (mut entries, mut answers) = (Vec::new(), 0);
-    payday(600, 5, |mut record| {
+    payday(Shape { payments: 600, firms: 5, ..WHOLE }, |mut record| {
         if let Record::Answered { opened, .. } = &mut record {
             answers += 1;
             match answers % 200 {
@@ -110,12 +133,21 @@ fn a_payday_that_is_checked_firm_by_firm_has_the_same_faults_as_the_whole() {
 // Off by default. Gain: times the checker on a whole payday. Why off: it needs a release build, minutes, and 7 GB of
 // disk. Turn on: after a change to the checker's cost. See journal/a-benchmark-for-the-whole-payday.md.
 #[test]
-#[ignore = "a measurement: run it with --release --ignored --nocapture, and PAYMENTS for another size"]
+#[ignore = "a measurement: run it with --release --ignored --nocapture"]
 fn a_whole_payday() {
-    let payments = env::var("PAYMENTS").map_or(1_500_000, |count| count.parse().unwrap());
+    time_the_check(WHOLE);
+}
+
+#[test]
+#[ignore = "a measurement, like `a_whole_payday`"]
+fn a_national_payday() {
+    time_the_check(NATIONAL);
+}
+
+fn time_the_check(shape @ Shape { payments, flood_reads, .. }: Shape) {
     let dir = tempfile::tempdir().unwrap();
     let recorder = Recorder::create(dir.path(), "all").unwrap();
-    payday(payments, 3_000, |record| recorder.record(record));
+    payday(shape, |record| recorder.record(record));
     recorder.flush().unwrap();
 
     let started = Instant::now();
@@ -125,5 +157,8 @@ fn a_whole_payday() {
     let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default();
     println!("{verdict}{megabytes} MiB, read and checked in {:.1?}; {peak}", started.elapsed());
     assert!(verdict.is_clean_but_for(&UNRECORDED));
-    assert_eq!((verdict.checked.handles, verdict.checked.plaintexts), (27 * payments, 16 * payments));
+    assert_eq!(
+        (verdict.checked.handles, verdict.checked.plaintexts),
+        (27 * payments, (AMOUNTS + flood_reads) as u64 * payments)
+    );
 }
