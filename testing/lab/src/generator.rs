@@ -1,10 +1,6 @@
 //! One process's shard of the load, from setting up its firms to its last answer.
 
-use std::{
-    path::Path,
-    sync::Arc,
-    time::Duration,
-};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use tokio::time::{sleep, timeout};
@@ -49,7 +45,7 @@ impl Prepared {
         history: &Path,
         writer: &str,
     ) -> LoadGenerator {
-        let (indexer, waits_file) = (self.indexer, Arc::new(waits_file(history, writer)));
+        let (indexer, waits_file) = (self.indexer, Arc::new(JsonLines::new(waits_file(history, writer))));
         let reserve = Reserve::take();
         self.load.play(ctx);
         let mut progress = Progress {

@@ -16,7 +16,7 @@ use veilpay_checker::{Recorder, Sample};
 use veilpay_localnet::{NodeId, deployment::CommitteeFile};
 use veilpay_node::identity_file;
 use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
-use veilpay_scenario::{FaultKind, Role, Scenario};
+use veilpay_scenario::{FaultKind, GATEWAYS, Role, Scenario};
 
 use crate::{
     commit,
@@ -186,6 +186,10 @@ impl Plan {
     fn check(&self) -> Result<()> {
         let (shards, firms) = (self.all(Service::Load).count(), self.scenario.firms.count);
         ensure!((1..=firms).contains(&shards), "between 1 and {firms} machines must run `load`");
+        ensure!(
+            self.nodes(Role::Gateway).count() <= shards * GATEWAYS,
+            "there can be at most {GATEWAYS} gateways for each machine that runs `load`"
+        );
         for service in [Service::Operator, Service::Key, Service::Gateway] {
             ensure!(self.all(service).count() > 0, "the network has no `{}` without a fault", service.role());
         }
@@ -253,6 +257,28 @@ impl Plan {
     pub fn ledger_urls(&self) -> Vec<String> {
         let mirrors: Vec<_> = self.all(Service::Mirror).map(Process::url).collect();
         if mirrors.is_empty() { self.replica_urls() } else { mirrors }
+    }
+
+    /// The process's list of the ledger's endpoints, of which each is the first for an equal part of every role. Left to
+    /// chance, one endpoint sends each block to three times as many as another.
+    pub fn ledger_for(&self, caller: &Process, mut urls: Vec<String>) -> String {
+        use Service::{FaultyOperator, Gateway, Key, Load, Mirror, Operator};
+        let mut callers =
+            [Mirror, Key, Gateway, Operator, FaultyOperator, Load].into_iter().flat_map(|it| self.all(it));
+        let first = callers.position(|other| other.name() == caller.name()).unwrap_or(0) % urls.len();
+        urls[first] += "#first";
+        urls.join(",")
+    }
+
+    /// The network as a shard's people know it. A late reader calls every gateway that it knows, so each shard's know
+    /// only as many as a scenario has.
+    pub fn known_to(&self, shard: &Process, network: &Network) -> Network {
+        let gateways = network.gateways.iter().cycle().skip(shard.index * GATEWAYS);
+        Network {
+            ledger: self.ledger_for(shard, self.ledger_urls()),
+            gateways: gateways.take(GATEWAYS.min(network.gateways.len())).cloned().collect(),
+            ..network.clone()
+        }
     }
 
     pub fn key_file(&self, name: &str) -> PathBuf {
@@ -341,20 +367,58 @@ impl Remotes {
 mod tests {
     use super::*;
 
+    fn scenarios() -> PathBuf {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
+    }
+
+    fn shipped(file: impl AsRef<Path>) -> Plan {
+        let read = |folder| fs::read_to_string(scenarios().join(folder).join(&file)).unwrap();
+        let layout: Layout = toml::from_str(&read("layouts")).unwrap();
+        let count = layout.machines.iter().map(|group| group.count).sum();
+        let hosts: Vec<_> = (0..count).map(|index: usize| format!("host-{index}")).collect();
+        Plan::new(read(".").parse().unwrap(), &layout, &hosts, 7000).unwrap()
+    }
+
+    /// How often the rarest and the commonest of so many things are named.
+    fn least_and_most(things: usize, named: impl Iterator<Item = String>) -> [usize; 2] {
+        let mut counts = std::collections::HashMap::<_, usize>::new();
+        named.for_each(|name| *counts.entry(name).or_default() += 1);
+        assert_eq!(counts.len(), things);
+        [*counts.values().min().unwrap(), *counts.values().max().unwrap()]
+    }
+
     #[test]
     fn every_shipped_layout_gives_each_node_of_its_scenario_a_machine() {
-        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-        let files: Vec<_> = fs::read_dir(root.join("layouts")).unwrap().map(Result::unwrap).collect();
+        let files: Vec<_> = fs::read_dir(scenarios().join("layouts")).unwrap().map(Result::unwrap).collect();
         assert!(files.len() >= 3);
         for file in files {
-            let layout: Layout = toml::from_str(&fs::read_to_string(file.path()).unwrap()).unwrap();
-            let scenario = fs::read_to_string(root.join(file.file_name())).unwrap().parse().unwrap();
-            let count = layout.machines.iter().map(|group| group.count).sum();
-            let hosts: Vec<_> = (0..count).map(|index: usize| format!("host-{index}")).collect();
-            let plan = Plan::new(scenario, &layout, &hosts, 7000).unwrap();
+            let plan = shipped(file.file_name());
             assert!(plan.nodes(Role::Operator).map(|node| node.index).eq(0..20));
             assert_eq!(plan.all(Service::FaultyOperator).count(), 6);
-            assert!(hosts.iter().all(|host| plan.processes_on(host).count() == 1), "{:?}", file.path());
+            assert!(
+                plan.machines.iter().all(|it| plan.processes_on(&it.host).count() == 1),
+                "{:?}",
+                file.path()
+            );
         }
+    }
+
+    #[test]
+    fn replicas_mirrors_and_gateways_each_get_an_equal_part_of_their_callers() {
+        let folder = tempfile::tempdir().unwrap();
+        let plan = shipped("national.toml").save(&folder.path().join("plan")).unwrap();
+        let first = |list: String| list.split(',').find(|url| url.ends_with("#first")).unwrap().to_owned();
+        let sources = plan.all(Service::Mirror).map(|it| first(plan.ledger_for(it, plan.replica_urls())));
+        assert_eq!(least_and_most(3, sources), [4, 4]);
+        let followers =
+            plan.processes.iter().filter(|it| ![Service::Ledger, Service::Mirror].contains(&it.service));
+        assert_eq!(
+            least_and_most(12, followers.map(|it| first(plan.ledger_for(it, plan.ledger_urls())))),
+            [4, 5]
+        );
+
+        let network = Network { gateways: plan.committee().unwrap().gateways, ..Network::default() };
+        let known = plan.all(Service::Load).flat_map(|shard| plan.known_to(shard, &network).gateways);
+        assert_eq!(least_and_most(8, known.map(|gateway| gateway.url)), [3, 3]);
     }
 }

@@ -5,8 +5,9 @@ mod funding;
 
 use std::{fs, path::Path, time::Duration};
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use veilpay_localnet::Ports;
 
 const SCENARIO: &str = r#"
@@ -40,10 +41,64 @@ machines = [
 ]
 "#;
 
+/// Reads stop for good, and then a crowd comes.
+const COLLAPSE: &str = r#"
+name = "collapse"
+seed = 1
+seconds = 2
+drain_s = 3
+ledger = { block_ms = 200 }
+pad = { mode = "wait", slots = 4, add_ms = 1, mul_ms = 2, input_ms = 3 }
+firms = { count = 2, workers = 6, zipf = 1, same_salary = true }
+pay = { runs = 1, batch = 2, starts = [1], firm_workers_per_s = 10, payslip_share = 1 }
+flood = [
+    { at_s = 0, for_s = 4, per_s = 10, zipf = 0.5, forbidden_share = 0 },
+    { at_s = 4, for_s = 3, per_s = 1000, zipf = 0.5, forbidden_share = 0 },
+]
+fault = [{ at_s = 4, role = "key", nodes = [0], kind = "pause" }]
+"#;
+
+const COLLAPSE_LAYOUT: &str = r#"
+operators = 1
+key_nodes = 1
+gateways = 4
+machines = [
+    { count = 2, cores = 1, runs = ["load"] },
+    { count = 2, cores = 1, runs = ["ledger", "mirror", "operator", "key", "gateway"] },
+]
+"#;
+
 fn lab(dir: &Path, args: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_veilpay-lab"));
     command.current_dir(dir).args(args.split_whitespace()).kill_on_drop(true);
     command
+}
+
+/// Starts a machine for each entry of `open_files`, which may limit its own.
+async fn start(
+    dir: &Path,
+    ports: &mut Ports,
+    [scenario, layout]: [&str; 2],
+    open_files: &[Option<u64>],
+) -> Vec<Child> {
+    fs::write(dir.join("scenario.toml"), scenario).unwrap();
+    fs::write(dir.join("layout.toml"), layout).unwrap();
+    let hosts: Vec<_> = (0..open_files.len()).map(|machine| format!("127.0.1.{}", 10 + machine)).collect();
+    let (list, port) = (hosts.join(","), ports.take().unwrap().port());
+    let plan = format!(
+        "spread plan plan --scenario scenario.toml --layout layout.toml --hosts {list} --first-port {port}"
+    );
+    assert!(lab(dir, &plan).status().await.unwrap().success());
+    let start = |(at, host)| {
+        let run = format!("spread run plan --host {host} --dir {at} --logs {at}/logs");
+        let machine = lab(dir, &run).spawn().unwrap();
+        if let limit @ Some(_) = open_files[at] {
+            let pid = Pid::from_raw(machine.id().unwrap() as i32);
+            prlimit(pid, Resource::Nofile, Rlimit { current: limit, maximum: limit }).unwrap();
+        }
+        machine
+    };
+    hosts.iter().enumerate().map(start).collect()
 }
 
 fn read(file: &Path) -> Value {
@@ -66,18 +121,7 @@ async fn assert_clean(mut command: Command, report: &Path) -> Value {
 async fn machines_that_each_play_their_part_give_one_clean_report_even_once_the_lead_is_gone() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, mut ports) = (folder.path(), Ports::new("spread"));
-    fs::write(dir.join("scenario.toml"), SCENARIO).unwrap();
-    fs::write(dir.join("layout.toml"), LAYOUT).unwrap();
-    let hosts: Vec<_> = (0..8).map(|machine| format!("127.0.1.{}", 10 + machine)).collect();
-    let (list, port) = (hosts.join(","), ports.take().unwrap().port());
-    let plan = format!(
-        "spread plan plan --scenario scenario.toml --layout layout.toml --hosts {list} --first-port {port}"
-    );
-    assert!(lab(dir, &plan).status().await.unwrap().success());
-    let start = |(at, host)| {
-        lab(dir, &format!("spread run plan --host {host} --dir {at} --logs {at}/logs")).spawn().unwrap()
-    };
-    let mut machines: Vec<_> = hosts.iter().enumerate().map(start).collect();
+    let mut machines = start(dir, &mut ports, [SCENARIO, LAYOUT], &[None; 8]).await;
 
     let report =
         assert_clean(lab(dir, "spread status plan --wait-s 900"), &dir.join("0/logs/report.json")).await;
@@ -122,4 +166,32 @@ async fn machines_that_each_play_their_part_give_one_clean_report_even_once_the_
         [&again["wait_s"], &again["checked"]["plaintexts"]],
         [&report["wait_s"], &report["checked"]["plaintexts"]]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_whose_late_readers_take_every_file_still_counts_every_wait_and_checks_every_answer() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, mut ports) = (folder.path(), Ports::new("collapse"));
+    let _machines =
+        start(dir, &mut ports, [COLLAPSE, COLLAPSE_LAYOUT], &[Some(128), Some(128), None, None]).await;
+    assert_eq!(lab(dir, "spread status plan --wait-s 900").status().await.unwrap().code(), Some(1));
+
+    let report = read(&dir.join("0/logs/report.json"));
+    let errors = report["errors"].as_array().unwrap().iter().map(|error| error.as_str().unwrap());
+    assert_eq!(
+        errors.filter(|error| error.contains("ran out of open files")).count(),
+        2,
+        "{}",
+        report["errors"]
+    );
+    let flood = &report["wait_s"]["flood"];
+    assert!(flood["count"] == 3_040 && flood["p50"] == 1e9, "{flood}");
+    assert!(report["violations"]["unanswered"].as_u64() > Some(1_520));
+
+    let waits =
+        ["bench", "machine-127.0.1.11"].map(|shard| dir.join(format!("0/records/{shard}.waits.jsonl")));
+    let waits = waits.map(|file| fs::read_to_string(file).unwrap()).concat();
+    let waits = waits.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let answered = waits.filter(|wait| wait["class"] == "flood" && !wait["ended_s"].is_null()).count() as u64;
+    assert!(report["checked"]["plaintexts"].as_u64() >= Some(answered.max(1)), "{}", report["checked"]);
 }

@@ -29,7 +29,9 @@ impl JsonLines {
         }
         let write = || match &mut *self.file.lock() {
             Some(file) => file.write_all(&lines),
-            none => none.insert(File::options().create(true).append(true).open(&self.path)?).write_all(&lines),
+            none => {
+                none.insert(File::options().create(true).append(true).open(&self.path)?).write_all(&lines)
+            }
         };
         write().with_context(|| format!("cannot write {}", self.path.display()))
     }

@@ -15,7 +15,7 @@ mod waits;
 use std::{
     collections::BTreeMap,
     fs,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
@@ -101,8 +101,8 @@ pub struct Offered {
     pub errors: Vec<String>,
 }
 
-pub fn waits_file(history: &Path, writer: &str) -> JsonLines {
-    JsonLines::new(history.join(format!("{writer}{WAITS_ENDING}")))
+pub fn waits_file(history: &Path, writer: &str) -> PathBuf {
+    history.join(format!("{writer}{WAITS_ENDING}"))
 }
 
 fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {

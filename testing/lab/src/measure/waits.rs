@@ -1,8 +1,6 @@
 //! Every wait of a run. A wait is entered when it is due, so one that never ends cannot be forgotten.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use parking_lot::Mutex;

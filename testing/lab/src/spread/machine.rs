@@ -123,6 +123,8 @@ impl Machine {
         self.nodes.start_members(&network).await?;
         self.records.note(Milestone::Running, &())?;
 
+        let load = self.plan.all(Service::Load).find(|load| load.host == self.nodes.host);
+        let network = load.map_or(network.clone(), |load| Arc::new(self.plan.known_to(load, &network)));
         match self.shard {
             Some(shard) if shard.is_lead() => {
                 let nodes = async { self.finish(self.play_faults().await?).await };

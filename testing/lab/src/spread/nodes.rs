@@ -86,7 +86,7 @@ impl Nodes {
             flag("--fund", self.plan.identity(FUNDER)?.address().to_string()),
         ];
         if self.plan.replica_urls().len() > 1 {
-            flags.push(flag("--replicas", self.detours(id, self.plan.replica_urls())?));
+            flags.push(flag("--replicas", self.detours(id, self.plan.replica_urls())?.join(",")));
             flags.extend([flag("--seat", id.index.to_string()), flag("--secret-file", self.secret_file())]);
         }
         let launch = Launch {
@@ -101,7 +101,7 @@ impl Nodes {
         let flags = vec![
             flag("--data", self.data_dir(process)),
             flag("--listen", listen.to_string()),
-            flag("--mirror-of", self.plan.replica_urls().join(",")),
+            flag("--mirror-of", self.plan.ledger_for(process, self.plan.replica_urls())),
         ];
         let pid = self.spawn(&self.launch(process, "ledger", flags))?;
         self.sample(process, pid.clone(), None);
@@ -123,7 +123,7 @@ impl Nodes {
 
         let mut config = NodeConfig {
             identity: self.plan.key_file(&process.name()),
-            ledger: Some(self.detours(id, self.plan.ledger_urls())?),
+            ledger: Some(self.plan.ledger_for(process, self.detours(id, self.plan.ledger_urls())?)),
             // A gateway has no threads of its own for heavy work.
             io_threads: (id.role == Role::Gateway)
                 .then(|| std::thread::available_parallelism().map_or(1, usize::from)),
@@ -198,9 +198,8 @@ impl Nodes {
         self.supervisor.guard(id, public, process.on_loopback(Port::Private), signer).await
     }
 
-    fn detours(&self, id: NodeId, ledger_urls: Vec<String>) -> Result<String> {
-        let detours = ledger_urls.iter().map(|url| self.supervisor.detour(id, Role::Ledger, url));
-        Ok(detours.collect::<Result<Vec<_>>>()?.join(","))
+    fn detours(&self, id: NodeId, ledger_urls: Vec<String>) -> Result<Vec<String>> {
+        ledger_urls.iter().map(|url| self.supervisor.detour(id, Role::Ledger, url)).collect()
     }
 
     fn secret_file(&self) -> PathBuf {
