@@ -80,7 +80,7 @@ fuzz:
 fuzz-lanes:
 	FUZZ_SEED=$$(date +%s) FUZZ_ROUNDS=40000 cargo test --release -p veilpay-lanes --test differential -- --nocapture
 
-# Looks for a time that follows a secret in that arithmetic. It takes a minute.
+# Looks for a time that follows a secret in that arithmetic. It takes up to five minutes.
 time-lanes:
 	cargo run --release -p veilpay-lanes --example timing
 
@@ -118,11 +118,11 @@ test-record:
 test-rust: tools
 ifneq ($(shell command -v cargo-nextest),)
 	cargo nextest run --locked --workspace --no-fail-fast
-	VEILPAY_LANES=0 cargo nextest run --locked --workspace -E 'package(veilpay-cipher)'
+	for kind in 0 avx2 avx512; do VEILPAY_LANES=$$kind cargo nextest run --locked --workspace -E 'package(veilpay-cipher)' || exit; done
 	cargo test --locked --workspace --doc
 else
 	cargo test --locked --workspace --no-fail-fast -- --test-threads=$$(( ($(CORES) + 7) / 8 ))
-	VEILPAY_LANES=0 cargo test --locked -p veilpay-cipher
+	for kind in 0 avx2 avx512; do VEILPAY_LANES=$$kind cargo test --locked -p veilpay-cipher || exit; done
 endif
 
 # With the same flags as the Rust tests, so that nothing is compiled twice.

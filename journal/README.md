@@ -357,7 +357,8 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [The cipher: what each step costs, and why it is built so](cipher.md) | 2027-01-04 | Its proof for each handle is superseded by [one-proof](one-proof.md) |
 | [Showing a sum without its parts](limb-sums.md) | 2027-01-04 | |
 | [Cryptography in the browser](browser-cryptography.md) | 2027-01-04 | |
-| [Curve arithmetic on eight lanes](eight-lanes.md) | 2027-01-08 | |
+| [Curve arithmetic on eight lanes](eight-lanes.md) | 2027-01-08 | Its verdict on AVX2 is superseded by [lanes-without-ifma](lanes-without-ifma.md) |
+| [Lanes without IFMA](lanes-without-ifma.md) | 2027-01-08 | |
 | [Inputs of format 2](input-format-2.md) | 2027-01-08 | |
 | [Dealings that anyone can verify](verifiable-dealings.md) | 2027-01-08 | |
 | [Reading files as people have them](reading-files.md) | 2027-01-08 | |

@@ -1,5 +1,5 @@
 //! Prints what each step of the cipher costs on one core: `cargo run --release -p veilpay-cipher --example costs`.
-//! With `VEILPAY_LANES=0` it shows a processor without AVX-512 IFMA.
+//! With `VEILPAY_LANES` set to `avx512`, `avx2` or `0`, it shows a lesser processor.
 //! Given a folder, it writes its reads there for `sdk/scripts/costs.mjs`.
 
 use std::hint::black_box;

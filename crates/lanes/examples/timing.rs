@@ -19,8 +19,10 @@ mod timing {
 
     use curve25519_dalek::RistrettoPoint;
     use rand::Rng;
-    use veilpay_lanes::{LANES, Lanes, Word};
+    use veilpay_lanes::{Lanes, Word};
 
+    /// It fills every backend's vectors.
+    const LANES: usize = 8;
     const CALLS: usize = 100_000;
     /// Chance alone passes this less than once in 100,000 tests.
     const MAX_T: f64 = 4.5;
@@ -56,7 +58,13 @@ mod timing {
     }
 
     pub fn main() -> ExitCode {
-        let lanes = Lanes::detect().expect("this processor has no AVX-512 IFMA");
+        let verdicts: Vec<bool> = Lanes::available().map(is_right).collect();
+        assert!(!verdicts.is_empty(), "this processor has no AVX2");
+        if verdicts.contains(&false) { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+    }
+
+    fn is_right(lanes: Lanes) -> bool {
+        println!("{}", lanes.name());
         let word = RistrettoPoint::random(&mut rand::thread_rng()).compress().0;
         let point = lanes.decode(&[word])[0].expect("it was just encoded");
         let mut is_right = true;
@@ -79,6 +87,6 @@ mod timing {
         test("x25519", false, &|secret| drop(lanes.x25519(&[(secret, &word); LANES])));
         test("x25519_base", false, &|secret| drop(lanes.x25519_base(&[secret; LANES])));
         test("sums (public)", true, &|secret| drop(lanes.sums(&[(secret, &point); LANES], &[1; LANES])));
-        if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+        is_right
     }
 }

@@ -1,35 +1,25 @@
-//! Curve25519 arithmetic on eight independent points at once, one in each lane of an AVX-512 vector.
+//! Curve25519 arithmetic on independent points, one in each lane of a vector: eight with AVX-512, or four with AVX2.
 //!
 //! Every function takes a batch of any size, and gives the bytes that `curve25519-dalek` gives. A batch costs the same
-//! whether its last eight lanes are full or not.
+//! whether its last vector is full or not.
 //!
 //! **Secrets.** Only [`Lanes::products`], [`Lanes::base_products`], [`Lanes::secret_sums`], [`Lanes::x25519`] and
 //! [`Lanes::x25519_base`] may be given any. In them no branch and no address follows a secret, nothing secret is put on
 //! the heap but the result or the parts of a sum, and the stack is wiped afterwards. Registers are not.
 //!
 //! **`unsafe`.** This is the workspace's only crate with any. It is used to call code that needs the processor's
-//! features, in `dispatch!`, and to turn arrays into vectors and back, in `vector.rs`. There is no raw pointer.
+//! features, in `backends.rs`, and in `vector/` to turn arrays into vectors and back, and to hold one in a register.
+//! There is no raw pointer.
 //!
-//! `field.rs` shows why no limb overflows. All other files compute only through its types.
+//! `field.rs` and `multiplier/` show why no limb overflows. All other files compute only through the field's types.
 
 #![cfg(target_arch = "x86_64")]
 
-mod edwards;
-mod field;
-mod products;
-mod ristretto;
-mod sums;
-mod vector;
-mod walk;
-mod x25519;
+mod backends;
 
 use std::hint::black_box;
 
-pub use edwards::Point;
 use zeroize::Zeroizing;
-
-/// How many points are worked on at once.
-pub const LANES: usize = 8;
 
 /// An encoded point, or a little-endian scalar. A scalar's highest bit is ignored.
 pub type Word = [u8; 32];
@@ -37,9 +27,33 @@ pub type Word = [u8; 32];
 /// More than any function uses that is given a secret. `tests/wiping.rs` checks that.
 const WIPED_STACK_BYTES: usize = 64 << 10;
 
-/// The proof that this processor has the instructions.
+/// One lane of four numbers, with their limbs side by side, and room to fill the last vector.
+type Row = [u64; 24];
+
+/// A point of ristretto255, as any of the four points of the curve that stand for it. It suits every kind of [`Lanes`].
+#[derive(Clone, Copy)]
+pub struct Point(Row);
+
+/// The proof that this processor has the instructions of one backend.
 #[derive(Clone, Copy, Debug)]
-pub struct Lanes(());
+pub struct Lanes(Backend);
+
+#[derive(Clone, Copy, Debug)]
+enum Backend {
+    Ifma,
+    Avx512,
+    Avx2,
+}
+
+macro_rules! of_backend {
+    ($backend:expr, $($item:tt)*) => {
+        match $backend {
+            Backend::Ifma => backends::ifma::$($item)*,
+            Backend::Avx512 => backends::avx512::$($item)*,
+            Backend::Avx2 => backends::avx2::$($item)*,
+        }
+    };
+}
 
 macro_rules! dispatch {
     ($(
@@ -47,8 +61,7 @@ macro_rules! dispatch {
     )*) => {$(
         $(#[$doc])*
         pub fn $name(self, $($argument: $type),*) -> $result {
-            // SAFETY: the function is safe but for its target features, and `detect` has found those.
-            let result = unsafe { $module::$name($($argument),*) };
+            let result = of_backend!(self.0, $module::$name($($argument),*));
             $($after();)?
             result
         }
@@ -56,9 +69,20 @@ macro_rules! dispatch {
 }
 
 impl Lanes {
-    /// `None` on a processor without AVX-512 IFMA.
-    pub fn detect() -> Option<Self> {
-        (is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq")).then_some(Self(()))
+    /// Every kind that this processor has, the fastest first.
+    pub fn available() -> impl Iterator<Item = Self> {
+        let all = [Backend::Ifma, Backend::Avx512, Backend::Avx2];
+        all.into_iter().filter(|backend| of_backend!(backend, is_present())).map(Self)
+    }
+
+    /// `ifma`, `avx512` or `avx2`.
+    pub fn name(self) -> &'static str {
+        of_backend!(self.0, NAME)
+    }
+
+    /// How many points are worked on at once.
+    pub fn width(self) -> usize {
+        of_backend!(self.0, LANES)
     }
 
     dispatch! {
@@ -100,11 +124,6 @@ impl Lanes {
 #[inline(never)]
 fn wipe_stack() {
     black_box(&mut [0u8; WIPED_STACK_BYTES]);
-}
-
-/// One to eight items, with the last one in every lane that is left.
-fn fill<T: Copy>(items: &[T]) -> [T; LANES] {
-    std::array::from_fn(|lane| items[lane.min(items.len() - 1)])
 }
 
 /// Writes a scalar in digits of `bits` bits, from `-2^(bits-1)` to `2^(bits-1)`, the least significant first.

@@ -16,14 +16,13 @@ use veilpay_lanes::{Lanes, Point, Word};
 
 /// Calls `round` with batch sizes from 0 to 40.
 fn fuzz(mut round: impl FnMut(Lanes, usize, &mut Random)) {
-    let Some(lanes) = Lanes::detect() else {
-        return eprintln!("skipped: this processor has no AVX-512 IFMA");
-    };
     let setting = |name, default: u64| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let (seed, rounds) = (setting("FUZZ_SEED", 1), setting("FUZZ_ROUNDS", 82));
-    println!("FUZZ_SEED={seed} FUZZ_ROUNDS={rounds}");
-    let rng = &mut Random::seed_from_u64(seed);
-    (0..rounds).for_each(|number| round(lanes, number as usize % 41, rng));
+    for lanes in Lanes::available() {
+        println!("{}: FUZZ_SEED={seed} FUZZ_ROUNDS={rounds}", lanes.name());
+        let rng = &mut Random::seed_from_u64(seed);
+        (0..rounds).for_each(|number| round(lanes, number as usize % 41, rng));
+    }
 }
 
 /// `2^255 + offset`, which for -19 is the field's order.

@@ -41,9 +41,10 @@ fn differing_bytes(work: impl Fn(&Word)) -> usize {
 
 #[test]
 fn two_secrets_leave_the_same_stack() {
-    let Some(lanes) = Lanes::detect() else {
-        return eprintln!("skipped: this processor has no AVX-512 IFMA");
-    };
+    Lanes::available().for_each(assert_wipes);
+}
+
+fn assert_wipes(lanes: Lanes) {
     let point = lanes.decode(&[RISTRETTO_BASEPOINT_COMPRESSED.0])[0].unwrap();
     let unwiped = differing_bytes(|secret| drop(lanes.sums(&[(secret, &point)], &[1])));
     assert!(unwiped > 1_000, "this test cannot see the stack");
@@ -55,6 +56,6 @@ fn two_secrets_leave_the_same_stack() {
             differing_bytes(|secret| drop(lanes.x25519(&vec![(secret, &[9; 32]); count]))),
             differing_bytes(|secret| drop(lanes.x25519_base(&vec![secret; count]))),
         ];
-        assert!(left.iter().all(|&bytes| bytes <= MAX_DIFFERING_BYTES), "{left:?}");
+        assert!(left.iter().all(|&bytes| bytes <= MAX_DIFFERING_BYTES), "{lanes:?}: {left:?}");
     }
 }

@@ -7,12 +7,22 @@ use veilpay_protocol::Operation::{Add, Constant, Fold, Input, Mul, Neg, Sub};
 
 use crate::support::{calculator::Calculator, network::TestNet};
 
-/// Two of each four are on lanes, so every quorum of three has both kinds. Without AVX-512 IFMA, none is.
 #[tokio::test(flavor = "multi_thread")]
 async fn committees_that_mix_both_kinds_of_arithmetic_agree_on_every_value() {
+    mixed_committees_agree("1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_do_committees_whose_lanes_are_those_of_avx2() {
+    mixed_committees_agree("avx2").await;
+}
+
+/// Two of each four are on these lanes, so every quorum of three has both kinds. Without AVX2, none is.
+async fn mixed_committees_agree(lanes: &str) {
     let (dir, options) = (tempfile::tempdir().unwrap(), Options::small());
     let binary = dir.path().join("veilpay");
-    let choose = r#"case "$*" in *-0[02]/*) export VEILPAY_LANES=1;; *) export VEILPAY_LANES=0;; esac"#;
+    let choose =
+        format!(r#"case "$*" in *-0[02]/*) export VEILPAY_LANES={lanes};; *) export VEILPAY_LANES=0;; esac"#);
     std::fs::write(&binary, format!("#!/bin/sh\n{choose}\nexec {:?} \"$@\"\n", options.binary)).unwrap();
     std::fs::set_permissions(&binary, PermissionsExt::from_mode(0o755)).unwrap();
     let net = TestNet::start(Options { binary, ..options }).await;

@@ -1,19 +1,21 @@
-//! The group on eight lanes.
+//! The group on lanes.
 
 use std::sync::LazyLock;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use veilpay_lanes::{LANES, Lanes};
+use veilpay_lanes::Lanes;
 use zeroize::Zeroizing;
 
 use super::{Fingerprint, Point};
 use crate::encoding::Word;
 
 pub fn chosen() -> Option<Lanes> {
-    // Off by default. Gain: the process uses only dalek's arithmetic, which has had outside audits. Why off: it is
-    // four to six times slower. Turn on: to compare the two, or to rule the lanes out as a cause. See journal/lanes.md.
+    // Off by default. Gain: with 0, the process uses only dalek's arithmetic, which has had outside audits. With a
+    // backend's name it uses that one, if the processor has it. Why off: either is up to six times slower. Turn on: to
+    // compare them, or to rule one out as a cause. See journal/lanes-without-ifma.md.
     static CHOSEN: LazyLock<Option<Lanes>> = LazyLock::new(|| {
-        Lanes::detect().filter(|_| std::env::var_os("VEILPAY_LANES").is_none_or(|it| it != "0"))
+        let wanted = std::env::var_os("VEILPAY_LANES").unwrap_or_default();
+        Lanes::available().min_by_key(|lanes| wanted != lanes.name()).filter(|_| wanted != "0")
     });
     *CHOSEN
 }
@@ -25,8 +27,8 @@ fn own(point: &Point) -> &veilpay_lanes::Point {
     }
 }
 
-pub fn width(_: Lanes) -> usize {
-    LANES
+pub fn width(lanes: Lanes) -> usize {
+    lanes.width()
 }
 
 pub fn adopt(lanes: Lanes, points: &[RistrettoPoint]) -> Vec<Point> {

@@ -1,6 +1,6 @@
 //! The group's arithmetic, a batch at a time.
 //!
-//! A process does it in one of two ways, which give the same bytes: on eight lanes where the processor has them, and
+//! A process does it in one of two ways, which give the same bytes: on lanes where the processor has them, and
 //! otherwise with `curve25519-dalek`. The rest of the crate is written once, on this interface. Only a dealing's
 //! polynomial, which is rare, and one point of a range proof use dalek directly.
 
@@ -40,7 +40,7 @@ macro_rules! dispatch {
     }};
 }
 
-/// How many points this process works on at once: 8 with AVX-512 IFMA, and 1 without it or with `VEILPAY_LANES=0`.
+/// How many points this process works on at once: 8 with AVX-512, 4 with AVX2, and otherwise 1, as with `VEILPAY_LANES=0`.
 pub fn lanes() -> usize {
     dispatch!(width())
 }
