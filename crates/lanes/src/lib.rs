@@ -129,25 +129,15 @@ fn wipe_stack() {
 /// Writes a scalar in digits of `bits` bits, from `-2^(bits-1)` to `2^(bits-1)`, the least significant first.
 /// `bits` is at most 12. No branch or address follows the scalar.
 fn signed_digits(scalar: &Word, bits: usize) -> impl Iterator<Item = i64> {
-    let (places, padded, mut carry) = (256usize.div_ceil(bits), padded(scalar), 0);
+    let (places, mut padded, mut carry) = (256usize.div_ceil(bits), [0; 36], 0);
+    padded[..32].copy_from_slice(scalar);
+    padded[31] &= 0x7f;
     (0..places).map(move |place| {
-        let digit = i64::from(bits_from(&padded, place * bits) & ((1 << bits) - 1)) + carry;
+        let (byte, shift) = (place * bits / 8, place * bits % 8);
+        let window = u32::from_le_bytes([padded[byte], padded[byte + 1], padded[byte + 2], padded[byte + 3]]);
+        let digit = i64::from(window >> shift & ((1 << bits) - 1)) + carry;
         // The last window's highest bit is clear, so it can take a carry without passing one on.
         carry = if place + 1 < places { (digit + (1 << (bits - 1))) >> bits } else { 0 };
         digit - (carry << bits)
     })
-}
-
-/// Without its highest bit, and with room to read four bytes from any of its own.
-fn padded(scalar: &Word) -> [u8; 36] {
-    let mut padded = [0; 36];
-    padded[..32].copy_from_slice(scalar);
-    padded[31] &= 0x7f;
-    padded
-}
-
-/// At least 25 of them.
-fn bits_from(padded: &[u8; 36], place: usize) -> u32 {
-    let byte = place / 8;
-    u32::from_le_bytes([padded[byte], padded[byte + 1], padded[byte + 2], padded[byte + 3]]) >> (place % 8)
 }

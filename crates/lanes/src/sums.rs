@@ -5,7 +5,7 @@ use std::array::from_fn;
 use super::edwards::{Addend, Extended};
 use super::field::ElementRow;
 use super::vector::{LANES, fill, mask};
-use crate::{Point, Word, bits_from, padded, signed_digits};
+use crate::{Point, Word, signed_digits};
 
 pub type Term<'a> = (&'a Word, &'a Point);
 
@@ -21,10 +21,10 @@ const TABLE_BITS: usize = 4;
 struct Aligned<T>(T);
 
 pub fn sums(terms: &[Term], lengths: &[usize]) -> Vec<Point> {
-    if lengths != [terms.len()] {
-        return in_pieces(terms, lengths, straus);
+    if lengths == [terms.len()] && terms.len() >= MIN_TERMS_FOR_BUCKETS {
+        return vec![pippenger(terms)];
     }
-    vec![if terms.len() < MIN_TERMS_FOR_BUCKETS { sliding_windows(terms) } else { pippenger(terms) }]
+    in_pieces(terms, lengths, straus)
 }
 
 /// Each lane takes a piece of a sum. The pieces are the shortest that need no more passes. Only `add_up` sees a scalar.
@@ -126,65 +126,6 @@ fn straus(sums: [&[Term]; LANES]) -> Extended {
             }
         }
         result
-    })
-}
-
-/// One short sum, from a table of each point's odd multiples. Only one digit in six is not zero, and any lane takes any.
-fn sliding_windows(terms: &[Term]) -> Point {
-    vectorized!({
-        let mut tables = Vec::with_capacity(8 * terms.len().div_ceil(LANES));
-        for terms in terms.chunks(LANES) {
-            let [mut multiple, mut twice] = [Extended::gather(fill(terms).map(|term| term.1)); 2];
-            twice.double(1);
-            let twice = twice.addend();
-            tables.push(Aligned(ElementRow::scatter(&multiple.addend().0)));
-            for _ in 1..8 {
-                multiple.add(&twice);
-                tables.push(Aligned(ElementRow::scatter(&multiple.addend().0)));
-            }
-        }
-        // For each place, the index and the digit of each term that has one there.
-        const { assert!(MIN_TERMS_FOR_BUCKETS <= 256) };
-        let (mut digits, mut counts) = (vec![(0u8, 0i8); 256 * terms.len()], [0; 256]);
-        for (index, (scalar, _)) in terms.iter().enumerate() {
-            for (place, digit) in odd_digits(scalar) {
-                digits[place * terms.len() + counts[place]] = (index as u8, digit);
-                counts[place] += 1;
-            }
-        }
-
-        let (mut parts, identity) = (Extended::IDENTITY, ElementRow::scatter(&Addend::IDENTITY.0)[0]);
-        for place in (0..256).rev().skip_while(|&place| counts[place] == 0) {
-            parts.double(1);
-            for digits in digits[place * terms.len()..][..counts[place]].chunks(LANES) {
-                let (mut rows, mut is_negative) = ([&identity; LANES], 0);
-                for (lane, &(index, digit)) in digits.iter().enumerate() {
-                    let (index, entry) = (usize::from(index), usize::from(digit.unsigned_abs() / 2));
-                    rows[lane] = &tables[index / LANES * 8 + entry].0[index % LANES];
-                    is_negative |= u8::from(digit < 0) << lane;
-                }
-                parts.add(&Addend(ElementRow::gather(rows)).negated_where(is_negative));
-            }
-        }
-        small_sums(&parts.scatter().each_ref().map(|part| (1, part)), &[LANES])[0]
-    })
-}
-
-/// Writes a scalar in odd digits from -15 to 15, each with its place in bits. They stand at least five bits apart.
-fn odd_digits(scalar: &Word) -> impl Iterator<Item = (usize, i8)> {
-    let (mut next, mut carry, padded) = (0, 0u32, padded(scalar));
-    std::iter::from_fn(move || {
-        while next < 256 {
-            // With a carry, ones give zeros.
-            let zeros = (bits_from(&padded, next) ^ carry.wrapping_neg()).trailing_zeros().min(24);
-            next += zeros as usize;
-            if zeros < 24 {
-                let (place, window) = (next, (bits_from(&padded, next) & 31) + carry);
-                (next, carry) = (place + 5, window >> 4);
-                return Some((place, window as i8 - 32 * carry as i8));
-            }
-        }
-        None
     })
 }
 

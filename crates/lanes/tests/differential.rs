@@ -156,7 +156,6 @@ fn sums_are_the_same_whether_short_or_long() {
         // One sum alone uses buckets, and these lengths give each size of window.
         let lengths = match [127, 128, 200, 400, 1_000, 5_200].get(size) {
             Some(&long) => vec![long],
-            None if rng.gen_ratio(1, 3) => vec![rng.gen_range(0..128) >> rng.gen_range(0..4)],
             None => (6..size).map(|_| *[0, 1, 2, 3, 6, 33, 70].choose(rng).unwrap()).collect(),
         };
         let (pool, bytes) = (points(lanes, 30, rng), *[16, 32, 32].choose(rng).unwrap());
