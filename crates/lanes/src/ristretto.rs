@@ -3,10 +3,11 @@
 //! Neither result depends on the sign of the inverse root, so that is left as it comes.
 
 use std::array::from_fn;
+use std::hint::black_box;
 
 use super::edwards::Extended;
 use super::field::{Element, Loose, inverse_roots, sum};
-use super::vector::{LANES, Mask, fill, mask};
+use super::vector::{LANES, Mask, Vector, blend, fill, mask, splat};
 use crate::{Point, Word};
 
 const D: Element =
@@ -93,18 +94,27 @@ fn encode_vectors<const N: usize>(points: [Extended; N]) -> [[Word; LANES]; N] {
             let (x, y, t) = (x.carried(), y.carried(), t.carried());
             let (den1, den2) = (root.times(u1), root.times(u2));
             let z_inverse = den1.times(&den2).times(&t);
-            let rotate = t.times(&z_inverse).is_negative();
+            let rotate = secret_sign(&t.times(&z_inverse));
             let (x, y) = (
-                x.or_where(rotate, &y.times(&Element::SQRT_M1)),
-                y.or_where(rotate, &x.times(&Element::SQRT_M1)),
+                x.or_where_secret(rotate, &y.times(&Element::SQRT_M1)),
+                y.or_where_secret(rotate, &x.times(&Element::SQRT_M1)),
             );
-            let den_inverse = den2.or_where(rotate, &den1.times(&INVSQRT_A_MINUS_D));
-            let y = y.negated_where(x.times(&z_inverse).is_negative());
+            let den_inverse = den2.or_where_secret(rotate, &den1.times(&INVSQRT_A_MINUS_D));
+            let y = times_sign_of(&y, &x.times(&z_inverse));
             absolute(&den_inverse.times(&sum([z], [&y.loose()]))).words()
         })
     })
 }
 
 fn absolute(a: &Element) -> Element {
-    a.negated_where(a.is_negative())
+    times_sign_of(a, a)
+}
+
+fn times_sign_of(a: &Element, sign: &Element) -> Element {
+    a.or_where_secret(secret_sign(sign), &sum([], [&a.loose()]))
+}
+
+/// All ones in the lanes that are negative. What is encoded may be a secret product.
+fn secret_sign(a: &Element) -> Vector {
+    black_box(blend(a.is_negative(), splat(0), splat(u64::MAX)))
 }
