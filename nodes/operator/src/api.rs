@@ -23,9 +23,13 @@ pub const KEPT_DIGESTS: usize = 1 << 16;
 /// A key node that lags by less than this finds what the others asked for, and so catches up with them.
 pub const DIGEST_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_ENDORSEMENTS: usize = 256;
+/// What is computed is also read. So the allowances for reads are for so many slots, and grow with them up to a core.
+const SLOTS_PER_SCALE: usize = 240;
+const MAX_SCALE: usize = 4;
 
 /// Each kind of call has its own threads and accounts, so a caller that has overdrawn one is still served the others.
-pub fn router(operator: Arc<Operator>) -> Router {
+pub fn router(operator: Arc<Operator>, slots: usize) -> Router {
+    let scale = (slots / SLOTS_PER_SCALE).clamp(1, MAX_SCALE) as u32;
     // Whatever the committee's size, one who copies the past gets about a core from all its peers together, and
     // the bad ones together can take a third of a core from each.
     let for_copying = 100 / (operator.peers.len() as u32 - 1).max(1);
@@ -41,12 +45,13 @@ pub fn router(operator: Arc<Operator>) -> Router {
     let operands =
         TimeShare::new("operands", 1, |seat| if matches!(seat, Some(Seat::Operator(_))) { 25 } else { 1 });
 
-    let values =
-        TimeShare::new("values", 2, |seat| if matches!(seat, Some(Seat::Gateway(_))) { 25 } else { 1 });
+    let values = TimeShare::new("values", 1 + scale as usize, move |seat| {
+        if matches!(seat, Some(Seat::Gateway(_))) { 25 * scale } else { 1 }
+    });
 
     let api = Api { operator: operator.clone() };
     let for_handles = api.clone();
-    streams::router(operator)
+    streams::router(operator, scale)
         .merge(api.reading(&lookups, |ask: &AskVotes| ask.0.len(), votes))
         .merge(api.reading(&lookups, |ask: &AskCiphertexts| ask.0.len(), ciphertexts))
         .merge(api.reading(

@@ -192,7 +192,7 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         move || operator.store.check_tables().map_err(|error| operator.failures.try_send(error))
     });
     let outcome = tokio::select! {
-        served = ctx.serve(api::router(operator.clone()).merge(leader_route(operator.clone()))) => served,
+        served = ctx.serve(api::router(operator.clone(), settings.slots).merge(leader_route(operator.clone()))) => served,
         ended = coordinate(operator.clone(), settings, inbox) => ended,
         () = integrity.damaged() => Ok(()),
         Some(error) = failure.recv() => Err(error).context("cannot read the store"),

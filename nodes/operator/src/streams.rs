@@ -19,18 +19,17 @@ use crate::Operator;
 const BATCH_EVERY: Duration = Duration::from_millis(100);
 /// A stream that falls this many rounds behind is closed. Its key node then asks anew for what it lacks.
 const MAX_ROUNDS_BEHIND: usize = 256;
-const THREADS: usize = 2;
 const STREAMS_OF_STRANGERS: usize = 16;
 
 /// The lists that were signed at one tick. With none, it only says that some subscribers have votes of their own.
 type Round = Arc<[SignedVotes]>;
 
 /// Each class has its own threads and accounts, so a key node that has overdrawn one is still served the others.
-pub fn router(operator: Arc<Operator>) -> Router {
+pub fn router(operator: Arc<Operator>, scale: u32) -> Router {
     let shares = PerClass::new(|class| {
-        TimeShare::new(class.name(), THREADS, move |seat| match (class, seat) {
-            (Class::Awaited, Some(Seat::KeyNode(_))) => 3,
-            (Class::Covered, Some(Seat::KeyNode(_))) => 8,
+        TimeShare::new(class.name(), 1 + scale as usize, move |seat| match (class, seat) {
+            (Class::Awaited, Some(Seat::KeyNode(_))) => 3 * scale,
+            (Class::Covered, Some(Seat::KeyNode(_))) => 8 * scale,
             _ => 1,
         })
     });

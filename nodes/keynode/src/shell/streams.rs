@@ -14,10 +14,7 @@ use super::service::Service;
 use crate::{Caller, CheckedVotes, SubscriberId, Useful};
 
 /// The part of a core that one operator's stream may take with what is of no use.
-const OPERATOR_PERCENT: u64 = 6;
-/// Covered lists are the long ones, and earn nothing until the slowest of a quorum has sent its own. So they get more of
-/// a larger node, but not much: all streams share one lock.
-const MAX_COVERED_PERCENT: u64 = 12;
+const OPERATOR_PERCENT: u32 = 6;
 /// About twice what each costs. An honest operator's stream is thus never slowed, however much is computed.
 const EARNED_BY_A_VOTE: Duration = Duration::from_micros(2);
 const EARNED_BY_A_CIPHERTEXT: Duration = Duration::from_micros(8);
@@ -100,7 +97,5 @@ async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -
         let Useful { votes, ciphertexts } = service.state.lock().node.take_useful(operator, class);
         EARNED_BY_A_VOTE * votes + EARNED_BY_A_CIPHERTEXT * ciphertexts
     };
-    let most = if class == Class::Covered { MAX_COVERED_PERCENT } else { OPERATOR_PERCENT };
-    let percent = service.bounds.for_cores(OPERATOR_PERCENT).min(most) as u32;
-    service.operators[operator].stay_subscribed(class, percent, on_event).await
+    service.operators[operator].stay_subscribed(class, OPERATOR_PERCENT, on_event).await
 }
