@@ -73,7 +73,7 @@ struct Rates {
 
 const CALM: Rates = Rates { payments: 160, statement_step: 1, finished: 300, old_values: 0 };
 const RUSH: Rates = Rates { payments: 450, old_values: 2_000, ..CALM };
-const NATIONAL: Rates = Rates { payments: 4_500, statement_step: 3, finished: 4_000, old_values: 14_000 };
+const NATIONAL: Rates = Rates { payments: 4_500, statement_step: 3, finished: 4_200, old_values: 14_000 };
 
 fn main() {
     let minutes: u64 = std::env::args().nth(1).map_or(120, |it| it.parse().expect("a number of minutes"));
@@ -102,7 +102,9 @@ fn main() {
             payslips.iter().for_each(|list| day.ask(Class::Awaited, &list[..1], list, number, Vec::new()));
             day.list(Class::Awaited, payslips.iter().map(|list| list[0]));
             let finished = unlisted.drain(..unlisted.len().min(rates.finished / LISTS_PER_BLOCK));
-            day.list(Class::Covered, finished.flat_map(|list| list.into_iter().skip(1)));
+            // Of a large block, operators list only the payslips, and send the other votes that are wanted.
+            let statements = finished.step_by(rates.statement_step).flat_map(|list| list.into_iter().skip(1));
+            day.list(Class::Covered, statements.chain(payslips.iter().map(|list| list[0])));
             let mut statements = payslips.iter().step_by(rates.statement_step);
             let per_poll = statements.len().div_ceil(10);
             for _ in 0..10 {

@@ -20,6 +20,9 @@ const FIRST_STRANGER: u32 = 64;
 /// Beyond these bounds, a result is not listed, and key nodes ask for it. The first covers minutes of a rush's backlog.
 const MAX_EXPECTED: usize = 7 << 18;
 const MAX_UNLISTED: usize = 16 * MAX_ASK;
+/// Of a block with more granted results, only the marked ones are listed. Every key node would have to count every
+/// operator's vote on each, though most are never read. It goes by the block, so that all operators list the same.
+const MAX_GRANTED: usize = 1 << 14;
 
 /// Names one stream. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -146,15 +149,18 @@ impl Subscriptions {
 
     /// Notes which of a new block's covered results belong in this class's lists: the marked ones, or the granted ones.
     pub fn expect(&mut self, block: &Block) {
-        let readable: HashSet<Handle> = match self.class {
-            Class::Awaited => block.programs().flat_map(|program| &program.awaited).copied().collect(),
-            Class::Covered => block.permanent_grants().flat_map(|grant| &grant.handles).copied().collect(),
+        let results_in = |readable: HashSet<&Handle>| -> Vec<Handle> {
+            let results = block.batch(Tier::Covered).map(|computation| computation.result);
+            results.filter(|result| readable.contains(result)).collect()
+        };
+        let marked = || results_in(block.programs().flat_map(|program| &program.awaited).collect());
+        let granted = || results_in(block.permanent_grants().flat_map(|grant| &grant.handles).collect());
+        let listed = match self.class {
+            Class::Awaited => marked(),
+            Class::Covered => Some(granted()).filter(|it| it.len() <= MAX_GRANTED).unwrap_or_else(marked),
             Class::BestEffort => return,
         };
-        let results = block.batch(Tier::Covered).map(|computation| computation.result);
-        results
-            .filter(|result| readable.contains(result))
-            .for_each(|result| _ = self.expected.insert(result, ()));
+        listed.into_iter().for_each(|result| _ = self.expected.insert(result, ()));
     }
 
     /// The next list to sign. Every open stream of a key node must get it, or else be closed.

@@ -38,7 +38,7 @@ const MAX_PROOF_BYTES: usize = 1_200;
 
 pub struct Service {
     pub ctx: Context,
-    pub bounds: Bounds,
+    bounds: Bounds,
     pub state: Mutex<State>,
     pub sealer: Arc<Sealer>,
     pub checker: WantChecker,

@@ -2,7 +2,8 @@
 
 use veilpay_protocol::stream::{MAX_WANTED_HANDLES, WantResults};
 use veilpay_protocol::{
-    Address, B256, Class, Committee, Digest, Handle, KeyNodeInfo, Network, Operation, Vote,
+    Address, B256, Block, Class, Committee, Computation, Digest, Event, Grantor, Handle, KeyNodeInfo,
+    Network, Operation, PermanentGrant, Program, Vote,
 };
 use veilpay_scheduler::{MustClose, SubscriptionId, Subscriptions};
 
@@ -137,4 +138,30 @@ fn key_nodes_that_stand_by_make_a_demand_only_with_one_that_lacks_the_vote() {
     let stranger = subscriptions.open(None).unwrap();
     assert_eq!(want(&mut subscriptions, &[stranger], &handles), [handle(1)]);
     assert_eq!(want(&mut subscriptions, &streams[..1], &[handle(3)]), [handle(3)]);
+}
+
+#[test]
+fn of_a_block_with_very_many_grants_only_payslips_are_listed_and_other_votes_go_to_those_who_want_them() {
+    for (granted, listed, sent) in [(16_384, 16_384, None), (16_385, 1, Some(vec![vote(7)]))] {
+        let (mut subscriptions, streams) = subscribed(Class::Covered);
+        let computation = |n| Computation { result: handle(n), operation: Operation::Constant(n) };
+        let computations = (0..granted).map(computation).collect();
+        let program = Program { computations, awaited: vec![handle(0)], ..Program::default() };
+        let grantor = Grantor { account: Address::ZERO, has_quota: true };
+        let grant =
+            PermanentGrant { reader: Address::ZERO, grantor, handles: (0..granted).map(handle).collect() };
+        let events = vec![Event::Program(program), Event::GrantedForever(grant)];
+        subscriptions.expect(&Block {
+            number: 1,
+            hash: B256::ZERO,
+            parent: B256::ZERO,
+            timestamp: 1,
+            events,
+        });
+        want(&mut subscriptions, &streams[..1], &[handle(7)]);
+        subscriptions.on_computed(&Vec::from_iter((0..granted).map(vote)));
+
+        assert!(std::iter::from_fn(|| subscriptions.next_list()).flatten().eq((0..listed).map(vote)));
+        assert_eq!([0, 1].map(|at| subscriptions.next_votes(streams[at])), [sent, None]);
+    }
 }
