@@ -4,6 +4,7 @@
 
 mod feed;
 mod payroll;
+mod readers;
 mod site;
 mod trial;
 
@@ -31,11 +32,11 @@ struct Args {
     /// Multiplies the load and the slots, for a machine with fewer than 16 cores. Only a run at 1 can pass
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
-    /// The length of the rush. The other two trials take a third of it. Only a run of 60 or more can pass
+    /// The length of the rush. The other trials take a third of it. Only a run of 60 or more can pass
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u16).range(15..))]
     seconds: u16,
     /// Run these trials alone
-    #[arg(long, value_delimiter = ',', default_value = "rush,backlog,failover")]
+    #[arg(long, value_delimiter = ',', default_value = "rush,backlog,failover,reads")]
     trials: Vec<Trial>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -49,6 +50,7 @@ enum Trial {
     Rush,
     Backlog,
     Failover,
+    Reads,
 }
 
 impl Args {
@@ -87,6 +89,8 @@ async fn run(args: Args) -> Result<ExitCode> {
         ("disk_bytes_per_handle", 0.0..=400.0),
         ("peak_rss_mb", 0.0..=3000.0),
         ("failover_s", 0.0..=3.0),
+        // Key nodes then have the bytes by the time that the block is final.
+        ("slowest_read_p99_s", 0.0..=6.0),
     ];
     let missed =
         limits.iter().filter(|(key, limit)| !report[key].as_f64().is_some_and(|it| limit.contains(&it)));
@@ -123,6 +127,11 @@ async fn measure(args: &Args) -> Result<Value> {
                 let failover = trial::failover(args, args.scaled(SLOTS_TO_KEEP_UP), seconds / 3).await?;
                 report["failover_s"] = json!(failover.failover_s);
                 report["failover"] = json!(failover);
+            }
+            Trial::Reads => {
+                let reads = trial::reads(args, args.scaled(SLOTS_WITH_BACKLOG), seconds / 3).await?;
+                report["slowest_read_p99_s"] = json!(reads.p99_s.values().copied().reduce(f32::max));
+                report["reads"] = json!(reads);
             }
         }
     }

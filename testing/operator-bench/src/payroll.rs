@@ -31,6 +31,7 @@ const WORKERS_PER_FIRM_AND_BLOCK: usize = 100;
 const RATES: [u16; 5] = [10_000, 1800, 520, 765, 400];
 
 /// Places among a payment's 27 results.
+const PARTS: Range<usize> = 2..7;
 const NET: usize = 11;
 const SUMS: Range<usize> = 12..20;
 const TOTALS: Range<usize> = 20..27;
@@ -51,6 +52,13 @@ pub struct Load {
     pub logs: Vec<Log>,
     pub operations: usize,
     pub root: B256,
+    pub payments: Vec<Payment>,
+}
+
+/// What a paid worker may read.
+pub struct Payment {
+    pub net: Handle,
+    pub statement: Vec<Handle>,
 }
 
 pub struct Payroll {
@@ -100,6 +108,7 @@ impl Payroll {
 
         let load = |firms: &Vec<(usize, Range<usize>)>| {
             let (mut logs, mut manifest, mut listed) = (Vec::new(), Vec::new(), HashSet::new());
+            let mut payments = Vec::new();
             for (firm, worker) in firms.iter().flat_map(|(firm, all)| all.clone().map(|it| (*firm, it))) {
                 let (program, digests) = &programs[firm][worker];
                 let results = program.computations.iter().zip(digests);
@@ -109,8 +118,10 @@ impl Payroll {
                         .filter(|it| listed.insert(it.handle)),
                 );
                 logs.extend(self.logs(program));
+                let statement = || PARTS.chain(SUMS).map(|step| program.computations[step].result).collect();
+                payments.extend(program.awaited.first().map(|&net| Payment { net, statement: statement() }));
             }
-            keep(Load { logs, operations: manifest.len(), root: Tree::new(&manifest).root() })
+            keep(Load { logs, operations: manifest.len(), root: Tree::new(&manifest).root(), payments })
         };
         self.blocks.par_iter().map(load).collect()
     }
@@ -198,7 +209,7 @@ impl Payroll {
             reader: Address::from_word(net.0),
             app: program.app,
             grantor: Executor::Grantor { account: program.sponsor, hasQuota: true },
-            handles: (2..7).chain(NET..SUMS.end).map(|step| program.computations[step].result.0).collect(),
+            handles: PARTS.chain(NET..SUMS.end).map(|step| program.computations[step].result.0).collect(),
         });
         let events = [program.to_abi().encode_log_data()].into_iter();
         events.chain(grant.map(|it| it.encode_log_data())).map(|data| Log { address: self.executor, data })

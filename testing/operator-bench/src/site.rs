@@ -1,6 +1,7 @@
 //! A network whose committee is one operator, with its NATS server and its workers.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::SocketAddr,
     os::unix::fs::MetadataExt,
@@ -23,7 +24,10 @@ use veilpay_chain::Rpc;
 use veilpay_localnet::{Localnet, NodeId, Options, Pad, PadMode, Plan, Process, ProcessGroup};
 use veilpay_node::{Peer, usage::Usage};
 
-use crate::feed::Feed;
+use crate::{
+    feed::Feed,
+    readers::{GATEWAYS, KEY_NODES},
+};
 
 pub const OPERATOR: NodeId = NodeId::operator(0);
 const SLOTS_PER_WORKER: usize = 140;
@@ -57,18 +61,15 @@ pub struct Site {
 }
 
 impl Site {
-    /// The operator starts without a pad.
-    pub async fn start(binary: PathBuf, slots: usize) -> Result<Self> {
+    /// The operator starts without a pad. Only a site that `is_read` has a seat for each of the [readers](crate::readers).
+    pub async fn start(binary: PathBuf, slots: usize, is_read: bool) -> Result<Self> {
         let (dir, group) = (TempDir::with_prefix("veilpay-operator-")?, ProcessGroup::new()?);
         let pad = Pad { mode: PadMode::Wait, slots, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 };
-        let committees = Options {
-            operators: 1,
-            operator_quorum: 1,
-            key_nodes: 1,
-            key_threshold: 1,
-            ..Options::default()
+        let readers = match is_read {
+            true => Options { key_nodes: KEY_NODES, gateways: GATEWAYS, ..Options::default() },
+            false => Options { key_nodes: 1, key_threshold: 1, gateways: 1, ..Options::default() },
         };
-        let options = Options { binary: binary.clone(), gateways: 1, pad, ..committees };
+        let options = Options { binary: binary.clone(), operators: 1, operator_quorum: 1, pad, ..readers };
         let mut plan = Plan::new(dir.path().join("network"), options)?;
         let (listener, nats) = (TcpListener::bind("127.0.0.1:0").await?, plan.free_address()?);
         let node = plan.node_mut(OPERATOR);
@@ -139,6 +140,19 @@ impl Site {
     pub fn cpu_s(&self) -> [f64; 3] {
         let mut helpers = self.helpers.iter().map(|it| Usage::of(it.pid()).unwrap_or_default().cpu_s);
         [self.usage().cpu_s, helpers.next().unwrap_or(0.0), helpers.sum()]
+    }
+
+    /// For each kind of call, the most processor time that one caller has been charged, in seconds.
+    pub async fn most_charged_s(&self) -> Result<BTreeMap<String, f64>> {
+        let (metrics, mut most) = (self.operator.get("/metrics", PATIENCE).await?, BTreeMap::new());
+        for line in std::str::from_utf8(&metrics)?.lines() {
+            let Some(rest) = line.strip_prefix("veilpay_serving_microseconds_total") else { continue };
+            let calls = rest.split_once("calls=\"").and_then(|(_, it)| it.split('"').next());
+            let (calls, (_, us)) = calls.zip(rest.rsplit_once(' ')).context("a metric is malformed")?;
+            let most_s: &mut f64 = most.entry(calls.to_owned()).or_default();
+            *most_s = most_s.max(us.parse::<f64>()? / 1e6);
+        }
+        Ok(most)
     }
 
     pub fn usage(&self) -> Usage {

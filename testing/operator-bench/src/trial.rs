@@ -1,6 +1,7 @@
 //! One network's life: hiring and a first payday without a pad, and then the payday that is measured.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     time::{Duration, Instant},
 };
@@ -15,7 +16,8 @@ use veilpay_protocol::{B256, BatchId, Tier, abi::Committees, wire::AskEndorsemen
 use crate::{
     Args,
     feed::receipt_of,
-    payroll::Payroll,
+    payroll::{Load, Payment, Payroll},
+    readers,
     site::{OPERATOR, Site, Status, status_when},
 };
 
@@ -34,6 +36,8 @@ pub struct Payday {
     offered_per_s: f64,
     pub ops_per_s: f64,
     pub slots_busy: f64,
+    /// With the time by which sleeping slots woke late.
+    slots_in_the_pad: f64,
     least_backlog: usize,
     most_backlog: usize,
     pub overhead_us_per_op: f64,
@@ -45,9 +49,11 @@ pub struct Payday {
     pub peak_rss_mb: f64,
 }
 
-struct Round {
-    blocks: Range<u64>,
-    roots: Vec<B256>,
+pub struct Round {
+    pub blocks: Range<u64>,
+    /// By block, like the payments.
+    pub roots: Vec<B256>,
+    pub payments: Vec<Vec<Payment>>,
     operations: usize,
 }
 
@@ -58,7 +64,7 @@ struct Trial {
 }
 
 pub async fn payday(args: &Args, slots: usize, seconds: usize) -> Result<Payday> {
-    let mut trial = Trial::start(args, slots, seconds).await?;
+    let mut trial = Trial::start(args, slots, seconds, false).await?;
     trial.prepare(&[]).await?;
     let start_s = trial.site.restart_cold().await?.as_secs_f64();
     let round = trial.begin_round().await?;
@@ -91,6 +97,7 @@ pub async fn payday(args: &Args, slots: usize, seconds: usize) -> Result<Payday>
         offered_per_s: operations / seconds as f64,
         ops_per_s: slope(&samples, |it| it.evaluated as f64),
         slots_busy: slope(&samples, |it| it.owed_pad_s) / slots as f64,
+        slots_in_the_pad: slope(&samples, |it| it.pad_s) / slots as f64,
         least_backlog: backlogs().min().unwrap_or(0),
         most_backlog: backlogs().max().unwrap_or(0),
         overhead_us_per_op: cpu_us.iter().sum(),
@@ -112,7 +119,7 @@ pub struct Failover {
 }
 
 pub async fn failover(args: &Args, slots: usize, seconds: usize) -> Result<Failover> {
-    let mut trial = Trial::start(args, slots, seconds).await?;
+    let mut trial = Trial::start(args, slots, seconds, false).await?;
     status_when(&trial.site.operator, |it| it.ready).await?;
     sleep(TIME_TO_CLAIM_THE_LEAD).await;
     let (standby, _process) = trial.site.start_standby()?;
@@ -136,9 +143,31 @@ pub async fn failover(args: &Args, slots: usize, seconds: usize) -> Result<Failo
     })
 }
 
+#[derive(Serialize)]
+pub struct Reads {
+    /// From a read being due until its bytes are checked.
+    pub p99_s: BTreeMap<&'static str, f32>,
+    /// For each kind of call, the largest part of a core that one caller used. Each has an allowance.
+    most_cores_of_a_caller: BTreeMap<String, f64>,
+    coordinator_cores: f64,
+}
+
+pub async fn reads(args: &Args, slots: usize, seconds: usize) -> Result<Reads> {
+    let mut trial = Trial::start(args, slots, seconds, true).await?;
+    let earlier = trial.prepare(&[]).await?;
+    let (round, site) = (trial.begin_round().await?, &trial.site);
+    let (start, cpu_before_s) = (Instant::now(), site.usage().cpu_s);
+    let p99_s = readers::play(&site.net, &earlier, &round, args.scale).await?;
+    let coordinator_cores = (site.usage().cpu_s - cpu_before_s) / start.elapsed().as_secs_f64();
+    let mut most_cores_of_a_caller = site.most_charged_s().await?;
+    most_cores_of_a_caller.values_mut().for_each(|charged_s| *charged_s /= seconds as f64);
+    round.check(&site.operator).await?;
+    Ok(Reads { p99_s, most_cores_of_a_caller, coordinator_cores })
+}
+
 impl Trial {
-    async fn start(args: &Args, slots: usize, seconds: usize) -> Result<Self> {
-        let site = Site::start(args.binary(), slots).await?;
+    async fn start(args: &Args, slots: usize, seconds: usize, is_read: bool) -> Result<Self> {
+        let site = Site::start(args.binary(), slots, is_read).await?;
         let (rpc, network) = (site.net.rpc(), site.net.network());
         let keys =
             rpc.call(network.contracts.committees, &Committees::publicKeysCall {}, Tag::Latest).await?;
@@ -146,27 +175,32 @@ impl Trial {
         Ok(Self { site, payroll, handles: 0 })
     }
 
-    async fn prepare(&mut self, standbys: &[Peer]) -> Result<()> {
-        for name in ["hiring", "the first payday"] {
+    /// Returns the first payday.
+    async fn prepare(&mut self, standbys: &[Peer]) -> Result<Round> {
+        let mut play = async |name: &str| {
             eprintln!("  {name}");
             let round = self.begin_round().await?;
             for operator in [&self.site.operator].into_iter().chain(standbys) {
                 round.check(operator).await?;
             }
-        }
+            anyhow::Ok(round)
+        };
+        play("hiring").await?;
+        let first = play("the first payday").await?;
         eprintln!("  the second payday");
-        self.site.set_real_pad()
+        self.site.set_real_pad().map(|()| first)
     }
 
     async fn begin_round(&mut self) -> Result<Round> {
-        let loads =
-            block_in_place(|| self.payroll.next_round(|it| (receipt_of(it.logs), it.root, it.operations)));
+        let keep = |it: Load| ((receipt_of(it.logs), it.root, it.operations), it.payments);
+        let (loads, payments): (Vec<_>, _) =
+            block_in_place(|| self.payroll.next_round(keep)).into_iter().unzip();
         let first = self.site.net.rpc().header(Tag::Latest).await?.number + 3;
         let (roots, operations) =
             (Vec::from_iter(loads.iter().map(|it| it.1)), loads.iter().map(|it| it.2).sum());
         self.site.feed.schedule(first, loads.into_iter().map(|it| it.0));
         self.handles += operations;
-        Ok(Round { blocks: first..first + roots.len() as u64, roots, operations })
+        Ok(Round { blocks: first..first + roots.len() as u64, roots, payments, operations })
     }
 }
 
