@@ -397,3 +397,33 @@ fn the_files_of_values_have_the_bytes_of_format_1() {
     ];
     assert_eq!(Vec::from_iter(paths(&values).iter().filter_map(line)), pinned);
 }
+
+/// If this fails, raise the catalog's `FORMAT`, and migrate the stores of the old one.
+#[test]
+fn the_bytes_of_the_files_change_only_with_their_format() {
+    let dir = tempfile::tempdir().unwrap();
+    let (values, format, seed) = (dir.path().join("values"), 1_u8, 7_u64);
+    let mut header =
+        veilpay_protocol::wire::encode(&(format, alloy_primitives::keccak256("a network"), seed));
+    header.resize(120, 0);
+    record::append_checksum(&mut header, 0, 0);
+    fs::create_dir(&values).and_then(|()| fs::write(values.join("catalog"), header)).unwrap();
+    let store = open(dir.path());
+    fill(&store, 0..4);
+    put(&store, 4, of_block(4));
+    store.0.loose.write().unwrap();
+    let describe = |path: PathBuf| {
+        let hash = xxhash_rust::xxh3::xxh3_64(&fs::read(&path).ok()?);
+        Some(format!("{} {hash:x}", path.strip_prefix(&values).unwrap().display()))
+    };
+    assert_eq!(
+        Vec::from_iter(paths(&values).into_iter().filter_map(describe)),
+        [
+            "catalog fbbb91cfbcac208a",
+            "index/0-4-1204-6 77760a5ff0988861",
+            "loose/7 e4624b1268bea3be",
+            "loose/8 1b3971442126d281",
+            "segments/0 4c2bb951bfabeae0"
+        ]
+    );
+}

@@ -25,6 +25,8 @@ use super::{
 use crate::{NatsSettings, PadMode};
 
 pub const TO_COORDINATOR: &str = "veilpay.coordinator";
+/// Raise it with any change to the bytes of a task or a report. A worker of another format answers no probe.
+const FORMAT: u8 = 1;
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Finds a connection that was cut silently.
@@ -45,6 +47,14 @@ pub enum ToCoordinator {
     Report(WorkerId, Epoch, Report),
     /// From the leading process of this owner, and not from a worker.
     Claim(B256, Claim),
+}
+
+fn encode_task(epoch: Epoch, task: &Task) -> Vec<u8> {
+    wire::encode(&(FORMAT, epoch, task))
+}
+
+pub fn decode_task(bytes: &[u8]) -> Result<(Epoch, Task)> {
+    Ok(wire::decode(bytes.strip_prefix(&[FORMAT]).context("its operator is of another release")?)?)
 }
 
 pub fn to_worker(worker: WorkerId) -> String {
@@ -117,7 +127,7 @@ pub async fn dispatch(
     let (sender, mut tasks) = mpsc::unbounded_channel::<Task>();
     let (epoch, mut roster) = (Epoch { owner, process: rand::random() }, Roster::new(slots));
     let empty = Job { id: PROBE, operands: Vec::new(), steps: Vec::new() };
-    let probe = wire::encode(&(epoch, Task::new(empty, PadMode::Wait, rules.clone())));
+    let probe = encode_task(epoch, &Task::new(empty, PadMode::Wait, rules.clone()));
     let mut sweeps = tokio::time::interval(HEARTBEAT_EVERY);
     let tell = move |event| _ = events.send(event);
     tokio::spawn(async move {
@@ -153,7 +163,7 @@ pub async fn dispatch(
                     let Some(task) = task else { return };
                     match roster.assign(&task.job, Instant::now()) {
                         // A task that is not sent is overdue in time, like one that is lost.
-                        Some(worker) => _ = client.publish(to_worker(worker), wire::encode(&(epoch, task)).into()).await,
+                        Some(worker) => _ = client.publish(to_worker(worker), encode_task(epoch, &task).into()).await,
                         None => lost.push(task.job.id),
                     }
                 }
@@ -169,4 +179,49 @@ pub async fn dispatch(
         }
     });
     Ok(sender)
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::keccak256;
+    use bytes::Bytes;
+    use veilpay_protocol::{Address, Handle, Input, Operation};
+    use veilpay_scheduler::{Computed, Step};
+
+    use super::*;
+
+    #[test]
+    fn the_bytes_of_messages_change_only_with_their_format() {
+        let (handle, bytes, app) =
+            (Handle(B256::repeat_byte(1)), Bytes::from("bytes"), Address::repeat_byte(2));
+        let input = Input { app, sender: Address::repeat_byte(3), limbs: 4, bytes: bytes.clone() };
+        let operations = [
+            Operation::Input(input.into()),
+            Operation::Constant(5),
+            Operation::Add(handle, handle),
+            Operation::Sub(handle, handle),
+            Operation::Neg(handle),
+            Operation::Mul(handle, 6),
+            Operation::Fold(handle),
+        ];
+        let steps = operations.map(|operation| Step { result: handle, operation, pad_us: 7 }).into();
+        let task = Task {
+            job: Job { id: 8, operands: vec![(handle, bytes.clone())], steps },
+            mode: PadMode::Wait,
+            rules: InputRules { chain_id: 9, executor: app, public_keys: bytes.clone(), seed: [10; 32] },
+        };
+        let (epoch, time) =
+            (Epoch { owner: B256::repeat_byte(11), process: 12 }, Duration::from_millis(1300));
+        let report = Report { job: 8, results: vec![Computed { handle, ciphertext: bytes }], pad: time };
+        let back = [
+            ToCoordinator::Heartbeat(Heartbeat { worker: 14, threads: 15, cpu: time }),
+            ToCoordinator::Report(14, epoch, report),
+        ];
+        let mut there = encode_task(epoch, &task);
+        let hash = keccak256([there.clone(), wire::encode(&back)].concat()).to_string();
+        assert_eq!((FORMAT, &hash[..18]), (1, "0x63a974ae31db6243"));
+        assert_eq!(encode_task(epoch, &decode_task(&there).unwrap().1), there);
+        there[0] += 1;
+        assert!(decode_task(&there).is_err_and(|error| error.to_string().contains("another release")));
+    }
 }

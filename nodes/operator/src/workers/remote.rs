@@ -8,7 +8,7 @@ use veilpay_node::CancellationToken;
 use veilpay_protocol::wire;
 
 use super::{
-    Task, cpu_time,
+    cpu_time,
     nats::{self, Epoch, TO_COORDINATOR, ToCoordinator},
     roster::{HEARTBEAT_EVERY, Heartbeat, WorkerId},
     threads,
@@ -49,10 +49,10 @@ pub async fn run_worker(args: WorkerArgs, shutdown: CancellationToken) -> Result
                 continue;
             }
             Some(message) = messages.next() => {
-                match (wire::decode::<(Epoch, Task)>(&message.payload), &tasks) {
+                match (nats::decode_task(&message.payload), &tasks) {
                     (Ok(task), Some(tasks)) if tasks.len() < QUEUED_PER_THREAD * slots => _ = tasks.send(task),
                     (Ok(_), _) => {}
-                    (Err(error), _) => tracing::warn!(%error, "a malformed task"),
+                    (Err(error), _) => tracing::warn!(%error, "cannot read a task"),
                 }
                 continue;
             }
