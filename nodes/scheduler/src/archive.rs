@@ -6,9 +6,7 @@ use std::{collections::BTreeSet, io, marker::PhantomData};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use veilpay_protocol::{B256, BatchId, BlockId, Handle, Program, ProgramId, Tier, wire};
-
-use crate::Computed;
+use veilpay_protocol::{B256, BatchId, BlockId, Digest, Handle, Program, ProgramId, Tier, Vote, wire};
 
 /// The block that a restart resumes after.
 pub const SETTLED: Table<(), BlockId> = Table::new(2);
@@ -16,6 +14,27 @@ pub const SETTLED: Table<(), BlockId> = Table::new(2);
 pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(5);
 /// The programs of the unfinished ones.
 pub(crate) const PROGRAMS: Table<ProgramId, Program> = Table::new(6);
+
+/// A handle's ciphertext. It is the same whichever job, worker or peer it came from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Computed {
+    pub handle: Handle,
+    pub ciphertext: Bytes,
+}
+
+impl Computed {
+    pub fn vote(&self) -> Vote {
+        Vote { handle: self.handle, digest: Digest::of(&self.ciphertext) }
+    }
+}
+
+/// What an operator lacks of a batch whose checkpoint is on the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Gap {
+    pub batch: BatchId,
+    pub root: B256,
+    pub missing: Vec<Handle>,
+}
 
 /// The first block that emits a handle. If that block is abandoned, so is the handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

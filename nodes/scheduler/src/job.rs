@@ -5,7 +5,7 @@ use std::io;
 use alloy_primitives::map::HashSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use veilpay_protocol::{Computation, Digest, Handle, Operation, Vote};
+use veilpay_protocol::{Computation, Handle, Operation};
 
 use crate::{Archive, Costs, plan::Steps};
 
@@ -72,18 +72,5 @@ pub struct Step {
 impl Job {
     pub fn pad_us(&self) -> u64 {
         self.steps.iter().map(|step| step.pad_us).sum()
-    }
-}
-
-/// A handle's ciphertext. It is the same whichever job, worker or peer it came from.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Computed {
-    pub handle: Handle,
-    pub ciphertext: Bytes,
-}
-
-impl Computed {
-    pub fn vote(&self) -> Vote {
-        Vote { handle: self.handle, digest: Digest::of(&self.ciphertext) }
     }
 }

@@ -25,13 +25,13 @@ mod recording;
 mod shortcut;
 mod subscriptions;
 
-pub use archive::{Archive, CompleteBatch, Home, Listing, Place, Record, Row, SETTLED, Table};
+pub use archive::{Archive, CompleteBatch, Computed, Gap, Home, Listing, Place, Record, Row, SETTLED, Table};
 pub use catch_up::{
-    Accepted, CatchUp, CheckedOperands, Gap, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,
+    Accepted, CatchUp, CheckedOperands, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,
 };
 pub use engine::{Counters, Engine};
 pub use history::OldBlock;
-pub use job::{Assignment, Computed, Job, JobId, Step};
+pub use job::{Assignment, Job, JobId, Step};
 #[cfg(feature = "testing")]
 pub use memory::MemoryArchive;
 pub use plan::Plan;

@@ -11,15 +11,7 @@ use veilpay_protocol::{
 };
 
 use super::sources::is_slow;
-use crate::Computed;
-
-/// What an operator lacks of a batch whose checkpoint is on the ledger.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Gap {
-    pub batch: BatchId,
-    pub root: B256,
-    pub missing: Vec<Handle>,
-}
+use crate::{Computed, Gap};
 
 /// Goes once round the pages of one peer's manifest, until it has the digest of each handle of a gap.
 pub struct PageSearch {

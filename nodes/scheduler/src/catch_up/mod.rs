@@ -19,7 +19,7 @@ use veilpay_protocol::{
 
 use self::operands::OperandFetcher;
 pub use self::{
-    gap::{Accepted, Gap, PageSearch},
+    gap::{Accepted, PageSearch},
     operands::{CheckedOperands, OfferedOperands},
     sources::{Round, Sources},
     start::StartSurvey,
