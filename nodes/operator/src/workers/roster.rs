@@ -20,6 +20,8 @@ const GRACE_PER_STEP: Duration = Duration::from_millis(10);
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 /// One spare job for this many threads keeps them busy during the round trip.
 const THREADS_PER_SPARE: usize = 4;
+/// With the spares, this must fit into a worker's queue.
+const RESERVE_PER_THREAD: usize = 2;
 
 /// No real job has this id.
 pub const PROBE: JobId = JobId::MAX;
@@ -69,16 +71,16 @@ impl Roster {
     pub fn crew(&self) -> Crew {
         let threads: usize = self.members.values().map(Member::threads).sum();
         // With more threads than slots, a spare job would not wait but run.
-        let room = if threads > self.max_slots {
-            self.max_slots
+        let (room, reserve) = if threads > self.max_slots {
+            (self.max_slots, 0)
         } else {
-            self.members.values().map(Member::room).sum()
+            (self.members.values().map(Member::room).sum(), RESERVE_PER_THREAD * threads)
         };
         Crew {
             workers: self.members.values().filter(|member| member.threads() > 0).count(),
             slots: threads.min(self.max_slots),
             room,
-            reserve: 0,
+            reserve,
             cpu: self.cpu,
             is_led_by_another: false,
         }
@@ -106,10 +108,12 @@ impl Roster {
 
     /// Gives the job to the least busy worker that has room.
     pub fn assign(&mut self, job: &Job, now: Instant) -> Option<WorkerId> {
-        let with_room = self.members.values_mut().filter(|member| member.jobs.len() < member.room());
+        let has_room = |it: &&mut Member| it.jobs.len() < it.room() + RESERVE_PER_THREAD * it.threads();
+        let with_room = self.members.values_mut().filter(has_room);
         let member = with_room.min_by_key(|member| 1000 * member.jobs.len() / member.threads())?;
         let pad = Duration::from_micros(job.pad_us());
-        let before = member.jobs.values().map(|&(pad, _)| pad).max().unwrap_or_default();
+        let longest = member.jobs.values().map(|&(pad, _)| pad).max().unwrap_or_default();
+        let before = longest * (member.jobs.len() / member.threads()).max(1) as u32;
         let deadline = now + GRACE + GRACE_PER_STEP * job.steps.len() as u32 + 4 * (before + pad);
         member.jobs.insert(job.id, (pad, deadline));
         Some(member.heartbeat.worker)
@@ -142,6 +146,9 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
+    use veilpay_protocol::{B256, Handle, Operation};
+    use veilpay_scheduler::Step;
+
     use super::*;
 
     fn job(id: JobId) -> Job {
@@ -196,5 +203,18 @@ mod tests {
         assert_eq!((roster.crew().slots, roster.crew().room), (8, 10));
         join(&mut roster, beat(2, 8), now);
         assert_eq!((roster.crew().slots, roster.crew().room), (12, 12));
+        assert_eq!(roster.crew().reserve, 0);
+    }
+
+    #[test]
+    fn a_worker_takes_the_reserve_too_and_has_time_for_all_that_is_ahead_of_each_job() {
+        let (mut roster, now) = (Roster::new(1), Instant::now());
+        join(&mut roster, beat(1, 1), now);
+        let step = Step { result: Handle(B256::ZERO), operation: Operation::Constant(0), pad_us: 1_000_000 };
+        let taken = (0..).map_while(|id| roster.assign(&Job { steps: vec![step.clone()], ..job(id) }, now));
+        assert_eq!((taken.count(), roster.crew().room + roster.crew().reserve), (4, 4));
+        let later = now + Duration::from_secs(16);
+        roster.heard(beat(1, 1), later);
+        assert_eq!(roster.sweep(later), [0, 1, 2]);
     }
 }
