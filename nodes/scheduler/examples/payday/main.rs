@@ -31,6 +31,9 @@ use veilpay_scheduler::{
 
 use crate::load::{Action, Load, Read, serial};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// From a block until operators hear that people ask for what it holds, by way of a gateway and the key nodes.
 const DEMAND_DELAY_US: u64 = 500_000;
 const MOST_BAD_OPERATORS: usize = 6;
@@ -104,7 +107,7 @@ fn play(
     let costs = Costs { add_us: us(pad.add_ms), mul_us: us(pad.mul_ms), input_us: us(pad.input_ms) };
     let mut engine =
         Engine::new(Finished::default(), 0, Capacity { slots: pad.slots as u64, costs }, policy)?;
-    let (mut load, mut waits) = (Load::new(scenario), Waits::default());
+    let (mut load, mut waits, mut batches) = (Load::new(scenario), Waits::default(), Waits::default());
     let mut running = BinaryHeap::<Reverse<(u64, JobId, Vec<Handle>)>>::new();
     let (mut unread, mut demand) = (VecDeque::new(), VecDeque::<(u64, Vec<Handle>)>::new());
     let (mut head, mut idle_at_us, mut peak_backlog) = (0, 0, 0);
@@ -156,7 +159,9 @@ fn play(
             )));
         }
         engine.take_results();
-        engine.take_complete()?;
+        for batch in engine.take_complete()?.iter().filter(|it| it.tier == Tier::Covered) {
+            batches.reads.push((&["batch"], (batch.block.number * block_us) as f64 / 1e6, now_us));
+        }
     }
 
     let counters = engine.counters();
@@ -164,6 +169,7 @@ fn play(
         "scenario": scenario.name, "seed": scenario.seed, "slots": pad.slots, "simulated": true,
         "operations": counters.evaluated, "extra_adds": counters.extra_adds, "peak_backlog": peak_backlog,
         "recovery_s": outages_s.iter().map(|outage_s| waits.recovery_s(outage_s.end)).reduce(f64::max),
+        "until_complete_s": batches.summary(),
         "wait_s": waits.summary(),
         "computed_after_last_due_s": tenths(idle_at_us as f64 / 1e6 - scenario.last_due_s()),
     }))
@@ -291,11 +297,24 @@ impl Waits {
 
     fn summary(self) -> BTreeMap<&'static str, serde_json::Value> {
         assert!(self.by_handle.is_empty(), "some requests were never answered");
+        if let Ok(path) = std::env::var("DUMP") {
+            let lines: String = self
+                .reads
+                .iter()
+                .filter(|it| !it.0.is_empty())
+                .map(|it| format!("{} {} {}\n", it.0[0], it.1, it.2 as f64 / 1e6))
+                .collect();
+            std::fs::write(path + if self.reads[0].0 == ["batch"] { ".b" } else { "" }, lines).unwrap();
+        }
         let mut classes = BTreeMap::<_, Vec<f64>>::new();
         for (of_read, due_s, end_us) in self.reads {
             of_read
                 .iter()
                 .for_each(|&class| classes.entry(class).or_default().push(end_us as f64 / 1e6 - due_s));
+        }
+        for (class, count) in [("payslip", 500), ("statement", 500), ("firm_total", 1)] {
+            let count = count * veilpay_scheduler::knob!("FIRMS", 0) as usize;
+            classes.entry(class).and_modify(|waits| waits.resize(count.max(waits.len()), 6.0));
         }
         let describe = |mut waits: Vec<f64>| {
             waits.sort_by(f64::total_cmp);

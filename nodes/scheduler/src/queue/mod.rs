@@ -5,7 +5,7 @@
 //! the slots' time goes out of turn. Best effort has a small share too, and covered work of great age passes everything.
 //!
 //! No bucket bounds how much work a sponsor saves up. So what was parked behind a long chain passes other work only by
-//! a share, and payslips that are asked for late join their line at a [`Pace`].
+//! a share, and payslips that are asked for late join their line at a [`Pace`]. After a [`Standstill`], what it held up goes first.
 //!
 //! An entry that no longer holds is skipped when it comes up, or pruned with all others once they have doubled.
 
@@ -14,12 +14,13 @@ mod line;
 mod loads;
 mod pace;
 mod share;
+mod standstill;
 
 use std::cmp::Reverse;
 
 use smallvec::SmallVec;
 
-use self::{lane::Lane, line::Line, pace::Pace, share::Share};
+use self::{lane::Lane, line::Line, pace::Pace, share::Share, standstill::Standstill};
 use crate::{
     Capacity, LanePolicy, Policy,
     graph::{Graph, Node, NodeId, Priority},
@@ -59,6 +60,7 @@ pub struct Queue {
     /// What only totals need, by how much of it each sponsor has. It needs no credit.
     totals: Lane,
     pace: Pace,
+    standstill: Standstill,
     best_effort: Share,
     repeats: Share,
     parked: Share,
@@ -86,6 +88,7 @@ impl Queue {
             parked_lines: Priority::ALL.map(Line::new),
             put_off: Line::new(Priority::Awaited),
             pace: Pace::new(policy, capacity.slots),
+            standstill: Standstill::default(),
             lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)),
             totals: Lane::new(
                 Priority::Unread,
@@ -183,9 +186,19 @@ impl Queue {
         let lines = self.lines[Priority::Covered as usize..].iter_mut().chain(&mut self.parked_lines);
         let heads: SmallVec<[&Node; 16]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
         let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
+        heads.iter().for_each(|first| self.standstill.watch(first, self.head, &self.pace));
         let most_urgent = heads.iter().max_by_key(|node| {
-            (!is_parked(node) || self.parked.has_credit(), node.priority.rank(), Reverse(node.position))
+            let is_free = !is_parked(node) || self.parked.has_credit();
+            (is_free, self.standstill.held_up(node), node.priority.rank(), Reverse(node.position))
         })?;
+        let age = |node: &Node| self.head.saturating_sub(node.covered_in);
+        let overdue = heads.iter().find(|it| {
+            it.priority == Priority::LongTotal
+                && most_urgent.priority.rank() == Priority::Secondary
+                && self.parked.has_credit()
+                && age(it) >= crate::knob!("OFFSET", 100_000) + crate::knob!("RATIO", 1) * age(most_urgent)
+        });
+        let most_urgent = overdue.unwrap_or(most_urgent);
         let in_turn = match (most_urgent.priority, is_parked(most_urgent)) {
             (priority, true) => Turn::Parked(priority),
             (Priority::Unread, false) => Turn::SmallestTotal,
@@ -202,7 +215,14 @@ impl Queue {
                 _ => Turn::Line(oldest.priority),
             });
         }
-        let lane = self.lanes.iter_mut().find_map(|lane| lane.is_open(graph).then_some(lane.priority));
+        let is_late = most_urgent.priority == Priority::Awaited && age(most_urgent) >= 4;
+        let head = self.head;
+        let lane = self.lanes.iter_mut().find_map(|lane| {
+            lane.is_open(graph).then_some(())?;
+            let age = head.saturating_sub(lane.line(graph)?.head(graph)?.1.covered_in);
+            let yields = is_late && lane.priority <= Priority::Total && age < crate::knob!("YIELD", 0);
+            (!yields).then_some(lane.priority)
+        });
         Some(lane.map_or(in_turn, Turn::Lane))
     }
 

@@ -9,6 +9,7 @@ mod random;
 mod reorganizations;
 mod rig;
 mod shortcuts;
+mod standstills;
 mod subscriptions;
 mod tangles;
 mod tasks;
