@@ -38,13 +38,3 @@ pub use plan::Plan;
 pub use policy::{Capacity, CostClass, Costs, LanePolicy, Policy};
 pub use recording::Recording;
 pub use subscriptions::{MustClose, SubscriptionId, Subscriptions};
-
-#[doc(hidden)]
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static K: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *K
-    }};
-}

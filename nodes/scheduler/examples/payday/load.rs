@@ -132,17 +132,6 @@ impl Load {
                 actions.extend(turns.map(|(due_s, account)| (due_s, Action::Junk { account, is_link })));
             }
         }
-        if veilpay_scheduler::knob!("SKIP", 0) == 1 {
-            // Plays only the spells in which the backlog exceeds 8 s, and the two minutes before each.
-            let (mut spells, mut since_s, mut done_s) = (BTreeMap::new(), 0.0, 0.0_f64);
-            for pay in scenario.pay_transactions() {
-                since_s = if done_s + 1.0 < pay.due_s { pay.due_s } else { since_s };
-                done_s = done_s.max(pay.due_s) + pay.workers.len() as f64 * 0.29 / scenario.pad.slots as f64;
-                spells.extend((done_s > pay.due_s + 8.0).then_some((since_s as u64, done_s)));
-            }
-            actions
-                .retain(|(at_s, _)| spells.iter().any(|(&a, b)| (a as f64 - 120.0..b + 30.0).contains(at_s)));
-        }
         let keyed = |(order, (due_s, action)): (usize, (f64, _))| (((due_s * 1e6) as u64, order), action);
         let median = scenario.median_firm_size();
         Self {

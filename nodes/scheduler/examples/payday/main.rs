@@ -297,24 +297,11 @@ impl Waits {
 
     fn summary(self) -> BTreeMap<&'static str, serde_json::Value> {
         assert!(self.by_handle.is_empty(), "some requests were never answered");
-        if let Ok(path) = std::env::var("DUMP") {
-            let lines: String = self
-                .reads
-                .iter()
-                .filter(|it| !it.0.is_empty())
-                .map(|it| format!("{} {} {}\n", it.0[0], it.1, it.2 as f64 / 1e6))
-                .collect();
-            std::fs::write(path + if self.reads[0].0 == ["batch"] { ".b" } else { "" }, lines).unwrap();
-        }
         let mut classes = BTreeMap::<_, Vec<f64>>::new();
         for (of_read, due_s, end_us) in self.reads {
             of_read
                 .iter()
                 .for_each(|&class| classes.entry(class).or_default().push(end_us as f64 / 1e6 - due_s));
-        }
-        for (class, count) in [("payslip", 500), ("statement", 500), ("firm_total", 1)] {
-            let count = count * veilpay_scheduler::knob!("FIRMS", 0) as usize;
-            classes.entry(class).and_modify(|waits| waits.resize(count.max(waits.len()), 6.0));
         }
         let describe = |mut waits: Vec<f64>| {
             waits.sort_by(f64::total_cmp);

@@ -49,8 +49,7 @@ impl Lane {
     pub fn advance(&mut self, graph: &Graph, head: u64, now_us: u64) {
         (self.head, self.now_us) = (head, now_us);
         self.loads.advance(head);
-        self.limit_us =
-            self.loads.lightest_us(self.policy.lightest_percent, self.priority == Priority::Awaited);
+        self.limit_us = self.loads.lightest_us(self.policy.lightest_percent);
         self.sponsors = self.lines.keys().map(|&sponsor| (self.loads.load_us(sponsor), sponsor)).collect();
         while let Some((id, node)) = self.early.head(graph).filter(|(_, node)| self.has_waited(node)) {
             self.early.pop(graph);
@@ -59,9 +58,6 @@ impl Lane {
     }
 
     pub fn offer(&mut self, node: &Node, id: NodeId) {
-        if crate::knob!("NOPARK", 0) == 1 && self.priority == Priority::Requested && node.is_parked(3000) {
-            return;
-        }
         if !self.has_waited(node) {
             return self.early.push(node, id);
         }

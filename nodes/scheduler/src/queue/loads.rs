@@ -12,7 +12,6 @@ const HALF_LIFE_BLOCKS: u64 = 120;
 pub struct Loads {
     load_us: HashMap<Address, u64>,
     era: u64,
-    active: HashMap<Address, u64>,
 }
 
 impl Loads {
@@ -22,7 +21,6 @@ impl Loads {
 
     pub fn charge(&mut self, sponsor: Address, work_us: u64) {
         *self.load_us.entry(sponsor).or_default() += work_us;
-        self.active.insert(sponsor, self.era);
     }
 
     pub fn refund(&mut self, sponsor: Address, work_us: u64) {
@@ -32,28 +30,13 @@ impl Loads {
     }
 
     /// The load up to which the lightest sponsors together have brought `percent` of all recent work.
-    pub fn lightest_us(&self, percent: u64, pay: bool) -> u64 {
+    pub fn lightest_us(&self, percent: u64) -> u64 {
         if percent >= 100 {
             return u64::MAX;
         }
         let mut loads: Vec<u64> = self.load_us.values().copied().collect();
         loads.sort_unstable();
-        let cap = if pay { loads.iter().sum::<u64>() / 100 * crate::knob!("CAP", 100) } else { u64::MAX };
-        let mut left_us = loads.iter().map(|&it| it.min(cap)).sum::<u64>() / 100 * percent;
-        if pay {
-            let mut lately: Vec<u64> = self
-                .load_us
-                .iter()
-                .filter(|(it, _)| self.active.get(*it).is_some_and(|era| era + 1 >= self.era))
-                .map(|(it, &us)| us << (self.era - self.active[it]))
-                .collect();
-            lately.sort_unstable();
-            let most = lately
-                .get(lately.len() * crate::knob!("HEADS", 100) as usize / 100)
-                .copied()
-                .unwrap_or(u64::MAX);
-            loads.retain(|&it| it <= most);
-        }
+        let mut left_us = loads.iter().sum::<u64>() / 100 * percent;
         let fits = |load_us: &u64| left_us.checked_sub(*load_us).map(|rest_us| left_us = rest_us).is_some();
         loads.into_iter().take_while(fits).last().unwrap_or(0)
     }

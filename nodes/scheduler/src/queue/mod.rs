@@ -30,6 +30,8 @@ use crate::{
 const BEST_EFFORT_BURST_US: u64 = 10_000;
 /// What reading an operation that is known already counts as. At 2% of 96 slots, that allows 10,000 a second.
 const REPEAT_US: u64 = 200;
+/// A long total passes statements once it has waited as long as for its lane, plus this many times as long as they have.
+const LONG_TOTAL_PATIENCE: u64 = 3;
 const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
 
 /// Where a job's operations come from.
@@ -69,6 +71,7 @@ pub struct Queue {
     offers: usize,
     kept: usize,
     ageing_blocks: u64,
+    long_total_blocks: u64,
     long_chain_ms: u64,
     head: u64,
 }
@@ -102,6 +105,7 @@ impl Queue {
             offers: 0,
             kept: 0,
             ageing_blocks: policy.ageing_blocks,
+            long_total_blocks: policy.long_total_lane.after_blocks,
             long_chain_ms: policy.long_chain_ms,
             head: 0,
         }
@@ -187,18 +191,17 @@ impl Queue {
         let heads: SmallVec<[&Node; 16]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
         let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
         heads.iter().for_each(|first| self.standstill.watch(first, self.head, &self.pace));
+        let waited = |node: &Node| self.head.saturating_sub(node.covered_in);
+        let statements = heads.iter().filter(|node| node.priority.rank() == Priority::Secondary);
+        let overdue_after =
+            statements.map(|node| self.long_total_blocks + LONG_TOTAL_PATIENCE * waited(node)).max();
         let most_urgent = heads.iter().max_by_key(|node| {
             let is_free = !is_parked(node) || self.parked.has_credit();
-            (is_free, self.standstill.held_up(node), node.priority.rank(), Reverse(node.position))
+            let is_overdue =
+                node.priority == Priority::LongTotal && overdue_after.is_some_and(|it| waited(node) >= it);
+            let rank = if is_overdue { Priority::Secondary } else { node.priority.rank() };
+            (is_free, self.standstill.held_up(node), rank, Reverse(node.position))
         })?;
-        let age = |node: &Node| self.head.saturating_sub(node.covered_in);
-        let overdue = heads.iter().find(|it| {
-            it.priority == Priority::LongTotal
-                && most_urgent.priority.rank() == Priority::Secondary
-                && self.parked.has_credit()
-                && age(it) >= crate::knob!("OFFSET", 100_000) + crate::knob!("RATIO", 1) * age(most_urgent)
-        });
-        let most_urgent = overdue.unwrap_or(most_urgent);
         let in_turn = match (most_urgent.priority, is_parked(most_urgent)) {
             (priority, true) => Turn::Parked(priority),
             (Priority::Unread, false) => Turn::SmallestTotal,
@@ -215,14 +218,7 @@ impl Queue {
                 _ => Turn::Line(oldest.priority),
             });
         }
-        let is_late = most_urgent.priority == Priority::Awaited && age(most_urgent) >= 4;
-        let head = self.head;
-        let lane = self.lanes.iter_mut().find_map(|lane| {
-            lane.is_open(graph).then_some(())?;
-            let age = head.saturating_sub(lane.line(graph)?.head(graph)?.1.covered_in);
-            let yields = is_late && lane.priority <= Priority::Total && age < crate::knob!("YIELD", 0);
-            (!yields).then_some(lane.priority)
-        });
+        let lane = self.lanes.iter_mut().find_map(|lane| lane.is_open(graph).then_some(lane.priority));
         Some(lane.map_or(in_turn, Turn::Lane))
     }
 

@@ -211,6 +211,29 @@ fn a_modest_sum_does_not_wait_for_a_rush_of_payslips_to_end() {
     assert!(rig.engine.awaited_backlog().as_millis() > 100 && rig.has(sum));
 }
 
+#[test]
+fn a_long_total_passes_only_statements_that_have_waited_far_less() {
+    for (statements_wait, passes) in [(10, true), (30, false)] {
+        let mut rig = Rig::new(1);
+        let (term, mut total) = (rig.fresh(1), rig.fresh(1));
+        (0..1000).for_each(|_| total = rig.emit(1, Operation::Add(total, term)));
+        rig.mark_in_last_program(term);
+        rig.request(total);
+        rig.commit_empty(TOTALS_WAIT_BLOCKS + 40 - statements_wait);
+        let statement = |_| {
+            let payslip = rig.fresh(2);
+            let to_date = rig.emit(2, Operation::Mul(payslip, 2));
+            rig.mark_in_last_program(payslip);
+            rig.request(to_date);
+            to_date
+        };
+        let statements = Vec::from_iter((0..500).map(statement));
+        wait_for(&mut rig, statements_wait);
+        rig.work_until(|rig| rig.has(statements[499]));
+        assert_eq!(rig.has(total), passes, "beside statements that have waited {statements_wait} blocks");
+    }
+}
+
 /// A firm that is too large for the payslips' lane.
 fn rig_with_a_large_firm() -> Rig {
     let mut rig = Rig::new(8);

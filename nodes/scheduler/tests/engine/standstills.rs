@@ -23,12 +23,11 @@ fn done_before_a_new_payslip(rig: &mut Rig, statements: &[Handle]) -> usize {
     statements.iter().filter(|&&statement| rig.has(statement)).count()
 }
 
-/// Nothing is handed out for so many blocks of payments. Returns their statements.
+/// Nothing is handed out for so many blocks of payments, and then their payslips are. Returns their statements.
 fn stand_still(rig: &mut Rig, blocks: usize) -> Vec<Handle> {
-    let statements = (0..blocks).flat_map(|_| pay(rig).1).collect();
-    let first = rig.next_job().unwrap();
-    rig.finish(first);
-    statements
+    let (payslips, statements): (Vec<_>, Vec<_>) = (0..blocks).map(|_| pay(rig)).unzip();
+    rig.work_until(|rig| rig.has(payslips[blocks - 1][0]));
+    statements.concat()
 }
 
 /// The slot has time for the payslips alone. Returns the statements.
