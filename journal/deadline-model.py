@@ -3,7 +3,7 @@
 
 One perfectly divisible machine meets a set of deadlines exactly if no stretch of time must hold more work than fits.
 This operator has no overhead, knows which firms are small, and does nothing for statements, totals, loops or funding.
-Run it as `deadline-model.py SCENARIO FIRST_SEED LAST_SEED`. See narrower-lanes.md.
+Run it as `deadline-model.py SCENARIO FIRST_SEED LAST_SEED`. See what-lanes-cost.md.
 """
 
 import math

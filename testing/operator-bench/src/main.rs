@@ -32,7 +32,7 @@ struct Args {
     /// Multiplies the load and the slots, for a machine with fewer than 16 cores. Only a run at 1 can pass
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
-    /// The length of the rush. The other trials take a third of it. Only a run of 60 or more can pass
+    /// The length of the rush, and of the reads, which must outlast a caller's savings. The other trials take a third of it. Only a run of 60 or more can pass
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u16).range(15..))]
     seconds: u16,
     /// Run these trials alone
@@ -129,7 +129,7 @@ async fn measure(args: &Args) -> Result<Value> {
                 report["failover"] = json!(failover);
             }
             Trial::Reads => {
-                let reads = trial::reads(args, args.scaled(SLOTS_WITH_BACKLOG), seconds / 3).await?;
+                let reads = trial::reads(args, args.scaled(SLOTS_WITH_BACKLOG), seconds).await?;
                 report["slowest_read_p99_s"] = json!(reads.p99_s.values().copied().reduce(f32::max));
                 report["reads"] = json!(reads);
             }
