@@ -190,7 +190,7 @@ impl Queue {
         let lines = self.lines[Priority::Covered as usize..].iter_mut().chain(&mut self.parked_lines);
         let heads: SmallVec<[&Node; 16]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
         let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
-        heads.iter().for_each(|first| self.standstill.watch(first, self.head, &self.pace));
+        self.standstill.watch(&heads, graph, self.head, &self.pace);
         let waited = |node: &Node| self.head.saturating_sub(node.covered_in);
         let statements = heads.iter().filter(|node| node.priority.rank() == Priority::Secondary);
         let overdue_after =

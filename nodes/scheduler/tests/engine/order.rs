@@ -615,3 +615,19 @@ fn many_sponsors_walk_no_more_than_one_and_free_no_work_behind_a_long_chain() {
     rig.work_until(|rig| rig.has(rush[200]));
     assert!(!last.iter().any(|&handle| rig.has(handle)), "parked work passed later payslips");
 }
+
+#[test]
+fn what_a_sponsor_saved_around_a_standstill_does_not_hold_up_later_payslips() {
+    let mut rig = rig_with_a_large_firm();
+    let mut saved = Vec::new();
+    for _ in 0..40 {
+        payslips(&mut rig, 1, 1);
+        saved.extend(rig.products(2, 100));
+        rig.commit();
+    }
+    // Payslips fill every slot, so that nothing else is done meanwhile.
+    let before_s = longest_wait_in_a_rush_of_payslips(&mut rig, 270);
+    saved.iter().for_each(|&handle| rig.request(handle));
+    let waited_s = longest_wait_in_a_rush_of_payslips(&mut rig, 200);
+    assert!(waited_s <= 5, "payslips waited {waited_s} s behind saved work, and {before_s} s before");
+}
