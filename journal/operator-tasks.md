@@ -80,8 +80,27 @@ We first took the fall from 167 to 54 for the gain of 1c30e742. The last row sug
 
 No run had a violation. All six filled the machine and named the benchmark a bottleneck, so the waits measure a lack of cores. The commits differ in far more than the operator.
 
+## Remote slots ran dry once a block
+
+At full scale with eight lanes, 567860a9 held every limit but one: its slots were 0.983 busy. A log of the coordinator's pauses showed 65 to 185 ms for each block of 151,200 operations.
+The operator's own threads got a reserve of jobs for that time. NATS workers had only a spare job for every four threads, which lasts 10 to 50 ms.
+They now get the reserve too, of up to two jobs a thread. It is handed out only just before a block, unlike the standing reserve that the study tried. With that change alone, one run on 16 cores gave 0.998.
+
+## Serving reads
+
+No key node read the benchmark's operator. Its new trial has stand-ins for all of them, at `national`'s peak and flood together. They send every fetch to this one operator, and a quarter of the old values go by votes. One run of 20 s on 16 cores:
+
+| | p99 in seconds | Cores that one caller needed | Its allowance then |
+|---|---|---|---|
+| Payslips | 2.3 | 0.026 | 0.03 |
+| Statements, and old values by votes | 3.9 and 0.9 | **0.155** | 0.08 |
+| Old values by path | 0.14 | 0.23 | 0.25 |
+
+The waits held only because an account saves up for 20 s, so the trial now lasts a minute. Allowances now grow with the slots. The coordinator's process took 3.8 cores.
+
 ## What is left
 
 - Under `payday-local` an operator takes 137 us, against 54 by itself. There it also serves 13 key nodes and a flood, and signs with 19 peers. That run was not profiled, and may have had no lanes.
-- The benchmark has not run at full scale with lanes. Without them it misses three limits.
+- Without lanes the benchmark misses three limits.
+- Taking in a block still touches every handle on the coordinator's thread, for about 0.6 us each.
 - `few-look`, `rush`, `rush-mixed`, `deep-chains`, `overload`, `outage`, `hostile-tenants` and `payday-small` were not timed on fresh seeds for this entry.
