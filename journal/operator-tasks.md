@@ -84,7 +84,7 @@ No run had a violation. All six filled the machine and named the benchmark a bot
 
 At full scale with eight lanes, 567860a9 held every limit but one: its slots were 0.983 busy. A log of the coordinator's pauses showed 65 to 185 ms for each block of 151,200 operations.
 The operator's own threads got a reserve of jobs for that time. NATS workers had only a spare job for every four threads, which lasts 10 to 50 ms.
-They now get the reserve too, of up to two jobs a thread. It is handed out only just before a block, unlike the standing reserve that the study tried. With that change alone, one run on 16 cores gave 0.998.
+From 100 threads on they now get the reserve too, of up to two jobs a thread. It is handed out only just before a block, unlike the standing reserve that the study tried. With that change alone, one run on 16 cores gave 0.998.
 
 ## Serving reads
 

@@ -22,6 +22,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(5);
 const THREADS_PER_SPARE: usize = 4;
 /// With the spares, this must fit into a worker's queue.
 const RESERVE_PER_THREAD: usize = 2;
+/// A block that keeps fewer threads busy is taken in within 10 ms, which their spares outlast.
+const LEAST_THREADS_FOR_RESERVE: usize = 100;
 
 /// No real job has this id.
 pub const PROBE: JobId = JobId::MAX;
@@ -74,7 +76,8 @@ impl Roster {
         let (room, reserve) = if threads > self.max_slots {
             (self.max_slots, 0)
         } else {
-            (self.members.values().map(Member::room).sum(), RESERVE_PER_THREAD * threads)
+            let reserve = if threads < LEAST_THREADS_FOR_RESERVE { 0 } else { RESERVE_PER_THREAD * threads };
+            (self.members.values().map(Member::room).sum(), reserve)
         };
         Crew {
             workers: self.members.values().filter(|member| member.threads() > 0).count(),
@@ -203,18 +206,19 @@ mod tests {
         assert_eq!((roster.crew().slots, roster.crew().room), (8, 10));
         join(&mut roster, beat(2, 8), now);
         assert_eq!((roster.crew().slots, roster.crew().room), (12, 12));
-        assert_eq!(roster.crew().reserve, 0);
+        join(&mut roster, beat(3, 100), now);
+        assert_eq!((roster.crew().room, roster.crew().reserve), (12, 0));
     }
 
     #[test]
     fn a_worker_takes_the_reserve_too_and_has_time_for_all_that_is_ahead_of_each_job() {
-        let (mut roster, now) = (Roster::new(1), Instant::now());
-        join(&mut roster, beat(1, 1), now);
+        let (mut roster, now) = (Roster::new(100), Instant::now());
+        join(&mut roster, beat(1, 100), now);
         let step = Step { result: Handle(B256::ZERO), operation: Operation::Constant(0), pad_us: 1_000_000 };
         let taken = (0..).map_while(|id| roster.assign(&Job { steps: vec![step.clone()], ..job(id) }, now));
-        assert_eq!((taken.count(), roster.crew().room + roster.crew().reserve), (4, 4));
+        assert_eq!((taken.count(), roster.crew().room + roster.crew().reserve), (325, 325));
         let later = now + Duration::from_secs(16);
-        roster.heard(beat(1, 1), later);
-        assert_eq!(roster.sweep(later), [0, 1, 2]);
+        roster.heard(beat(1, 100), later);
+        assert_eq!(roster.sweep(later), Vec::from_iter(0..300));
     }
 }
