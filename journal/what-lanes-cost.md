@@ -1,7 +1,7 @@
 # What lanes cost, and who waits after a standstill
 
 2027-01-08. [The docs](../docs/quotas.md#the-order-of-work) give the rules. This follows up the misses of [long-totals](long-totals.md#what-a-model-with-no-overhead-still-misses).
-Figures are **simulated** unless they say otherwise, with slots that lose 0.5%. Waits are p99, in seconds. Every option is in `EXPHASH`, behind variables of the environment.
+Figures are **simulated** unless they say otherwise, with slots that lose 0.5%. Waits are p99, in seconds. Every option is in `04825a10`, behind variables of the environment.
 
 ## `outage` recovered slowly
 
