@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "scenarios"))
-from ideal import drawn_start, firm_sizes, ideal
+from ideal import drawn_start, firm_sizes, ideal  # type: ignore[import-not-found]
 
 PAYSLIP_S, COVER_S, ADVANCE_S = 0.205, 0.31, 0.135
 SMALL_FIRM_LIMIT_S = 8
@@ -36,7 +36,7 @@ def all_work(scenario: dict[str, Any], small_limit_s: float) -> list[Work]:
 
 
 def advances(scenario: dict[str, Any]) -> list[Work]:
-    work = []
+    work: list[Work] = []
     for credit in scenario.get("credit", []):
         for count in range(int(credit["for_s"] * credit["per_s"])):
             due = credit["at_s"] + count / credit["per_s"]
