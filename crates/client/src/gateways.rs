@@ -56,7 +56,8 @@ impl Blame {
 pub(crate) struct Gateways {
     gateways: Vec<Arc<Gateway>>,
     picks: AtomicUsize,
-    hedging: Semaphore,
+    /// For one value, and for several. So a net pay does not wait behind totals.
+    hedging: [Semaphore; 2],
 }
 
 struct Gateway {
@@ -80,7 +81,7 @@ impl Gateways {
         Self {
             gateways: gateways.map(gateway).collect(),
             picks: AtomicUsize::new(rand::random::<u16>().into()),
-            hedging: Semaphore::new(HEDGING_READS),
+            hedging: [HEDGING_READS; 2].map(Semaphore::new),
         }
     }
 
@@ -98,8 +99,8 @@ impl Gateways {
     }
 
     /// The turn lasts until the result is dropped.
-    pub async fn turn_to_hedge(&self) -> Option<SemaphorePermit<'_>> {
-        self.hedging.acquire().await.ok()
+    pub async fn turn_to_hedge(&self, values: usize) -> Option<SemaphorePermit<'_>> {
+        self.hedging[usize::from(values > 1)].acquire().await.ok()
     }
 
     pub fn turns(&self) -> Turns<'_> {

@@ -99,7 +99,8 @@ impl<'a> DecryptSession<'a> {
     async fn collect(&mut self, mut collector: Collector) -> Result<Verified, Error> {
         let (started, mut calls) = (Instant::now(), SelectAll::new());
         let (finality, gateways) = (OptionFuture::from(self.finality.take()), &self.client.shared.gateways);
-        let mut hold = pin!(timeout(MAX_HOLD, join(finality, gateways.turn_to_hedge())));
+        let values = self.query.signed.request.handles.len();
+        let mut hold = pin!(timeout(MAX_HOLD, join(finality, gateways.turn_to_hedge(values))));
         let mut turn = None;
         self.hedge.hold();
         loop {

@@ -140,3 +140,17 @@ async fn of_many_late_reads_only_the_oldest_call_further_gateways_for_eight_seco
     assert!(started.elapsed() >= Duration::from_secs(8));
     door.until(|calls, _| calls == 3 * READS).await;
 }
+
+#[tokio::test]
+async fn a_net_pay_gets_past_two_silent_gateways_while_many_wider_reads_wait() {
+    let (world, door) = (World::new(), Door::default());
+    let script = |world: &World, call: DecryptCall, _| {
+        (call.hedge == 2 && call.request.handles.len() == 1)
+            .then(|| held([world.reply(&call, |_| Conduct::Honest)]))
+    };
+    let client = door.client(&world, 3, script).await;
+    let wide = |_| client.decrypt(&reader(), &[world.handle; 2]).into_future();
+    let _totals: JoinSet<_> = (0..20).map(wide).collect();
+    door.until(|calls, _| calls >= 20).await;
+    client.decrypt(&reader(), &[world.handle]).timeout(Duration::from_secs(8)).await.unwrap();
+}
