@@ -42,7 +42,7 @@ pub use meter::Meter;
 pub use peer::{Peer, PeerError};
 pub use room::{Hold, Member, caller_at};
 pub use server::Server;
-pub use stream::{Inbox, Outbox, StreamEvent};
+pub use stream::{HEARTBEAT, Inbox, Outbox, SILENCE, StreamEvent};
 pub use subscribers::{Subscriber, Subscribers, accept_stream};
 pub use telemetry::{init_logs, metrics_routes};
 pub use threads::{Thread, Threads};

@@ -9,7 +9,7 @@ use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
-use tokio_tungstenite::tungstenite::{Message, http::HeaderValue, protocol::WebSocketConfig};
+use tokio_tungstenite::tungstenite::{Message, protocol::WebSocketConfig};
 use veilpay_protocol::{
     Class,
     stream::{MAX_MESSAGE_BYTES, Subscription},
@@ -20,9 +20,9 @@ use veilpay_transport::websocket;
 use crate::{Account, Meter, Peer, PeerError, Refusal, time_share::CpuBudget};
 
 /// An end that has had nothing to say for this long sends an empty message.
-const HEARTBEAT: Duration = Duration::from_secs(3);
+pub const HEARTBEAT: Duration = Duration::from_secs(3);
 /// A stream that is silent for this long is dead. It is long, so that a very slow link still works.
-const SILENCE: Duration = Duration::from_secs(15);
+pub const SILENCE: Duration = Duration::from_secs(15);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(300);
 /// The default of 128 KiB is cleared before every read.
 pub(crate) const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -104,15 +104,6 @@ impl Peer {
         &self,
         class: Class,
     ) -> Result<(Outbox<S>, Inbox<S::Push>), PeerError> {
-        self.subscribe_with(class, self.credential()).await
-    }
-
-    /// Opens one stream with this credential, as a proxy does for its caller.
-    pub async fn subscribe_with<S: Subscription>(
-        &self,
-        class: Class,
-        credential: Option<HeaderValue>,
-    ) -> Result<(Outbox<S>, Inbox<S::Push>), PeerError> {
         let open = async {
             let url = format!("{}{}", self.url(), S::path(class)).parse()?;
             let config = WebSocketConfig::default()
@@ -120,7 +111,7 @@ impl Peer {
                 .max_write_buffer_size(MAX_UNSENT_BYTES)
                 .max_message_size(Some(MAX_MESSAGE_BYTES))
                 .max_frame_size(Some(MAX_MESSAGE_BYTES));
-            websocket::connect(&url, credential, config).await
+            websocket::connect(&url, self.credential(), config).await
         };
         let (socket, reply) =
             timeout(SILENCE, open).await.map_err(|_| PeerError::Timeout)?.map_err(PeerError::NoStream)?;

@@ -10,7 +10,7 @@ use veilpay_protocol::wire::{Answer, Claim};
 use veilpay_protocol::{Digest, Fold, Handle, Request, RequestId, Signature, SignedRequest, Via};
 
 use super::seen::Seen;
-use super::stream::Tap;
+use super::stream::{Passed, Tap};
 use super::wants::Wants;
 use super::{Exchange, Notebook};
 use crate::behaviour::Signer;
@@ -134,7 +134,7 @@ impl Tap<WantShares> for SharesTap {
         None
     }
 
-    async fn outward(&self, mut push: Shares) -> Option<Shares> {
+    async fn outward(&self, mut push: Shares) -> Passed<Shares> {
         let (front, conduct, at_ms) = (&*self.front, self.switch.get(), now_ms());
         let directs: Vec<_> = {
             let mut wants = self.wants.lock();
@@ -144,7 +144,10 @@ impl Tap<WantShares> for SharesTap {
             directs
         };
         if conduct.withhold {
-            return (push.credit > 0).then(|| Shares { credit: push.credit, ..Shares::default() });
+            return match push.credit {
+                0 => Passed::Nothing,
+                credit => Passed::Replaced(Shares { credit, ..Shares::default() }),
+            };
         }
         let liar = front.signer.get().filter(|_| conduct.lies_to(self.caller, "shares"));
         let released = push.answers.iter().zip(&directs);
@@ -156,13 +159,13 @@ impl Tap<WantShares> for SharesTap {
         if !released.is_empty() {
             front.notebook.shares.push(at_ms, front.index, liar.is_some(), released);
         }
-        let Some(signer) = liar else { return Some(push) };
+        let Some(signer) = liar else { return Passed::Unchanged };
         for ((id, truth), direct) in std::mem::take(&mut push.answers).into_iter().zip(directs) {
             match front.lie(signer, id, &truth, direct.as_deref()).await {
                 Ok(lie) => push.answers.push((id, lie)),
                 Err(refused) => push.refused.push((id, refused)),
             }
         }
-        Some(push)
+        Passed::Replaced(push)
     }
 }

@@ -19,7 +19,7 @@ use veilpay_protocol::{B256, Signature, SignedVotes, Vote};
 
 use super::Exchange;
 use super::seen::Seen;
-use super::stream::Tap;
+use super::stream::{Passed, Tap};
 use crate::behaviour::{Signer, lie_operator, spam};
 use crate::conduct::Switch;
 
@@ -147,20 +147,22 @@ impl Tap<WantResults> for ResultsTap {
         Some(lie_operator::fetched(std::mem::take(&mut wants.fetch)))
     }
 
-    async fn outward(&self, push: Results) -> Option<Results> {
+    async fn outward(&self, push: Results) -> Passed<Results> {
         match push {
-            _ if self.switch.get().withhold => None,
-            Results::Votes(mut batch) => {
-                if let Some(signer) = self.liar("votes") {
-                    batch = self.front.forge(signer, batch);
-                }
-                self.front.record_votes(&batch);
-                Some(Results::Votes(batch))
+            _ if self.switch.get().withhold => Passed::Nothing,
+            Results::Votes(batch) => {
+                let Some(signer) = self.liar("votes") else {
+                    self.front.record_votes(&batch);
+                    return Passed::Unchanged;
+                };
+                let forged = self.front.forge(signer, batch);
+                self.front.record_votes(&forged);
+                Passed::Replaced(Results::Votes(forged))
             }
             Results::Ciphertexts(found) if self.liar("ciphertexts").is_some() => {
-                Some(lie_operator::fetched(found.into_iter().map(|(handle, _)| handle)))
+                Passed::Replaced(lie_operator::fetched(found.into_iter().map(|(handle, _)| handle)))
             }
-            truth => Some(truth),
+            _ => Passed::Unchanged,
         }
     }
 
