@@ -98,3 +98,23 @@ Four scenarios could not be played on this commit, whose benchmark refuses them:
 
 This round's limits must hold on each scenario's own seed, and on **2701** and **5813**. They are named here before those runs.
 Both have already been used to [simulate `rush`](payslips-first.md), so for the order of work they are not fresh.
+
+## Against the first version and the first release
+
+2027-01-08. `payday-wide`, emulated, with the two commits in turn on 32 AMD EPYC cores that **lack AVX-512 IFMA** and ran nothing else. These are all the runs, and none had a violation.
+
+| Seeds 44101, 44102, 44103 | `7eb4435` | `76e0de56` |
+|---|---|---|
+| Payslip, p99 in seconds | 8.03, 8.04, 8.04 | 7.15, 7.05, 7.06 |
+| The slowest payslip | 8.07, 8.07, 8.07 | 7.99, 7.17, 7.43 |
+| Payslip after finality, p99 | 0.08, 0.09, 0.09 | **0.21, 0.12, 0.14** |
+| Totals, p99 | 8.04, 8.07, 8.07 | 7.16, 7.05, 7.06 |
+| Drain | 7.6, 7.3, 7.3 | **14.6, 15.3, 15.3** |
+| Microseconds of overhead for an operation | 191, 186, 176 | 142, 120, 122 |
+| An operator's MB | 632, 652, 636 | 257, 256, 251 |
+| Busy cores of all key nodes | 1.5, 1.4, 1.2 | **2.3, 2.1, 2.0** |
+| Busy cores of the fronts | 0.30, 0.29, 0.19 | **0.65, 0.55, 0.53** |
+| Core-seconds for the whole run | 1,753, 1,669, 1,606 | 1,593, 1,493, 1,525 |
+
+What got worse is bold. The later commit also funds each run, which takes one more finality to drain. Its key nodes count the votes for every granted amount, though this scenario reads only the net pay.
+The host held up its first and third run, for 374 and 121 core-seconds.
