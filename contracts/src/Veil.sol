@@ -116,8 +116,17 @@ library Veil {
     /// @dev An input that was made for another contract, sender or width reverts. But the operators
     /// check its proof, not the ledger: a cheat's input does not revert, and its value is zero.
     function fromExternal(bytes calldata input, uint8 limbs) internal returns (eint) {
-        _checkInput(input, msg.sender, limbs);
-        return eint.wrap(_executor().input(input, msg.sender, limbs));
+        return fromExternal(input, limbs, msg.sender);
+    }
+
+    /// @notice The same for a call that is relayed. `sender` must have signed it, or anyone could hand
+    /// in another's input.
+    function fromExternal(bytes calldata input, uint8 limbs, address sender)
+        internal
+        returns (eint)
+    {
+        _checkInput(input, sender, limbs);
+        return eint.wrap(_executor().input(input, sender, limbs));
     }
 
     /// @notice A public constant, in a form that can meet encrypted values.
@@ -192,12 +201,24 @@ library Veil {
         internal
         returns (eint check, eint copy)
     {
-        copy = fromExternal(witness, 8);
+        return checkNotNegative(value, witness, carries, msg.sender);
+    }
+
+    /// @notice The same for a call that `sender` has signed.
+    function checkNotNegative(
+        eint value,
+        bytes calldata witness,
+        bytes[] calldata carries,
+        address sender
+    ) internal returns (eint check, eint copy) {
+        copy = fromExternal(witness, 8, sender);
         check = sub(value, copy);
         // More do no harm, so the sender need not know the bound exactly.
         require(carries.length >= carryInputs(check), WrongCarryCount(carryInputs(check)));
         Program memory p;
-        check = p.runFor(p.normalize(p.load(check), 8, carries));
+        Term normal = p.normalize(p.load(check), 8, carries);
+        p.bindSenders(sender);
+        check = p.runFor(normal);
     }
 
     // Scheduling

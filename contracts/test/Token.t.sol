@@ -8,7 +8,7 @@ import {Token} from "../src/token/Token.sol";
 import {Proxy} from "../src/upgrades/Proxy.sol";
 import {Releases} from "../src/upgrades/Releases.sol";
 import {Network} from "./support/Network.sol";
-import {vm} from "./support/Test.sol";
+import {Vm, vm} from "./support/Test.sol";
 
 /// @dev It keeps a fee of each transfer, makes a call during one, or refuses them all.
 contract OddDollar is TestDollar {
@@ -74,6 +74,35 @@ contract TokenTest is Network {
         _finalize(BOB, _attest(_unwrap(BOB, "cash", EVE, 300, 0)));
         vm.assertEq(dollar.balanceOf(EVE), 300);
         _assertBacked();
+    }
+
+    function test_aRelayedCallIsItsSignersOwnOnceAndUntilItExpires() public {
+        (address owner, uint64 until) = (vm.addr(5), uint64(block.timestamp + 60));
+        token.wrap("pay", owner, 50);
+        bytes memory call = abi.encodeCall(Token.applyPending, ());
+        token.relay(owner, call, until, _signCall(5, owner, call, until));
+
+        call = _encrypt(20, 8, address(token), owner);
+        call = abi.encodeCall(Token.confidentialTransfer, ("a", BOB, call, _proof(owner, 20, 30)));
+        _assertNotRelayed(owner, call, until, _signCall(6, owner, call, until));
+        _assertNotRelayed(address(0), abi.encodeCall(Token.applyPending, ()), until, "");
+        bytes memory signature = _signCall(5, owner, call, until);
+        _assertNotRelayed(owner, bytes.concat(call, hex"00"), until, signature);
+        _assertNotRelayed(owner, call, until + 1, signature);
+        vm.warp(until + 1);
+        _assertNotRelayed(owner, call, until, signature);
+        vm.warp(until);
+        _evaluate();
+        token.relay(owner, call, until, signature);
+        (Vm.Log[] memory logs,) = _evaluate();
+        eint check = eint.wrap(logs[logs.length - 1].topics[2]);
+        _assertNotRelayed(owner, call, until, signature);
+        token.finalize(owner, check, _attest(check));
+        vm.assertTrue(_holdings(owner) == 30 && _holdings(BOB) == 20);
+        vm.assertFalse(_canRead(token.movementOf(owner, "a").amount, address(this)));
+
+        call = abi.encodeCall(Token.wrap, ("b", owner, 0));
+        _assertNotRelayed(owner, call, until, _signCall(5, owner, call, until));
     }
 
     function test_nobodySpendsMoreThanTheBalanceOrKeepsMoreThanTheRest() public {
@@ -266,6 +295,26 @@ contract TokenTest is Network {
     /// @dev The owner's latest spend.
     function _finalize(address from, bytes memory signatures) private {
         token.finalize(from, _checks[from][_checks[from].length - 1], signatures);
+    }
+
+    function _signCall(uint256 key, address signer, bytes memory call, uint64 until)
+        private
+        view
+        returns (bytes memory)
+    {
+        bytes32 message =
+            keccak256("TokenCall(address signer,bytes call,uint256 nonce,uint64 expiresAt)");
+        message =
+            keccak256(abi.encode(message, signer, keccak256(call), token.nonceOf(signer), until));
+        return _sign(key, _digest(address(token), message));
+    }
+
+    function _assertNotRelayed(address signer, bytes memory call, uint64 until, bytes memory signed)
+        private
+    {
+        (bool succeeded,) =
+            address(token).call(abi.encodeCall(Token.relay, (signer, call, until, signed)));
+        vm.assertFalse(succeeded);
     }
 
     function _create(address asset) private returns (Token) {

@@ -75,6 +75,7 @@ export function parseNetwork(json: unknown): Network {
     keyThreshold: threshold(json, 'key_threshold', keyNodes.length),
     ...('registrar' in Object(json) && { registrar: address(json, 'registrar') }),
     ...('registrar_url' in Object(json) && { registrarUrl: url(json, 'registrar_url') }),
+    ...('token' in Object(json) && { token: address(json, 'token') }),
     contracts: addresses(contracts, CONTRACT_KEYS),
     changeDelayS: field(contracts, 'change_delay_s', isCount),
     ...('founding' in contracts && { founding: founding(contracts.founding) }),

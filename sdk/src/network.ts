@@ -37,6 +37,8 @@ export type Network = {
   registrar?: Address
   /** Where it can be asked for a quota, if it grants on request. */
   registrarUrl?: string
+  /** The confidential token that new firms pay in, unless they choose otherwise. */
+  token?: Address
   contracts: Record<keyof typeof CONTRACT_KEYS, Address>
   /** From the approval of new members or code until the change. */
   changeDelayS: number

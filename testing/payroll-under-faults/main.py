@@ -72,7 +72,8 @@ def play(options, root, record):
         kind = Firm if options.first_release else TokenFirm if options.token else PeriodFirm
         office.firms = [kind(office, index) for index in range(options.firms)]
         funder = ["--network", network.file, "--key", network.dir / "funder.key"]
-        network.run("fund", *office.keys, *funder)
+        gasless = {it for firm in office.firms for it in firm.workers} if options.gasless else set()
+        network.run("fund", *(it for it in office.keys if it not in gasless), *funder)
         if options.token:
             office.token = network.run("fund", *(it.employer for it in office.firms), "--dollars", 10**9, *funder)["token"].lower()
 
@@ -181,6 +182,7 @@ def main():
     kinds = parser.add_mutually_exclusive_group()
     kinds.add_argument("--first-release", action="store_true", help="play firms of the first release")
     kinds.add_argument("--token", action="store_true", help="play firms that pay in a token")
+    parser.add_argument("--gasless", action="store_true", help="give workers no gas, so that the relayer sends for them")
     parser.add_argument("--firms", type=int, default=4)
     parser.add_argument("--operators", type=int, default=7)
     parser.add_argument("--key-nodes", type=int, default=7)

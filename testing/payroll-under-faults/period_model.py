@@ -94,11 +94,15 @@ class PeriodBooks(Books):
                 return "a worker is not employed"
         return None
 
+    def free(self) -> int:
+        """What the treasury can still pay."""
+        return int(self.treasury)
+
     def may_refuse(self, errand: Json) -> bool:
         """Only the client keeps a pay from ending another run's hold."""
         is_release = errand["verb"] == "release" or (errand["verb"] == "pay" and not errand["args"].get("hold"))
         ends_a_hold = errand["verb"] == "pay" and bool(self.due_runs() - {errand["args"]["run"]})
-        return bool(self.forbids(errand)) or (is_release and (self.treasury < 0 or ends_a_hold))
+        return bool(self.forbids(errand)) or (is_release and (self.free() < 0 or ends_a_hold))
 
     def shows_done(self, errand: Json) -> bool:
         verb, args = errand["verb"], errand["args"]
@@ -121,7 +125,7 @@ class PeriodBooks(Books):
                 self.reverse(event)
             case "Released":
                 self.released = len(self.parts)
-                if self.treasury < 0:
+                if self.free() < 0:
                     yield "the treasury does not cover what was due"
             case "AuditorGranted":
                 self.disclosed[event["reader"], event["part"]] = self.parts[event["part"]]

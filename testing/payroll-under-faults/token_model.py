@@ -23,6 +23,9 @@ class TokenBooks(PeriodBooks):
     tokens: Counter[str] = field(default_factory=Counter)
     plain: Counter[str] = field(default_factory=Counter)
 
+    def free(self) -> int:
+        return super().free() - self.reserves.total()
+
     def uncollected(self, address: str) -> int:
         return self.funded[address] - self.collected[address]
 
@@ -34,7 +37,7 @@ class TokenBooks(PeriodBooks):
         lent = sum(it.drawn * it.owed_share for it in self.workers.values() if it.is_employed)
         pay = sum(it.balance for it in self.workers.values()) - self.collected.total()
         withheld = sum(sum(it.totals[1:7]) for number, it in self.parts.items() if number > self.released)
-        in_firm: int = self.arrived + self.treasury + self.withdrawn() + self.reserves.total() - lent + pay + withheld
+        in_firm: int = self.arrived + self.treasury + self.withdrawn() - lent + pay + withheld
         return in_firm + self.tokens.total()
 
     def forbids(self, errand: Json) -> str | None:
@@ -51,7 +54,7 @@ class TokenBooks(PeriodBooks):
             return None if self.shows_done(errand) else "its reference was used for another amount"
         if verb == "withdraw" and len(self.parts) > self.released:
             return "payments are due"
-        at_hand = self.treasury if verb == "withdraw" else self.tokens[who] + self.uncollected(who)
+        at_hand = self.free() if verb == "withdraw" else self.tokens[who] + self.uncollected(who)
         return "there is too little" if args["cents"] * WHOLE > at_hand else None
 
     def may_refuse(self, errand: Json) -> bool:
@@ -59,7 +62,7 @@ class TokenBooks(PeriodBooks):
         if errand["verb"] == "pay" and not args.get("hold"):
             unpaid = {it: line for it, line in args["bonuses"].items() if (args["run"], it) not in self.payments}
             salary = {it: 0 if args.get("off-cycle") else self.workers.get(it, Worker()).salary for it in unpaid}
-            if sum(sum(line) if isinstance(line, list) else line + salary[it] for it, line in unpaid.items()) * WHOLE > self.treasury:
+            if sum(sum(line) if isinstance(line, list) else line + salary[it] for it, line in unpaid.items()) * WHOLE > self.free():
                 return True
         return super().may_refuse(errand)
 
@@ -77,7 +80,7 @@ class TokenBooks(PeriodBooks):
         elif event["kind"] == "Collected":
             self.tokens[event["worker"]] += self.uncollected(event["worker"])
             self.collected[event["worker"]] = self.funded[event["worker"]]
-        elif event["kind"] == "Released" and len(self.parts) == self.released and self.treasury >= 0:
+        elif event["kind"] == "Released" and len(self.parts) == self.released and self.free() >= 0:
             self.pay_out()
         else:
             return super().apply_chore(event)
@@ -105,7 +108,6 @@ class TokenBooks(PeriodBooks):
             self.tokens[address] += args["cents"] * WHOLE
 
     def set_aside(self, address: str, cents: int) -> None:
-        self.treasury += self.reserves[address] - cents * WHOLE
         self.reserves[address] = cents * WHOLE
 
     def move(self, event: Json, errand: Json) -> Iterator[str]:

@@ -7,13 +7,19 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde::Serialize;
 use veilpay_chain::{Rpc, SendError, Sender, Tag, Watcher};
-use veilpay_client::Client;
 use veilpay_localnet::deployment::{self, CommitteeFile, Deployment};
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, B256, Contracts, Identity, KeyNodeInfo};
-use veilpay_token::give_test_dollars;
+use veilpay_token::TestDollars;
 
-use crate::{exit::Exit, money_arg::units, output::Output, payroll::failures::of_token};
+use crate::{
+    exit::Exit,
+    money_arg::{shown, units},
+    output::Output,
+};
+
+/// A billion, in the token's units.
+const TEST_DOLLARS: u64 = 1_000_000_000_000_000;
 
 #[derive(Args)]
 pub struct KeygenArgs {
@@ -124,9 +130,7 @@ pub struct FundArgs {
     /// How much each is to have. Only what is missing is sent, so it is safe to run this again
     #[arg(long, default_value = "100", value_parser = parse_ether)]
     ether: U256,
-    // Off by default. Gain: a firm can pay in a token without a real ERC-20. Why off: it takes three more waits for
-    // finality, and only a firm with a token needs it. Turn on: for such a trial. See journal/backing-payroll.md.
-    /// For a trial: how many worthless test dollars each is to have. It prints the token that wraps them
+    /// How many worthless test dollars each is to have [default: a billion on a local network, and none elsewhere]
     #[arg(long, value_parser = units, requires = "accounts")]
     dollars: Option<u64>,
     /// The account that pays
@@ -154,9 +158,7 @@ impl fmt::Display for Funded {
         if self.are_nodes {
             return write!(f, "No address was given, so the {} nodes were funded.", self.accounts.len());
         }
-        self.accounts.iter().try_for_each(|account| writeln!(f, "Funded {account}"))?;
-        self.token
-            .map_or(Ok(()), |it| write!(f, "\nTo use the test dollars, run:\n  export VEILPAY_TOKEN={it}"))
+        self.accounts.iter().try_for_each(|account| writeln!(f, "Funded {account}"))
     }
 }
 
@@ -176,13 +178,22 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
     }
     let advice = "Run the same command again; nobody is funded twice";
     send_within(args.timeout, advice, deployment::top_up(&funder, &accounts, args.ether)).await?;
-    let mut token = None;
-    if let Some(amount) = args.dollars {
-        let client = Client::connect(network).await.map_err(veilpay_payroll::Error::from)?;
-        let give = async { Ok(give_test_dollars(&client, &funder, &accounts, amount).await) };
-        token = Some(send_within(args.timeout, advice, give).await?.map_err(of_token)?.address());
+    let dollars = TestDollars::of(&network.contracts, funder.address());
+    let is_default = network.token == Some(dollars.token);
+    let amount = args.dollars.or((is_default && !are_nodes).then_some(TEST_DOLLARS));
+    if let Some(amount) = amount {
+        let give = async {
+            dollars.create(&funder).await?;
+            Ok(dollars.top_up(&funder, &accounts, amount).await?)
+        };
+        send_within(args.timeout, advice, give).await?;
+        output.progress(format!(
+            "Each has {} in test dollars, for the token {}",
+            shown(amount),
+            dollars.token
+        ));
     }
-    output.result(&Funded { accounts, are_nodes, token })
+    output.result(&Funded { accounts, are_nodes, token: amount.map(|_| dollars.token) })
 }
 
 /// Runs work that sends several transactions. Only the ledger's own verdict on one of them ends it with another code

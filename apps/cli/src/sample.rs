@@ -10,18 +10,21 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use veilpay_chain::Watcher;
 use veilpay_client::Client;
 use veilpay_localnet::Localnet;
 use veilpay_node::{identity_file, whole_file};
 use veilpay_payroll::{self as old, Cents, Keys, Native, PayOptions, sheet::Layout};
-use veilpay_payroll_client::{Employer, Founding, Job, PayPeriod, Payday, abi::Rates};
+use veilpay_payroll_client::{Backing, Employer, Founding, Job, PayPeriod, Payday, abi::Rates};
 use veilpay_protocol::{Address, Identity};
+use veilpay_token::{Movement, TestDollars, Token};
 
 /// In the network's folder.
 pub const FOLDER: &str = "sample";
 pub const RATES: Rates = Rates { federal: 2200, state: 500, social: 620, retirement: 400 };
 pub const DEPOSIT: Cents = Cents(100_000_000);
 pub const CREDIT_LIMIT: Cents = Cents(100_000);
+const DEPOSIT_UNITS: u64 = DEPOSIT.0 * 10_000;
 const YEAR: u16 = 2027;
 const PERIOD: &str = "2027-01";
 const FIRM: &str = "Acme Bakery";
@@ -38,6 +41,7 @@ pub struct Person {
 pub struct Sample {
     dir: PathBuf,
     pub client: Client,
+    watcher: Watcher,
     pub people: Vec<Person>,
     employer_key: Arc<Identity>,
     auditor_key: Arc<Identity>,
@@ -64,7 +68,7 @@ impl Sample {
         let everyone = people.iter().map(|person| &person.identity).chain([&employer_key, &auditor_key]);
         net.fund(&everyone.map(|identity| identity.address()).collect::<Vec<_>>()).await?;
         let client = Client::connect(net.network().clone()).await?;
-        Ok(Self { dir, client, people, employer_key, auditor_key })
+        Ok(Self { dir, client, watcher: net.watcher().clone(), people, employer_key, auditor_key })
     }
 
     pub fn host(&self, key: &Arc<Identity>) -> Native {
@@ -72,7 +76,7 @@ impl Sample {
     }
 
     /// Like each step that follows, it finishes what an interrupted start has begun.
-    pub async fn found(&self) -> Result<Employer<Native>> {
+    pub async fn found(&self, net: &Localnet) -> Result<Employer<Native>> {
         let host = self.host(&self.employer_key);
         host.wait_for_earlier().await?;
         let founding = Founding {
@@ -80,19 +84,27 @@ impl Sample {
             year: YEAR,
             reader: host.reader(),
             predecessor: None,
-            backing: None,
+            backing: (self.client.network().token)
+                .map(|token| Backing { token, payees: [self.employer_key.address(); 6] }),
             reference: String::new(),
         };
-        Ok(host.found(&founding, FIRM).await?)
+        let (dollars, boss) =
+            (TestDollars::of(&net.network().contracts, net.funder().address()), [host.actor()]);
+        // The rest is for trying a deposit.
+        let give = dollars.top_up(net.funder(), &boss, 10 * DEPOSIT_UNITS);
+        let (employer, given) = tokio::join!(host.found(&founding, FIRM), give);
+        given?;
+        Ok(employer?)
     }
 
     /// Fills the treasury, and hires everyone from `hire.csv`.
     pub async fn hire(&self, employer: &Employer<Native>) -> Result<()> {
-        let deposit = Job::Deposit { cents: DEPOSIT, reference: "sample".into(), is_whole: false };
+        let token = Token::open(&self.client, employer.firm().summary().await?.token).await?;
+        let account = veilpay_token::Account::new(token, &self.watcher, self.employer_key.clone());
+        account.make(Movement::Wrap, employer.firm().address(), DEPOSIT_UNITS, "sample").await?;
         let rows = Layout::default().newcomers(&self.write_hires()?)?.rows;
-        for job in [deposit, Job::Hire { rows, takes_back: false }] {
-            employer.apply(&job, |_| ()).await?;
-        }
+        let job = Job::Hire { rows, takes_back: false };
+        tokio::try_join!(employer.take_deposits(), employer.apply(&job, |_| ()))?;
         Ok(())
     }
 

@@ -9,10 +9,10 @@ use serde::Serialize;
 use veilpay_chain::{Sender, Watcher};
 use veilpay_client::Client;
 use veilpay_node::identity_file;
-use veilpay_payroll::{Keys, Micros, Native};
+use veilpay_payroll::{Employee, Keys, Micros, Native};
 use veilpay_payroll_client::{Error as FirmError, Firm, HostError, Worker};
 use veilpay_protocol::{Address, Identity};
-use veilpay_token::{Account, Error, Movement, Outcome, Token, create_test_dollars};
+use veilpay_token::{Account, Error, Movement, Outcome, TestDollars, Token};
 
 use crate::{
     exit::Exit,
@@ -84,10 +84,10 @@ pub struct Recipient {
 #[derive(Args)]
 #[command(next_help_heading = "Who and where")]
 pub struct AtToken {
-    /// The token, as `veilpay token create` printed it [default: the firm's]
-    #[arg(long, env = "VEILPAY_TOKEN", value_name = "ADDRESS", required_unless_present = "payroll")]
+    /// The token, as `veilpay token create` printed it [default: the firm's, or else the network's]
+    #[arg(long, env = "VEILPAY_TOKEN", value_name = "ADDRESS")]
     token: Option<Address>,
-    /// A firm that pays in it. If you work there, your pay is collected before you spend
+    /// A firm that pays in it. If you work there, your pay is collected before you spend, and you need no gas
     #[arg(long, env = "VEILPAY_PAYROLL", value_name = "ADDRESS")]
     payroll: Option<Address>,
     #[command(flatten)]
@@ -167,9 +167,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Send { order, to } => (Movement::Transfer, order, Some(to)),
         Command::Withdraw { order, to } => (Movement::Unwrap, order, to.to),
     };
-    let Holder { token, client, owner, worker } = order.at.open().await?;
+    let Holder { token, host, owner, worker } = order.at.open().await?;
     let to = to.unwrap_or(owner.address());
-    let account = Account::new(token.clone(), &watch(&client).await?, owner.clone());
+    host.relay_without_gas().await?;
+    let employee =
+        order.at.payroll.zip(worker.as_ref()).map(|(firm, it)| Employee { firm, account: it.account() });
+    let account = Account::new(token.clone(), &watch(host.client()).await?, owner.clone())
+        .through(employee.and_then(|it| host.token_relayer(token.address(), it)));
     output.progress("Waiting for finality");
     let make = || account.make(movement, to, order.amount, &order.reference);
     let mut outcome = make().await;
@@ -209,7 +213,11 @@ async fn create(asset: Option<Address>, party: &Party, output: Output) -> Result
     let create = async {
         let asset = match asset {
             Some(asset) => asset,
-            None => create_test_dollars(&client, &creator).await?,
+            None => {
+                let dollars = TestDollars::of(&client.network().contracts, creator.address());
+                dollars.create(&creator).await?;
+                dollars.asset
+            }
         };
         Token::create(&client, &creator, asset).await
     };
@@ -233,7 +241,7 @@ impl Party {
 
 struct Holder {
     token: Token,
-    client: Client,
+    host: Native,
     owner: Arc<Identity>,
     /// The owner, if the firm that was named pays it in this token.
     worker: Option<Worker<Native>>,
@@ -245,10 +253,11 @@ impl AtToken {
             (self.party.connect().await?, Duration::from_secs(self.party.timeout));
         let host =
             Native::new(client.clone(), Keys { own: owner.clone(), wallet: None, payer: None }, timeout);
-        let firm = self.firm(host).await?;
-        let address = self.token.or(firm.as_ref().map(|(_, token)| *token));
-        let address =
-            address.ok_or_else(|| Exit::BadInput.because("that firm pays in no token, so give --token"))?;
+        let firm = self.firm(host.clone()).await?;
+        let address = self.token.or(firm.as_ref().map(|(_, token)| *token)).or(client.network().token);
+        let address = address.ok_or_else(|| {
+            Exit::BadInput.because("neither a firm nor the network names a token, so give --token")
+        })?;
         let token = Token::open(&client, address).await.map_err(of_token)?.with_timeout(timeout);
         let worker =
             firm.filter(|(_, token)| *token == address).map(|(firm, _)| Worker::open(firm, owner.address()));
@@ -257,7 +266,7 @@ impl AtToken {
             None | Some(Ok(_) | Err(FirmError::NotAWorker(_))) => None,
             Some(Err(error)) => return Err(error.into()),
         };
-        Ok(Holder { token, client, owner, worker })
+        Ok(Holder { token, host, owner, worker })
     }
 
     /// With its token. The environment may name any firm, so one without a token is no mistake.

@@ -2,7 +2,7 @@ use alloy_primitives::Address;
 use alloy_sol_types::SolInterface;
 use veilpay_payroll_rules::{AmountError, Cents, Micros, sheet::SheetError};
 
-use crate::{HostError, Progress, abi::Contract::ContractErrors as Refusal};
+use crate::{Funds, HostError, Progress, abi::Contract::ContractErrors as Refusal};
 
 /// Why something was not done, or not all of it. No message names a flag or a button.
 #[derive(Debug, thiserror::Error)]
@@ -36,8 +36,8 @@ pub enum Error {
     OtherProposal,
     #[error("the payments are due, but not paid: the treasury lacks {0}")]
     TreasuryShort(Micros),
-    #[error("{asked} is more than the treasury, which is {treasury}")]
-    OverTreasury { asked: Cents, treasury: Micros },
+    #[error("{asked} is more than the treasury, which is {funds}")]
+    OverTreasury { asked: Cents, funds: Funds },
     #[error("payments were sent, but the file is not paid as it stands: {}", lines(.0))]
     NotAsInFile(SheetError),
     #[error(
@@ -130,6 +130,11 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::InvalidKey(it) => format!("{} cannot be this worker's key", it.key),
         Refusal::NoToken(_) => "this firm only keeps books, and has no token".into(),
         Refusal::HasToken(_) => "this firm's treasury holds tokens, so send some to its address".into(),
+        Refusal::OtherToken(it) => format!("this firm pays in {}, for good", it.token),
+        Refusal::DebtsOutstanding(it) => format!(
+            "{} of the staff owe an advance. Ask again just after the next pay is released, which repays it",
+            it.debtors
+        ),
         Refusal::NotAToken(it) => format!("{} is not a token of this network", it.token),
         Refusal::InvalidPayee(it) => format!("{} has no key, so it could never spend tokens", it.payee),
         Refusal::LimitNotFunded(_) => "the employer has not yet funded this credit limit".into(),

@@ -47,7 +47,7 @@ pub struct Founding {
 }
 
 /// What makes a firm's pay money.
-#[derive(Clone, Copy, Debug, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Backing {
     /// A confidential token of this network.
     pub token: Address,

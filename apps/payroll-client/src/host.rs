@@ -3,7 +3,7 @@
 use alloy_primitives::{Address, B256, Bytes, Log};
 use serde::{Deserialize, Serialize};
 
-use crate::Message;
+use crate::{Message, Network};
 
 /// A ledger, the network's nodes and some keys. Whatever it returns is verified and final.
 #[allow(async_fn_in_trait, reason = "a page's futures are not Send")]
@@ -55,17 +55,6 @@ pub trait Host: Clone {
 
     /// A public value, with the key nodes' signatures on it.
     async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError>;
-}
-
-/// Where a network's contracts are.
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[allow(missing_docs)]
-pub struct Network {
-    pub chain_id: u64,
-    pub executor: Address,
-    pub decryption: Address,
-    pub app_registry: Address,
-    pub releases: Address,
 }
 
 /// A log, and the transaction that it is of.

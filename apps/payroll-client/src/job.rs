@@ -10,7 +10,7 @@ use veilpay_payroll_rules::{
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay, Row},
 };
 
-use crate::{Error, abi};
+use crate::{Backing, Error, abi};
 
 const DAY_ZERO: Date = jiff::civil::date(1970, 1, 1);
 /// An itemised bonus is sent raised by this, since an input cannot be negative.
@@ -35,6 +35,8 @@ pub enum Job {
     },
     /// Takes money from a backed firm's treasury. The next funding pays it out.
     Withdraw(Withdrawal),
+    /// Has a firm that only keeps books pay in a token from now on. Its treasury starts at zero.
+    AdoptToken(Backing),
     /// Hires those who do not work here. The others must have the terms of their rows.
     Hire {
         /// The file.

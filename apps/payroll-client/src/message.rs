@@ -2,10 +2,19 @@
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain, sol};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::Network;
+/// Where a network's contracts are.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[allow(missing_docs)]
+pub struct Network {
+    pub chain_id: u64,
+    pub executor: Address,
+    pub decryption: Address,
+    pub app_registry: Address,
+    pub releases: Address,
+}
 
 sol! {
     #[derive(Serialize)]

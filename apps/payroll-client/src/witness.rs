@@ -1,6 +1,9 @@
 //! Showing a sum again as an unsigned input, so that the published difference has only zeros.
 
-use std::{array, ops::Add};
+use std::{
+    array,
+    ops::{Add, Sub},
+};
 
 use alloy_primitives::B256;
 
@@ -32,6 +35,11 @@ impl Sum {
         }
     }
 
+    /// Whether its bound is above an input's.
+    pub fn has_grown(&self) -> bool {
+        self.bound > 255
+    }
+
     /// In micro-dollars.
     pub fn value(&self) -> i128 {
         self.limbs.iter().rfold(0, |sum, &limb| sum * 256 + i128::from(limb))
@@ -60,6 +68,14 @@ impl Add for Sum {
 
     fn add(self, other: Self) -> Self {
         Self { limbs: array::from_fn(|i| self.limbs[i] + other.limbs[i]), bound: self.bound + other.bound }
+    }
+}
+
+impl Sub for Sum {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.add(Self { limbs: other.limbs.map(|limb| -limb), ..other })
     }
 }
 

@@ -81,6 +81,14 @@ fn numbers_in_an_unused_column_are_never_dropped_in_silence() {
 }
 
 #[test]
+fn a_date_in_an_unused_column_is_not_taken_for_money() {
+    let dates = ["01.03.2026", "1 Mar 2026", "1 March 2026", "\"Mar 1, 2026\""].map(|it| (it, Clean));
+    for (cell, verdict) in dates.into_iter().chain([("1.02.500", NeedsYes), ("1 200 USD", NeedsYes)]) {
+        check(pay(&format!("address,start,bonus\nANN,{cell},0"), &firm("2027-01", &[])), verdict, &[]);
+    }
+}
+
+#[test]
 fn a_pay_files_salary_must_be_the_one_that_is_paid() {
     for (salary, verdict) in [("2000", Refused), ("0", Refused), ("\"$4,000.00\"", Clean), ("", Clean)] {
         check(pay(&format!("address,Salary,bonus\nANN,{salary},0"), &firm("2027-01", &[])), verdict, &[]);

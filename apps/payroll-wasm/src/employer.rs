@@ -83,7 +83,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Staff(()) => json(employer.staff().await?),
         Request::Terms(workers) => json(employer.terms(&workers).await?),
         Request::Debt(worker) => json(employer.debt(worker).await?),
-        Request::Treasury(()) => json(employer.treasury().await?),
+        Request::Treasury(()) => json(employer.funds().await?),
         Request::Totals(run) => json(employer.totals(run).await?),
         Request::Register(period) => json(employer.register(&period).await?),
         Request::Years(year) => json(employer.years(year).await?),

@@ -45,6 +45,7 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
                 "first_day": it.firstDay,
                 "token": given(it.token),
                 "awaits_funding": it.awaitsFunding,
+                "unreserved": it.unreserved,
             }))
         }
         Request::Runs(()) => json(Vec::from_iter(firm.runs().await?.iter().map(|(run, it)| {

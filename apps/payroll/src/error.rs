@@ -151,8 +151,8 @@ pub enum Error {
     Firm(#[from] veilpay_payroll_client::Error),
     #[error("this account cannot pay for gas; on a local network, `veilpay fund` gives it some")]
     NoGas,
-    #[error("this account cannot pay for gas, and the network's relayer has not paid either: {reason}")]
-    NotRelayed { reason: &'static str, may_pass: bool },
+    #[error("this account cannot pay for gas, and the network's relayer cannot be reached")]
+    NoRelayer,
     #[error("{}", if .0.data.is_empty() { NO_REASON.into() } else { format!("the contract refused: {}", explain(.0)) })]
     Refused(Revert),
     #[error(

@@ -19,19 +19,20 @@ use tokio::{
     sync::{OnceCell, Semaphore},
     time::{Instant, sleep},
 };
-use veilpay_chain::{Rpc, RpcError, Sender, Tag, Tx, Watcher, until_found};
+use veilpay_chain::{Rpc, RpcError, SendError, Sender, Tag, Tx, Watcher, until_found};
 use veilpay_client::{AppCode, Client, Error as ClientError, carry_inputs};
 use veilpay_payroll_client::{
     Employer, Founding, Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, reader_secret,
 };
 use veilpay_payroll_rules::is_contract;
 use veilpay_protocol::{Handle, Identity, Input, code_name};
+use veilpay_token::{Error as TokenError, Relayer};
 
 use crate::{
     Error,
     firm::COPY_LIMB,
     outcome::{refusing_for_good, within},
-    relayed,
+    relayed::{self, Employee},
     sheet::Row,
 };
 
@@ -141,6 +142,24 @@ impl Native {
         Ok(())
     }
 
+    /// The relayer's way to `token` for a worker who is paid in it, after [`relay_without_gas`](Self::relay_without_gas).
+    pub fn token_relayer(&self, token: Address, worker: Employee) -> Option<Relayer> {
+        let (host, url) = (self.clone(), self.0.relayer.get()?.clone());
+        Some(Box::new(move |data| {
+            let (host, url) = (host.clone(), url.clone());
+            Box::pin(async move {
+                let sent =
+                    relayed::send(host.client().rpc(), &url, token, data, Some(worker), host.0.timeout);
+                sent.await.map_err(|error| match error {
+                    Error::Refused(revert) => SendError::Reverted(revert).into(),
+                    Error::NoRelayer => TokenError::NoRelayer,
+                    Error::Unknown(cause) => TokenError::Unknown(cause),
+                    other => TokenError::Unknown(other.to_string()),
+                })
+            })
+        }))
+    }
+
     /// Whether one of its transactions has taken effect.
     pub fn has_changed(&self) -> bool {
         self.0.has_changed.load(Ordering::Relaxed)
@@ -199,11 +218,9 @@ impl Native {
     }
 
     async fn relay(&self, url: &str, to: Address, data: Bytes) -> Result<Vec<Log>, Error> {
-        match relayed::send(self.client().rpc(), url, to, data, self.0.timeout).await {
+        match relayed::send(self.client().rpc(), url, to, data, None, self.0.timeout).await {
             // Anyone can still settle an advance that was requested.
-            Err(error @ Error::NotRelayed { .. }) if self.has_changed() => {
-                Err(Error::Unknown(error.to_string()))
-            }
+            Err(error @ Error::NoRelayer) if self.has_changed() => Err(Error::Unknown(error.to_string())),
             sent => sent.inspect(|_| self.note_change()),
         }
     }

@@ -33,6 +33,7 @@ pub use founding::Founding;
 pub use host::{Keys, Native, network_of};
 pub use idempotency::When;
 pub use payslips::Payslips;
+pub use relayed::Employee;
 pub use statement::{LatestRun, Payslip, Split, Summary, Taxes, Totals, write_row};
 pub use veilpay_payroll_rules::{
     AmountError, Cents, Micros, Period, PeriodName, Rate, Review, Verdict, sheet,

@@ -4,14 +4,24 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes, Log, U64};
 use futures::TryFutureExt;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use veilpay_chain::{Rpc, RpcError, Tag};
 
 use crate::{Error, outcome::refusing_for_good};
 
+const TOO_LATE: &str = "says that another change came first";
 const POLL: Duration = Duration::from_millis(250);
+
+/// For whom a relayer pays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Employee {
+    /// The firm's contract.
+    pub firm: Address,
+    /// The address that was hired, since a worker can move to any number of others.
+    pub account: Address,
+}
 
 #[derive(Deserialize)]
 struct Accepted {
@@ -33,61 +43,55 @@ struct Receipt {
     logs: Vec<Log>,
 }
 
-/// Gives the call's logs once it is final.
+/// Gives the call's logs once it is final. A call to a token names the `worker`, and its firm, whose calls it counts as.
 pub(crate) async fn send(
     rpc: &Rpc,
     url: &str,
     to: Address,
     data: Bytes,
+    worker: Option<Employee>,
     timeout: Duration,
 ) -> Result<Vec<Log>, Error> {
+    let order = json!({ "to": to, "data": data, "worker": worker });
     let (call, wanted) = (json!({ "to": to, "data": data }), Transaction { to: Some(to), input: data });
     let simulate = |tag| rpc.read_state::<Bytes>("eth_call", call.clone(), tag).err_into();
-    let attempts = async {
+    refusing_for_good(timeout, || simulate(Tag::Head), || simulate(Tag::Finalized)).await?;
+    let attempt = async {
+        let hash = post(url, &order).await?;
         loop {
-            refusing_for_good(timeout, || simulate(Tag::Head), || simulate(Tag::Finalized)).await?;
-            if let Some(hash) = post(url, &call).await? {
-                let (sent, receipt) = loop {
-                    match if_final(rpc, hash).await {
-                        Ok(Some(found)) => break found,
-                        Ok(None) | Err(_) => sleep(POLL).await,
-                    }
-                };
-                if sent != wanted {
-                    return Err(Error::Unknown("the relayer named another transaction".into()));
-                }
-                if !receipt.status.is_zero() {
-                    return Ok(receipt.logs);
-                }
+            match if_final(rpc, hash).await {
+                Ok(Some((sent, _))) if sent != wanted => return Err(unknown("named another transaction")),
+                Ok(Some((_, receipt))) if receipt.status.is_zero() => return Err(unknown(TOO_LATE)),
+                Ok(Some((_, receipt))) => return Ok(receipt.logs),
+                Ok(None) | Err(_) => sleep(POLL).await,
             }
-            sleep(POLL).await;
         }
     };
-    let late = |_| Error::Unknown(format!("the relayer got nothing confirmed in {} s", timeout.as_secs()));
-    tokio::time::timeout(timeout, attempts).await.map_err(late)?
+    let late = |_| unknown(format!("got nothing confirmed in {} s", timeout.as_secs()));
+    tokio::time::timeout(timeout, attempt).await.map_err(late)?
 }
 
-/// `None` if the relayer says that the firm refused.
-async fn post(url: &str, call: &Value) -> Result<Option<B256>, Error> {
-    let unknown =
-        |cause: &dyn std::fmt::Display| Error::Unknown(format!("the relayer gave no answer ({cause})"));
+/// A relayer that has seen a call may have sent it, or may yet, whatever it says.
+fn unknown(what: impl std::fmt::Display) -> Error {
+    Error::Unknown(format!("this account has no gas, and the relayer {what}"))
+}
+
+async fn post(url: &str, call: &Value) -> Result<B256, Error> {
+    let no_answer = |cause: &dyn std::fmt::Display| unknown(format!("gave no answer: {cause}"));
     let request = veilpay_transport::http::client().post(format!("{}/v1/relay", url.trim_end_matches('/')));
     let reply = match request.json(call).send().await {
-        Err(error) if error.is_connect() => {
-            return Err(Error::NotRelayed { reason: "it cannot be reached", may_pass: true });
-        }
-        reply => reply.map_err(|error| unknown(&error))?,
+        Err(error) if error.is_connect() => return Err(Error::NoRelayer),
+        reply => reply.map_err(|error| no_answer(&error))?,
     };
-    let (reason, may_pass) = match reply.status().as_u16() {
+    match reply.status().as_u16() {
         200 if reply.content_length().is_some_and(|bytes| bytes < 1_000) => {
-            return reply.json().await.map(|Accepted { hash }| Some(hash)).map_err(|error| unknown(&error));
+            reply.json().await.map(|Accepted { hash }| hash).map_err(|error| no_answer(&error))
         }
-        409 => return Ok(None),
-        424 | 429 => ("it is busy, or has paid for all that it may today", true),
-        400..500 => ("it does not pay for this firm or this call", false),
-        _ => return Err(unknown(&reply.status())),
-    };
-    Err(Error::NotRelayed { reason, may_pass })
+        409 => Err(unknown(TOO_LATE)),
+        424 | 429 => Err(unknown("says that it is busy, or has paid for all that it may today")),
+        400..500 => Err(unknown("says that it does not pay for this firm or this call")),
+        _ => Err(no_answer(&reply.status())),
+    }
 }
 
 async fn if_final(rpc: &Rpc, hash: B256) -> Result<Option<(Transaction, Receipt)>, RpcError> {

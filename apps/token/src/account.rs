@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::future::OptionFuture;
 use veilpay_chain::{Pending, SendError, Sender, Tag, Tx, Watcher};
@@ -15,7 +15,7 @@ use crate::abi::Token::{
     AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, applyPendingCall,
     confidentialTransferCall, finalizeCall, movementOfCall, unwrapCall, wrapCall,
 };
-use crate::{Error, Token};
+use crate::{Error, Relayer, Token, relayed};
 
 const AMOUNT_LIMBS: u8 = 8;
 /// A credit is dearer if another lands first, and so is work that the quota no longer covers.
@@ -47,6 +47,7 @@ pub struct Account {
     token: Token,
     owner: Arc<Identity>,
     sender: Sender,
+    relayer: Option<Relayer>,
 }
 
 /// One movement, on its way.
@@ -63,7 +64,12 @@ struct Attempt<'a> {
 impl Account {
     /// The account of `owner`, who also pays the gas.
     pub fn new(token: Token, watcher: &Watcher, owner: Arc<Identity>) -> Self {
-        Self { token, sender: Sender::new(watcher, owner.clone()), owner }
+        Self { token, sender: Sender::new(watcher, owner.clone()), owner, relayer: None }
+    }
+
+    /// Its spends then need no gas. A wrap still does.
+    pub fn through(self, relayer: Option<Relayer>) -> Self {
+        Self { relayer, ..self }
     }
 
     /// It happens once for each `reference`, whose hash is public.
@@ -86,8 +92,30 @@ impl Account {
         }
     }
 
-    async fn send(&self, to: Address, call: &impl SolCall) -> Result<Pending, Error> {
-        Ok(self.sender.send(Tx::call(to, call).spare_gas(SPARE_GAS).known_widths()).await?)
+    /// What was wrapped for good under `reference`, if anything was.
+    pub async fn wrapped_under(&self, reference: &str) -> Result<Option<u64>, Error> {
+        let earlier = tokio::time::timeout(self.token.timeout, self.sender.wait_for_earlier()).await;
+        earlier.map_err(|_| Error::Unknown("time ran out".into()))??;
+        let call = movementOfCall { account: self.owner.address(), key: keccak256(reference) };
+        let done = self.token.read(&call, Tag::Finalized).await?;
+        Ok((done.kind == Movement::Wrap as u8).then_some(done.shown))
+    }
+
+    async fn send(&self, to: Address, call: Bytes) -> Result<Pending, Error> {
+        Ok(self.sender.send(Tx::raw(to, call).spare_gas(SPARE_GAS).known_widths()).await?)
+    }
+
+    /// What makes `call` the owner's, whoever is to send it.
+    async fn own(&self, call: Bytes) -> Result<Bytes, Error> {
+        if self.relayer.is_some() { relayed::signed(&self.token, &self.owner, call).await } else { Ok(call) }
+    }
+
+    /// Returns once a call to the token is final.
+    async fn transact(&self, call: Bytes) -> Result<(), Error> {
+        match &self.relayer {
+            Some(relay) => relay(call).await.map(drop),
+            None => Ok(self.send(self.token.address(), call).await?.finalized().await.map(drop)?),
+        }
     }
 }
 
@@ -139,7 +167,7 @@ impl Attempt<'_> {
             // Some assets change an allowance only from zero.
             for amount in (!allowed.is_zero()).then_some(U256::ZERO).into_iter().chain([U256::from(amount)]) {
                 let approve = async {
-                    Ok(account.send(asset, &approveCall { spender, amount }).await?.included().await?)
+                    Ok(account.send(asset, data(approveCall { spender, amount })).await?.included().await?)
                 };
                 approve.await.map_err(|error| match error {
                     Error::Send(SendError::Reverted(_)) => Error::ApprovalRefused(asset),
@@ -147,7 +175,7 @@ impl Attempt<'_> {
                 })?;
             }
         }
-        let pending = account.send(spender, &wrapCall { key, to, amount }).await?;
+        let pending = account.send(spender, data(wrapCall { key, to, amount })).await?;
         self.is_open = true;
         let outcome = pending.finalized().await;
         // Another process may have made the same deposit, and only one of the two has done it now.
@@ -167,38 +195,44 @@ impl Attempt<'_> {
             if has < amount.max(1) {
                 return Err(Error::TooLittle { has });
             }
-            return Ok(account
-                .send(token.address(), &applyPendingCall)
-                .await?
-                .finalized()
-                .await
-                .map(drop)?);
+            return account.transact(account.own(data(applyPendingCall)).await?).await;
         };
 
-        let request = self.request(&balance).await?;
-        self.is_open = true;
-        let receipt = request.included().await?;
-        let logs = receipt.logs.iter().filter(|log| log.address == token.address());
+        let request = account.own(self.request(&balance).await?).await?;
+        let logs = if let Some(relay) = &account.relayer {
+            // A relayer that turns it down could still send it.
+            self.is_open = true;
+            relay(request).await?
+        } else {
+            let pending = account.send(token.address(), request).await?;
+            self.is_open = true;
+            pending.included().await?.logs.clone()
+        };
+        let logs = logs.iter().filter(|log| log.address == token.address());
         let mut checks = logs.filter_map(|log| SpendRequested::decode_log_data(log).ok());
         let check = Handle(checks.next().expect("a spend logs its check").check);
         let signatures =
             token.client.decrypt_public(&[check]).timeout(token.timeout).await?.signatures.remove(0);
         let call = finalizeCall { from: owner.address(), check: check.0, signatures };
-        Ok(account.send(token.address(), &call).await?.finalized().await.map(drop)?)
+        account.transact(data(call)).await
     }
 
-    async fn request(&self, balance: &Opened) -> Result<Pending, Error> {
+    async fn request(&self, balance: &Opened) -> Result<Bytes, Error> {
         let Self { account, key, to, amount, movement, .. } = *self;
         let (client, token, owner) =
             (&account.token.client, account.token.address(), account.owner.address());
         let witness = client.encrypt_witness(balance, amount, &account.token.app, owner).await?;
         let proof = Proof { balance: balance.handle.0, rest: witness.value, carries: witness.carries };
         if movement == Movement::Unwrap {
-            return account.send(token, &unwrapCall { key, to, amount, proof }).await;
+            return Ok(data(unwrapCall { key, to, amount, proof }));
         }
         let amount = client.encrypt(amount, AMOUNT_LIMBS, token, owner).await?.bytes;
-        account.send(token, &confidentialTransferCall { key, to, amount, proof }).await
+        Ok(data(confidentialTransferCall { key, to, amount, proof }))
     }
+}
+
+fn data(call: impl SolCall) -> Bytes {
+    call.abi_encode().into()
 }
 
 /// Whether a reorganization, a change of key nodes, or another process of the owner's may have got in between.

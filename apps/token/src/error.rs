@@ -17,6 +17,8 @@ pub enum Error {
     TooLittle { has: u64 },
     #[error("this reference was used for another amount, recipient or command; give a new one")]
     ReferenceUsed,
+    #[error("this account has no gas, and the relayer cannot be reached")]
+    NoRelayer,
     #[error("the outcome is unknown ({0}); do the same again, with the same reference")]
     Unknown(String),
     #[error(transparent)]

@@ -4,11 +4,15 @@
 
 mod account;
 mod error;
+mod relayed;
+mod test_dollars;
 mod token;
 
 pub use account::{Account, Movement, Outcome};
 pub use error::Error;
-pub use token::{Balance, Token, create_test_dollars, give_test_dollars};
+pub use relayed::Relayer;
+pub use test_dollars::TestDollars;
+pub use token::{Balance, Token};
 
 /// The contracts' calls and events.
 #[allow(missing_docs, reason = "generated")]

@@ -12,18 +12,17 @@ use veilpay_client::{App, AppCode, Client, Opened};
 use veilpay_protocol::{Contracts, Handle, Identity, code_name};
 
 use crate::Error;
-use crate::abi::TestDollar::{balanceOfCall, topUpCall};
+use crate::abi::TestDollar::balanceOfCall;
 use crate::abi::Token::{UnfitAsset, assetCall, confidentialBalanceOfCall, pendingOfCall};
 
 /// Its name in `Releases`.
 const NAME: &str = "token";
-const TOP_UPS_PER_CALL: usize = 200;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
 static PROXY: LazyLock<AppCode> =
     LazyLock::new(|| code(include_str!("../../../contracts/artifacts/Proxy.bin")));
 
-fn code(digits: &str) -> AppCode {
+pub(crate) fn code(digits: &str) -> AppCode {
     AppCode::new(hex::decode(digits).expect("the artifact is hex"))
 }
 
@@ -45,40 +44,17 @@ pub struct Balance {
     pub plain: U256,
 }
 
-/// Creates an ERC-20 whose million dollars all go to `holder`. Doing that again gives the same one.
-pub async fn create_test_dollars(client: &Client, holder: &Sender) -> Result<Address, Error> {
-    let (contracts, account) = (&client.network().contracts, holder.address());
-    let code = code(include_str!("../../../contracts/artifacts/TestDollar.bin"));
-    let (address, tx) =
-        code.create(contracts, account, (contracts.decryption, account).abi_encode(), B256::ZERO);
-    holder.send(tx).await?.finalized().await?;
-    Ok(address)
-}
-
-/// Gives each account what it lacks of `amount` of `issuer`'s test dollars, and returns the token that wraps them.
-pub async fn give_test_dollars(
-    client: &Client,
-    issuer: &Sender,
-    accounts: &[Address],
-    amount: u64,
-) -> Result<Token, Error> {
-    let token = Token::create(client, issuer, create_test_dollars(client, issuer).await?).await?;
-    let top_up = async |some: &[Address]| {
-        let call = topUpCall { accounts: some.to_vec(), amount: U256::from(amount) };
-        issuer.send(Tx::call(token.asset, &call)).await?.finalized().await
-    };
-    try_join_all(accounts.chunks(TOP_UPS_PER_CALL).map(top_up)).await?;
-    Ok(token)
+/// The address of `creator`'s token of an asset, and the transaction that creates it.
+pub(crate) fn creation(contracts: &Contracts, creator: Address, asset: Address) -> (Address, Tx) {
+    let arguments =
+        (contracts.decryption, contracts.releases, code_name(NAME), Bytes::from(asset.abi_encode()));
+    PROXY.create(contracts, creator, arguments.abi_encode_params(), B256::ZERO)
 }
 
 impl Token {
     /// Doing that again gives the same one. The creator gains no power.
     pub async fn create(client: &Client, creator: &Sender, asset: Address) -> Result<Self, Error> {
-        let contracts = &client.network().contracts;
-        let arguments =
-            (contracts.decryption, contracts.releases, code_name(NAME), Bytes::from(asset.abi_encode()));
-        let (address, tx) =
-            PROXY.create(contracts, creator.address(), arguments.abi_encode_params(), B256::ZERO);
+        let (address, tx) = creation(&client.network().contracts, creator.address(), asset);
         match creator.send(tx).await {
             // A contract without `decimals` gives no reason.
             Err(SendError::Reverted(revert)) if revert.is::<UnfitAsset>() || revert.data.is_empty() => {

@@ -127,7 +127,8 @@ startForFile()
 beforeAll(async () => {
   await giveGas(boss, ...BORROWERS)
   const rates = '--federal 22 --state 5 --social 6.2 --retirement 4'
-  firm = (await veilpay(`payroll create --name Acme --year 2027 ${rates}`, boss)).payroll
+  firm = (await veilpay(`payroll create --books-only --name Acme --year 2027 ${rates}`, boss))
+    .payroll
   await run('payroll fund 1000000')
   await runOn(
     ['address,salary,limit', ...STAFF.map((it) => `${it.address},4000,1000`)],

@@ -65,7 +65,7 @@ test('a payday in the browser', { timeout: LIMIT_MS }, async () => {
     const [phase] = text.match(/Reviewing|Checking|Encrypting|Approve this|Sending/) ?? []
     if (phase) onPhase(phase)
   }, 100)`)
-  const firm = await createFirm(page)
+  const firm = await createFirm(page, { 'The token': `${net.network.token}` })
   page.setDefaultTimeout(LIMIT_MS)
   await deposit(page, `${staff.length * 10_000}`)
 

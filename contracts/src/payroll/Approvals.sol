@@ -102,6 +102,7 @@ abstract contract Approvals is Backing {
         _officers = next;
         _checkBoth(_officers, Signatures.digest(message), consents);
         _show(_treasury, next.reader);
+        _show(_reserved, next.reader);
         _show(_profiles[address(this)].secret[0], next.reader);
         _show(_profiles[address(this)].secret[1], next.reader);
         emit OfficersChanged(next);

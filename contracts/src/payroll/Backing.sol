@@ -6,10 +6,9 @@ import {State} from "./State.sol";
 import {Holding, MICROS_PER_CENT, Officers, PAYEES, Worker} from "./Types.sol";
 
 /// @title The money behind a firm's books
-/// @notice All that a firm has taken from its token, less what it has credited, equals its treasury,
-/// its reserves less debts, its uncollected pay, and the withholdings and withdrawal that are due.
-/// Only the treasury can be negative, and nothing that has left it is paid out until a funding has
-/// proved that it is not.
+/// @notice All that a firm has taken from its token, less what it has credited, equals its treasury
+/// less debts, its uncollected pay, and the withholdings and withdrawal that are due. Nothing that has
+/// left the treasury is paid out until a funding has proved that the rest covers the reserves.
 ///
 /// A limit is set aside in full, as a reserve. An advance is paid from that, and a repayment refills
 /// it. Were the treasury charged instead, the employer could read each advance from it.
@@ -79,21 +78,26 @@ abstract contract Backing is State {
     /// @dev Whether a worker was ever paid, and has no payment that is due. A funding covers all
     /// runs, so the latest payment tells.
     function _isAllPaid(address account) internal view returns (bool) {
+        return _workers[account].year != 0 && _lastRunOf(account) <= _fundedRuns;
+    }
+
+    function _lastRunOf(address account) internal view returns (uint24) {
         Worker storage worker = _workers[account];
-        return worker.year != 0
-            && _years[account][worker.year].entries[worker.entries - 1].run <= _fundedRuns;
+        return _years[account][worker.year].entries[worker.entries - 1].run;
     }
 
     /// @dev Keeps the right to a balance that is all paid. Otherwise a payment that is never funded
-    /// would lock away every earlier one.
+    /// would lock away every earlier one. One from before the token counts as collected.
     function _keepFunded(address account, eint balance) internal {
         Holding storage holding = _holdings[account];
-        if (!_isSame(holding.funded, balance)) holding.funded = balance.allowThis();
+        if (_isSame(holding.funded, balance)) return;
+        holding.funded = balance.allowThis();
+        if (_lastRunOf(account) <= _unbackedRuns) holding.collected = balance;
     }
 
     /// @dev Sets a worker's new limit aside in place of the old. Under a debt, the limit that it was
     /// drawn under stays too, since the new one may be below what was drawn.
-    /// @param cents What the batch takes from the treasury so far, for `_chargeReserves`.
+    /// @param cents What the batch sets aside so far, for `_chargeReserves`.
     function _reserve(address account, eint cents) internal returns (eint) {
         if (!_isBacked()) return cents;
         (Holding storage holding, Worker storage worker) = (_holdings[account], _workers[account]);
@@ -113,6 +117,9 @@ abstract contract Backing is State {
     }
 
     function _chargeReserves(eint cents) internal {
-        if (cents.isInitialized()) _setTreasury(_treasury.sub(cents.mul(MICROS_PER_CENT)));
+        if (!cents.isInitialized()) return;
+        _reserved = _keep(_reserved.add(cents.mul(MICROS_PER_CENT)), _officers.reader);
+        // A funding names only the treasury, so a new handle voids any that is on its way.
+        _setTreasury(_treasury.add(_zero));
     }
 }

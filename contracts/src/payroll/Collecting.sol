@@ -38,7 +38,7 @@ abstract contract Collecting is Sums {
         returns (eint funded, eint collected, address to)
     {
         Holding storage holding = _holdings[account];
-        funded = _isAllPaid(account)
+        funded = _isAllPaid(account) && _lastRunOf(account) > _unbackedRuns
             ? _sumsOf(account, _workers[account].year)[BALANCE]
             : holding.funded;
         return (funded, holding.collected, _recipientOf(account));

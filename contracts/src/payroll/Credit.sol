@@ -84,13 +84,15 @@ abstract contract Credit is Coverage, Idempotency {
         Term owed = p.mul(p.sub(p.load(worker.limit), p.load(advance.remainder)), MICROS_PER_CENT);
         p.run(advance.isSponsored);
         if (_isBacked()) {
+            // It may have been requested before the firm had a token.
+            require(_holdings[advance.account].reservedBy != 0, LimitNotFunded());
             _payOut(_checkCanSpend(advance.account), _drawn(worker, p.valueOf(owed)));
         }
 
         worker.owed = _keep(p.valueOf(owed), _readerOf(advance.account));
         (worker.headroom, worker.drawnUnder) = (advance.remainder, worker.limit);
         worker.shareOwed = WHOLE;
-        ++worker.advances;
+        if (worker.advances++ == 0) ++_debtors;
         _voidRequests(worker);
         _markDone(advance.account, advance.idempotencyKey);
         emit AdvanceSettled(advance.account, check, advance.draw, advance.remainder);
@@ -102,8 +104,11 @@ abstract contract Credit is Coverage, Idempotency {
         Worker storage worker = _employed(account);
         require(!_isMoving, StillMoving());
         require(worker.limit.isInitialized(), NoCredit(account));
-        require(_holdings[account].reservedBy <= _fundingCount, LimitNotFunded());
-        if (_isBacked()) _checkCanSpend(account);
+        if (_isBacked()) {
+            uint64 reservedBy = _holdings[account].reservedBy;
+            require(reservedBy != 0 && reservedBy <= _fundingCount, LimitNotFunded());
+            _checkCanSpend(account);
+        }
         require(worker.advances < MAX_ADVANCES_BETWEEN_PAYS, TooManyAdvances());
         // A debt grows only until a pay has repaid some, and only while the next is known to cover it.
         require(

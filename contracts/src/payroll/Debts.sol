@@ -31,14 +31,14 @@ abstract contract Debts is Backing {
         if (share == 0) return (0, amount);
         amount = share == WHOLE ? worker.owed : _shareOfDebt(worker, share).allowThis();
         worker.shareOwed -= share;
-        if (worker.shareOwed == 0) worker.advances = 0;
+        if (worker.shareOwed == 0) (worker.advances, _debtors) = (0, _debtors - 1);
         if (run > worker.repaidIn) worker.repaidIn = run;
         _voidRequests(worker);
     }
 
     /// @dev Undoes `_repay`. Nothing else has changed the debt since, as `_checkNoRepaymentDue` sees to.
     function _restoreDebt(Worker storage worker, uint16 share) internal {
-        if (worker.advances == 0) worker.advances = 1;
+        if (worker.advances == 0) (worker.advances, _debtors) = (1, _debtors + 1);
         worker.shareOwed += share;
         _voidRequests(worker);
     }
@@ -46,6 +46,7 @@ abstract contract Debts is Backing {
     /// @dev An advance is a part of the next gross pay, handed out early. Now there will be none.
     function _chargeDebt(address account) internal {
         Worker storage worker = _workers[account];
+        --_debtors;
         if (worker.shareOwed != WHOLE) {
             eint withheld = _shareOfDebt(worker, WHOLE - worker.shareOwed);
             emit InstalmentsReturned(account, withheld.allowReadForever(_readerOf(account)));

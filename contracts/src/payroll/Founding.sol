@@ -7,7 +7,7 @@ import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
 import {Backing} from "./Backing.sol";
-import {Officers, PAYEES, Rates, WHOLE} from "./Types.sol";
+import {Officers, PAYEES, Rates, WHOLE, Worker} from "./Types.sol";
 
 /// @notice The part of the first release's Payroll that a move reads.
 interface IFirstPayroll {
@@ -24,9 +24,10 @@ interface IFirstPayroll {
     function members(uint256 first, uint256 count) external view returns (Member[] memory);
 }
 
-/// @title Beginning a firm or moving an old one, and its rates, payees and year
+/// @title Beginning a firm or moving an old one, and its rates, token, payees and year
 abstract contract Founding is Backing, Upgradeable {
     uint256 private constant MEMBERS_PER_CHECK = 1_000;
+    uint256 private constant RESERVES_PER_CALL = 100;
     /// @dev The arguments of a firm without a token. The rates take four words.
     uint256 private constant BOOKS_ONLY_SIZE = 7 * 32;
 
@@ -34,12 +35,15 @@ abstract contract Founding is Backing, Upgradeable {
     event YearStarted(uint16 year);
     /// @param firstDay The first that this firm may pay for.
     event Moved(address indexed predecessor, uint16 firstDay);
+    event TokenAdopted(address indexed token);
 
     error InvalidFounding();
     error NotAToken(address token);
     error RatesAboveWholePay();
     error YearNotNext(uint16 current);
     error RunsDue();
+    error OtherToken(address token);
+    error DebtsOutstanding(uint32 debtors);
     error NotMoving();
     error StillInOldFirm(address account);
 
@@ -53,6 +57,37 @@ abstract contract Founding is Backing, Upgradeable {
     function setPayees(address[PAYEES] calldata next) external approved backed {
         _changeBetweenRuns();
         _setPayees(next);
+    }
+
+    /// @notice Has a firm that only keeps books pay in a token from now on, and sets the limits of its
+    /// next 100 members aside. Nothing that was taken on trust becomes money: the treasury starts at
+    /// zero, and earlier pay cannot be collected.
+    /// @param payees Only the first call uses them.
+    function adoptToken(address token, address[PAYEES] calldata payees) external approved {
+        if (!_isBacked()) {
+            require(!_isMoving, StillMoving());
+            // Their repayments would refill reserves that never paid them.
+            require(_debtors == 0, DebtsOutstanding(_debtors));
+            _changeBetweenRuns();
+            _back(_registry, Proxies.ownReleases(), token, payees);
+            (_unbackedRuns, _unreserved) = (_runCount, uint32(_members.length));
+            // No proof that was made of the books may be finalized now.
+            ++_fundingCount;
+            _emptyTreasury();
+            emit TokenAdopted(token);
+        }
+        require(token == address(_token), OtherToken(address(_token)));
+        eint cents;
+        for (uint256 i; i < RESERVES_PER_CALL && _unreserved != 0; ++i) {
+            address account = _members[--_unreserved];
+            Worker storage worker = _workers[account];
+            if (!worker.isEmployed || !worker.limit.isInitialized()) continue;
+            // Its limit was set since. A debt may come back to that reserve, which must not shrink.
+            if (_holdings[account].reservedBy != 0) continue;
+            _voidRequests(worker);
+            cents = _reserve(account, cents);
+        }
+        _chargeReserves(cents);
     }
 
     /// @notice Each worker's year to date starts from zero at the next payment.
@@ -107,26 +142,41 @@ abstract contract Founding is Backing, Upgradeable {
             require(IFirstPayroll(predecessor).employer() == _officers.employer, InvalidFounding());
             (_move.predecessor, _isMoving) = (predecessor, true);
         }
-        if (arguments.length > BOOKS_ONLY_SIZE) _back(releases, arguments[BOOKS_ONLY_SIZE:]);
+        _backFromTheStart(releases, arguments);
         Veil.connect(decryption);
         Veil.nameSponsor(_officers.employer);
         _zero = Veil.asEint(0).allowThis();
         _yearZero = _zero.neg().allowThis();
         _runZero = _yearZero.neg().allowThis();
-        _setTreasury(_runZero.neg());
+        _emptyTreasury();
         _setRates(rates);
         emit YearStarted(_year = year);
     }
 
+    function _backFromTheStart(Releases releases, bytes calldata arguments) private {
+        if (arguments.length > BOOKS_ONLY_SIZE) {
+            (address token, address[PAYEES] memory payees) =
+                abi.decode(arguments[BOOKS_ONLY_SIZE:], (address, address[6]));
+            _back(IAppRegistry(msg.sender), releases, token, payees);
+        } else {
+            _registry = IAppRegistry(msg.sender);
+        }
+    }
+
     /// @dev A token is lent every balance and advance, so a false one would show them to its maker.
-    function _back(Releases releases, bytes calldata arguments) private {
-        (address token, address[PAYEES] memory payees) =
-            abi.decode(arguments, (address, address[6]));
-        require(
-            Proxies.isGenuine(token, IAppRegistry(msg.sender), releases, "token"), NotAToken(token)
-        );
+    function _back(
+        IAppRegistry registry,
+        Releases releases,
+        address token,
+        address[PAYEES] memory payees
+    ) private {
+        require(Proxies.isGenuine(token, registry, releases, "token"), NotAToken(token));
         _token = Token(token);
         _setPayees(payees);
+    }
+
+    function _emptyTreasury() private {
+        _setTreasury(_runZero.neg());
     }
 
     /// @dev So all of a run has one year and one set of rates, and so has its reversal.

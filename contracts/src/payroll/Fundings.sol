@@ -31,9 +31,10 @@ abstract contract Fundings is Sums, Treasury {
 
     /// @notice Has it checked that the treasury covers all that is due.
     /// @param basis The treasury that was opened. A proof that met another would publish a difference.
-    /// @param witnesses The first is of the treasury, in micro-dollars. A backed firm goes on with the
-    /// gross of its due regular runs, in six limbs of cents, and then with each payee's line of its
-    /// due itemised runs, in micro-dollars. A kind of run that has no payment due is left out.
+    /// @param witnesses The first is of the treasury less the reserves, in micro-dollars. A backed firm
+    /// goes on with the gross of its due regular runs, in six limbs of cents, and then with each payee's
+    /// line of its due itemised runs, in micro-dollars. A kind of run that has no payment due is left
+    /// out. The reserves come last if their bound is above an input's, so that it starts afresh.
     function requestFunding(eint basis, Witness[] calldata witnesses)
         external
         clerical
@@ -43,16 +44,21 @@ abstract contract Fundings is Sums, Treasury {
         Funding memory funding;
         if (_isBacked()) (funding.regular, funding.itemised) = _due();
         uint256 first = funding.regular.isInitialized() ? 2 : 1;
-        require(witnesses.length == first + funding.itemised.length, LengthMismatch());
+        uint256 end = first + funding.itemised.length;
+        require(witnesses.length == end + (_reserved.bound() > 255 ? 1 : 0), LengthMismatch());
 
         (funding.basis, checks) = (basis, new eint[](witnesses.length));
-        (checks[0], funding.free) = _restate(basis, witnesses[0], false);
+        (checks[0], funding.free) =
+            _restate(_reserved.isInitialized() ? basis.sub(_reserved) : basis, witnesses[0], false);
         if (first == 2) {
             (checks[1], funding.regular) = _restate(funding.regular, witnesses[1], true);
         }
-        for (uint256 i = first; i < checks.length; ++i) {
+        for (uint256 i = first; i < end; ++i) {
             (checks[i], funding.itemised[i - first]) =
                 _restate(funding.itemised[i - first], witnesses[i], false);
+        }
+        if (end < checks.length) {
+            (checks[end], funding.reserved) = _restate(_reserved, witnesses[end], false);
         }
         _fundings[_idOf(checks)] = funding;
         emit FundingRequested(checks);
@@ -71,8 +77,11 @@ abstract contract Fundings is Sums, Treasury {
         }
         delete _fundings[id];
         (_fundingCount, _awaitsFunding) = (_fundingCount + 1, false);
-        _setTreasury(funding.free);
-        emit Funded(_fundedRuns = _runCount, funding.free);
+        if (funding.reserved.isInitialized()) {
+            _reserved = _keep(funding.reserved, _officers.reader);
+        }
+        _setTreasury(_plus(_reserved, funding.free));
+        emit Funded(_fundedRuns = _runCount, _treasury);
         if (_isBacked()) _remit(funding);
     }
 

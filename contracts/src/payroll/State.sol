@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {eint} from "../Veil.sol";
+import {IAppRegistry, eint} from "../Veil.sol";
 import {Token} from "../token/Token.sol";
 import {
     Advance,
@@ -42,6 +42,8 @@ abstract contract State {
         eint regular;
         /// @dev What each payee gets of all itemised pay that is due. Empty likewise.
         eint[] itemised;
+        /// @dev Unset if the reserves have not changed since the last funding.
+        eint reserved;
     }
 
     struct Move {
@@ -67,9 +69,13 @@ abstract contract State {
     bool internal _isMoving;
     /// @dev The predecessor has paid everyone for the days before this one.
     uint16 internal _firstDay;
+    /// @dev The staff who owe an advance.
+    uint32 internal _debtors;
+    /// @dev So many of the first members have limits from before the token, which are not set aside yet.
+    uint32 internal _unreserved;
     Move internal _move;
 
-    /// @dev Deposits, less pay, reserves, withdrawals and what dismissed workers were advanced.
+    /// @dev Deposits, less pay, withdrawals and what dismissed workers were advanced.
     eint internal _treasury;
     // Equal operations have equal handles. Starting each kind of sum from its own zero keeps, say,
     // a first balance and a first year to date apart, so a grant of one is no grant of the other.
@@ -105,11 +111,17 @@ abstract contract State {
     mapping(address outsider => mapping(bytes32 subject => uint256)) internal _disclosedAt;
     mapping(address subject => uint64[]) internal _disclosureBlocks;
 
-    /// @dev What backs the firm, for all its life. Zero for a firm that only keeps books.
+    /// @dev Zero while the firm only keeps books. Once it is set, it never changes.
     Token internal _token;
     uint64 internal _fundingCount;
     /// @dev Something was set aside or withdrawn since the last funding.
     bool internal _awaitsFunding;
+    /// @dev Runs up to this one are from before the token, and were paid by other means.
+    uint24 internal _unbackedRuns;
+    /// @dev The part of the treasury that is set aside for advances. Unset if none ever was.
+    eint internal _reserved;
+    /// @dev Kept by a firm without a token, so that it can know a genuine one later.
+    IAppRegistry internal _registry;
     address[PAYEES] internal _payees;
     Withdrawal internal _withdrawal;
     mapping(address account => Holding) internal _holdings;

@@ -40,6 +40,10 @@ abstract contract Views is Sums {
         address token;
         /// @dev A reserve or a withdrawal waits for a funding, even if no run does.
         bool awaitsFunding;
+        /// @dev The part of the treasury that is set aside for advances. Unset if none ever was.
+        eint reserved;
+        /// @dev The members that `adoptToken` has yet to go through.
+        uint32 unreserved;
     }
 
     struct Member {
@@ -65,6 +69,7 @@ abstract contract Views is Sums {
         (s.treasury, s.predecessor) = (_treasury, _move.predecessor);
         (s.isMoving, s.isStaffCopied, s.firstDay) = (_isMoving, _move.isStaffCopied, _firstDay);
         (s.token, s.awaitsFunding) = (address(_token), _awaitsFunding);
+        (s.reserved, s.unreserved) = (_reserved, _unreserved);
     }
 
     function payees() external view returns (address[PAYEES] memory) {

@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {IAppRegistry, Veil, eint} from "../Veil.sol";
+import {Signatures} from "../lib/Signatures.sol";
 import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
@@ -72,6 +73,8 @@ contract Token is Upgradeable {
     uint256 private constant CREDITS_BOUND = 2 ** 30;
     /// @dev Four carries can normalize this. A spend leaves a fresh input, whose bound is 255.
     uint256 private constant BALANCE_BOUND = 2 ** 37;
+    bytes32 private constant CALL_TYPE =
+        keccak256("TokenCall(address signer,bytes call,uint256 nonce,uint64 expiresAt)");
 
     IERC20 public asset;
     /// @notice It is public, since wrapping and unwrapping show their amounts.
@@ -84,9 +87,12 @@ contract Token is Upgradeable {
     mapping(address account => mapping(bytes32 key => Movement)) private _done;
 
     IAppRegistry private _registry;
-    Releases private _releases;
+    /// @notice What the next call that is relayed for `signer` must be signed with.
+    mapping(address signer => uint256) public nonceOf;
 
     bool private transient _isCallingAsset;
+    /// @dev For whom the token is calling itself.
+    address private transient _signer;
 
     /// @notice `from` is zero for a wrap, and `to` for an unwrap.
     event ConfidentialTransfer(address indexed from, address indexed to, eint indexed amount);
@@ -105,10 +111,13 @@ contract Token is Upgradeable {
     error SpendExpired();
     error NotAFirm(address caller);
     error CreditTooWide();
+    error NotSignedBy(address signer);
+    error NotRelayable();
 
     modifier onlyFirm() {
         require(
-            Proxies.isGenuine(msg.sender, _registry, _releases, "payroll"), NotAFirm(msg.sender)
+            Proxies.isGenuine(msg.sender, _registry, Proxies.ownReleases(), "payroll"),
+            NotAFirm(msg.sender)
         );
         _;
     }
@@ -139,8 +148,8 @@ contract Token is Upgradeable {
     /// @notice Makes the caller's pending credits available, as many as its balance has room for.
     /// That makes the caller's open spends stale.
     function applyPending() public {
-        (eint balance, eint[] storage sums) =
-            (confidentialBalanceOf[msg.sender], _pending[msg.sender]);
+        address owner = _owner();
+        (eint balance, eint[] storage sums) = (confidentialBalanceOf[owner], _pending[owner]);
         if (sums.length == 0) return;
         while (sums.length != 0) {
             eint top = sums[sums.length - 1];
@@ -148,7 +157,7 @@ contract Token is Upgradeable {
             balance = balance.isInitialized() ? balance.add(top) : top;
             sums.pop();
         }
-        confidentialBalanceOf[msg.sender] = _keep(balance, msg.sender);
+        confidentialBalanceOf[owner] = _keep(balance, owner);
     }
 
     /// @notice Asks to send an encrypted amount of eight limbs. Nothing moves until `finalize`.
@@ -158,7 +167,7 @@ contract Token is Upgradeable {
         bytes calldata amount,
         Proof calldata proof
     ) external returns (eint check) {
-        eint sent = _keep(Veil.fromExternal(amount, AMOUNT_LIMBS), msg.sender);
+        eint sent = _keep(Veil.fromExternal(amount, AMOUNT_LIMBS, _owner()), _owner());
         return _request(key, Movement(Kind.Transfer, to, 0, sent), proof);
     }
 
@@ -168,6 +177,28 @@ contract Token is Upgradeable {
         returns (eint check)
     {
         return _request(key, Movement(Kind.Unwrap, to, amount, Veil.asEint(amount)), proof);
+    }
+
+    /// @notice Makes one of those three calls for the key that signed it, which so needs no gas.
+    function relay(address signer, bytes calldata call, uint64 expiresAt, bytes calldata signature)
+        external
+    {
+        bytes4 selector = bytes4(call);
+        require(
+            selector == this.applyPending.selector || selector == this.unwrap.selector
+                || selector == this.confidentialTransfer.selector,
+            NotRelayable()
+        );
+        require(block.timestamp <= expiresAt, SpendExpired());
+        bytes32 digest = Signatures.digest(
+            keccak256(abi.encode(CALL_TYPE, signer, keccak256(call), nonceOf[signer]++, expiresAt))
+        );
+        _signer = Signatures.signer(digest, signature);
+        require(signer != address(0) && _signer == signer, NotSignedBy(signer));
+        (bool succeeded, bytes memory reason) = address(this).call(call);
+        assembly ("memory-safe") {
+            if iszero(succeeded) { revert(add(reason, 32), mload(reason)) }
+        }
     }
 
     /// @notice Carries out an open spend, unless the balance has changed since it was asked for.
@@ -230,12 +261,9 @@ contract Token is Upgradeable {
     }
 
     /// @param arguments The asset's address. Whoever creates a token gains no power over it.
-    function _initialize(address decryption, Releases releases, bytes calldata arguments)
-        internal
-        override
-    {
+    function _initialize(address decryption, Releases, bytes calldata arguments) internal override {
         Veil.connect(decryption);
-        (_registry, _releases) = (IAppRegistry(msg.sender), releases);
+        _registry = IAppRegistry(msg.sender);
         asset = abi.decode(arguments, (IERC20));
         require(address(asset).code.length != 0 && asset.decimals() == decimals, UnfitAsset());
     }
@@ -245,14 +273,17 @@ contract Token is Upgradeable {
         returns (eint check)
     {
         _checkNew(key, movement.to);
-        eint balance = proof.balance;
-        _checkBalance(msg.sender, balance);
-        eint rest;
-        (check, rest) = balance.sub(movement.amount).checkNotNegative(proof.rest, proof.carries);
+        _checkBalance(_owner(), proof.balance);
+        eint rest = proof.balance.sub(movement.amount);
+        (check, rest) = rest.checkNotNegative(proof.rest, proof.carries, _owner());
         uint64 expiresAt = uint64(block.timestamp) + SPEND_LIFETIME;
-        _spends[msg.sender][check] =
-            Spend(movement, key, balance, _keep(rest, msg.sender), expiresAt);
-        emit SpendRequested(msg.sender, check.makePubliclyDecryptable());
+        _spends[_owner()][check] =
+            Spend(movement, key, proof.balance, _keep(rest, _owner()), expiresAt);
+        emit SpendRequested(_owner(), check.makePubliclyDecryptable());
+    }
+
+    function _owner() private view returns (address) {
+        return msg.sender == address(this) ? _signer : msg.sender;
     }
 
     /// @dev It never reverts for an account that is full.
@@ -283,6 +314,6 @@ contract Token is Upgradeable {
 
     function _checkNew(bytes32 key, address to) private view {
         require(to != address(0) && to != address(this), InvalidRecipient(to));
-        require(_done[msg.sender][key].kind == Kind.None, KeyUsed());
+        require(_done[_owner()][key].kind == Kind.None, KeyUsed());
     }
 }

@@ -24,6 +24,11 @@ library Proxies {
             && uint256(_wordAt(account, RELEASES_OFFSET)) == uint160(address(releases));
     }
 
+    /// @notice Whose code the caller runs. It is zero until the caller's constructor has ended.
+    function ownReleases() internal view returns (Releases) {
+        return Releases(address(uint160(uint256(_wordAt(address(this), RELEASES_OFFSET)))));
+    }
+
     function _wordAt(address account, uint256 offset) private view returns (bytes32 word) {
         assembly ("memory-safe") {
             extcodecopy(account, 0, offset, 32)

@@ -12,7 +12,7 @@ import {Releases} from "../../src/upgrades/Releases.sol";
 import {vm} from "../support/Test.sol";
 import {Office} from "./Office.sol";
 
-/// @dev The same firm, backed by a token. Its treasury starts empty, less Ann's reserve.
+/// @dev The same firm, backed by a token. Its treasury starts empty, and so lacks Ann's reserve.
 abstract contract BackedOffice is Office {
     /// @dev Micro-dollars.
     int256 internal constant CENT = 10_000;
@@ -58,7 +58,17 @@ abstract contract BackedOffice is Office {
         return abi.encodeCall(Treasury.withdraw, (key, to, _seal(cents, 6, Bindings.deposit(key))));
     }
 
-    /// @dev The true ones, if the treasury is not negative.
+    /// @dev The treasury, less the reserves.
+    function _free() internal returns (int256) {
+        return _treasury() - _reserved();
+    }
+
+    function _reserved() internal returns (int256) {
+        eint reserved = firm.summary().reserved;
+        return reserved.isInitialized() ? _open(reserved, address(this)) : int256(0);
+    }
+
+    /// @dev The true ones, if that is not negative.
     function _witnesses() internal returns (Fundings.Witness[] memory witnesses) {
         (int256[7] memory due, uint256 regular, uint256 itemised) =
             ([int256(0), 0, 0, 0, 0, 0, 0], 0, 0);
@@ -71,8 +81,10 @@ abstract contract BackedOffice is Office {
                 due[i] += _open(run.books[i < 5 ? i : i + 2], address(this));
             }
         }
-        witnesses = new Fundings.Witness[](1 + regular + itemised);
-        witnesses[0] = _witness(uint64(uint256(_treasury())), 8);
+        uint256 reserves = firm.summary().reserved.bound() > 255 ? 1 : 0;
+        witnesses = new Fundings.Witness[](1 + regular + itemised + reserves);
+        witnesses[0] = _witness(uint64(uint256(_free())), 8);
+        if (reserves == 1) witnesses[witnesses.length - 1] = _witness(uint256(_reserved()), 8);
         if (regular == 1) witnesses[1] = _witness(uint256(due[0]), 6);
         for (uint256 i = 1; i <= itemised; ++i) {
             witnesses[regular + i] = _witness(uint256(due[i]), 8);
@@ -84,7 +96,7 @@ abstract contract BackedOffice is Office {
     }
 
     function _fund() internal virtual override returns (int256 deposited) {
-        if (_treasury() < 0) _deposit(deposited = -_treasury());
+        if (_free() < 0) _deposit(deposited = -_free());
         _send(_finalizing(_requestFunding()));
     }
 

@@ -50,7 +50,8 @@ contract FirmMoneyTest is BackedOffice {
         for (uint256 i; i < 6; ++i) {
             vm.assertEq(_tokens(_payee(i)), 512_345 * rates[i] + int256(i + 1) * CENT);
         }
-        vm.assertEq(_treasury(), 20_000e6 - RESERVE - (512_345 + 128) * CENT);
+        vm.assertEq(_treasury(), 20_000e6 - (512_345 + 128) * CENT);
+        vm.assertEq(_reserved(), RESERVE);
         vm.assertTrue(_collect(BOB) == 107 * CENT && _collect(BOB) == 0);
         vm.assertEq(_collect(ANN), 512_345 * NET_RATE);
         vm.assertFalse(_canRead(token.pendingOf(ANN)[0], address(this)));
@@ -130,7 +131,7 @@ contract FirmMoneyTest is BackedOffice {
         _fails(OUTSIDER, abi.encodeCall(Treasury.takeDeposits, ()), State.NotAnOfficer.selector);
         _send(finalize);
         firm.takeDeposits();
-        vm.assertEq(_treasury(), 12);
+        vm.assertEq(_free(), 12);
     }
 
     function test_aFundingWithAnyFalseOrMissingWitnessPaysNobody() public {
@@ -138,7 +139,7 @@ contract FirmMoneyTest is BackedOffice {
         _pay(0, ANN, 0);
         _pay(_day(0), _items(_day(0), BOB, [uint32(100), 1, 2, 3, 4, 5, 6, 7], 0));
         eint basis = firm.summary().treasury;
-        for (uint256 i; i < 8; ++i) {
+        for (uint256 i; i < 9; ++i) {
             Fundings.Witness[] memory witnesses = _witnesses();
             witnesses[i] = _witness(1e12, i == 1 ? 6 : 8);
             _fails(BOSS, _finalizing(firm.requestFunding(basis, witnesses)), UNKNOWN_SIGNER);
@@ -197,7 +198,7 @@ contract FirmMoneyTest is BackedOffice {
         _pay(_day(401), _items(_day(401), BOB, [uint32(9), 0, 0, 0, 0, 0, 0, 0], 0));
         _do(_dismissal(BOB));
         firm.revokeAccess(address(token));
-        vm.assertTrue(_treasury() < 0);
+        vm.assertTrue(_free() < 0);
         vm.assertEq(_collect(BOB), 2 * NET_PAY + NET_RATE);
         _fund();
         vm.assertEq(_collect(BOB), 9 * CENT);
@@ -241,19 +242,19 @@ contract FirmMoneyTest is BackedOffice {
         _do(_newLimit(1));
         _assertUnsettled(pending, Credit.StaleHeadroom.selector);
         _assertCannotDraw(Credit.LimitNotFunded.selector);
-        vm.assertEq(_treasury(), RESERVE - CENT);
+        vm.assertEq(_free(), RESERVE - CENT);
     }
 
     function test_aLimitThatIsCutUnderADebtFreesNothingAndADismissalFreesAllButTheDebt() public {
         _fund();
         _advance(80_000, 20_000);
         _do(_newLimit(1));
-        vm.assertEq(_treasury(), -CENT);
+        vm.assertEq(_free(), -CENT);
         _setSalary(50_000, 2_500);
         _pay(0, ANN, 0);
         _fund();
         _do(_dismissal(ANN));
-        vm.assertEq(_treasury(), 20_001 * CENT);
+        vm.assertEq(_free(), 20_001 * CENT);
         // The instalment came back, so she has her whole net pay beside the advance.
         _collect(ANN);
         vm.assertEq(_tokens(ANN), 80_000 * CENT + 50_000 * NET_RATE);
@@ -267,7 +268,7 @@ contract FirmMoneyTest is BackedOffice {
         _fails(BOSS, _finalizing(_requestFunding()), UNKNOWN_SIGNER);
         _do(_withdrawing("b", BOSS, 60));
         vm.assertTrue(_fund() == 0 && _fund() == 0);
-        vm.assertTrue(_tokens(BOSS) == 60 * CENT && _treasury() == 40 * CENT);
+        vm.assertTrue(_tokens(BOSS) == 60 * CENT && _free() == 40 * CENT);
         _refuse(_withdrawing("b", BOSS, 1), Idempotency.AlreadyDone.selector);
     }
 

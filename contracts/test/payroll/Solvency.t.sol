@@ -67,7 +67,7 @@ contract FirmSolvencyTest is BackedOffice {
         _tryAdvance(true);
         _collect(ANN);
         _collect(BOB);
-        if (_treasury() >= 0) _emptyTreasury();
+        if (_free() >= 0) _emptyTreasury();
         _tryAdvance(true);
         vm.assertTrue(_allTokens() <= int256(dollar.balanceOf(address(token))));
     }
@@ -83,7 +83,7 @@ contract FirmSolvencyTest is BackedOffice {
 
     function _emptyTreasury() private {
         _fund();
-        _do(_withdrawing(_newKey(), BOSS, uint256(_treasury() / CENT)));
+        _do(_withdrawing(_newKey(), BOSS, uint256(_free() / CENT)));
         vm.assertEq(_fund(), 0);
     }
 

@@ -42,6 +42,7 @@ fn network() -> Arc<Network> {
         deployed_at: 0,
         registrar: None,
         registrar_url: None,
+        token: None,
         contracts: Default::default(),
         operators: Committee::new(
             2,

@@ -36,6 +36,8 @@ pub struct Network {
     // journal/bugs/free-sponsors.md.
     /// Where it can be asked for a quota, if it grants on request.
     pub registrar_url: Option<String>,
+    /// The confidential token that new firms pay in, unless they choose otherwise.
+    pub token: Option<Address>,
     pub contracts: Contracts,
     pub operators: Committee<OperatorInfo>,
     pub key_nodes: Committee<KeyNodeInfo>,
@@ -59,6 +61,8 @@ struct NetworkFile {
     registrar: Option<Address>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     registrar_url: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    token: Option<Address>,
     contracts: Contracts,
     operators: Vec<OperatorInfo>,
     key_nodes: Vec<KeyNodeInfo>,
@@ -80,6 +84,7 @@ impl From<NetworkFile> for Network {
             deployed_at,
             registrar,
             registrar_url,
+            token: file.token,
             contracts,
             operators,
             key_nodes,
@@ -101,6 +106,7 @@ impl From<Network> for NetworkFile {
             key_threshold: network.key_nodes.threshold,
             registrar: network.registrar,
             registrar_url: network.registrar_url,
+            token: network.token,
             contracts: network.contracts,
             operators: network.operators.members,
             key_nodes: network.key_nodes.members,

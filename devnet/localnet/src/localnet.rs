@@ -88,7 +88,12 @@ impl Localnet {
         let sits = |node: &&NodePlan| {
             node.id.role == Role::Gateway || role_of(&sitting, node.identity.address()).is_some()
         };
-        tokio::try_join!(start_all(&nodes, members().filter(sits)), nodes.start_registrar())?;
+        let create_token = async {
+            let Some(dollars) = plan.test_dollars(&network.contracts) else { return Ok(()) };
+            let created = tokio::time::timeout(PATIENCE, dollars.create(&funder)).await;
+            created.context("the test dollars have not become final")?.context("cannot create test dollars")
+        };
+        tokio::try_join!(start_all(&nodes, members().filter(sits)), nodes.start_registrar(), create_token)?;
         Ok(Self { network: Arc::new(network), rpc, watcher, funder, nodes })
     }
 

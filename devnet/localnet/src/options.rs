@@ -25,6 +25,10 @@ pub struct Options {
     // Off by default. Gain: quotas; `CommitteeFile` has the figures. Why off: most tests need none, and each
     // sponsor would have to get one. Turn on: to test quotas. `veilpay up` does. See journal/best-effort.md.
     pub registrar: Registrar,
+    // Off by default. Gain: new firms pay money unasked. Why off: most tests have no firm. Turn on: to test that
+    // default. `veilpay up` does. See journal/money-by-default.md.
+    /// The network names a token of the funder's test dollars.
+    pub test_dollars: bool,
     // Off by default. Gain: operations have their full cost, which at payday is 58 cores of each operator.
     // Why off: tests would only wait longer. Turn on: to measure. `veilpay up` and the benchmark set their
     // own. See journal/many-machines.md.
@@ -69,6 +73,7 @@ impl Default for Options {
             gateways: 3,
             gateway_tls: None,
             registrar: Registrar::None,
+            test_dollars: false,
             pad: Pad { mode: PadMode::Cpu, slots: 2, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 },
             ledger: Ledger::Bundled { nodes: 1, control: false },
             block_ms: 1000,

@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use veilpay_node::{TlsFiles, identity_file, network_file};
-use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
+use veilpay_protocol::{Address, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
+use veilpay_token::TestDollars;
 
 use crate::{
     Ledger, Options, Ports, Registrar, Role,
@@ -208,7 +209,12 @@ impl Plan {
         let newcomers = self.nodes().filter(|node| self.is_newcomer(node.id));
         let urls = newcomers
             .map(|node| (node.identity.address(), detours.get(&node.id).unwrap_or(&node.url).clone()));
-        Network { urls: urls.collect(), ..self.committee(detours).on(&self.ledger_url(), deployment) }
+        let token = self.test_dollars(&deployment.contracts).map(|it| it.token);
+        Network { urls: urls.collect(), token, ..self.committee(detours).on(&self.ledger_url(), deployment) }
+    }
+
+    pub(crate) fn test_dollars(&self, contracts: &Contracts) -> Option<TestDollars> {
+        self.options.test_dollars.then(|| TestDollars::of(contracts, self.funder.address()))
     }
 
     /// The network that was deployed from `dir`, if any was.

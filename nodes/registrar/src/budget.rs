@@ -3,22 +3,16 @@
 use std::{collections::HashSet, num::NonZeroUsize};
 
 use veilpay_fair::{TokenBucket, TokenBuckets};
+use veilpay_payroll::Employee;
 use veilpay_protocol::Address;
 
-/// A first advance takes four calls, and each later one two.
+/// A first advance takes four calls, and each later one two. A spend takes up to three.
 const WORKER_CALLS_PER_DAY: u64 = 40;
 /// It takes this many sponsors to use up everyone's calls.
 const SPONSOR_SHARES: u64 = 10;
 /// A call costs as many tokens as a day has seconds, so that calls a day are tokens a second.
 const CALL: u64 = 86_400;
 pub const REMEMBERED: NonZeroUsize = NonZeroUsize::new(100_000).unwrap();
-
-/// By the address that was hired, since a worker can move to any number of others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Worker {
-    pub firm: Address,
-    pub account: Address,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Denial {
@@ -29,9 +23,9 @@ pub enum Denial {
 pub struct Budget {
     everyone: TokenBucket,
     sponsors: TokenBuckets<Address>,
-    workers: TokenBuckets<Worker>,
+    workers: TokenBuckets<Employee>,
     /// Until a call is in a block, its copies look as good, and anyone who sees it could use them up.
-    busy: HashSet<Worker>,
+    busy: HashSet<Employee>,
 }
 
 impl Budget {
@@ -46,7 +40,7 @@ impl Budget {
     }
 
     /// Charges one call. The worker gets no other until [`finish`](Self::finish).
-    pub fn begin(&mut self, sponsor: Address, worker: Worker, now_ms: u64) -> Result<(), Denial> {
+    pub fn begin(&mut self, sponsor: Address, worker: Employee, now_ms: u64) -> Result<(), Denial> {
         if !self.everyone.has_any(now_ms)
             || self.sponsors.wait_ms(&sponsor, now_ms) > 0
             || self.workers.wait_ms(&worker, now_ms) > 0
@@ -62,7 +56,7 @@ impl Budget {
         Ok(())
     }
 
-    pub fn finish(&mut self, worker: Worker) {
+    pub fn finish(&mut self, worker: Employee) {
         self.busy.remove(&worker);
     }
 }
@@ -71,12 +65,12 @@ impl Budget {
 mod tests {
     use super::*;
 
-    fn worker(firm: u8, account: u8) -> Worker {
-        Worker { firm: Address::repeat_byte(firm), account: Address::repeat_byte(account) }
+    fn worker(firm: u8, account: u8) -> Employee {
+        Employee { firm: Address::repeat_byte(firm), account: Address::repeat_byte(account) }
     }
 
     /// How many calls the worker gets before the first denial. Its firm is its own sponsor.
-    fn flood(budget: &mut Budget, worker: Worker, now_ms: u64) -> usize {
+    fn flood(budget: &mut Budget, worker: Employee, now_ms: u64) -> usize {
         std::iter::from_fn(|| budget.begin(worker.firm, worker, now_ms).ok().map(|()| budget.finish(worker)))
             .count()
     }

@@ -1,5 +1,5 @@
-//! Sends the calls that workers have signed, and pays for their gas. The firm checks each signature, so the
-//! relayer can only delay a call or drop it.
+//! Sends the calls that workers have signed, and pays for their gas. The firm or its token checks each
+//! signature, so the relayer can only delay a call or drop it.
 
 use std::{
     sync::Arc,
@@ -13,16 +13,19 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::OnceCell;
-use veilpay_chain::{RpcError, SendError, Sender, Tag, Tx};
+use veilpay_chain::{Rpc, RpcError, SendError, Sender, Tag, Tx};
 use veilpay_client::Client;
-use veilpay_payroll::{Keys, Native};
+use veilpay_payroll::{Employee, Keys, Native};
 use veilpay_payroll_client::{
     Host,
-    abi::Contract::{AdvanceRequested, ContractCalls, CoverClaimed},
+    abi::Contract::{
+        AdvanceRequested, ContractCalls, CoverClaimed, summaryCall, uncollectedOfCall, workerOfCall,
+    },
 };
 use veilpay_protocol::{Identity, Network};
+use veilpay_token::abi::Token::{SpendRequested, TokenCalls};
 
-use crate::budget::{Budget, Denial, REMEMBERED, Worker};
+use crate::budget::{Budget, Denial, REMEMBERED};
 
 /// The most that one call may cost.
 const GAS: u64 = 2_000_000;
@@ -33,12 +36,14 @@ const RESERVE_WEI: u64 = 100_000_000_000_000_000;
 pub struct Call {
     to: Address,
     data: Bytes,
+    /// Given if `to` is a token. Its holders are free, so only those whom a firm pays in it are paid for.
+    worker: Option<Employee>,
 }
 
 /// After any of these but `Unknown`, the call has had no effect.
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
-    #[error("it pays only for a worker's own calls to a genuine firm")]
+    #[error("it pays only for a worker's own calls to a genuine firm or its token")]
     NotPaidFor,
     #[error("it pays only for firms that have a quota")]
     NoQuota,
@@ -46,7 +51,7 @@ pub enum Refusal {
     UsedUp,
     #[error("another call of this worker is on its way")]
     Busy,
-    #[error("the firm refused the call")]
+    #[error("the contract refused the call")]
     Reverted,
     #[error("it cannot send just now")]
     Unavailable,
@@ -95,8 +100,8 @@ pub struct Relayer {
     host: OnceCell<Native>,
     started: Instant,
     budget: Mutex<Budget>,
-    /// The checks of relayed requests, by firm. Anyone may settle a check, so no other settlement is paid for.
-    unsettled: Mutex<LruCache<(Address, B256), Address>>,
+    /// The checks of relayed requests, by contract. Anyone may settle a check, so no other settlement is paid for.
+    unsettled: Mutex<LruCache<(Address, B256), Employee>>,
 }
 
 impl Relayer {
@@ -112,10 +117,13 @@ impl Relayer {
     }
 
     /// Gives the transaction's hash once it is in a block. It must not be cancelled, or its worker stays busy.
-    pub async fn relay(&self, sender: &Sender, Call { to: firm, data }: Call) -> Result<B256, Refusal> {
-        let (account, check) = self.subject_of(firm, &data).ok_or(Refusal::NotPaidFor)?;
-        let (worker, sponsor) = (Worker { firm, account }, self.sponsor_of(sender, firm).await?);
-        let tx = Tx::raw(firm, data).known_widths().gas(GAS);
+    pub async fn relay(&self, sender: &Sender, call: Call) -> Result<B256, Refusal> {
+        let (worker, check) = self.subject_of(&call).ok_or(Refusal::NotPaidFor)?;
+        let (to, sponsor) = (call.to, self.sponsor_of(sender, worker.firm).await?);
+        if call.worker.is_some() && check.is_none() && !spends_own_pay(sender.rpc(), worker, &call).await? {
+            return Err(Refusal::NotPaidFor);
+        }
+        let tx = Tx::raw(to, call.data).known_widths().gas(GAS);
         // It checks the signature, so no stranger is charged to a worker.
         sender.simulate(&tx, Tag::Head).await?;
         if sender.rpc().balance(sender.address(), Tag::Head).await? < U256::from(RESERVE_WEI) {
@@ -129,23 +137,32 @@ impl Relayer {
         let receipt = async { sender.send(tx).await?.included().await }.await;
 
         let mut unsettled = self.unsettled.lock();
-        check.and_then(|check| unsettled.pop(&(firm, check)));
+        check.and_then(|check| unsettled.pop(&(to, check)));
         for check in receipt.iter().flat_map(|it| &it.logs).filter_map(check_in) {
-            unsettled.put((firm, check), account);
+            unsettled.put((to, check), worker);
         }
         self.budget.lock().finish(worker);
         Ok(receipt?.transaction)
     }
 
     /// The worker whom a call is for, and the check that it settles.
-    fn subject_of(&self, firm: Address, data: &[u8]) -> Option<(Address, Option<B256>)> {
-        let check = match ContractCalls::abi_decode(data).ok()? {
-            ContractCalls::relay(signed) => return Some((account_in(&signed.call)?, None)),
-            ContractCalls::settleAdvance(it) => it.check,
-            ContractCalls::confirmCover(it) => it.check,
-            _ => return None,
+    fn subject_of(&self, Call { to, data, worker }: &Call) -> Option<(Employee, Option<B256>)> {
+        let check = match worker {
+            Some(worker) => match TokenCalls::abi_decode(data).ok()? {
+                TokenCalls::relay(_) => return Some((*worker, None)),
+                TokenCalls::finalize(it) => it.check,
+                _ => return None,
+            },
+            None => match ContractCalls::abi_decode(data).ok()? {
+                ContractCalls::relay(it) => {
+                    return Some((Employee { firm: *to, account: account_in(&it.call)? }, None));
+                }
+                ContractCalls::settleAdvance(it) => it.check,
+                ContractCalls::confirmCover(it) => it.check,
+                _ => return None,
+            },
         };
-        Some((*self.unsettled.lock().peek(&(firm, check))?, Some(check)))
+        Some((*self.unsettled.lock().peek(&(*to, check))?, Some(check)))
     }
 
     /// Firms are free, so the budget goes by sponsor, whom the registrar has admitted.
@@ -164,6 +181,19 @@ impl Relayer {
     }
 }
 
+/// Whether a call is to the firm's token, and is signed for the key that this worker's pay goes to.
+async fn spends_own_pay(
+    rpc: &Rpc,
+    Employee { firm, account }: Employee,
+    call: &Call,
+) -> Result<bool, RpcError> {
+    let Ok(TokenCalls::relay(signed)) = TokenCalls::abi_decode(&call.data) else { return Ok(false) };
+    Ok(!call.to.is_zero()
+        && rpc.call(firm, &summaryCall {}, Tag::Head).await?.token == call.to
+        && !rpc.call(firm, &workerOfCall { account }, Tag::Head).await?.salary.is_zero()
+        && rpc.call(firm, &uncollectedOfCall { account }, Tag::Head).await?.to == signed.signer)
+}
+
 fn account_in(call: &[u8]) -> Option<Address> {
     match ContractCalls::abi_decode(call).ok()? {
         ContractCalls::requestAdvance(it) => Some(it.request.account),
@@ -179,5 +209,6 @@ fn account_in(call: &[u8]) -> Option<Address> {
 
 fn check_in(log: &Log) -> Option<B256> {
     let requested = AdvanceRequested::decode_log_data(&log.data).map(|it| it.check);
-    requested.or_else(|_| CoverClaimed::decode_log_data(&log.data).map(|it| it.check)).ok()
+    let claimed = requested.or_else(|_| CoverClaimed::decode_log_data(&log.data).map(|it| it.check));
+    claimed.or_else(|_| SpendRequested::decode_log_data(&log.data).map(|it| it.check)).ok()
 }

@@ -10,6 +10,7 @@ import {
   BaseError,
   ContractFunctionRevertedError,
   encodeAbiParameters,
+  encodeFunctionData,
   erc20Abi,
   type Hex,
   isAddressEqual,
@@ -21,7 +22,13 @@ import {
   zeroAddress,
   zeroHash,
 } from 'viem'
-import { getCode, readContract, simulateContract, writeContract } from 'viem/actions'
+import {
+  getCode,
+  getTransaction,
+  readContract,
+  simulateContract,
+  writeContract,
+} from 'viem/actions'
 import { appRegistryAbi, platform, tokenAbi } from '../artifacts.ts'
 import { getNewestBlock, readLasting, readNewest, untilFound } from '../blocks.ts'
 import type { Context } from '../context.ts'
@@ -40,12 +47,13 @@ import type { Wait, WaitOptions } from '../gateway/wait.ts'
 import { type Handle, MAX_LIMBS } from '../handle.ts'
 import { at } from '../lists.ts'
 import { codeHashOf, codeName } from '../platform.ts'
-import { transact } from '../receipts.ts'
+import { transact, waitForReceipt } from '../receipts.ts'
 import { type App, deployApp, verifyApp } from './apps.ts'
 import { decrypt } from './decrypt.ts'
 import { decryptPublic } from './decryptPublic.ts'
 import { encryptWitness } from './encryptCarries.ts'
 import { encryptInput } from './encryptInput.ts'
+import { type Relay, signCall } from './relayed.ts'
 
 const NAME = codeName('token')
 /** As `Token.Kind`. */
@@ -114,9 +122,14 @@ export type MoveTokensParameters = WaitOptions & {
   to?: Address
   /** Any text. A movement happens once for each, so it is safe to repeat. Its hash is public. */
   reference: string
+  /** With one, a transfer or an unwrap needs no gas: the account only signs. */
+  relay?: Relay
 }
 
-type Order = Required<Pick<MoveTokensParameters, 'token' | 'kind' | 'amount' | 'to'>> & { key: Hex }
+type Order = Required<Pick<MoveTokensParameters, 'token' | 'kind' | 'amount' | 'to'>> & {
+  key: Hex
+  relay?: Relay
+}
 
 /** The transactions that may move the money. */
 type Sent = { count: number }
@@ -124,13 +137,13 @@ type Sent = { count: number }
 /** Each step is decided from a final block, so a movement that was cut short is simply begun again. */
 export async function moveTokens(
   context: Context,
-  { token, kind, amount, reference, to = ownerOf(context).address }: MoveTokensParameters,
+  { token, kind, amount, reference, relay, to = ownerOf(context).address }: MoveTokensParameters,
   wait: Wait,
 ): Promise<{ wasDoneBefore: boolean }> {
   if (amount <= 0n || amount >> 64n !== 0n) throw new ValueOutOfRangeError(MAX_LIMBS)
   if (isAddressEqual(to, zeroAddress) || isAddressEqual(to, token.address))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
-  const order = { token, kind, amount, to, key: keccak256(stringToHex(reference)) }
+  const order = { token, kind, amount, to, relay, key: keccak256(stringToHex(reference)) }
   await untilItIsFinal(context, token, wait)
   const sent: Sent = { count: 0 }
   let [balance, idleSteps]: [Handle | undefined, number] = [undefined, 0]
@@ -154,7 +167,8 @@ export async function moveTokens(
     }
   } catch (error) {
     if (sent.count === 0) throw error
-    throw new TransactionUnknownError('repeat the movement with the same reference')
+    const unknown = new TransactionUnknownError('repeat the movement with the same reference')
+    throw Object.assign(unknown, { cause: error })
   }
 }
 
@@ -208,15 +222,16 @@ async function wrap(
 /** Takes the pending credits in if they are needed, and otherwise spends. */
 async function spend(
   context: Context,
-  { token, kind, key, to, amount }: Order,
+  { token, kind, key, to, amount, relay }: Order,
   { available, pending }: State,
   wait: Wait,
   sent: Sent,
 ) {
+  const call = (functionName: string, args: readonly unknown[], count?: Sent) =>
+    send(context, token.address, functionName, args, wait, count, relay)
   const values = await open(context, [...available, ...pending], wait)
   if (sum(values) < amount) throw new TokenRefusedError('the balance is too small')
-  if (sum(values.slice(0, available.length)) < amount)
-    return void (await send(context, token.address, 'applyPending', [], wait))
+  if (sum(values.slice(0, available.length)) < amount) return void (await call('applyPending', []))
 
   const balance = at(available, 0)
   const shown = { app: token, handle: balance, less: amount, grants: [[balance]] }
@@ -227,17 +242,11 @@ async function spend(
       ? (['unwrap', amount] as const)
       : (['confidentialTransfer', (await encryptInput(context, secret)).input] as const)
   const args = [key, to, given, { balance, rest, carries }]
-  const { logs } = await send(context, token.address, functionName, args, wait, sent)
+  const { logs } = await call(functionName, args, sent)
 
   const { check } = at(parseEventLogs({ abi: tokenAbi, eventName: 'SpendRequested', logs }), 0).args
   const { signatures } = await decryptPublic(context, { handle: check }, wait)
-  await send(
-    context,
-    token.address,
-    'finalize',
-    [ownerOf(context).address, check, signatures],
-    wait,
-  )
+  await call('finalize', [ownerOf(context).address, check, signatures])
 }
 
 async function send(
@@ -247,6 +256,7 @@ async function send(
   args: readonly unknown[],
   wait: Wait,
   sent: Sent = { count: 0 },
+  relay?: Relay,
 ) {
   const { client, ledger } = context
   // Without its result, since some assets give none.
@@ -256,6 +266,23 @@ async function send(
   const abi = [...tokenAbi, ...approve] as Abi
   const call = { account: ownerOf(context), address, abi, functionName, args, gas: GAS }
   await wait.forLedger(() => simulateContract(ledger, call))
+  if (relay) {
+    let data = encodeFunctionData(call)
+    // Anyone may finalize.
+    if (functionName !== 'finalize')
+      data = await wait.forWallet(signCall(context, call.account, address, data))
+    // A relayer that turns it down could still send it.
+    sent.count++
+    const hash = await wait.forWallet(relay(data))
+    const receipt = hash && (await wait.forWallet(waitForReceipt(ledger, hash)))
+    if (receipt?.status !== 'success') throw new TransactionFailedError()
+    // Or it could have a spend finalized that its owner gave up on.
+    const named = await wait.forLedger(() =>
+      untilFound(() => getTransaction(ledger, { hash: receipt.transactionHash })),
+    )
+    if (named.input === data && named.to && isAddressEqual(named.to, address)) return receipt
+    throw new TokenRefusedError('the relayer named another transaction')
+  }
   sent.count++
   return wait.forWallet(
     transact(ledger, (options) =>

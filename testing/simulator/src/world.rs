@@ -90,6 +90,7 @@ impl World {
             deployed_at: 0,
             registrar: None,
             registrar_url: None,
+            token: None,
             contracts: Contracts::default(),
             operators: Committee::new(
                 quorum,

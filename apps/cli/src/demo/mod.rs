@@ -90,7 +90,7 @@ async fn play(plan: Plan, workers: usize, stage: Stage) -> Result<Report> {
 
 async fn payday(net: &Localnet, workers: usize, stage: &Stage) -> Result<Report> {
     let firm = Sample::gather(net, workers).await?;
-    let employer = stage.step("Create a firm", firm.found()).await?;
+    let employer = stage.step("Create a firm", firm.found(net)).await?;
     stage.step(&format!("Hire {workers} workers at encrypted salaries"), firm.hire(&employer)).await?;
     stage.step(&format!("Pay them, in {} encrypted operations", 27 * workers), firm.pay(&employer)).await?;
     stage.step("Prove that the encrypted treasury covers that", employer.fund()).await?;

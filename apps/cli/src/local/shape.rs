@@ -137,6 +137,7 @@ impl Shape {
                 .unwrap_or(options.key_threshold),
             gateways: self.gateways.unwrap_or(options.gateways),
             registrar: if self.no_registrar { Registrar::None } else { options.registrar },
+            test_dollars: true,
             pad: Pad {
                 mode: PadMode::Cpu,
                 slots: available_parallelism()?.get().div_ceil(operators.max(1)),

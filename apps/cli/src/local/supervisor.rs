@@ -1,6 +1,7 @@
 //! The process that owns a local network.
 
 use anyhow::Result;
+use veilpay_client::Quotas;
 use veilpay_localnet::{Localnet, Plan};
 use veilpay_node::{CancellationToken, Server, process::cancel_on_signal};
 
@@ -39,6 +40,10 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
 async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
     // Only now, so that a pace at which the network cannot start is not kept.
     args.shape.remember_pace(&args.folder.path)?;
+    if let Some(token) = net.network().token {
+        // Without one its work is best effort, which is slower only while others crowd it out.
+        _ = Quotas::new(net.rpc().clone(), net.network()).request(token).await;
+    }
     let sample = if args.sample {
         Some(sample_firm(net, args.first_release, output).await?)
     } else {
@@ -70,7 +75,7 @@ async fn sample_firm(net: &Localnet, is_of_first_release: bool, output: Output) 
     if is_of_first_release {
         return sample.publish(sample.play_first_release(net).await?);
     }
-    let employer = sample.found().await?;
+    let employer = sample.found(net).await?;
     sample.hire(&employer).await?;
     sample.pay(&employer).await?;
     employer.fund().await?;

@@ -62,8 +62,8 @@ fn exit_of(error: &Error) -> Exit {
         }
         // A read that failed says nothing of what was asked for, whatever its words.
         Error::Ledger(_) => Exit::Down,
-        Error::NotRelayed { may_pass: true, .. } => Exit::Delayed,
-        Error::NoGas | Error::NotRelayed { .. } => Exit::Refused,
+        Error::NoRelayer => Exit::Delayed,
+        Error::NoGas => Exit::Refused,
         Error::Send(SendError::Halted(_)) => Exit::Alarm,
         Error::Send(SendError::TooDear { .. }) => Exit::Delayed,
         Error::Send(_) => Exit::Refused,
@@ -90,6 +90,7 @@ pub fn of_token(error: TokenError) -> anyhow::Error {
         // These end with the same codes as in a payroll's commands.
         TokenError::Client(error) => veilpay_payroll::Error::from(error).into(),
         TokenError::Send(error) => veilpay_payroll::Error::from(error).into(),
+        TokenError::NoRelayer => Error::NoRelayer.into(),
         TokenError::NoToken(_)
         | TokenError::UnfitAsset(_)
         | TokenError::InvalidRecipient(_)

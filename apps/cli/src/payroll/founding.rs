@@ -17,6 +17,7 @@ pub async fn create(
     veilpay_payroll::Founding { rates, year, reference }: veilpay_payroll::Founding<'_>,
     name: &str,
     backing: Option<(Address, &PayeeArgs)>,
+    is_backing_chosen: bool,
     output: Output,
 ) -> Result<()> {
     if !party.has_one_key() {
@@ -31,7 +32,7 @@ pub async fn create(
     if let Some(Backing { token, .. }) = backing {
         Token::open(host.client(), token).await.map_err(of_token)?;
     }
-    let founding = Founding {
+    let mut founding = Founding {
         rates: new_rates(&rates),
         year,
         reader: host.reader(),
@@ -39,7 +40,15 @@ pub async fn create(
         backing,
         reference: reference.into(),
     };
-    match Firm::open(host.clone(), founding.creation(&host.network(), host.sender()).0).await {
+    let find = |it: &Founding| Firm::open(host.clone(), it.creation(&host.network(), host.sender()).0);
+    // A command from before the network named its token must not create a second firm when it is repeated.
+    if backing.is_some() && !is_backing_chosen {
+        match find(&Founding { backing: None, ..founding.clone() }).await {
+            Err(Error::NotAFirm(_)) => {}
+            found => founding.backing = found.map(|_| None)?,
+        }
+    }
+    match find(&founding).await {
         Ok(_) => output.progress(format!("This firm was created before. {HOW_TO_REPEAT}")),
         Err(Error::NotAFirm(_)) => output.progress("Creating the firm, and waiting for finality"),
         Err(_) => {}

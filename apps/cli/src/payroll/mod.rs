@@ -34,19 +34,34 @@ use self::{
 use crate::{exit::Exit, output::Output};
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
-    if let Command::Create { year, name, first_release: false, token, rates, payees, reference, party } =
-        &command
+    if let Command::Create {
+        year,
+        name,
+        first_release: false,
+        token,
+        books_only,
+        rates,
+        payees,
+        reference,
+        party,
+    } = &command
     {
         let founding = Founding { rates: rates.check()?, year: *year, reference: &reference.reference };
         // A command from before the upgrade must not create a second firm when it is repeated.
-        if token.is_some()
+        let is_chosen = token.is_some() || payees.names_any();
+        if is_chosen
             || founding
                 .made_by_first_release(party.client().await?, party.identity()?.address())
                 .await?
                 .is_none()
         {
+            let token = token.or(party.client().await?.network().token.filter(|_| !books_only));
+            if token.is_none() && payees.names_any() {
+                return Err(Exit::BadInput.because("this network names no token, so a payee needs --token"));
+            }
             return party.conclude(
-                founding::create(party, founding, name, token.map(|it| (it, payees)), output).await,
+                founding::create(party, founding, name, token.map(|it| (it, payees)), is_chosen, output)
+                    .await,
             );
         }
     }
@@ -94,6 +109,9 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
             office().await?.withdraw(*amount, *to, reference).await
         }
         Command::New(NewCommand::Payees { payees, .. }) => office().await?.set_payees(payees).await,
+        Command::New(NewCommand::UseToken { token, payees, yes, .. }) => {
+            office().await?.adopt_token(*token, payees, *yes).await
+        }
         Command::New(NewCommand::Terms { file, review, .. }) => office().await?.set_terms(file, review).await,
         Command::New(NewCommand::DismissFile { file, yes, .. }) => {
             office().await?.dismiss_file(file, *yes).await

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use veilpay_chain::Watcher;
 use veilpay_payroll::{Cents, Error as HostError, Micros, When};
-use veilpay_payroll_client::{Error, Job, Withdrawal, abi::Contract};
+use veilpay_payroll_client::{Backing, Error, Funds, Job, Withdrawal, abi::Contract};
 use veilpay_protocol::Address;
 use veilpay_token::{Account, Movement, Outcome, Token};
 
@@ -18,7 +18,9 @@ use crate::exit::Exit;
 impl Office<'_> {
     pub async fn treasury(&self) -> Result<()> {
         self.warn_of_deposits().await?;
-        self.output.result(&Treasury { treasury: self.employer.treasury().await? })
+        let Funds { treasury, set_aside } = self.employer.funds().await?;
+        self.output
+            .result(&Treasury { treasury, set_aside: (!self.summary.token.is_zero()).then_some(set_aside) })
     }
 
     /// Nobody can read their sum until the firm has taken them in.
@@ -37,27 +39,28 @@ impl Office<'_> {
         }
         self.employer.take_deposits().await?;
         let Some(asked) = total else { return Ok(()) };
-        match self.employer.treasury().await? {
-            treasury if Micros::from(asked) <= treasury => Ok(()),
-            treasury => Err(Exit::Refused.because(format!(
-                "no payment was sent: {}. Deposit more with `veilpay payroll fund`",
-                Error::OverTreasury { asked, treasury }
-            ))),
-        }
+        self.employer.check_funds(asked).await.map_err(|short| {
+            Exit::Refused
+                .because(format!("no payment was sent: {short}. Deposit more with `veilpay payroll fund`"))
+        })
     }
 
     /// The money is the caller's own, so it takes no approval.
     pub async fn deposit_tokens(&self, cents: Cents, is_whole: bool, reference: &str) -> Result<()> {
-        if is_whole || self.at.proposal.is_some() {
+        let (party, client, firm) = (&self.at.party, self.host.client(), self.firm().address());
+        // A script for the first release gets the network's token unasked, and may restart its treasury.
+        if is_whole && client.network().token != Some(self.summary.token) || self.at.proposal.is_some() {
             return Err(Exit::BadInput.because(
                 "nothing was sent: this firm's deposits are your own money, so they take no --restart or --proposal",
             ));
         }
-        let (party, client, firm) = (&self.at.party, self.host.client(), self.firm().address());
-        let amount = u64::try_from(Micros::from(cents).0)
-            .map_err(|_| Exit::BadInput.because(format!("no token can hold {cents}")))?;
+        let units = |micros: i128| {
+            u64::try_from(micros).map_err(|_| Exit::BadInput.because(format!("no token can hold {cents}")))
+        };
+        let mut amount = units(Micros::from(cents).0)?;
         // The token counts references for each sender, who may have several firms.
         let once = match reference {
+            _ if is_whole => format!("restart of {firm} at {amount}: {reference}"),
             "" => format!("deposit of {amount} at {firm}"),
             _ => format!("deposit at {firm}: {reference}"),
         };
@@ -65,6 +68,12 @@ impl Office<'_> {
             Token::open(client, self.summary.token).await.map_err(of_token)?.with_timeout(party.timeout());
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
+        if is_whole {
+            amount = match account.wrapped_under(&once).await.map_err(of_token)? {
+                Some(before) => before,
+                None => units(self.lack_after_cutting_to(cents, &once).await?)?,
+            };
+        }
         let outcome = account.make(Movement::Wrap, firm, amount, &once).await.map_err(of_token)?;
         let when = match outcome {
             Outcome::Done => When::Now,
@@ -81,21 +90,40 @@ impl Office<'_> {
             ))
         })?;
         self.fund_limits().await;
-        self.output.result(&Done::of_deposit(cents, false, when))
+        self.output.result(&Done::of_deposit(cents, is_whole, when))
+    }
+
+    /// Withdraws what the treasury has above `cents`, or gives the micro-dollars that it lacks.
+    async fn lack_after_cutting_to(&self, cents: Cents, reference: &str) -> Result<i128> {
+        self.employer.take_deposits().await?;
+        let lack = Micros::from(cents).0 - self.employer.treasury().await?.0;
+        if let Ok(excess @ 1..) = u64::try_from(-lack / Micros::from_cents(1).0) {
+            let (to, reference) = (self.summary.officers.employer, reference.into());
+            self.pay_out(Withdrawal { cents: Cents(excess), to, reference }).await?;
+        }
+        Ok(lack.max(0))
     }
 
     pub async fn withdraw(&self, cents: Cents, to: Option<Address>, reference: &str) -> Result<()> {
         self.require_token()?;
         let to = to.unwrap_or(self.summary.officers.employer);
-        let withdrawal = Withdrawal { cents, to, reference: reference.into() };
-        let done = |done, when| self.output.result(&Done { done, when: Some(when) });
+        let when = self.pay_out(Withdrawal { cents, to, reference: reference.into() }).await?;
+        let done = match when {
+            None => return Ok(()),
+            Some(When::Now) => format!("{cents} went to {to}, in the firm's token."),
+            Some(When::Before) => {
+                format!("{cents} went to {to} before, and nothing was sent now. {HOW_TO_REPEAT}")
+            }
+        };
+        self.output.result(&Done { done, when })
+    }
+
+    /// `None` for the second approver, who only signs.
+    async fn pay_out(&self, withdrawal: Withdrawal) -> Result<Option<When>> {
         if !self.is_approver() {
             self.host.wait_for_earlier().await?;
             if self.employer.has_withdrawn(&withdrawal).await? {
-                return done(
-                    format!("{cents} went to {to} before, and nothing was sent now. {HOW_TO_REPEAT}"),
-                    When::Before,
-                );
+                return Ok(Some(When::Before));
             }
             let now = self.firm().summary().await?;
             if now.fundedRuns != now.runs {
@@ -105,14 +133,14 @@ impl Office<'_> {
             self.employer.take_deposits().await?;
         }
         if self.apply(&Job::Withdraw(withdrawal.clone())).await?.is_none() {
-            return Ok(());
+            return Ok(None);
         }
-        let pay_out = async {
+        let fund = async {
             self.employer.fund_unless_due().await?;
             self.employer.has_withdrawn(&withdrawal).await
         };
-        let cause = match pay_out.await {
-            Ok(true) => return done(format!("{cents} went to {to}, in the firm's token."), When::Now),
+        let cause = match fund.await {
+            Ok(true) => return Ok(Some(When::Now)),
             Ok(false) => "the firm has changed meanwhile".into(),
             Err(Error::TreasuryShort(lack)) => format!("the treasury lacks {lack}"),
             Err(error) => error.to_string(),
@@ -121,6 +149,24 @@ impl Office<'_> {
             "the withdrawal is approved, but not known to be paid out ({cause}). Run the same command again, or \
              withdraw 0 to call it off"
         )))
+    }
+
+    pub async fn adopt_token(&self, token: Option<Address>, payees: &PayeeArgs, yes: bool) -> Result<()> {
+        let (client, present) = (self.host.client(), Some(self.summary.token).filter(|it| !it.is_zero()));
+        let token = token.or(present).or(client.network().token);
+        let token =
+            token.ok_or_else(|| Exit::BadInput.because("this network names no token, so give --token"))?;
+        let asset = Token::open(client, token).await.map_err(of_token)?.asset();
+        if present.is_none() && !yes {
+            return Err(Exit::BadInput.because(format!(
+                "nothing was sent. The firm would pay in the ERC-20 {asset} for good, and its treasury would start at \
+                 zero. If you mean that, give --yes"
+            )));
+        }
+        let payees = payees.over([self.summary.officers.employer; 6]);
+        let done =
+            format!("The firm now pays in the ERC-20 {asset}. Deposit some with `veilpay payroll fund`.");
+        self.change(&Job::AdoptToken(Backing { token, payees }), done).await
     }
 
     pub async fn set_payees(&self, given: &PayeeArgs) -> Result<()> {
@@ -149,7 +195,8 @@ impl Office<'_> {
 
     fn require_token(&self) -> Result<()> {
         match self.summary.token.is_zero() {
-            true => Err(Exit::BadInput.because("this firm only keeps books, and has no token")),
+            true => Err(Exit::BadInput
+                .because("this firm only keeps books, and gets a token with `veilpay payroll use-token`")),
             false => Ok(()),
         }
     }

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 use veilpay_client::Shortfall;
 use veilpay_payroll::{Cents, Micros, Outcome, When};
+use veilpay_payroll_client::Funds;
 use veilpay_protocol::Address;
 
 use crate::output::Output;
@@ -49,11 +50,15 @@ impl fmt::Display for Done {
 #[derive(Serialize)]
 pub struct Treasury {
     pub treasury: Micros,
+    /// Only in a firm with a token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub set_aside: Option<Micros>,
 }
 
 impl fmt::Display for Treasury {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "The treasury is {}.", self.treasury)
+        let funds = Funds { treasury: self.treasury, set_aside: self.set_aside.unwrap_or_default() };
+        write!(f, "The treasury is {funds}.")
     }
 }
 

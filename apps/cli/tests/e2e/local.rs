@@ -96,6 +96,43 @@ async fn a_network_keeps_its_data_across_down_and_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_first_releases_commands_give_the_same_figures_and_pay_money() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    veilpay(dir, &format!("up {SMALL}")).await.succeeded();
+    let boss = veilpay(dir, "keygen boss.key --address").await.succeeded();
+    let ann = veilpay(dir, "keygen ann.key --address").await.succeeded();
+    let ann = ann.trim();
+    fs::write(dir.join("staff.csv"), format!("address,salary,limit\n{ann},4200.00,500\n")).unwrap();
+    fs::write(dir.join("january.csv"), format!("address,bonus\n{ann},150.00\n")).unwrap();
+    veilpay(dir, &format!("fund {boss}")).await.succeeded();
+    let create = "payroll create --year 2027 --federal 22 --state 5 --social 6.2 --retirement 4";
+    let firm = veilpay(dir, &format!("{create} --key boss.key --json")).await.json();
+    let run = async |who: &str, line: &str| {
+        let firm = firm["payroll"].as_str().unwrap();
+        veilpay(dir, &format!("{line} --payroll {firm} --key {who}.key --json")).await.json()
+    };
+    for line in ["fund 100000", "hire staff.csv", "pay january.csv --run 1 --period 2027-01"] {
+        run("boss", &format!("payroll {line}")).await;
+    }
+    assert_eq!(run("boss", "payroll totals").await["treasury"], "95650.00");
+
+    let worker = async {
+        run("ann", "token withdraw 2731.80 --reference cash").await;
+        assert_eq!(run("ann", "token balance").await["plain"], "2731.80");
+    };
+    let employer = async {
+        for (asked, treasury) in [(700, "700.00"), (900, "900.00"), (700, "900.00")] {
+            run("boss", &format!("payroll fund {asked} --restart --reference at-{asked}")).await;
+            assert_eq!(run("boss", "payroll treasury").await["treasury"], treasury);
+        }
+    };
+    tokio::join!(worker, employer);
+    // What the restart gave back, and what was withheld.
+    assert_eq!(run("boss", "token balance").await["balance"], "96568.20");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn fund_is_refused_if_the_payer_is_too_poor() {
     let net = TestNet::start(Options::small()).await;
     veilpay(net.plan().dir(), "keygen poor.key").await.succeeded();

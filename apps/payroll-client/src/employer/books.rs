@@ -7,7 +7,7 @@ use veilpay_payroll_rules::{Cents, Micros};
 
 use super::Employer;
 use crate::{
-    Error, Host, Totals,
+    Error, Funds, Host, Totals,
     abi::{Contract, Run},
     firm::in_parallel,
 };
@@ -17,8 +17,24 @@ const TERMS_PER_CALL: usize = 50;
 impl<H: Host> Employer<H> {
     /// The treasury, after all payments that are due.
     pub async fn treasury(&self) -> Result<Micros, Error> {
+        Ok(self.funds().await?.treasury)
+    }
+
+    /// The treasury, and the part of it that is set aside for advances, as of one block.
+    pub async fn funds(&self) -> Result<Funds, Error> {
         let summary = self.firm.summary().await?;
-        Ok(Micros(self.firm.open_list(summary.officers.reader, &[summary.treasury]).await?[0]))
+        let open = async |handle: B256| match handle.is_zero() {
+            true => Ok(Micros(0)),
+            false => self.firm.open_list(summary.officers.reader, &[handle]).await.map(|it| Micros(it[0])),
+        };
+        let (treasury, set_aside) = futures::try_join!(open(summary.treasury), open(summary.reserved))?;
+        Ok(Funds { treasury, set_aside })
+    }
+
+    /// Fails unless so much can be paid or withdrawn.
+    pub async fn check_funds(&self, asked: Cents) -> Result<(), Error> {
+        let funds = self.funds().await?;
+        if Micros::from(asked) <= funds.free() { Ok(()) } else { Err(Error::OverTreasury { asked, funds }) }
     }
 
     /// A run's books.

@@ -48,13 +48,18 @@ impl<H: Host> Employer<H> {
 
     async fn prove_treasury(&self, summary: &Summary) -> Result<(), Error> {
         let (firm, basis) = (&self.firm, summary.treasury);
-        let list = [basis];
-        let (opened, due) = futures::try_join!(self.open_sums(summary, &list), self.withheld(summary))?;
-        let treasury = opened[0];
-        if treasury.value() < 0 {
-            return Err(Error::TreasuryShort(Micros(-treasury.value())));
+        let open = async |handle: B256| match handle.is_zero() {
+            true => Ok(Sum::new(handle, &[])),
+            false => self.open_sums(summary, &[handle]).await.map(|sums| sums[0]),
+        };
+        let (treasury, reserved, due) =
+            futures::try_join!(open(basis), open(summary.reserved), self.withheld(summary))?;
+        let free = treasury - reserved;
+        if free.value() < 0 {
+            return Err(Error::TreasuryShort(Micros(-free.value())));
         }
-        let shown = [(treasury, Unit::Micros)].into_iter().chain(due);
+        let reserved = reserved.has_grown().then_some((reserved, Unit::Micros));
+        let shown = [(free, Unit::Micros)].into_iter().chain(due).chain(reserved);
         let witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
 
         let logs = firm.send(Contract::requestFundingCall { basis, witnesses }).await?;

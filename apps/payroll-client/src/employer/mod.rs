@@ -19,12 +19,11 @@ use std::cell::Cell;
 use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::SolCall;
 use futures::{StreamExt, stream};
-use serde::Serialize;
 use veilpay_payroll_rules::sheet::{Row, SheetError};
 
 pub use self::{paying::Paid, register::StaffMember, years::YearLine};
 use crate::{
-    Error, Firm, Founding, Host, HostError, Job, Message, Prepared, Proposal,
+    Error, Firm, Founding, Host, HostError, Job, Message, Prepared, Progress, Proposal,
     abi::Contract,
     approval::Tree,
     firm::{VALIDITY_S, events},
@@ -39,15 +38,6 @@ const STEPS_IN_FLIGHT: usize = 256;
 #[derive(Clone)]
 pub struct Employer<H> {
     firm: Firm<H>,
-}
-
-/// Reported each time that a step is final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Progress {
-    /// The steps that are final.
-    pub done: usize,
-    /// All steps of the job.
-    pub total: usize,
 }
 
 /// What a job's own transactions did. Another clerk may have done the rest meanwhile.

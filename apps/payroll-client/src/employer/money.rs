@@ -1,15 +1,20 @@
 //! Money into and out of a backed firm's treasury.
 
 use alloy_primitives::{B256, keccak256};
-use veilpay_payroll_rules::Micros;
 
 use super::Employer;
 use crate::{
-    Error, Host, Proposal, Step, Withdrawal,
+    Backing, Error, Host, Proposal, Step, Withdrawal,
     abi::{Contract, token},
     bindings,
     secret::Secret,
 };
+
+/// As in `Founding.sol`.
+const RESERVES_PER_CALL: u32 = 100;
+// No estimate would do, since a step's members depend on the order. `Adoption.t.sol` holds these.
+const ADOPTION_GAS: u64 = 1_200_000;
+const RESERVE_GAS: u64 = 120_000;
 
 impl<H: Host> Employer<H> {
     /// Whether anyone has sent the firm tokens that are not in its treasury yet.
@@ -34,12 +39,23 @@ impl<H: Host> Employer<H> {
 
     /// One of nothing is always allowed, since that calls off another which was too large.
     pub(super) async fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Result<(), Error> {
-        let (treasury, asked) = (self.treasury().await?, withdrawal.cents);
-        let is_covered = asked.0 == 0 || Micros::from(asked) <= treasury;
-        if is_covered || self.is_requested(withdrawal.key(self.secret().await?)).await? {
+        let is_covered = self.check_funds(withdrawal.cents).await;
+        if withdrawal.cents.0 == 0 || self.is_requested(withdrawal.key(self.secret().await?)).await? {
             return Ok(());
         }
-        Err(Error::OverTreasury { asked, treasury })
+        is_covered
+    }
+
+    /// The steps are all alike, and each takes the next members.
+    pub(super) async fn adoption_steps(
+        &self,
+        Backing { token, payees }: Backing,
+    ) -> Result<Vec<Step>, Error> {
+        let now = self.firm.summary().await?;
+        let members = if now.token == token { now.unreserved } else { now.members.to::<u32>().max(1) };
+        let gas = Some(ADOPTION_GAS + RESERVE_GAS * u64::from(members.min(RESERVES_PER_CALL)));
+        let step = |_| Step::of(Contract::adoptTokenCall { token, payees }, gas);
+        Ok((0..members.div_ceil(RESERVES_PER_CALL)).map(step).collect())
     }
 
     pub(super) async fn withdrawal_steps(

@@ -86,7 +86,7 @@ impl<H: Host> Employer<H> {
                 has_begun,
             }),
             year: summary.year,
-            treasury: self.treasury().await?,
+            treasury: self.funds().await?.free(),
             staff: members
                 .iter()
                 .map(|it| Employee { worker: it.account, salary: Some(salaries[&it.salary]) })

@@ -103,6 +103,7 @@ impl<H: Host> Employer<H> {
                 };
                 Ok(staying.chunks(TERMS.workers).map(step).collect())
             }
+            Job::AdoptToken(backing) => self.adoption_steps(*backing).await,
             Job::Pay(payday) => self.pay_steps(payday, on).await,
             Job::Reverse { period, worker, note } => self.reversal_steps(period, *worker, note, on).await,
             Job::GrantAuditor { auditor, runs } => self.audit_steps(*auditor, runs, &on.evidence).await,

@@ -110,9 +110,16 @@ pub(crate) fn is_quantity(header: &str) -> bool {
 fn is_number(cell: &str) -> bool {
     let before = cell.split(|it: char| it.is_ascii_digit()).next().unwrap_or_default();
     let letters = before.chars().filter(|it| it.is_alphabetic()).count();
-    let is_date = cell.trim_start_matches('-').matches(['-', '/']).count() >= 2;
-    let is_other = is_date || cell.starts_with("0x") || (cell.contains('@') && !cell.contains(' '));
+    let is_other = is_date(cell) || cell.starts_with("0x") || (cell.contains('@') && !cell.contains(' '));
     cell.contains('$') || ([0, 3].contains(&letters) && !is_other)
+}
+
+fn is_date(cell: &str) -> bool {
+    let forms = ["%d.%m.%Y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%b %d %Y"];
+    // `1.02.500` could be thousands, as India groups them.
+    let has_year = cell.bytes().rev().take_while(u8::is_ascii_digit).count() == 4;
+    cell.trim_start_matches('-').matches(['-', '/']).count() >= 2
+        || has_year && forms.iter().any(|form| jiff::civil::Date::strptime(form, cell).is_ok())
 }
 
 fn is_written_as_money(cell: &str) -> bool {

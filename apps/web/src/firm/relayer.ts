@@ -11,28 +11,34 @@ const ENOUGH_GAS = 4_000_000n
 const TIMEOUT_MS = 240_000
 const REVERTED = 409
 
+/** A call to a token names the worker whose pay it spends. */
+export type Employee = { firm: Address; account: Address }
+
+export class NotRelayedError extends Error {}
+
 export async function needsRelayer({ network, ledger, address }: Visitor): Promise<boolean> {
   if (!network.registrarUrl) return false
   const [wei, price] = await Promise.all([ledger.getBalance({ address }), ledger.getGasPrice()])
   return wei <= ENOUGH_GAS * price
 }
 
-/** Gives the hash of a transaction that is in a block, or nothing if the firm refused the call. */
+/** Gives the hash of a transaction that is in a block, or nothing if the contract refused the call. */
 export async function relay(
   { network, address }: Visitor,
   to: Address,
   data: Hex,
+  worker?: Employee,
 ): Promise<Hash | undefined> {
   const response = await fetch(`${network.registrarUrl}/v1/relay`, {
     method: 'POST',
     headers: { 'content-type': 'application/json' },
-    body: JSON.stringify({ to, data }),
+    body: JSON.stringify({ to, data, worker }),
     redirect: 'error',
     signal: AbortSignal.timeout(TIMEOUT_MS),
   }).catch(() => undefined)
   if (response?.status === REVERTED) return undefined
   if (response && !response.ok && response.status < 500)
-    throw new Error(
+    throw new NotRelayedError(
       `You have no gas, and the network's relayer says that it did not send this: ${await response.text()}. It is safe to try the same again later. Or ask whoever runs the network to send gas to ${address}.`,
     )
   const hash = (await response?.json().catch(() => undefined))?.hash

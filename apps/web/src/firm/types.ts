@@ -51,6 +51,8 @@ export type Summary = {
   token: Address | null
   /** A new credit limit or a withdrawal waits for the next release. */
   awaits_funding: boolean
+  /** Members whose limits are from before the token, and not set aside yet. */
+  unreserved: number
 }
 export type Run = { run: number; period: PayPeriod; year: number; is_itemised: boolean }
 export type StaffMember = { worker: Address; name: string; is_employed: boolean; owes: boolean }
@@ -102,6 +104,7 @@ export type Job =
   | { name: string }
   | { deposit: { cents: string; reference: string; is_whole: boolean } }
   | { withdraw: { cents: string; to: Address; reference: string } }
+  | { adopt_token: Backing }
   | { hire: { rows: Row<Newcomer>[]; takes_back: boolean } }
   | { set_terms: Row<NewTerms>[] }
   | { dismiss: Address[] }
@@ -141,7 +144,7 @@ export type OfEmployer = {
   staff: [null, StaffMember[]]
   terms: [Address[], [salary: string, limit: string | null][]]
   debt: [Address, string | null]
-  treasury: [null, string]
+  treasury: [null, { treasury: string; set_aside: string }]
   totals: [number, Totals]
   register: [PayPeriod, RegisterLine[]]
   years: [number, WorkerLines[]]

@@ -3,6 +3,7 @@
 import type { Token } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { type Address, isAddressEqual } from 'viem'
+import type { Employee } from '../firm/relayer.ts'
 import { formatMicros, parseAddress, parseMicros } from '../format.ts'
 import { isContract } from '../payroll/rules.ts'
 import type { Visitor } from '../session.ts'
@@ -16,6 +17,8 @@ type Props = {
   visitor: Visitor
   /** The key that holds the money, if the visitor's wallet is a contract. */
   holder?: Visitor
+  /** Who the visitor is at a firm that pays in this token. It then needs no gas to spend. */
+  worker?: Employee
   /** Without one, the visitor is asked for it. */
   address?: Address
   /** A balance is hidden again when this changes. */
@@ -42,8 +45,10 @@ async function confirmedRecipient(visitor: Visitor, text: string, amount: bigint
   return to
 }
 
-export function TokenCard({ visitor, holder = visitor, address, holdsFor }: Props) {
-  const [typedToken, setToken] = useState(new URLSearchParams(location.search).get('token') ?? '')
+export function TokenCard({ visitor, holder = visitor, worker, address, holdsFor }: Props) {
+  const [typedToken, setToken] = useState(
+    new URLSearchParams(location.search).get('token') ?? visitor.network.token ?? '',
+  )
   const [typedAmount, setAmount] = useState('')
   const [recipient, setRecipient] = useState('')
   const [looking, moving] = [useTask<Seen>(), useTask<string>()]
@@ -73,7 +78,7 @@ export function TokenCard({ visitor, holder = visitor, address, holdsFor }: Prop
         )
       const to =
         kind === 'transfer' ? await confirmedRecipient(visitor, recipient, amount) : visitor.address
-      const isNew = await move(holder, { token, number, kind, amount, to, signal })
+      const isNew = await move(holder, { token, number, kind, amount, to, signal }, worker)
       setAmount('')
       setRecipient('')
       look()

@@ -11,6 +11,7 @@ import {
   TransactionUnknownError,
 } from '@veilpay/sdk'
 import { type Address, erc20Abi, keccak256, parseAbi, stringToHex } from 'viem'
+import { type Employee, NotRelayedError, needsRelayer, relay } from '../firm/relayer.ts'
 import { noGas } from '../payroll/contract.ts'
 import type { Visitor } from '../session.ts'
 
@@ -54,8 +55,14 @@ export const plainBalance = ({ ledger }: Visitor, token: Token, owner: Address):
 export type Movement = Omit<MoveTokensParameters, 'reference'> & { number: number }
 
 /** Says whether this call moved the money, or an earlier one. */
-export async function move(holder: Visitor, { number, ...movement }: Movement): Promise<boolean> {
-  if ((await holder.ledger.getBalance({ address: holder.address })) === 0n)
+export async function move(
+  holder: Visitor,
+  { number, ...movement }: Movement,
+  worker?: Employee,
+): Promise<boolean> {
+  if (worker && movement.kind !== 'wrap' && (await needsRelayer(holder)))
+    movement.relay = (data) => relay(holder, movement.token.address, data, worker)
+  else if ((await holder.ledger.getBalance({ address: holder.address })) === 0n)
     throw noGas(holder.address)
   try {
     return !(await holder.wallet.moveTokens({ ...movement, reference: referenceOf(number) }))
@@ -63,7 +70,7 @@ export async function move(holder: Visitor, { number, ...movement }: Movement): 
   } catch (cause) {
     if (cause instanceof TransactionUnknownError)
       throw new Error(
-        'This is not finished, and may still go through. Press the same button again to finish it: the money moves only once.',
+        `This is not finished, and may still go through. Press the same button again to finish it: the money moves only once.${cause.cause instanceof NotRelayedError ? ` ${cause.cause.message}` : ''}`,
         { cause },
       )
     if (cause instanceof TokenRefusedError && (await isUsed(holder, movement.token, number)))

@@ -1,4 +1,4 @@
-/** A firm that pays in a token, from its deposit to a worker's plain balance. */
+/** A firm takes a token, and its deposit ends in the plain balance of a worker who has no gas. */
 
 import { type Address, erc20Abi, getAddress, parseAbi } from 'viem'
 import { expect, test } from 'vitest'
@@ -11,7 +11,6 @@ import {
   createFirm,
   deposit,
   enter,
-  giveGas,
   pageOf,
   pay,
   somebody,
@@ -30,10 +29,12 @@ test('a worker is paid in a token, sends a part and withdraws the rest, and the 
     `${(await ledger.waitForTransactionReceipt({ hash })).contractAddress}`,
   )
   const office = (await pageOf(boss)).page
-  const firm = await createFirm(office, { 'The token': token, 'Payee of federal': taxman.address })
+  const firm = await createFirm(office)
   const release = () => act(office, 'Treasury', 'Release what is due')
   await turnTo(office, 'Settings')
-  await office.getByLabel('Payee of state').fill(taxman.address)
+  await office.getByLabel('Payee of federal').fill(taxman.address)
+  expect(await act(office, 'Pay in a token', 'Use this token')).toContain('now pays money')
+  await card(office, 'Who gets what is withheld').getByLabel('Payee of state').fill(taxman.address)
   expect(await act(office, 'Who gets what is withheld', 'Change the payees')).toContain(
     'are changed',
   )
@@ -55,7 +56,7 @@ test('a worker is paid in a token, sends a part and withdraws the rest, and the 
   expect(
     (await veilpay(`payroll fund 6000 --reference january --payroll ${firm}`, boss)).when,
   ).toBe('before')
-  await see(card(office, 'Treasury'), '$499.98')
+  await see(card(office, 'Treasury'), '$999.98')
   await office.getByLabel('Deposit, in dollars').fill('99.98')
   expect(await act(office, 'Treasury', 'Take that much back')).toContain('next release')
   expect(await release()).toContain('is paid')
@@ -63,23 +64,18 @@ test('a worker is paid in a token, sends a part and withdraws the rest, and the 
   const asAnn = async () => {
     await anns.getByText('Paid', { exact: true }).waitFor()
     expect(await act(anns, 'Pay to collect', 'Collect my pay')).toBe('$2,512.01256 collected.')
-    expect(await ledger.getBalance(ann)).toBe(0n)
-    await giveGas(ann)
     await press(anns, 'Show balance')
     expect(await move(anns, 'Send', '731.29', taxman.address)).toBe('$731.29 sent.')
     const [rest = ''] = await balancesOn(anns)
     expect(await move(anns, 'Withdraw', rest)).toBe('$1,780.72256 withdrawn.')
     expect(await balancesOn(anns)).toEqual(['$0.00', '$1,780.72256'])
+    expect(await ledger.getBalance(ann)).toBe(0n)
   }
   const asBob = async () => {
     const page = await enter((await pageOf(bob, { contract })).page, firm, 'worker')
     await press(card(page, 'Open your pay'), 'Sign')
     expect(await act(page, 'Pay to collect', 'Collect my pay')).toBe('$628.00 collected.')
     await press(page, 'Show balance')
-    const reader = /send gas to (\w+)/.exec(await move(page, 'Withdraw', '600'))?.[1] as Address
-    await ledger.waitForTransactionReceipt({
-      hash: await ledger.sendTransaction({ to: reader, value: 10n ** 18n }),
-    })
     expect(await move(page, 'Withdraw', '600')).toBe('$600.00 withdrawn.')
     expect(await balancesOn(page)).toEqual(['$28.00', '$600.00'])
   }
@@ -99,8 +95,10 @@ test('a worker is paid in a token, sends a part and withdraws the rest, and the 
   const plain = (owner: Address) =>
     ledger.readContract({ address, abi: erc20Abi, functionName: 'balanceOf', args: [owner] })
   expect(await plain(ann.address)).toBe(1_780_722_560n)
-  // Those two, Bob's rest, the treasury and Ann's limit.
-  expect(await plain(token)).toBe(2_081_295_400n + 609_982_040n + (28n + 400n + 500n) * 1_000_000n)
+  // Those two, Bob's rest, the treasury, Ann's limit, and the sample firm's deposit.
+  expect(await plain(token)).toBe(
+    2_081_295_400n + 609_982_040n + (28n + 400n + 500n + 1_000_000n) * 1_000_000n,
+  )
   const sent = browser.traffic.map(({ text }) => text).join('\n')
   expect(findLeaks(sent, { micros: [731_290_000n, 2_512_012_560n], keys: [ann.key] })).toEqual([])
 })

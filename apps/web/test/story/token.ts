@@ -26,9 +26,11 @@ test('a worker deposits and sends once, whatever is declined, lost or pressed in
   const [ann, bo] = [somebody(), somebody()]
   await giveGas(ann)
   const { token } = await veilpay('token create --test-dollars', ann)
+  const rates = '--federal 0 --state 0 --social 0 --retirement 0'
+  const { payroll } = await veilpay(`payroll create --books-only --year 2027 ${rates}`, ann)
   const open = async (who: Somebody) => {
     const { page, prompts } = await pageOf(who, {}, PHONE)
-    await page.goto(`/?firm=${net.sample.payroll}&token=${token}#/worker`)
+    await page.goto(`/?firm=${payroll}&token=${token}#/worker`)
     await press(page, /^Connect/)
     await press(page, 'Show balance')
     return { page, prompts }

@@ -56,9 +56,11 @@ export async function enter(page: Page, firm: Address, path = 'employer') {
   return page
 }
 
+/** The firm only keeps books, unless `more` has a token. */
 export async function askToCreate(page: Page, more: Record<string, string> = {}) {
   await page.goto('/#/employer')
   await page.getByText('Create a firm').click()
+  await page.getByLabel('The token').clear()
   const rates = { Federal: '22', State: '5', Social: '6.2%', Retirement: '4' }
   for (const [label, value] of Object.entries({
     name: 'Crumb & Co',

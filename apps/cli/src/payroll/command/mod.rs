@@ -20,7 +20,8 @@ use super::{
 #[derive(Subcommand)]
 pub enum Command {
     /// Create a firm, with you as its employer and the sponsor of its quota. If it exists, it is shown
-    #[command(mut_group("payees", |group| group.requires("token")))]
+    ///
+    /// It pays in the token that the network names, as a local one does. Otherwise it only keeps books.
     Create {
         /// The tax year to start in
         #[arg(long, value_parser = value_parser!(u16).range(1..))]
@@ -31,14 +32,16 @@ pub enum Command {
         // Off by default. Gain: tests can make the firms that users still have. Why off: such a firm lacks most of
         // docs/command-line.md. Turn on: in tests only. See journal/rebuilding-payroll.md.
         /// Use the contract of the first release
-        #[arg(long, hide = true)]
+        #[arg(long, hide = true, conflicts_with = "payees")]
         first_release: bool,
-        // Off by default. Gain: pay is money, for 30,000 more gas a payment in a firm of 30. Why off: the sample and the
-        // benchmark cannot deposit tokens yet, and a network names no token of its own. Turn on: for any firm that is to
-        // move money. See journal/backing-payroll.md.
-        /// Pay in this confidential token, for all the firm's life. Without it, the firm only keeps books
+        /// Pay in this confidential token, for all the firm's life [default: the network's]
         #[arg(long, value_name = "ADDRESS", conflicts_with = "first_release")]
         token: Option<Address>,
+        // Off by default. Gain: 33,000 less gas a payment in a firm of 30, and deposits are secret. Why off: workers get
+        // no money. Turn on: if you pay them by other means. See journal/money-by-default.md.
+        /// Move no money: deposits are taken on trust, and you pay by other means
+        #[arg(long, conflicts_with_all = ["token", "payees"])]
+        books_only: bool,
         #[command(flatten)]
         rates: RateArgs,
         #[command(flatten)]
@@ -198,6 +201,7 @@ impl Command {
                 | N::Reverse { at, .. }
                 | N::Withdraw { at, .. }
                 | N::Payees { at, .. }
+                | N::UseToken { at, .. }
                 | N::Terms { at, .. }
                 | N::DismissFile { at, .. }
                 | N::Name { at, .. }

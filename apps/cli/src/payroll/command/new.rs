@@ -44,6 +44,22 @@ pub enum NewCommand {
         #[command(flatten)]
         at: AtFirm,
     },
+    /// Have a firm that only keeps books pay in a token from now on. Its treasury starts at zero, and earlier pay
+    /// does not become money. Nothing may be due or owed
+    UseToken {
+        /// The confidential token [default: the network's]
+        #[arg(long, value_name = "ADDRESS")]
+        token: Option<Address>,
+        // Off by default. Gain: it is done. Why off: it cannot be undone. Turn on: after checking the ERC-20 that it
+        // names. See journal/money-by-default.md.
+        /// Without this, it only says what would happen
+        #[arg(long, short)]
+        yes: bool,
+        #[command(flatten)]
+        payees: PayeeArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
     /// Change who gets what is withheld from later pay
     #[command(mut_group("payees", |group| group.required(true)))]
     Payees {

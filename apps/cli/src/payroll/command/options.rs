@@ -37,6 +37,10 @@ pub struct PayeeArgs {
 }
 
 impl PayeeArgs {
+    pub fn names_any(&self) -> bool {
+        self.over([Address::ZERO; 6]) != [Address::ZERO; 6]
+    }
+
     /// Those that are not given stay as in `present`.
     pub fn over(&self, present: [Address; 6]) -> [Address; 6] {
         let given = [

@@ -49,6 +49,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let moved =
                 at.employer().await?.move_on(host, &name, paid_until, |step| output.progress(step)).await?;
             output.result(&Summary::of(moved.firm()).await?)?;
+            output.progress("It only keeps books, until `veilpay payroll use-token`.");
             introduce(host.client(), moved.firm().address(), output).await;
             Ok(())
         }
@@ -63,7 +64,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             output.result(&Done::of_deposit(amount, restart, when))
         }
         Command::Treasury { at } => {
-            output.result(&Treasury { treasury: at.employer().await?.treasury().await? })
+            output.result(&Treasury { treasury: at.employer().await?.treasury().await?, set_aside: None })
         }
         Command::Hire { file, rehire, review, quota, batch, at } => {
             let sheet = file.read(Layout::hires)?;

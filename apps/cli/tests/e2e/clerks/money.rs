@@ -18,14 +18,18 @@ impl Desk {
     /// The boss has $20,000 of test dollars, and federal tax goes to `irs`. Gives the token too.
     pub(super) async fn backed() -> (Self, Address) {
         let mut desk = Self::with(Registrar::OnRequest).await;
-        let [boss, ann, bob, irs] = ["boss", "ann", "bob", "irs"].map(|name| desk.party(name));
-        let fund = format!("fund {boss} --dollars 20000 --key funder.key --network network.toml --json");
-        let token =
-            veilpay(desk.net.plan().dir(), &fund).await.json()["token"].as_str().unwrap().parse().unwrap();
+        let [ann, bob, irs] = ["ann", "bob", "irs"].map(|name| desk.party(name));
+        let token = desk.give_dollars().await;
         desk.payroll = desk.create(&format!("--token {token} --federal-to {irs}")).await;
         desk.write("staff.csv", format!("address,salary,limit\n{ann},5000,1000\n{bob},3000,\n"));
         desk.write("pay.csv", format!("address,bonus\n{ann},100\n{bob},\n"));
         (desk, token)
+    }
+
+    async fn give_dollars(&self) -> Address {
+        let boss = self.party("boss");
+        let fund = format!("fund {boss} --dollars 20000 --key funder.key --network network.toml --json");
+        veilpay(self.net.plan().dir(), &fund).await.json()["token"].as_str().unwrap().parse().unwrap()
     }
 
     pub(super) async fn tokens(&self, party: &str) -> serde_json::Value {
@@ -36,13 +40,16 @@ impl Desk {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_has_an_owner() {
     let (desk, token) = Desk::backed().await;
-    let [ann, bob, court] = ["ann", "bob", "court"].map(|name| desk.party(name));
+    let [bob, court] = ["bob", "court"].map(|name| desk.party(name));
     desk.boss("fund 10000").await.succeeded();
     desk.boss("hire staff.csv").await.succeeded();
-    // Neither worker has gas yet.
+    // Neither worker ever has gas.
     desk.run("ann", "advance 300").await.succeeded();
     assert_eq!(desk.tokens("ann").await["balance"], "300.00");
-    assert_eq!(desk.treasury().await, "9000.00");
+    assert_shows(
+        &desk.boss("treasury").await.json(),
+        &[("/treasury", "10000.00"), ("/set_aside", "1000.00")],
+    );
 
     // One funding covers two regular runs and an itemised one.
     desk.boss(&format!("payees --garnishment-to {court}")).await.succeeded();
@@ -57,14 +64,15 @@ async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_h
     assert_shows(&desk.tokens("ann").await, &[("/balance", "300.00"), ("/uncollected", "2760.00")]);
 
     let worker = async {
-        desk.net.fund(&[ann]).await.unwrap();
         desk.run("ann", &format!("token send 1000 --to {bob} --reference rent")).await.succeeded();
         desk.run("ann", "token withdraw 2060.01 --reference cash").await.failed(4, "it is $2,060.00");
         desk.run("ann", "token withdraw 2060 --reference cash").await.succeeded();
     };
     let employer = async {
         assert_eq!(desk.run("bob", "collect").await.json()["collected"], "1876.00");
-        desk.boss("withdraw 790.01 --reference rest").await.failed(4, "which is $790.00");
+        desk.boss("withdraw 790.01 --reference rest")
+            .await
+            .failed(4, "which is $1,790.00, with $1,000.00 set aside");
         for when in ["now", "before"] {
             assert_eq!(desk.boss("withdraw 790 --reference rest").await.json()["when"], when);
         }
@@ -89,7 +97,7 @@ async fn a_worker_is_paid_sends_a_part_and_withdraws_the_rest_and_every_dollar_h
     let published =
         client.decrypt(&stranger, &Vec::from_iter(checks.into_iter().map(Handle))).unfolded().await.unwrap();
     let limbs = published.values.into_iter().flat_map(|it| it.limbs.unwrap());
-    assert_eq!(Vec::from_iter(limbs), [0; 8 * (1 + 8 + 1)]);
+    assert_eq!(Vec::from_iter(limbs), [0; 8 * (2 + 8 + 1)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -115,5 +123,27 @@ async fn no_command_pays_or_lends_money_that_a_firm_does_not_hold() {
     desk.run("boss", &format!("token send 4100 --to {} --reference pay", desk.payroll)).await.succeeded();
     desk.boss("release").await.succeeded();
     assert_eq!(desk.tokens("bob").await["uncollected"], "1800.00");
+    assert_eq!(desk.treasury().await, "1000.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_firm_that_kept_books_takes_a_token_and_only_later_pay_is_money() {
+    let (desk, _) = Desk::staffed().await;
+    let adopt = format!("use-token --token {}", desk.give_dollars().await);
+    desk.run("ann", "advance 300 --payer boss").await.succeeded();
+    desk.boss(&format!("{adopt} --yes")).await.failed(4, "1 of the staff owe");
+    desk.boss("pay pay.csv --period 2027-01").await.succeeded();
+    desk.boss("use-token --yes").await.failed(3, "give --token");
+    desk.boss(&adopt).await.failed(3, "start at zero");
+    desk.boss(&format!("{adopt} --yes")).await.succeeded();
     assert_eq!(desk.treasury().await, "0.00");
+    desk.run("ann", "advance 1").await.failed(4, "not yet funded");
+
+    desk.boss("fund 9100").await.succeeded();
+    desk.boss(&format!("{adopt} --yes")).await.succeeded();
+    assert_eq!(desk.tokens("ann").await["uncollected"], "0.00");
+    desk.boss("pay pay.csv --period 2027-02 --yes").await.succeeded();
+    assert_eq!(desk.tokens("ann").await["uncollected"], "3060.00");
+    assert_eq!(desk.run("ann", "collect --payer boss").await.json()["collected"], "3060.00");
+    assert_shows(&desk.run("ann", "payslip").await.json(), &[("/year_to_date/gross", "10200.00")]);
 }

@@ -21,7 +21,7 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
   const [name, setName] = useState('')
   const [year, setYear] = useState(`${new Date().getFullYear()}`)
   const [rates, setRates] = useState(['', '', '', ''])
-  const [token, setToken] = useState('')
+  const [token, setToken] = useState<string>(site.network.token ?? '')
   const [payees, setPayees] = useState<string[]>([])
   const task = useTask<void>()
   const create = (wallet: Wallet) =>
@@ -49,7 +49,7 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
         <p class="muted">These rates are public, and apply to all pay that is not itemised.</p>
         <RateFields rates={rates} onInput={setRates} />
         <TextField
-          label="The token that it pays in, for good"
+          label="The token that it pays in, for good. Empty this to only keep books"
           placeholder="None: it only keeps books"
           value={token}
           onInput={setToken}

@@ -1,5 +1,5 @@
 import { useState } from 'preact/hooks'
-import { microsOf, parseDollars, plural } from '../../format.ts'
+import { formatMicros, microsOf, parseDollars, plural } from '../../format.ts'
 import { Amount } from '../../ui/Amount.tsx'
 import { useLoad } from '../../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
@@ -10,10 +10,9 @@ import { deposit, release, takeBack } from './treasury.ts'
 
 export function MoneyCard(books: Books) {
   const { office, summary } = books
-  const treasury = useLoad(
-    (signal) => office.ask('treasury', null, { signal }).then(microsOf),
-    [summary.treasury],
-  )
+  const treasury = useLoad((signal) => office.ask('treasury', null, { signal }), [summary.treasury])
+  const funds = treasury.busy ? undefined : treasury.result
+  const setAside = microsOf(funds?.set_aside ?? '0')
   const [amount, setAmount] = useState('')
   const [reference, setReference] = useState('')
   const job = useJob()
@@ -38,11 +37,11 @@ export function MoneyCard(books: Books) {
     <Card title="Treasury" aside={<Badge tone="idle">Tax year {summary.year}</Badge>}>
       <div>
         <div class="figure">
-          <Amount micros={treasury.busy ? undefined : treasury.result} />
+          <Amount micros={funds && microsOf(funds.treasury)} />
         </div>
         <p class="muted">
-          Deposits, less all payments that are paid or due
-          {summary.token && ', and all credit limits'}.
+          Deposits, less all payments that are paid or due.
+          {setAside > 0n && ` ${formatMicros(setAside)} of it is set aside for advances.`}
         </p>
       </div>
       <Failure error={treasury.error} />

@@ -12,6 +12,7 @@ import { Tabs } from '../../ui/Tabs.tsx'
 import { deriveReader, type Office, officeOf } from '../client.ts'
 import { Origin } from '../Origin.tsx'
 import { useSummary } from '../useSummary.ts'
+import { AdoptCard } from './AdoptCard.tsx'
 import { FinishCard } from './ApprovalCards.tsx'
 import type { Books, Visit } from './books.ts'
 import { OfficersCard } from './KeyCards.tsx'
@@ -106,6 +107,7 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
           Settings: columns(
             <>
               <FirmCard {...books} />
+              <AdoptCard {...books} />
               {summary.token && <PayeesCard {...books} />}
               {summary.token && (
                 <TokenCard

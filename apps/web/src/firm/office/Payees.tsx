@@ -30,7 +30,7 @@ export function PayeeFields({
         <TextField
           key={line}
           label={`Payee of ${LINE_LABELS[line].toLowerCase()}`}
-          placeholder="You, unless you name an address"
+          placeholder="You, if empty"
           value={all[i] ?? ''}
           onInput={(text) => onInput(all.map((it, j) => (i === j ? text : it)))}
         />

@@ -25,6 +25,14 @@ function describePay(pays: Pay[]): string {
     .join(' ')
 }
 
+function describePayees(payees: Address[]): string {
+  const each = WITHHELD.map((it, i) => `${LINE_LABELS[it]} to ${getAddress(payees[i] ?? '')}.`)
+  return `Pay what is withheld like this. ${each.join(' ')}`
+}
+
+export const describeAdoption = (token: Address): string =>
+  `Pay in the token ${getAddress(token)} from now on, for good. The treasury starts at zero.`
+
 /** It throws on whatever it cannot put into words, since nobody should approve that. */
 export function describe(order: Order): Description {
   if ('rates' in order) {
@@ -34,13 +42,12 @@ export function describe(order: Order): Description {
   }
   if ('year' in order) return { words: `Start tax year ${order.year}.` }
   if ('close_debt' in order) return { words: `Close the debt of ${getAddress(order.close_debt)}.` }
-  if ('payees' in order) {
-    const each = WITHHELD.map(
-      (it, i) => `${LINE_LABELS[it]} to ${getAddress(order.payees[i] ?? '')}.`,
-    )
-    return { words: `Pay what is withheld like this. ${each.join(' ')}` }
-  }
+  if ('payees' in order) return { words: describePayees(order.payees) }
   const { job } = order
+  if ('adopt_token' in job) {
+    const { token, payees } = job.adopt_token
+    return { words: `${describeAdoption(token)} ${describePayees(payees)}` }
+  }
   if ('withdraw' in job)
     return {
       words: `Take ${dollars(job.withdraw.cents)} from the treasury, for ${getAddress(job.withdraw.to)}.`,

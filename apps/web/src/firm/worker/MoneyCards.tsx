@@ -59,6 +59,7 @@ export function MoneyCards({
       <TokenCard
         visitor={session}
         holder={reader && isAddressEqual(to, reader.address) ? visitAs(session, reader) : session}
+        worker={{ firm, account: record.account }}
         address={summary.token}
         holdsFor={`${collections} ${record.credit_version}`}
       />

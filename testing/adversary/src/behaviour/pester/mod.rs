@@ -138,6 +138,7 @@ mod tests {
             deployed_at: 0,
             registrar: None,
             registrar_url: None,
+            token: None,
             contracts: Default::default(),
             operators: Committee::new(
                 2,

@@ -1,0 +1,32 @@
+//! Signing a call, so that somebody else can pay for its gas.
+
+use std::time::SystemTime;
+
+use alloy_primitives::{Bytes, Log};
+use alloy_sol_types::{SolCall, SolStruct, eip712_domain, sol};
+use futures::future::BoxFuture;
+use veilpay_chain::Tag;
+use veilpay_protocol::Identity;
+
+use crate::abi::Token::{nonceOfCall, relayCall};
+use crate::{Error, Token};
+
+const VALID_S: u64 = 3_600;
+
+sol! {
+    struct TokenCall { address signer; bytes call; uint256 nonce; uint64 expiresAt; }
+}
+
+/// Has this calldata sent to the token, and gives its logs once it is final.
+pub type Relayer = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Vec<Log>, Error>> + Send + Sync>;
+
+/// The calldata with which anyone can make `call` for `owner`, once.
+pub(crate) async fn signed(token: &Token, owner: &Identity, call: Bytes) -> Result<Bytes, Error> {
+    let (signer, chain_id) = (owner.address(), token.client.network().chain_id);
+    let nonce = token.read(&nonceOfCall { signer }, Tag::Head).await?;
+    let until = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + VALID_S;
+    let domain = eip712_domain! { name: "Veilpay", version: "1", chain_id: chain_id, verifying_contract: token.address(), };
+    let message = TokenCall { signer, call, nonce, expiresAt: until };
+    let signature = owner.sign(message.eip712_signing_hash(&domain)).0.into();
+    Ok(relayCall { signer, call: message.call, expiresAt: until, signature }.abi_encode().into())
+}

@@ -1,0 +1,50 @@
+/** Calls to a token that somebody else pays for. The relayer is believed in nothing. */
+
+import { type Account, type Address, encodeFunctionData, type Hash, type Hex } from 'viem'
+import { readContract, signTypedData } from 'viem/actions'
+import { tokenAbi } from '../artifacts.ts'
+import { readNewest } from '../blocks.ts'
+import type { Context } from '../context.ts'
+import { decryptionDomain } from '../network.ts'
+
+/** Has this calldata sent to the token. It gives the transaction's hash, or nothing if the token refused. */
+export type Relay = (data: Hex) => Promise<Hash | undefined>
+
+const VALID_S = 3600
+
+const types = {
+  TokenCall: [
+    { name: 'signer', type: 'address' },
+    { name: 'call', type: 'bytes' },
+    { name: 'nonce', type: 'uint256' },
+    { name: 'expiresAt', type: 'uint64' },
+  ],
+} as const
+
+/** The calldata with which anyone can make `call` for `account`, once. */
+export async function signCall(
+  { client, ledger, network }: Context,
+  account: Account,
+  token: Address,
+  call: Hex,
+): Promise<Hex> {
+  const [signer, expiresAt] = [account.address, BigInt(Math.floor(Date.now() / 1000) + VALID_S)]
+  const question = {
+    address: token,
+    abi: tokenAbi,
+    functionName: 'nonceOf',
+    args: [signer],
+  } as const
+  const nonce = await readNewest(ledger, 'latest', (at) =>
+    readContract(ledger, { ...question, ...at }),
+  )
+  const signature = await signTypedData(client, {
+    account,
+    domain: { ...decryptionDomain(network), verifyingContract: token },
+    types,
+    primaryType: 'TokenCall',
+    message: { signer, call, nonce, expiresAt },
+  })
+  const args = [signer, call, expiresAt, signature] as const
+  return encodeFunctionData({ abi: tokenAbi, functionName: 'relay', args })
+}
