@@ -78,10 +78,8 @@ Two other tests failed once on a crowded machine.
 
 ## What is left
 
-1. **A token is not the default.** For that a network must name one, and `veilpay fund` give test dollars unasked. The sample and the benchmark must deposit tokens. `fund --restart` has no meaning then, which breaks scripts.
-2. **The benchmark's firms only keep books,** so no payday has run with a token. Its funding already goes through the shipped client. With one payee for all firms, each credit builds on the one before, which is untried.
-3. A firm that keeps books, or moves from the first release, cannot get a token.
-4. Spending needs gas, since the token takes no signed calls. So does opening a payslip that went to a former key, without `--payer`.
+Points 1 to 4, on the default, the benchmark, existing firms and gas, are in [money by default](money-by-default.md).
+
 5. A recovery does not move tokens.
 6. No test reaches `BalanceFull` or `CreditTooWide`, which take 32,768 payments. Credits with bounds near 2^36 can bury smaller ones until their owner has spent, and the clients do not spend zero for that.
 7. Lowering a limit under a debt sets more aside, and not less, until it is set again after the repayment.

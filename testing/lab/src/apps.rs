@@ -5,7 +5,7 @@ use alloy_sol_types::{SolCall, SolEvent, SolValue};
 use veilpay_chain::Tx;
 use veilpay_payroll::network_of;
 use veilpay_payroll_client::{
-    Founding, Step,
+    Backing, Founding, Step,
     abi::{self, Contract, Period, Posting::Payment},
 };
 use veilpay_protocol::{Handle, Identity, Network};
@@ -33,6 +33,7 @@ alloy_sol_types::sol!(Workbench, "../../contracts/artifacts/Workbench.abi.json")
 
 pub struct Apps {
     pub workbench: Address,
+    pub token: Option<Address>,
     /// By firm.
     pub payrolls: Vec<Address>,
 }
@@ -43,38 +44,39 @@ pub fn deploy_workbench(decryption: Address) -> Tx {
 }
 
 /// A firm whose employer is also its reader, in a tax year that lasts for all of its `runs`.
-pub fn found(on: &Network, employer: Address, rates: Rates, runs: usize, salt: B256) -> (Address, Tx) {
+pub fn found(
+    on: &Network,
+    employer: Address,
+    rates: Rates,
+    runs: usize,
+    backing: Option<Backing>,
+    salt: B256,
+) -> (Address, Tx) {
     let [federal, state, social, retirement] = rates;
     let founding = Founding {
         rates: abi::Rates { federal, state, social, retirement },
         year: FIRST_YEAR + (runs / 365) as u16,
         reader: employer,
         predecessor: None,
-        backing: None,
+        backing,
         reference: salt.to_string(),
     };
     let (firm, creation) = founding.creation(&network_of(on), employer);
     (firm, Tx::raw(on.contracts.app_registry, creation).gas(CREATION_GAS))
 }
 
-/// A new firm's deposit, and then the hiring of all its staff, under one approval.
+/// The deposit of a firm that only keeps books, and then the hiring of all its staff, under one approval.
 pub fn staff(
     on: &Network,
     employer: &Identity,
     firm: Address,
-    deposit: Bytes,
+    deposit: Option<Bytes>,
     hires: Vec<abi::Staffing::Terms>,
 ) -> Vec<Tx> {
-    let deposit = Step { gas: Some(CALL_GAS), ..Step::deposit(B256::ZERO, deposit, false) };
+    let deposit =
+        deposit.map(|cents| Step { gas: Some(CALL_GAS), ..Step::deposit(B256::ZERO, cents, false) });
     let hires = hires.chunks(Step::HIRES).map(|some| Step::hire(some.to_vec()));
-    veilpay_payroll::approve(
-        on,
-        employer,
-        firm,
-        0,
-        NEVER,
-        &Vec::from_iter([deposit].into_iter().chain(hires)),
-    )
+    veilpay_payroll::approve(on, employer, firm, 0, NEVER, &Vec::from_iter(deposit.into_iter().chain(hires)))
 }
 
 /// Batches of pay under one approval, in a firm that has hired `staff` workers and changed nothing else.

@@ -32,8 +32,9 @@ pub struct Prepared {
 impl Prepared {
     pub async fn new(ctx: &Arc<LoadContext>, fixtures: Fixtures, finalizing: Finalizing) -> Result<Self> {
         let indexer = fixtures.indexer.clone();
-        let (last_block, load) =
-            tokio::join!(finalizing.last_block(), Load::prepare(ctx, Arc::new(fixtures)));
+        let fixtures = Arc::new(fixtures);
+        let finish = async { crate::load::fund_limits(ctx, &fixtures, finalizing.last_block().await?).await };
+        let (last_block, load) = tokio::join!(finish, Load::prepare(ctx, fixtures.clone()));
         Ok(Self { load, indexer, last_block: last_block? })
     }
 

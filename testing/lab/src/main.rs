@@ -36,6 +36,7 @@ mod soak;
 mod spread;
 mod start;
 mod target;
+mod token;
 
 use std::process::ExitCode;
 

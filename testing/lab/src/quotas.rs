@@ -10,7 +10,7 @@ use veilpay_client::{Bucket, Prices, Quotas, Work};
 use veilpay_protocol::Identity;
 use veilpay_scenario::{Attack, Pad};
 
-use crate::{context::LoadContext, load, population::Population};
+use crate::{context::LoadContext, load, population::Population, token};
 
 /// Each sponsor's quota is this many times the work that it will send: the least that the scenarios allow.
 pub const MULTIPLE: u64 = 2;
@@ -54,22 +54,33 @@ pub struct Registrar {
     sender: Sender,
     quotas: Quotas,
     population: Arc<Population>,
+    token: Option<Address>,
 }
 
 impl Registrar {
     pub fn new(ctx: &LoadContext, identity: &Arc<Identity>) -> Self {
-        Self { sender: ctx.sender(identity), quotas: ctx.client.quotas(), population: ctx.population.clone() }
+        Self {
+            sender: ctx.sender(identity),
+            quotas: ctx.client.quotas(),
+            population: ctx.population.clone(),
+            token: token::backing(ctx).map(|it| it.token),
+        }
     }
 
     pub fn address(&self) -> Address {
         self.sender.address()
     }
 
+    /// A token is its own sponsor.
+    fn buckets(&self) -> impl Iterator<Item = (Address, Bucket)> {
+        let scenario = &self.population.scenario;
+        let of_token = once(prices(&scenario.pad).cost_ms(load::work_of_token(scenario)) * MULTIPLE);
+        for_the_run(&self.population).into_iter().chain(self.token.map(|it| (it, of_token)))
+    }
+
     /// Sets the prices, and lets every sponsor set up for free. Returns once that is in a block.
     pub async fn cover_setup(&self) -> Result<()> {
-        let quotas = for_the_run(&self.population)
-            .into_iter()
-            .map(|(sponsor, _)| self.quotas.set_quota(sponsor, FOR_SETUP));
+        let quotas = self.buckets().map(|(sponsor, _)| self.quotas.set_quota(sponsor, FOR_SETUP));
         let all = stream::iter(quotas.chain([self.quotas.set_prices(prices(&self.population.scenario.pad))]));
         let sent = all.map(async |tx: Tx| self.sender.send(tx.pipelined()).await?.included().await.map(drop));
         sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas for set-up")
@@ -77,9 +88,7 @@ impl Registrar {
 
     /// Call it once all of set-up is in blocks, so that none of it is paid from these. Returns once they are final.
     pub async fn cover_the_run(&self) -> Result<()> {
-        let all = for_the_run(&self.population)
-            .into_iter()
-            .map(|(sponsor, bucket)| self.quotas.set_quota(sponsor, bucket));
+        let all = self.buckets().map(|(sponsor, bucket)| self.quotas.set_quota(sponsor, bucket));
         let sent = stream::iter(all)
             .map(async |tx: Tx| self.sender.send(tx.pipelined()).await?.finalized().await.map(drop));
         sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas")

@@ -31,6 +31,7 @@ use crate::{
     population::{Firm, Worker},
     prover::{Destination, Prover, bytes_of},
     quotas::Registrar,
+    token::{self, Bank},
 };
 
 const STORED_AT_ONCE: usize = 200;
@@ -75,6 +76,7 @@ pub async fn open(ctx: &LoadContext, funder: &Sender, registrar: Option<&Registr
     if let Some(registrar) = registrar {
         registrar.cover_setup().await?;
     }
+    token::issue(ctx).await.context("cannot create the token")?;
     let deployment =
         ctx.sender(&owner).send(apps::deploy_workbench(ctx.network.contracts.decryption)).await?;
     let workbench = owner.address().create(deployment.included().await?.nonce);
@@ -84,11 +86,19 @@ pub async fn open(ctx: &LoadContext, funder: &Sender, registrar: Option<&Registr
 /// Returns once all of this shard's set-up is on its way.
 pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures, Finalizing)> {
     let (population, Opening { from_block, workbench, salt, gas_money_wei }) = (&ctx.population, opening);
+    let backing = token::backing(ctx);
     let deployment = |firm: &Firm| {
-        apps::found(&ctx.network, firm.employer.address(), firm.rates, population.scenario.pay.runs, salt)
+        apps::found(
+            &ctx.network,
+            firm.employer.address(),
+            firm.rates,
+            population.scenario.pay.runs,
+            backing,
+            salt,
+        )
     };
     let payrolls = block_in_place(|| population.firms.par_iter().map(|firm| deployment(firm).0).collect());
-    let apps = Apps { workbench, payrolls };
+    let apps = Apps { workbench, token: backing.map(|it| it.token), payrolls };
     let indexer = Arc::new(ChainIndexer::new(population.clone(), ctx.network.contracts, &apps));
     let (following, of) = (indexer.clone(), ctx.clone());
     ctx.spawn_service(async move { following.follow(&of, from_block).await });
@@ -114,10 +124,11 @@ pub async fn hire(ctx: &Arc<LoadContext>, opening: Opening) -> Result<(Fixtures,
         stock_workbench(ctx, &mut fixtures, &finalizing).await.context("cannot store the amounts")?;
     }
     let workbench_users: HashSet<_> = load::firms_at_the_workbench(population).collect();
+    let bank = Bank::open(ctx).await?;
     let held = Semaphore::new(SALARIES_HELD);
     let staff = async |firm: usize| {
         let _held = held.acquire_many(population.firms[firm].workers.len().min(SALARIES_HELD) as u32).await?;
-        staff(ctx, &fixtures, firm, workbench_users.contains(&firm), &finalizing).await
+        staff(ctx, &fixtures, firm, workbench_users.contains(&firm), bank.as_ref(), &finalizing).await
     };
     let firms = stream::iter(population.own_firms()).map(staff);
     firms.buffer_unordered(AT_ONCE).try_collect::<()>().await.context("cannot hire")?;
@@ -249,6 +260,7 @@ async fn staff(
     fixtures: &Fixtures,
     index: usize,
     uses_workbench: bool,
+    bank: Option<&Bank>,
     finalizing: &Finalizing,
 ) -> Result<()> {
     let firm = &ctx.population.firms[index];
@@ -257,7 +269,8 @@ async fn staff(
         finalizing.send(&employer, ctx.client.quotas().sponsor(fixtures.apps.workbench), 0).await?;
     }
     let to = Destination { app, sender: bindings::deposit(B256::ZERO) };
-    let deposit = fixtures.prover.inputs(vec![(to, firm.funding_cents, Step::DEPOSIT_LIMBS)]).await.remove(0);
+    let deposit = bank.is_none().then_some((to, firm.funding_cents, Step::DEPOSIT_LIMBS));
+    let deposit = fixtures.prover.inputs(Vec::from_iter(deposit)).await.pop();
 
     let workers = &ctx.population.workers[firm.workers.clone()];
     let terms = |worker: &Worker| {
@@ -273,7 +286,11 @@ async fn staff(
     };
     let hires = workers.iter().map(hire).collect();
     let mut steps = block_in_place(|| apps::staff(&ctx.network, &firm.employer, app, deposit, hires));
-    finalizing.send_metered(&employer, steps.remove(0), 1, GasMeter::founded).await?;
+    let deposit = match bank {
+        Some(bank) => bank.deposit(ctx, app, firm.funding_cents).await?,
+        None => steps.remove(0),
+    };
+    finalizing.send_metered(&employer, deposit, 1, GasMeter::founded).await?;
     for (step, hired) in steps.into_iter().zip(workers.chunks(Step::HIRES)) {
         finalizing.send_metered(&employer, step, hired.len(), GasMeter::hired).await?;
     }

@@ -86,6 +86,26 @@ async fn a_run_that_starts_at_a_given_time_leaves_a_history_that_gives_a_clean_r
     assert!(dir.join("merged.svg").exists());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn firms_that_pay_in_a_token_fund_their_runs_and_their_advances() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let net = Plan::new(dir.join("net"), Options::small()).unwrap().start().await.unwrap();
+    identity_file::write(&dir.join("funder.key"), net.plan().funder()).unwrap();
+    let calm = SCENARIO.split("reorg").next().unwrap().replace("same_salary", "token = true, same_salary");
+    let credit = "credit = [{ at_s = 0, for_s = 2, per_s = 1, over_limit_share = 0 }]";
+    fs::write(dir.join("scenario.toml"), calm + credit).unwrap();
+
+    let args =
+        "bench --scenario scenario.toml --network net/network.toml --funder funder.key --report out.json";
+    let output = lab(dir, args).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
+    let report: Value = serde_json::from_slice(&fs::read(dir.join("out.json")).unwrap()).unwrap();
+    assert_eq!(["payslip", "funded", "credit"].map(|class| &report["wait_s"][class]["count"]), [14, 6, 2]);
+    let funding_gas = 14.0 * report["funding"]["gas_per_payment"].as_f64().unwrap();
+    assert!(funding_gas > 3.0 * 1_300_000.0, "each firm credits its payees at least once");
+}
+
 #[tokio::test]
 async fn an_impossible_scenario_is_refused_before_anything_starts() {
     let folder = tempfile::tempdir().unwrap();

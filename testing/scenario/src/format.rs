@@ -95,6 +95,12 @@ pub struct Firms {
     /// So many of the largest firms have less quota than their pay runs take. Only the project's own storms use it.
     #[serde(default)]
     pub short_of_quota: usize,
+    // Off by default. Gain: the firms pay money, as a local network's do. Why off: a funding's last operations then come
+    // 14 s later, so that no run holds a limit of 20 s on the drain. Turn on: to size a network whose firms have a
+    // token. See journal/money-by-default.md.
+    /// Whether all firms pay in one token, and credit the same four payees.
+    #[serde(default)]
+    pub token: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,10 @@ mod zipf;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use alloy_primitives::{Address, Log, map::AddressMap};
+use alloy_primitives::{
+    Address, Log,
+    map::{AddressMap, B256Set},
+};
 use alloy_sol_types::SolEvent;
 use anyhow::{Result, ensure};
 use parking_lot::{Mutex, RwLock};
@@ -52,6 +55,7 @@ pub struct ChainIndexer {
     population: Arc<Population>,
     contracts: Contracts,
     workbench: Address,
+    token: Option<Address>,
     firm_of: AddressMap<usize>,
 }
 
@@ -79,6 +83,7 @@ impl ChainIndexer {
             population,
             contracts,
             workbench: apps.workbench,
+            token: apps.token,
             firm_of: apps.payrolls.iter().copied().zip(0..).collect(),
         }
     }
@@ -143,14 +148,18 @@ impl ChainIndexer {
         let (number, mut seen) = (block.header.number, NotFinal::default());
         let [mut honest, mut funding, mut hostile] =
             [(); 3].map(|()| BlockSummary::new(number, Instant::now()));
-        let (mut last_run, mut last_program) = (0, None);
+        let is_funding = |it: &&TxLog| {
+            let steps = [Contract::FundingRequested::SIGNATURE_HASH, Contract::Funded::SIGNATURE_HASH];
+            it.log.topics().first().is_some_and(|topic| steps.contains(topic))
+                && self.firm_of.contains_key(&it.log.address)
+        };
+        let fundings: B256Set = block.logs.iter().filter(is_funding).map(|it| it.transaction).collect();
+        let mut last_run = 0;
         for TxLog { transaction, log } in &block.logs {
             if let Some(&firm) = self.firm_of.get(&log.address) {
                 ctx.gas.seen_at_a_firm(*transaction);
                 if let Some(entry) = apps::payroll_entry(&self.population, firm, log, &mut last_run) {
                     self.see_payroll(entry, &mut seen);
-                } else if apps::event::<Contract::FundingRequested>(log).is_some() {
-                    last_program.iter().for_each(|program| funding.push(program));
                 }
             } else if log.address == self.workbench
                 && let Some((subject, handles)) = workbench_sighting(log)
@@ -165,9 +174,13 @@ impl ChainIndexer {
             }
             match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
                 Some(Event::Program(program)) => {
-                    let is_honest = program.app == self.workbench || self.firm_of.contains_key(&program.app);
+                    let is_honest = program.app == self.workbench
+                        || Some(program.app) == self.token
+                        || self.firm_of.contains_key(&program.app);
                     if is_honest { &mut honest } else { &mut hostile }.push(&program);
-                    last_program = Some(program);
+                    if fundings.contains(transaction) {
+                        funding.push(&program);
+                    }
                 }
                 Some(Event::Recorded { batch, .. }) => seen.recorded.push(batch),
                 Some(Event::Requested(request)) => {

@@ -1,12 +1,14 @@
 //! Funding: once its runs are final, an employer proves that the treasury covers them, through the shipped client.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use alloy_primitives::{Address, B256, Bytes, Log};
 use anyhow::{Result, anyhow};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::{Mutex, watch},
     time::sleep,
@@ -25,6 +27,8 @@ use crate::{
     fixtures::Fixtures,
     prover::{Destination, Prover},
 };
+
+const FUNDED_AT_ONCE: usize = 512;
 
 /// How far one firm's runs have come.
 #[derive(Default)]
@@ -67,11 +71,7 @@ pub async fn fund(
     let (mut funded, mut progress) = (runs.funded.lock().await, runs.progress.subscribe());
     while *funded <= run {
         let begun = progress.wait_for(|it| it.open == 0).await?.begun;
-        let employer = ctx.population.firms[firm].employer.clone();
-        let keys = Keys { own: employer.clone(), wallet: None, payer: None };
-        let native = Native::new(ctx.client.clone(), keys, Duration::MAX);
-        let (ctx, prover, runs) = (ctx.clone(), fixtures.prover.clone(), runs.clone());
-        let clerk = Clerk { ctx, prover, native, employer, runs, begun };
+        let clerk = Clerk::of(ctx, fixtures, firm, runs.clone(), begun);
         let attempt = async {
             let employer = Employer::new(Firm::open(clerk, fixtures.apps.payrolls[firm]).await?);
             employer.fund().await?;
@@ -91,6 +91,23 @@ pub async fn fund(
     Ok(())
 }
 
+/// In a firm with a token, nobody can draw until the limits are funded. This is a part of set-up. Gives its last block.
+pub async fn fund_limits(ctx: &Arc<LoadContext>, fixtures: &Fixtures, hired_at: u64) -> Result<u64> {
+    let (population, runs) = (&ctx.population, Arc::<Runs>::default());
+    runs.finalized(0, hired_at);
+    let lenders = population.borrowers.iter().map(|&worker| population.workers[worker].firm);
+    let lenders = BTreeSet::from_iter(
+        lenders.filter(|&it| population.scenario.firms.token && population.plays_firm(it)),
+    );
+    let fund = async |firm| {
+        let clerk = Clerk::of(ctx, fixtures, firm, runs.clone(), 0);
+        Employer::new(Firm::open(clerk, fixtures.apps.payrolls[firm]).await?).fund().await
+    };
+    let funded = stream::iter(lenders).map(fund).buffer_unordered(FUNDED_AT_ONCE).try_collect::<()>();
+    funded.await.map_err(|error| anyhow!("cannot fund the credit limits: {error}"))?;
+    Ok(runs.progress.borrow().block)
+}
+
 /// The shipped host, except that inputs, requests and gas enter the benchmark's records.
 #[derive(Clone)]
 struct Clerk {
@@ -99,8 +116,17 @@ struct Clerk {
     native: Native,
     employer: Arc<Identity>,
     runs: Arc<Runs>,
-    /// The runs that it is to fund.
+    /// The runs that it is to fund. With none it is a part of set-up, which is not measured.
     begun: usize,
+}
+
+impl Clerk {
+    fn of(ctx: &Arc<LoadContext>, fixtures: &Fixtures, firm: usize, runs: Arc<Runs>, begun: usize) -> Self {
+        let employer = ctx.population.firms[firm].employer.clone();
+        let keys = Keys { own: employer.clone(), wallet: None, payer: None };
+        let native = Native::new(ctx.client.clone(), keys, Duration::MAX);
+        Self { ctx: ctx.clone(), prover: fixtures.prover.clone(), native, employer, runs, begun }
+    }
 }
 
 impl Host for Clerk {
@@ -154,7 +180,9 @@ impl Host for Clerk {
         let pending = self.ctx.send(&self.employer, apps::raw_call(to, data)).await;
         let outcome = pending.finalized().await;
         if let Status::Final(receipt) = pending.status() {
-            self.ctx.gas.funded(&receipt);
+            if self.begun != 0 {
+                self.ctx.gas.funded(&receipt);
+            }
             self.runs.finalized(0, receipt.block.number);
         }
         match outcome {
@@ -173,7 +201,10 @@ impl Host for Clerk {
         Ok(self.prover.inputs(values.collect()).await)
     }
 
-    async fn open(&self, _: Address, handles: &[B256], _: Opening) -> Result<Vec<Opened>, HostError> {
+    async fn open(&self, reader: Address, handles: &[B256], how: Opening) -> Result<Vec<Opened>, HostError> {
+        if self.begun == 0 {
+            return self.native.open(reader, handles, how).await;
+        }
         // This treasury may be from the middle of that run, and funding it would cut the run in two.
         if self.runs.progress.borrow().begun != self.begun {
             return Err(HostError::Other("another run has begun".into()));
@@ -185,6 +216,9 @@ impl Host for Clerk {
     }
 
     async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError> {
+        if self.begun == 0 {
+            return self.native.attest(handle).await;
+        }
         let attested =
             self.ctx.read_public(Handle(handle), |id| self.ctx.gas.requested_for_funding(id)).await;
         self.ctx.funding_reads.fetch_add(1, Relaxed);

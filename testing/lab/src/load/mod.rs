@@ -18,12 +18,14 @@ use std::sync::Arc;
 use veilpay_client::Work;
 use veilpay_scenario::{Scenario, Stream};
 
-pub use self::reading::PAUSE;
+pub use self::{funding::fund_limits, reading::PAUSE};
 use crate::{context::LoadContext, fixtures::Fixtures, population::Population};
 
 pub const PAYMENT: Work = Work { adds: 21, muls: 5, inputs: 1 };
 /// The largest firm's. A small one has fewer carries.
 const FUNDING: Work = Work { adds: 9, muls: 5, inputs: 5 };
+/// What a token adds to that: the proof of the gross, the reserves, and the payees' shares.
+const REMITTANCE: Work = Work { adds: 11, muls: 10, inputs: 5 };
 const ADVANCE_REQUEST: Work = Work { adds: 2, muls: 1, inputs: 2 };
 const ADVANCE_SETTLEMENT: Work = Work { adds: 1, muls: 1, inputs: 0 };
 /// A claim that the present salary covers a limit.
@@ -35,10 +37,11 @@ const ADDITION: Work = Work { adds: 1, muls: 0, inputs: 0 };
 /// paying again is no more work. Audits and floods compute nothing.
 pub fn work_of_firms(population: &Population) -> Vec<Work> {
     let scenario = &population.scenario;
+    let funding = FUNDING + REMITTANCE * usize::from(scenario.firms.token);
     let mut all: Vec<_> = population
         .firms
         .iter()
-        .map(|firm| (PAYMENT * firm.workers.len() + FUNDING) * scenario.pay.runs)
+        .map(|firm| (PAYMENT * firm.workers.len() + funding) * scenario.pay.runs)
         .collect();
     let chains =
         sums::chains(population).into_iter().map(|chain| (chain.firm, INPUT + ADDITION * chain.picks.len()));
@@ -67,6 +70,12 @@ pub fn firms_at_the_workbench(population: &Population) -> impl Iterator<Item = u
 /// What the workbench's owner will be charged for.
 pub fn work_of_owner(scenario: &Scenario) -> Work {
     INPUT * scenario.bad_inputs.iter().map(Stream::count).sum()
+}
+
+/// A token adds up the credits of four payees, and of advances.
+pub fn work_of_token(scenario: &Scenario) -> Work {
+    let advances: usize = scenario.credits.iter().map(|it| it.stream().count()).sum();
+    ADDITION * (4 * scenario.firms.count * scenario.pay.runs + advances)
 }
 
 /// All of a shard's load, with as much as possible made before the clock starts.

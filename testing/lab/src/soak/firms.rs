@@ -61,7 +61,7 @@ pub async fn found(net: &Localnet, client: &Client, firms: usize, seed: u64) -> 
 fn first_payday(client: &Client, rng: &mut ChaCha8Rng) -> Result<Payday> {
     let identity = Arc::new(Identity::generate(rng));
     let (payroll, create) =
-        apps::found(client.network(), identity.address(), [1800, 520, 765, 400], 2, B256::ZERO);
+        apps::found(client.network(), identity.address(), [1800, 520, 765, 400], 2, None, B256::ZERO);
     let workers = (0..WORKERS_PER_FIRM).map(|_| Address::new(rng.r#gen())).collect();
     let mut employer = Employer { identity, payroll, workers, gross_micros: 0 };
 
@@ -72,7 +72,7 @@ fn first_payday(client: &Client, rng: &mut ChaCha8Rng) -> Result<Payday> {
     };
     let hires = employer.workers.iter().map(hire).collect::<Result<_>>()?;
     let mut transactions = vec![create];
-    transactions.extend(apps::staff(client.network(), &employer.identity, payroll, deposit, hires));
+    transactions.extend(apps::staff(client.network(), &employer.identity, payroll, Some(deposit), hires));
     transactions.extend(employer.pay_run(client, 0, rng)?);
     Ok(Payday { employer, transactions })
 }
