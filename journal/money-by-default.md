@@ -80,7 +80,7 @@ Seconds on the command line, in a release build of `567860a9` on 16 cores, with 
 | A grant to a tax authority | 1.5 | 50.3 | 58 |
 | Dismissing everyone | 1.4 | 2.2 | 0 |
 
-The four slow ones each open tens of thousands of values, at about 1,400 a second, while the client mostly waits. What limits that was not found.
+The four slow ones each open tens of thousands of values, at about 1,400 a second, while the client mostly waits. That is the gateway's `reader_handles_per_s`, 1,000 after a burst of 10,000, which keeps one reader from using up its firm's turns. It was left as it is.
 
 On the page, with the browser alone on eight cores, hiring 2,000 by name takes 45 s, so the earlier 65 to 133 s were mostly the machine's load. Proving takes 23 s of it, for 20 limbs a worker, where a bonus's 4 take 4.5 s.
 Only a shorter secret would cut that. With 64 bits for each worker and 64 for all the staff it would take 14 s, but a colleague could then search for another's name and hours. It was left as it is.
