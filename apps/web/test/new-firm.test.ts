@@ -326,9 +326,9 @@ test('a dismissal holds and shows the debt, which must be closed before a new hi
 test('the rates and the name can be changed, and the gas that is left is returned', async () => {
   const { page } = await office()
   await turnTo(page, 'Settings')
-  await page.getByLabel('Federal tax').fill('95')
+  await page.getByLabel('Federal tax, in percent').fill('95')
   expect(await act(page, 'The firm', 'Change the rates')).toContain('more than 100%')
-  await page.getByLabel('Federal tax').fill('20')
+  await page.getByLabel('Federal tax, in percent').fill('20')
   expect(await act(page, 'The firm', 'Change the rates')).toContain('are changed')
   await page.getByLabel('Its name').fill('Crust & Co')
   expect(await act(page, 'The firm', 'Rename')).toContain('is renamed')
