@@ -126,8 +126,8 @@ impl Native {
         if self.0.keys.wallet.is_some() { self.0.keys.own.address() } else { self.0.reader.address() }
     }
 
-    /// From now on it reads one final block, and nothing of that twice, until it has itself changed something.
-    /// That suits a reader who waits for nobody else.
+    /// From now on it reads one final block, and nothing of that twice, until it has itself changed something
+    /// or the ledger has dropped that state. That suits a reader who waits for nobody else.
     pub fn read_one_block(&self) {
         *self.0.snapshot.lock() = Some(Snapshot::default());
     }
@@ -263,7 +263,12 @@ impl Native {
     ) -> Result<T, RpcError> {
         let deadline = Instant::now() + self.0.timeout.min(OUTAGE);
         loop {
-            match read().await {
+            let outcome = read().await;
+            // A decryption can take longer than a ledger keeps a block's state.
+            if let Err(RpcError::Missing) = outcome {
+                self.with_snapshot(|it| *it = Snapshot::default());
+            }
+            match outcome {
                 Err(error) if error.is_transient() && Instant::now() < deadline => sleep(RETRY_PAUSE).await,
                 outcome => return outcome,
             }

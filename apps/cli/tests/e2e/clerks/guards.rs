@@ -4,10 +4,16 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 use veilpay_chain::{Rpc, Tag};
+use veilpay_client::Client;
+use veilpay_payroll::{Keys, Native};
+use veilpay_payroll_client::Firm;
 use veilpay_protocol::{Address, B256};
 
 use super::{Desk, assert_shows};
-use crate::support::{command::command, network::eventually};
+use crate::support::{
+    command::command,
+    network::{PATIENCE, eventually},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_slip_pays_a_wrong_amount_or_is_called_done() {
@@ -107,4 +113,17 @@ async fn nobody_is_paid_twice_through_a_kill_a_reorganization_and_two_clerks() {
         );
     }
     assert_eq!(desk.treasury().await, format!("{}.00", 1_000_000 - 3 * 40_040 - count("1002.00")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_reader_outlasts_the_state_of_the_block_that_it_began_at() {
+    let desk = Desk::open().await;
+    let keys = Keys { own: desk.net.plan().funder().clone().into(), wallet: None, payer: None };
+    let host = Native::new(Client::connect(desk.net.network().clone()).await.unwrap(), keys, PATIENCE);
+    host.read_one_block();
+    let firm = Firm::open(host, desk.payroll.parse().unwrap()).await.unwrap();
+    let height = async || desk.net.rpc().header(Tag::Finalized).await.unwrap().number;
+    let began = height().await;
+    eventually("that state is dropped", async || (height().await > began + 12).then_some(())).await;
+    assert_eq!(firm.summary().await.unwrap().year, 2027);
 }
