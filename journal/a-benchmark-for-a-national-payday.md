@@ -18,6 +18,8 @@ Then one process played a whole shard of `national`, with its payments pressed i
 |---|---|---|---|
 | 331,000, where a shard of `national` that collapses at its peak has about 280,000 | About 4,500 | 13.7 GB, or 38 KB for each | 1.4 to 2.7 |
 
+It ended by itself, with every wait counted and no wrong answer. Saving took 85 s, mostly since one operator gave all the manifests, and checking 2.2 million operations took 11. On those cores the load ran up to 2 s late, and the report said so.
+
 A synthetic history of `national`'s size has 25,000 firms, 16.9 million operations in blocks of the peak, and 3.75 million requests. **Its check took 73 s and 10.2 GB,** in a debug build on the same cores.
 So the lead's 32 GB hold both, even if the allocator gives nothing back. No real history of that size has been checked.
 
