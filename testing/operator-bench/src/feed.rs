@@ -37,6 +37,12 @@ pub fn receipt_of(logs: Vec<Log>) -> Bytes {
 
 impl Feed {
     pub fn serve(listener: TcpListener, ledger: Rpc) -> Arc<Self> {
+        let (feed, router) = Self::router(ledger);
+        tokio::spawn(axum::serve(listener, router).into_future());
+        feed
+    }
+
+    pub fn router(ledger: Rpc) -> (Arc<Self>, Router) {
         let (feed, client) = (Arc::new(Self { ledger, by_block: Mutex::default() }), http::client());
         let relay = async move |State(feed): State<Arc<Self>>, Json(calls): Json<Value>| {
             let reply = async {
@@ -47,10 +53,7 @@ impl Feed {
             };
             reply.await.map_err(|_| StatusCode::BAD_GATEWAY)
         };
-        tokio::spawn(
-            axum::serve(listener, Router::new().fallback(post(relay)).with_state(feed.clone())).into_future(),
-        );
-        feed
+        (feed.clone(), Router::new().fallback(post(relay)).with_state(feed))
     }
 
     /// Replaces all that was scheduled. No operator may have seen block `first` yet, or need the earlier ones again.

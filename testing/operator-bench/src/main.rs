@@ -2,7 +2,6 @@
 //!
 //! Each [`trial`] starts a [`site`], and has a [`feed`] add a made-up [`payroll`] to the ledger's blocks.
 
-mod feed;
 mod payroll;
 mod readers;
 mod site;
@@ -15,6 +14,7 @@ use clap::{Parser, ValueEnum};
 use serde_json::{Value, json};
 use veilpay_localnet::Options;
 use veilpay_node::{CancellationToken, process};
+use veilpay_operator_bench::feed;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -1,0 +1,89 @@
+//! Measures one gateway at its share of a national payday. `docs/gateways.md` says what the figures mean.
+//!
+//! The [`site`] has a real gateway and ledger. The [`payments`] are made up, the [`peers`] do no cryptography, and the
+//! [`readers`] check only that each answer is their own.
+
+mod ledger;
+mod payments;
+mod peers;
+mod readers;
+mod site;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use serde::Serialize;
+use serde_json::json;
+use veilpay_node::{CancellationToken, process, usage::Usage};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The defaults are the peak of `national`, with a third of its reads.
+#[derive(Clone, Parser, Serialize)]
+#[command(about)]
+struct Args {
+    /// Where to write the figures, as JSON
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    report: PathBuf,
+    /// For how long reads begin
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    /// In each block of one second
+    #[arg(long, default_value_t = 6000)]
+    payments: u32,
+    /// Of each block's payments, those whose net pay is asked of this gateway first
+    #[arg(long, default_value_t = 1360)]
+    payslips: u32,
+    /// The same for the other 13 amounts
+    #[arg(long, default_value_t = 500)]
+    statements: u32,
+    /// How long after finality operators finish a statement
+    #[arg(long, default_value_t = 2)]
+    statement_lag_s: u64,
+    /// A second
+    #[arg(long, default_value_t = 1667)]
+    old_values: u32,
+    /// Callers who each keep a connection for a read that never ends, and come back when it is closed
+    #[arg(long, default_value_t = 0)]
+    crowd: u32,
+    /// The gateway's `io_threads`
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
+    /// Keeps the gateway on these cores, as `taskset` lists them
+    #[arg(long, value_name = "LIST")]
+    cores: Option<String>,
+    /// The program to measure [default: the `veilpay` beside this one]
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    binary: Option<PathBuf>,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let (args, interrupted) = (Args::parse(), CancellationToken::new());
+    process::raise_open_file_limit();
+    process::cancel_on_signal(interrupted.clone())?;
+    interrupted.run_until_cancelled(measure(&args)).await.context("interrupted")?
+}
+
+async fn measure(args: &Args) -> Result<()> {
+    let site = site::Site::start(args).await?;
+    eprintln!("the gateway is process {}", site.gateway.pid());
+    site.chain.pay(args).await;
+    let usage = || Usage::of(site.gateway.pid()).context("the gateway has ended");
+    let (before, own_before) = (usage()?, Usage::own());
+    let reads = readers::play(args, &site).await?;
+    let report = json!({
+        "load": args,
+        "reads": reads,
+        "gateway_cpu_s": usage()?.cpu_s - before.cpu_s,
+        "gateway_peak_rss_mb": usage()?.peak_rss_mb,
+        "wants": site.peers.wants(),
+        "own_cpu_s": Usage::own().cpu_s - own_before.cpu_s,
+    });
+    println!("{report:#}");
+    Ok(std::fs::write(&args.report, format!("{report:#}\n"))?)
+}

@@ -1,0 +1,243 @@
+//! Readers who hedge as the client does, and verify nothing.
+//!
+//! The other two gateways are taken to be exactly as slow as this one. So whenever a read here is late, a reader of
+//! theirs calls this one, and hangs up when the read here ends. That is how slowness becomes more work.
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Result, ensure};
+use axum::body::Bytes;
+use parking_lot::Mutex;
+use rand::{Rng, seq::SliceRandom};
+use reqwest::{Client, header};
+use serde_json::{Value, json};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout_at},
+};
+use veilpay_node::http;
+use veilpay_protocol::{
+    B256, Handle, Network, Request, RequestId,
+    frames::{Encoding, FrameReader},
+    gateway::{DECRYPT_PATH, DecryptCall, DecryptLine, HEDGE_STEP_MS, Problem},
+    wire,
+};
+
+use crate::{
+    Args,
+    ledger::Chain,
+    payments::{GRANTED, Payment, ciphertext},
+    peers::OLD_PAYMENTS,
+    site::Site,
+};
+
+/// As `national` has load machines.
+const ADDRESSES: u32 = 8;
+const SHARED_CONNECTIONS: u32 = 48 * ADDRESSES;
+/// One payslip's reader in so many comes at finality, on a connection of its own.
+const COLD_ONE_IN: u32 = 50;
+/// After the last read begins. One that is still open then counts with its wait so far.
+const DRAIN: Duration = Duration::from_secs(15);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const CROWDS_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Payslip,
+    ColdPayslip,
+    Statement,
+    OldValue,
+}
+
+struct Readers {
+    network: Arc<Network>,
+    chain: Arc<Chain>,
+    gateway: SocketAddr,
+    shared: Vec<Client>,
+    ends: Instant,
+    calls: AtomicU64,
+    /// From finality, or from its start if that is later, and whether it was answered.
+    waits: Mutex<BTreeMap<Kind, Vec<(Duration, bool)>>>,
+}
+
+/// Fails if a reader gets what is not its own.
+pub async fn play(args: &Args, site: &Site) -> Result<Value> {
+    let readers = Arc::new(Readers {
+        network: site.network.clone(),
+        chain: site.chain.clone(),
+        gateway: site.address,
+        shared: (0..SHARED_CONNECTIONS).map(connection).collect::<Result<_>>()?,
+        ends: Instant::now() + Duration::from_secs(args.seconds) + DRAIN,
+        calls: AtomicU64::new(0),
+        waits: Mutex::default(),
+    });
+    let _crowd: JoinSet<_> = (0..args.crowd).map(|index| readers.clone().crowd_in(index)).collect();
+    let (new, old) = tokio::join!(readers.read_payments(args), readers.read_old_values(args));
+    for reads in [new, old] {
+        reads.join_all().await.into_iter().collect::<Result<()>>()?;
+    }
+    let waits = std::mem::take(&mut *readers.waits.lock());
+    let waits: BTreeMap<_, _> = waits.into_iter().map(|(kind, waits)| (kind, summary(waits))).collect();
+    Ok(json!({ "calls": readers.calls.load(Relaxed), "wait_ms": waits }))
+}
+
+fn summary(mut waits: Vec<(Duration, bool)>) -> Value {
+    waits.sort_unstable();
+    let [p50, p99, max] =
+        [50, 99, 100].map(|percent| waits[(waits.len() * percent).div_ceil(100) - 1].0.as_millis());
+    let unanswered = waits.iter().filter(|(_, is_answered)| !is_answered).count();
+    json!({ "count": waits.len(), "unanswered": unanswered, "p50": p50, "p99": p99, "max": max })
+}
+
+fn connection(index: u32) -> Result<Client> {
+    let from = IpAddr::from([127, 0, 1, 1 + (index % ADDRESSES) as u8]);
+    let builder = http::builder().http2_prior_knowledge().http2_initial_connection_window_size(16 << 20);
+    Ok(builder.local_address(from).build()?)
+}
+
+impl Readers {
+    async fn read_payments(self: &Arc<Self>, args: &Args) -> JoinSet<Result<()>> {
+        let mut reads = JoinSet::new();
+        for second in 1..=args.seconds as u32 {
+            self.chain.until_included(second).await;
+            for index in 0..args.payments {
+                let payslip = if index % COLD_ONE_IN == 0 { Kind::ColdPayslip } else { Kind::Payslip };
+                for (kind, count) in [(payslip, args.payslips), (Kind::Statement, args.statements)] {
+                    if index < count {
+                        reads.spawn(self.clone().read(kind, Payment { second, index }, Instant::now()));
+                    }
+                }
+            }
+        }
+        reads
+    }
+
+    async fn read_old_values(self: &Arc<Self>, args: &Args) -> JoinSet<Result<()>> {
+        let (mut reads, start) = (JoinSet::new(), Instant::now());
+        for count in 0..args.seconds * u64::from(args.old_values) {
+            let due = start + Duration::from_secs(count) / args.old_values;
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            let index = (rand::random::<f64>().powi(2) * f64::from(OLD_PAYMENTS)) as u32;
+            reads.spawn(self.clone().read(Kind::OldValue, Payment { second: 0, index }, due));
+        }
+        reads
+    }
+
+    async fn read(self: Arc<Self>, kind: Kind, payment: Payment, mut since: Instant) -> Result<()> {
+        let hedged = async {
+            if kind != Kind::OldValue {
+                self.chain.until_final(payment.second).await;
+                since = Instant::now();
+            }
+            let later = async |hedge: u8| {
+                sleep(Duration::from_millis(HEDGE_STEP_MS * u64::from(hedge))).await;
+                Box::pin(self.ask(kind, payment, hedge)).await
+            };
+            tokio::select! { outcome = later(1) => outcome, outcome = later(2) => outcome }
+        };
+        let any = async {
+            tokio::select! { outcome = self.ask(kind, payment, 0) => outcome, outcome = hedged => outcome }
+        };
+        let outcome = timeout_at(self.ends, any).await;
+        self.waits.lock().entry(kind).or_default().push((since.elapsed(), outcome.is_ok()));
+        outcome.unwrap_or(Ok(()))
+    }
+
+    async fn ask(&self, kind: Kind, payment: Payment, hedge: u8) -> Result<()> {
+        let client = if kind == Kind::ColdPayslip {
+            self.chain.until_final(payment.second).await;
+            connection(rand::random())?
+        } else {
+            self.shared.choose(&mut rand::thread_rng()).expect("there are some").clone()
+        };
+        let list = payment.granted();
+        let handles = match kind {
+            Kind::Payslip | Kind::ColdPayslip => &list[..1],
+            Kind::Statement => &list[1..],
+            Kind::OldValue => &list[rand::thread_rng().gen_range(0..GRANTED.into())..][..1],
+        };
+        let ((id, body), mut pause) = (self.sign(payment, handles, hedge), RETRY_PAUSE);
+        while let Some(asked) = self.call(&client, body.clone(), id, handles).await? {
+            sleep(pause.max(asked).mul_f64(1.0 + rand::random::<f64>() / 2.0)).await;
+            pause = pause.mul_f64(1.5);
+        }
+        Ok(())
+    }
+
+    /// It wants two old values, which these key nodes never answer.
+    async fn crowd_in(self: Arc<Self>, index: u32) -> Result<()> {
+        let payment = Payment { second: 0, index: index % OLD_PAYMENTS };
+        let (client, handles) = (connection(index)?, &payment.granted()[..2]);
+        let ((id, body), mut pause) =
+            (self.sign(payment, handles, 1), 4 * CROWDS_PAUSE.mul_f64(rand::random()));
+        loop {
+            sleep(pause).await;
+            let asked = self.call(&client, body.clone(), id, handles).await?;
+            pause = asked.unwrap_or_default().max(CROWDS_PAUSE.mul_f64(rand::random()));
+        }
+    }
+
+    fn sign(&self, payment: Payment, handles: &[Handle], hedge: u8) -> (RequestId, Bytes) {
+        let reader = self.chain.workers.of(payment);
+        let expiry = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + 3600;
+        let request = Request::new(reader.address(), handles.to_vec(), B256::new(rand::random()), expiry);
+        let signed = Request { grants: vec![payment.granted()], ..request }.sign(&self.network, reader);
+        (signed.request.id(&self.network), wire::encode(&DecryptCall { hedge, ..signed.into() }).into())
+    }
+
+    /// `None` once a threshold have answered, or else how long the gateway wants the reader to stay away.
+    async fn call(
+        &self,
+        client: &Client,
+        body: Bytes,
+        id: RequestId,
+        handles: &[Handle],
+    ) -> Result<Option<Duration>> {
+        self.calls.fetch_add(1, Relaxed);
+        let binary = Encoding::Binary.media_type();
+        let call = client.post(format!("http://{}{DECRYPT_PATH}", self.gateway));
+        let call = call.header(header::CONTENT_TYPE, binary).header(header::ACCEPT, binary).body(body);
+        let Ok(mut reply) = call.send().await else { return Ok(Some(Duration::ZERO)) };
+        if !reply.status().is_success() {
+            let asked_ms = reply.json::<Problem>().await.ok().and_then(|problem| problem.retry_after_ms);
+            return Ok(Some(Duration::from_millis(asked_ms.unwrap_or(0))));
+        }
+        let (mut frames, mut answered) = (FrameReader::default(), 0_u64);
+        while let Ok(Some(chunk)) = reply.chunk().await {
+            frames.push(&chunk);
+            while let Some(line) = frames.next_line()? {
+                let groups = match line {
+                    DecryptLine::Update(update) => update.answers,
+                    DecryptLine::Problem(it) => {
+                        return Ok(Some(Duration::from_millis(it.retry_after_ms.unwrap_or(0))));
+                    }
+                };
+                for group in groups {
+                    let is_right = group
+                        .ciphertexts
+                        .iter()
+                        .map(|it| &it[..])
+                        .eq(handles.iter().map(|&it| ciphertext(it)))
+                        && group.shares.iter().all(|share| share.sealed.starts_with(&id[..]));
+                    ensure!(is_right, "request {id} got another's answer");
+                    answered = group.shares.iter().fold(answered, |all, share| all | 1 << share.key_node);
+                }
+                if answered.count_ones() as usize >= self.network.key_nodes.threshold {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(Duration::ZERO))
+    }
+}

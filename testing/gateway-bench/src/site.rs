@@ -1,0 +1,128 @@
+//! A real ledger and one real gateway, in a network of the full size.
+
+use std::{net::SocketAddr, process::Command, sync::Arc, time::Duration};
+
+use alloy_primitives::U256;
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use tempfile::TempDir;
+use tokio::{
+    net::TcpListener,
+    time::{sleep, timeout},
+};
+use veilpay_chain::{Rpc, Sender, Watcher};
+use veilpay_localnet::{
+    Options, Ports, Process, ProcessGroup,
+    deployment::{self, CommitteeFile},
+};
+use veilpay_node::{CancellationToken, NodeConfig, Server, http, identity_file, network_file};
+use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
+
+use crate::{Args, ledger::Chain, peers::Peers};
+
+/// Only a bound on a hang.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Site {
+    pub network: Arc<Network>,
+    pub chain: Arc<Chain>,
+    pub peers: Arc<Peers>,
+    pub gateway: Process,
+    pub address: SocketAddr,
+    _kept: (Process, ProcessGroup, Ports, TempDir),
+}
+
+impl Site {
+    pub async fn start(args: &Args) -> Result<Self> {
+        let (dir, group) = (TempDir::with_prefix("veilpay-gateway-")?, ProcessGroup::new()?);
+        let (mut ports, sizes, funder) = (Ports::new(dir.path()), Options::default(), Arc::new(identity()));
+        let (ledger_address, feed_address, address) = (ports.take()?, ports.take()?, ports.take()?);
+        let (binary, file) = (args.binary.as_ref().unwrap_or(&sizes.binary), |name| dir.path().join(name));
+
+        let mut command = Command::new(binary);
+        command.args(["ledger", "--chain-id=31415", "--block-ms=1000", "--data"]).arg(file("ledger"));
+        command.args([format!("--listen={ledger_address}"), format!("--fund={}", funder.address())]);
+        let ledger = group.spawn(&mut command, &file("ledger.log"))?;
+        until_ready(ledger_address).await.context("the ledger does not start")?;
+
+        let servers = |count| try_join_all((0..count).map(|_| Server::bind(([127, 0, 0, 1], 0).into())));
+        let (operators, key_nodes) = (servers(sizes.operators).await?, servers(sizes.key_nodes).await?);
+        let committee = committee(&sizes, &operators, &key_nodes, address);
+        let (rpc, account) =
+            (Rpc::new(url(ledger_address))?, identity_file::read_or_create(&file("identity.key"))?);
+        let funder = Sender::new(&Watcher::start(rpc.clone()).await?, funder);
+        deployment::fund(&funder, &[account.address()], U256::from(u64::MAX)).await?;
+        let deployed = deployment::deploy(&funder, &committee).await?;
+        let (network, peers) = (Arc::new(committee.on(&url(feed_address), deployed)), Peers::new());
+
+        let chain = Chain::serve(
+            TcpListener::bind(feed_address).await?,
+            rpc,
+            network.contracts.executor,
+            peers.root(),
+        )?;
+        for server in operators {
+            tokio::spawn(server.run(peers.clone().operator(), CancellationToken::new()));
+        }
+        for server in key_nodes {
+            let router = peers.clone().key_node(network.clone(), chain.clone(), args.statement_lag_s);
+            tokio::spawn(server.run(router, CancellationToken::new()));
+        }
+
+        network_file::write(&file("network.toml"), &network)?;
+        NodeConfig { io_threads: Some(args.threads), ..NodeConfig::new("network.toml", address) }
+            .write(&file("node.toml"))?;
+        let mut command = Command::new("env");
+        command.args(args.cores.iter().flat_map(|cores| ["taskset", "-c", cores])).arg(binary);
+        let gateway =
+            group.spawn(command.args(["gateway", "--config"]).arg(file("node.toml")), &file("node.log"))?;
+        until_ready(address)
+            .await
+            .with_context(|| std::fs::read_to_string(file("node.log")).unwrap_or_default())?;
+        Ok(Self { network, chain, peers, gateway, address, _kept: (ledger, group, ports, dir) })
+    }
+}
+
+fn committee(
+    sizes: &Options,
+    operators: &[Server],
+    key_nodes: &[Server],
+    gateway: SocketAddr,
+) -> CommitteeFile {
+    let operator =
+        |server: &Server| OperatorInfo { address: identity().address(), url: url(server.address()) };
+    let key_node = |server: &Server| KeyNodeInfo {
+        address: identity().address(),
+        sealing_key: deployment::first_dealing_key(&identity()),
+        url: url(server.address()),
+    };
+    let gateway = |_| GatewayInfo { address: identity().address(), url: url(gateway) };
+    CommitteeFile {
+        operator_quorum: sizes.operator_quorum,
+        key_threshold: sizes.key_threshold,
+        change_delay_s: deployment::default_change_delay_s(),
+        registrar: None,
+        registrar_url: None,
+        operators: operators.iter().map(operator).collect(),
+        key_nodes: key_nodes.iter().map(key_node).collect(),
+        gateways: (0..sizes.gateways).map(gateway).collect(),
+    }
+}
+
+fn identity() -> Identity {
+    Identity::generate(&mut rand::thread_rng())
+}
+
+fn url(address: SocketAddr) -> String {
+    format!("http://{address}")
+}
+
+async fn until_ready(address: SocketAddr) -> Result<()> {
+    let (client, url) = (http::client(), url(address) + "/readyz");
+    let poll = async {
+        while !client.get(&url).send().await.is_ok_and(|reply| reply.status().is_success()) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    Ok(timeout(PATIENCE, poll).await?)
+}
