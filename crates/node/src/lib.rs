@@ -23,6 +23,7 @@ mod peer;
 pub mod process;
 mod room;
 mod server;
+mod shortlist;
 mod stream;
 mod subscribers;
 mod telemetry;

@@ -9,18 +9,20 @@
 //! gets in, so to keep it out an attacker must fill the whole room anew faster than the call is answered.
 
 use std::{
+    cell::RefCell,
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
     net::{IpAddr, Ipv6Addr},
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use veilpay_protocol::Seat;
+
+use crate::shortlist::{FEW, Shortlist};
 
 /// Callers within this factor of each other are equals in an overload, and are refused, not cut off.
 const HOG_FACTOR: usize = 2;
@@ -32,8 +34,10 @@ const SMALL_BYTES: usize = 256 << 10;
 const TURNOVER_MS: i64 = 30_000;
 /// It can be this far ahead of that pace, and begins so. Only when it is as far behind does it give way to an equal.
 const PATIENCE_MS: i64 = 5_000;
+/// No more connections of one shortlist are closed for one request, however large.
 const SHORTLIST: usize = 256;
-const SHORTLIST_LIFETIME: Duration = Duration::from_millis(100);
+/// Closing a connection frees more than this.
+const LEAST_FREED_BYTES: usize = 16 << 10;
 /// What it takes to keep a piece of a reply, besides its bytes.
 const PIECE_BYTES: usize = 256;
 
@@ -82,8 +86,12 @@ impl Party {
 type Amounts = [usize; 4];
 /// The address and the length of a buffer.
 type BufferId = (usize, usize);
-/// Connections to close, the worst and then the oldest first, with what each would free.
-type Losers = BinaryHeap<(i64, Reverse<u64>, usize)>;
+/// Of two connections, the greater gives way: the worse, and then the older.
+type Rank = (i64, Reverse<u64>);
+/// Connections to close, from the last.
+type Losers = Vec<(Rank, u64)>;
+/// By [`Resource`].
+type Shortlists<T> = [RefCell<Shortlist<T>>; 4];
 
 #[derive(Clone)]
 pub struct Room(Arc<Mutex<Books>>);
@@ -99,8 +107,9 @@ struct Books {
     /// Each counts against the callers of all replies that keep it, but only once in `used`.
     buffers: HashMap<BufferId, Buffer>,
     arrivals: u64,
-    /// Of all addresses, by [`Resource`].
-    shortlists: [Shortlist; 4],
+    hogs: Shortlists<Party>,
+    /// Of all addresses.
+    laggards: Shortlists<u64>,
 }
 
 struct Buffer {
@@ -113,28 +122,8 @@ struct Buffer {
 struct Account {
     held: Amounts,
     connections: HashMap<u64, Connection>,
-    shortlists: [Shortlist; 4],
-}
-
-/// The holders of one resource that lagged most a moment ago. Looking through all for each caller would stop a server.
-#[derive(Default)]
-struct Shortlist {
-    ids: Vec<u64>,
-    made_at: Option<Instant>,
-}
-
-impl Shortlist {
-    fn renew<'a>(&mut self, now: Instant, kind: usize, all: impl Iterator<Item = (&'a u64, &'a Connection)>) {
-        if self.ids.len() > SHORTLIST / 2 && self.made_at.is_some_and(|at| now < at + SHORTLIST_LIFETIME) {
-            return;
-        }
-        let holders = all.filter(|(_, it)| it.held[kind] > 0);
-        let mut all: Vec<_> = holders.map(|(&id, it)| (Reverse(it.lag_at(now).max(0)), id)).collect();
-        if all.len() > SHORTLIST {
-            all.select_nth_unstable(SHORTLIST);
-        }
-        (self.ids, self.made_at) = (all.iter().take(SHORTLIST).map(|&(_, id)| id).collect(), Some(now));
-    }
+    largest: Shortlists<u64>,
+    laggards: Shortlists<u64>,
 }
 
 struct Connection {
@@ -193,11 +182,12 @@ impl Room {
         Self(Arc::new(Mutex::new(Books {
             limits: [connections, requests, bytes, bytes / 8 * FOR_RESULTS],
             used: Amounts::default(),
-            callers: HashMap::new(),
-            open: HashMap::new(),
-            buffers: HashMap::new(),
+            callers: HashMap::default(),
+            open: HashMap::default(),
+            buffers: HashMap::default(),
             arrivals: 0,
-            shortlists: Default::default(),
+            hogs: Shortlists::default(),
+            laggards: Shortlists::default(),
         })))
     }
 
@@ -234,7 +224,8 @@ impl Books {
         }
         let own = self.callers.get(&asker.party).map_or(0, |account| account.held[kind]);
         let bytes = asker.bytes + if is_bytes { amount } else { 0 };
-        let mut losers = self.largest_of_a_hog(asker.party.rank(HOG_FACTOR * (own + amount)), kind);
+        let count = (amount / LEAST_FREED_BYTES).clamp(FEW, SHORTLIST);
+        let mut losers = self.largest_of_a_hog(asker.party.rank(HOG_FACTOR * (own + amount)), kind, count);
         if losers.is_empty() {
             let is_small = is_bytes && bytes <= SMALL_BYTES;
             if is_small && self.used[2] < self.eighths(FOR_SMALL) {
@@ -242,54 +233,57 @@ impl Books {
             }
             // Otherwise many addresses could keep out an ordinary call by each holding a little less than it does.
             let own = if is_small { own - asker.bytes } else { own };
-            losers = self.laggards(Asker { bytes, ..asker }, asker.party.rank(own), kind);
+            losers = self.laggards(Asker { bytes, ..asker }, asker.party.rank(own), kind, count);
         }
         if losers.is_empty() {
             return false;
         }
         let mut freed = 0;
         while freed < amount
-            && let Some((_, Reverse(id), size)) = losers.pop()
+            && let Some((_, id)) = losers.pop()
         {
             tracing::debug!(caller = ?self.open.get(&id), ?resource, "closing a connection that crowds out others");
             metrics::counter!("veilpay_http_cut_off_total").increment(1);
+            freed += self.connection(id).map_or(0, |it| it.frees(kind));
             self.close(id);
-            freed += size;
         }
         // What they hold is free only in a moment, and until then the asker's bytes come on top.
         amount <= freed.min(SMALL_BYTES) || self.used[2] < self.eighths(ON_CREDIT)
     }
 
-    fn largest_of_a_hog(&self, bar: usize, kind: usize) -> Losers {
-        let ranks = self.callers.iter().map(|(party, account)| (party.rank(account.held[kind]), account));
-        let hog = ranks.max_by_key(|&(rank, _)| rank).filter(|&(rank, _)| rank > bar);
-        let connections = hog.into_iter().flat_map(|(_, account)| &account.connections);
-        connections.map(|(&id, it)| (it.held[kind] as i64, Reverse(id), it.frees(kind))).collect()
+    fn largest_of_a_hog(&self, bar: usize, kind: usize, count: usize) -> Losers {
+        let held = |party: Party| Some(party.rank(self.callers.get(&party)?.held[kind]));
+        let hog = self.hogs[kind].borrow_mut().worst(FEW, self.callers.keys().copied(), held).pop();
+        let Some((_, hog)) = hog.filter(|&(rank, _)| rank > bar) else { return Losers::new() };
+        let Account { connections, largest, .. } = &self.callers[&hog];
+        let size = |id| connections.get(&id).map(|it| (it.held[kind] as i64, Reverse(id)));
+        largest[kind].borrow_mut().worst(count, connections.keys().copied(), size)
     }
 
     /// The connections that give way to `asker`, at its own address and at those that hold no less. One that is
     /// larger than the asker's does so sooner, in proportion. All do if a small asker would otherwise be refused.
-    fn laggards(&mut self, asker: Asker, own_rank: usize, kind: usize) -> Losers {
+    fn laggards(&self, asker: Asker, own_rank: usize, kind: usize, count: usize) -> Losers {
         let (now, insists) = (Instant::now(), !asker.can_wait && asker.bytes <= SMALL_BYTES);
-        let is_address = |party: &Party| matches!(party, Party::Address(_));
-        let addresses = self.callers.iter().filter(|(party, _)| is_address(party));
-        self.shortlists[kind].renew(now, kind, addresses.flat_map(|(_, account)| &account.connections));
-        let mut ids = self.shortlists[kind].ids.clone();
-        ids.retain(|id| self.open.get(id) != Some(&asker.party));
-        if let Some(Account { connections, shortlists, .. }) = self.callers.get_mut(&asker.party) {
-            shortlists[kind].renew(now, kind, connections.iter());
-            ids.extend(&shortlists[kind].ids);
-        }
-        let gives_way = |id: u64| {
-            let (&party, account) = self.callers.get_key_value(self.open.get(&id)?)?;
-            let it = account.connections.get(&id).filter(|it| id != asker.connection && it.held[kind] > 0)?;
-            let is_no_smaller = party.rank(account.held[kind]) >= own_rank;
-            let lag = it.lag_at(now);
-            let is_behind = lag > it.held[2].min(asker.bytes) as i64 * PATIENCE_MS;
-            let loses = is_address(&party) && is_no_smaller && (is_behind || insists);
-            loses.then_some((lag.max(0), Reverse(id), it.frees(kind)))
+        let holder = |id: u64| {
+            let party = *self.open.get(&id).filter(|party| matches!(party, Party::Address(_)))?;
+            let account = &self.callers[&party];
+            Some((party.rank(account.held[kind]), &account.connections[&id]))
+                .filter(|(_, it)| it.held[kind] > 0)
         };
-        ids.into_iter().filter_map(gives_way).collect()
+        let lag = |id| holder(id).map(|(_, it)| (it.lag_at(now).max(0), Reverse(id)));
+        let mut losers = self.laggards[kind].borrow_mut().worst(count, self.open.keys().copied(), lag);
+        if let Some(Account { connections, laggards, .. }) = self.callers.get(&asker.party) {
+            losers.extend(laggards[kind].borrow_mut().worst(count, connections.keys().copied(), lag));
+        }
+        losers.retain(|&((lag, _), id)| {
+            holder(id).is_some_and(|(rank, it)| {
+                let is_behind = lag > it.held[2].min(asker.bytes) as i64 * PATIENCE_MS;
+                id != asker.connection && rank >= own_rank && (is_behind || insists)
+            })
+        });
+        losers.sort_unstable();
+        losers.dedup();
+        losers
     }
 
     /// The same for a connection that is there already. One that was closed gets nothing.
@@ -325,9 +319,6 @@ impl Books {
         let account = self.callers.get_mut(&caller)?;
         let connection = account.connections.remove(&id)?;
         subtract(&mut account.held, connection.held);
-        for shortlist in account.shortlists.iter_mut().chain(&mut self.shortlists) {
-            shortlist.ids.retain(|&other| other != id);
-        }
         if account.connections.is_empty() {
             self.callers.remove(&caller);
         }
@@ -532,6 +523,8 @@ pub fn caller_at(address: IpAddr) -> IpAddr {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::time::advance;
 
     use super::*;
