@@ -11,7 +11,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
-use veilpay_chain::{FollowError, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow};
+use veilpay_chain::{
+    FollowError, Header, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow,
+};
 use veilpay_protocol::abi::{Decryption, Executor};
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::wire::AskValues;
@@ -115,7 +117,7 @@ async fn carry_out(
         let (action, gateway) =
             (actions.recv().await.expect("the gateway holds the sender"), gateway.clone());
         match action {
-            LedgerAction::Screen(screening) => tasks.spawn(screen(gateway, screening)),
+            LedgerAction::Screen(screening) => tasks.spawn(screen(gateway, screening, head.subscribe())),
             LedgerAction::Fetch(call) => tasks.spawn(fetch(gateway, call)),
             LedgerAction::Submit(batch) => {
                 tasks.spawn(submit(gateway, sender.clone(), batch, head.subscribe()))
@@ -125,8 +127,8 @@ async fn carry_out(
     }
 }
 
-async fn screen(gateway: Arc<Gateway>, screening: Screening) {
-    let verdicts = verdicts(&gateway, &screening).await;
+async fn screen(gateway: Arc<Gateway>, mut screening: Screening, applied: watch::Receiver<u64>) {
+    let verdicts = verdicts(&gateway, &mut screening, applied).await;
     let verdicts = verdicts.inspect_err(|error| debug!(%error, "cannot screen requests")).ok();
     let verdicts = verdicts.filter(|given| screening.is_answered_by(given));
     // The pool asks again as soon as it hears of a failure, so it hears a moment later.
@@ -136,11 +138,13 @@ async fn screen(gateway: Arc<Gateway>, screening: Screening) {
     gateway.pool(|pool, now_ms| pool.on_screened(screening, verdicts, now_ms));
 }
 
-async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, RpcError> {
-    let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
+async fn access_at(
+    gateway: &Gateway,
+    screening: &Screening,
+    block: &Header,
+) -> Result<Vec<Verdict>, RpcError> {
     let reads: Vec<_> = screening.requests.iter().map(|(_, signed, _)| signed.to_read()).collect();
-    let head = rpc.header(Tag::Latest).await?;
-    let answers = rpc.may_read(decryption, reads, &head).await?;
+    let answers = gateway.rpc.may_read(gateway.ctx.network.contracts.decryption, reads, block).await?;
     let verdict = |access: Executor::Access| Verdict {
         is_allowed: access.isAllowed,
         is_permanent: access.isPermanent,
@@ -148,7 +152,24 @@ async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, 
         grantors: access.grantors.into_iter().map(Grantor::from).collect(),
         requested_at: None,
     };
-    let mut verdicts: Vec<_> = answers.into_iter().map(verdict).collect();
+    Ok(answers.into_iter().map(verdict).collect())
+}
+
+async fn verdicts(
+    gateway: &Gateway,
+    screening: &mut Screening,
+    applied: watch::Receiver<u64>,
+) -> Result<Verdicts, RpcError> {
+    let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
+    let head = rpc.header(Tag::Latest).await?;
+    if (rpc.known_finalized()..head.number).contains(&*applied.borrow())
+        && let Ok(finalized) = rpc.header(Tag::Finalized).await
+        && let Ok(verdicts) = access_at(gateway, screening, &finalized).await
+    {
+        let earlier = Verdicts { block: finalized.number, verdicts };
+        gateway.pool(|pool, now_ms| pool.on_screened_earlier(screening, earlier, now_ms));
+    }
+    let mut verdicts = access_at(gateway, screening, &head).await?;
 
     // Looking a request up costs more than the access check, and the direct way has no use for it.
     let (indirect, lookups): (Vec<_>, Vec<_>) = (verdicts.iter_mut().zip(&screening.requests))

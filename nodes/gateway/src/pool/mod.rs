@@ -388,7 +388,7 @@ impl RequestPool {
         self.serials.remove(&entry.id);
         self.expiries.remove(&(entry.signed.request.expiry, serial));
         match entry.route {
-            None => self.screener.queue.remove(serial),
+            None => self.screener.remove(serial),
             Some(route) => {
                 self.admission.remove(route, serial);
                 self.relayer.leave(serial, self.polled_ms);

@@ -1,5 +1,6 @@
 //! Asks the ledger about requests that recent blocks do not allow, so that strangers cost no gas and no key node's time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use veilpay_protocol::gateway::{Problem, ProblemKind};
@@ -11,7 +12,7 @@ use super::{Action, Basis, Entry, RequestPool, Serial};
 
 /// Keeps one screening within the gas that public endpoints allow an `eth_call`.
 const LIMBS_PER_SCREENING: u64 = 4_096;
-/// Enough for one at every poll, on a link of 150 ms.
+/// Enough for 18,000 single values a second, with a ledger that takes 300 ms over each.
 const MAX_SCREENINGS: usize = 32;
 
 #[derive(Debug)]
@@ -53,39 +54,90 @@ pub struct Screener {
     pub queue: Unscreened,
     under_way: usize,
     /// Verdicts wait for the block at which they were given, since only its events tell a payslip.
-    early: Vec<(Screening, Verdicts)>,
+    early: BTreeMap<Serial, Judged>,
+}
+
+#[derive(Debug)]
+struct Judged {
+    verdict: Verdict,
+    may_go_directly: bool,
+    block: u64,
+}
+
+impl Judged {
+    fn is_direct(&self) -> bool {
+        self.may_go_directly && self.verdict.is_allowed && self.verdict.is_permanent
+    }
+}
+
+impl Screener {
+    pub fn remove(&mut self, serial: Serial) {
+        self.queue.remove(serial);
+        self.early.remove(&serial);
+    }
 }
 
 impl RequestPool {
-    /// `None` if the ledger gave no answer.
-    pub fn on_screened(&mut self, screening: Screening, verdicts: Option<Verdicts>, now_ms: u64) {
-        self.screener.under_way -= 1;
-        match verdicts.filter(|given| screening.is_answered_by(given)) {
-            Some(verdicts) => self.screener.early.push((screening, verdicts)),
-            None => screening.serials.into_iter().for_each(|serial| self.start_over(serial, 0, now_ms)),
+    /// Admits the requests that permanent grants allowed at an earlier block already, and takes them out of the
+    /// screening. A full block takes a while to come, and an old value need not wait for it.
+    pub fn on_screened_earlier(&mut self, screening: &mut Screening, given: Verdicts, now_ms: u64) {
+        if given.verdicts.len() != screening.serials.len() || given.block > self.stats.head {
+            return;
         }
-        self.apply_verdicts(now_ms);
-    }
-
-    pub(super) fn apply_verdicts(&mut self, now_ms: u64) {
-        let head = self.stats.head;
-        let due: Vec<_> = self.screener.early.extract_if(.., |(_, given)| given.block <= head).collect();
-        for (Screening { requests, serials, .. }, Verdicts { block, verdicts }) in due {
-            for ((serial, (.., may_go_directly)), verdict) in serials.into_iter().zip(requests).zip(verdicts)
-            {
-                // A block that came meanwhile is newer than the verdict.
-                let is_direct = may_go_directly && verdict.is_allowed && verdict.is_permanent;
-                if self.entries.contains_key(&serial) && !self.admit_if_known(serial, is_direct, now_ms) {
-                    self.judge(serial, verdict, may_go_directly, block, now_ms);
-                }
+        let all =
+            std::mem::take(&mut screening.serials).into_iter().zip(std::mem::take(&mut screening.requests));
+        for ((serial, request), verdict) in all.zip(given.verdicts) {
+            let judged = Judged { verdict, may_go_directly: request.2, block: given.block };
+            if judged.is_direct() {
+                self.apply_verdict(serial, judged, now_ms);
+            } else if self.entries.contains_key(&serial) && !self.admit_if_known(serial, true, now_ms) {
+                screening.serials.push(serial);
+                screening.requests.push(request);
             }
         }
     }
 
-    pub(super) fn poll_screening(&mut self, now_ms: u64) {
-        if self.screener.under_way + self.screener.early.len() >= MAX_SCREENINGS {
+    /// `None` if the ledger gave no answer.
+    pub fn on_screened(&mut self, screening: Screening, verdicts: Option<Verdicts>, now_ms: u64) {
+        self.screener.under_way -= 1;
+        let Some(Verdicts { block, verdicts }) = verdicts.filter(|given| screening.is_answered_by(given))
+        else {
+            return screening.serials.into_iter().for_each(|serial| self.start_over(serial, 0, now_ms));
+        };
+        let all = screening.serials.into_iter().zip(screening.requests);
+        for ((serial, (.., may_go_directly)), verdict) in all.zip(verdicts) {
+            self.apply_verdict(serial, Judged { verdict, may_go_directly, block }, now_ms);
+        }
+    }
+
+    pub(super) fn apply_verdicts(&mut self, now_ms: u64) {
+        let head = self.stats.head;
+        let due: Vec<_> = self.screener.early.extract_if(.., |_, judged| judged.block <= head).collect();
+        due.into_iter().for_each(|(serial, judged)| self.apply_verdict(serial, judged, now_ms));
+    }
+
+    fn apply_verdict(&mut self, serial: Serial, judged: Judged, now_ms: u64) {
+        if !self.entries.contains_key(&serial) {
             return;
         }
+        if judged.block > self.stats.head {
+            self.screener.early.insert(serial, judged);
+        // A block that came meanwhile is newer than the verdict.
+        } else if !self.admit_if_known(serial, judged.is_direct(), now_ms) {
+            self.judge(serial, judged, now_ms);
+        }
+    }
+
+    pub(super) fn poll_screening(&mut self, now_ms: u64) {
+        while self.screener.under_way < MAX_SCREENINGS
+            && let Some(screening) = self.next_screening(now_ms)
+        {
+            self.screener.under_way += 1;
+            self.actions.push(Action::Screen(screening));
+        }
+    }
+
+    fn next_screening(&mut self, now_ms: u64) -> Option<Screening> {
         let mut screening =
             Screening { requests: Vec::new(), serials: Vec::new(), finalized: self.stats.finalized };
         let mut limbs = 0;
@@ -99,13 +151,10 @@ impl RequestPool {
                 limbs += signed.request.cost();
             }
         }
-        if !screening.serials.is_empty() {
-            self.screener.under_way += 1;
-            self.actions.push(Action::Screen(screening));
-        }
+        (!screening.serials.is_empty()).then_some(screening)
     }
 
-    fn judge(&mut self, serial: Serial, verdict: Verdict, may_go_directly: bool, block: u64, now_ms: u64) {
+    fn judge(&mut self, serial: Serial, Judged { verdict, may_go_directly, block }: Judged, now_ms: u64) {
         let Entry { id, signed, .. } = &self.entries[&serial];
         let (basis, grantors) = match verdict {
             Verdict { is_allowed: true, is_permanent: true, .. } if may_go_directly => {

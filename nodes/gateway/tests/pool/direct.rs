@@ -63,6 +63,40 @@ fn a_verdict_from_a_block_that_has_not_come_yet_waits_for_it() {
 }
 
 #[test]
+fn an_old_value_does_not_wait_for_a_block_that_is_on_its_way_but_a_payslip_of_that_block_does() {
+    let (block, call) = World::new().pay(handle(2));
+    let mut world = World::new();
+    let [old, payslip] = [world.request(), call].map(|call| world.call(&call));
+    world.pass(10);
+    let mut screening = world.screenings.remove(0);
+    let at_first = |&(id, ..): &_| if id == old { permanent(FIRM) } else { stranger() };
+    let earlier = Verdicts { block: 0, verdicts: screening.requests.iter().map(at_first).collect() };
+    world.pool.on_screened_earlier(&mut screening, earlier, world.now_ms);
+    let verdicts = Verdicts { block: 1, verdicts: vec![permanent(FIRM)] };
+    world.pool.on_screened(screening, Some(verdicts), world.now_ms);
+    world.pass(10);
+    assert_eq!((world.asked_of(0), world.refusal(payslip)), (vec![old], None));
+
+    world.commit(block.events.clone());
+    world.pass(10);
+    assert_eq!(world.class_of(payslip), Some(Class::Awaited));
+}
+
+#[test]
+fn a_crowd_whose_verdicts_wait_for_a_block_holds_up_no_other_screening() {
+    let mut world = World::new();
+    for _ in 0..100 {
+        let call = world.request();
+        world.call(&call);
+        world.pass(10);
+        let verdicts = Verdicts { block: 1, verdicts: vec![permanent(FIRM)] };
+        world.pool.on_screened(world.screenings.remove(0), Some(verdicts), world.now_ms);
+    }
+    let (_, old) = world.open(permanent(FIRM));
+    assert_eq!(world.asked_of(0), [old]);
+}
+
+#[test]
 fn a_grant_that_is_reorganized_away_ends_its_request_and_one_that_moves_is_waited_for_anew() {
     let mut world = World::new();
     let (block, call) = world.pay(handle(1));
