@@ -41,7 +41,7 @@ pub use keyed_semaphore::KeyedSemaphore;
 pub use log_queue::flush_logs;
 pub use meter::Meter;
 pub use peer::{Peer, PeerError};
-pub use room::{Hold, Member, caller_at};
+pub use room::{Hold, Member, Priority, caller_at};
 pub use server::Server;
 pub use stream::{HEARTBEAT, Inbox, Outbox, SILENCE, StreamEvent};
 pub use subscribers::{Subscriber, Subscribers, accept_stream};

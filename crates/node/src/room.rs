@@ -107,6 +107,8 @@ struct Books {
     /// Each counts against the callers of all replies that keep it, but only once in `used`.
     buffers: HashMap<BufferId, Buffer>,
     arrivals: u64,
+    /// How many [`Priority`]s each connection has that has any.
+    priorities: HashMap<u64, usize>,
     hogs: Shortlists<Party>,
     /// Of all addresses.
     laggards: Shortlists<u64>,
@@ -177,6 +179,21 @@ pub struct Hold {
     buffer: Option<BufferId>,
 }
 
+/// While it lasts, its connection keeps its place, unless that is one of a hog's that all have one.
+pub struct Priority {
+    room: Room,
+    connection: u64,
+}
+
+impl Drop for Priority {
+    fn drop(&mut self) {
+        let priorities = &mut self.room.0.lock().priorities;
+        if let Some(count @ 2..) = priorities.remove(&self.connection) {
+            priorities.insert(self.connection, count - 1);
+        }
+    }
+}
+
 impl Room {
     pub fn new(connections: usize, requests: usize, bytes: usize) -> Self {
         Self(Arc::new(Mutex::new(Books {
@@ -186,6 +203,7 @@ impl Room {
             open: HashMap::default(),
             buffers: HashMap::default(),
             arrivals: 0,
+            priorities: HashMap::default(),
             hogs: Shortlists::default(),
             laggards: Shortlists::default(),
         })))
@@ -251,12 +269,20 @@ impl Books {
         amount <= freed.min(SMALL_BYTES) || self.used[2] < self.eighths(ON_CREDIT)
     }
 
+    /// Only a place is kept, since one urgent call could otherwise shield any number of bytes and requests.
+    fn is_kept(&self, id: u64, kind: usize) -> bool {
+        kind == Resource::Connections as usize && self.priorities.contains_key(&id)
+    }
+
     fn largest_of_a_hog(&self, bar: usize, kind: usize, count: usize) -> Losers {
         let held = |party: Party| Some(party.rank(self.callers.get(&party)?.held[kind]));
         let hog = self.hogs[kind].borrow_mut().worst(FEW, self.callers.keys().copied(), held).pop();
         let Some((_, hog)) = hog.filter(|&(rank, _)| rank > bar) else { return Losers::new() };
         let Account { connections, largest, .. } = &self.callers[&hog];
-        let size = |id| connections.get(&id).map(|it| (it.held[kind] as i64, Reverse(id)));
+        let size = |id| {
+            let held = connections.get(&id)?.held[kind] as i64;
+            Some((if self.is_kept(id, kind) { 0 } else { held }, Reverse(id)))
+        };
         largest[kind].borrow_mut().worst(count, connections.keys().copied(), size)
     }
 
@@ -268,7 +294,7 @@ impl Books {
             let party = *self.open.get(&id).filter(|party| matches!(party, Party::Address(_)))?;
             let account = &self.callers[&party];
             Some((party.rank(account.held[kind]), &account.connections[&id]))
-                .filter(|(_, it)| it.held[kind] > 0)
+                .filter(|(_, it)| it.held[kind] > 0 && !self.is_kept(id, kind))
         };
         let lag = |id| holder(id).map(|(_, it)| (it.lag_at(now).max(0), Reverse(id)));
         let mut losers = self.laggards[kind].borrow_mut().worst(count, self.open.keys().copied(), lag);
@@ -358,6 +384,15 @@ impl Hold {
     /// An empty hold of the same connection.
     pub fn another(&self) -> Self {
         Self { room: self.room.clone(), held: Amounts::default(), buffer: None, ..*self }
+    }
+
+    /// At most half of the places have one, so that a newcomer, who cannot have one yet, still outlasts many others.
+    pub fn priority(&self) -> Option<Priority> {
+        let Books { priorities, limits, .. } = &mut *self.room.0.lock();
+        (priorities.len() < limits[0] / 2 || priorities.contains_key(&self.connection)).then(|| {
+            *priorities.entry(self.connection).or_default() += 1;
+            Priority { room: self.room.clone(), connection: self.connection }
+        })
     }
 
     pub(crate) fn pass_to(&self, member: Member) {
@@ -538,7 +573,7 @@ mod tests {
     fn assert_is_empty(room: &Room) {
         let books = room.0.lock();
         assert_eq!((books.used, books.callers.len(), books.buffers.len()), ([0; 4], 0, 0));
-        assert!(books.open.is_empty());
+        assert!(books.open.is_empty() && books.priorities.is_empty());
     }
 
     #[test]
@@ -664,6 +699,27 @@ mod tests {
             let (_place, cut_off) = room.enter([10, host, 0, 0].into(), 32 << 10, false).unwrap();
             attack(999);
             assert!(!cut_off.is_cancelled());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_crowd_takes_the_place_of_a_connection_with_priority_and_only_half_of_the_places_have_it() {
+        for hosts in [1, 200] {
+            let room = Room::new(100, 999, 999 * MB);
+            let early: Vec<_> = (0..100).map(|_| connect(&room, 0, 32 << 10).unwrap()).collect();
+            let mut priorities: Vec<_> = early.iter().filter_map(|(place, _)| place.priority()).collect();
+            assert_eq!(priorities.len(), 50);
+            drop(early[0].0.priority().unwrap());
+            // With more, their address would be a hog among so many.
+            priorities.truncate(if hosts == 1 { 50 } else { HOG_FACTOR });
+            advance(Duration::from_secs(60)).await;
+            let enter =
+                |count: usize| room.enter([10, 0, 0, (count % hosts) as u8].into(), 32 << 10, false).unwrap();
+            let crowd: Vec<_> = (0..200).map(enter).collect();
+            let kept = (0..100).filter(|&at| !early[at].1.is_cancelled());
+            assert_eq!(Vec::from_iter(kept), Vec::from_iter(0..priorities.len()));
+            drop((early, crowd, priorities));
+            assert_is_empty(&room);
         }
     }
 

@@ -67,6 +67,10 @@ struct State {
 /// What wakes the callers of an open request: its class, once it has one, or at last why it was refused.
 type News = Result<Option<Class>, Problem>;
 
+fn is_awaited(news: &watch::Receiver<News>) -> bool {
+    *news.borrow() == Ok(Some(Class::Awaited))
+}
+
 /// One caller's hold on a request. Dropping the last closes the request.
 pub struct Subscription {
     gateway: Arc<Gateway>,
@@ -286,6 +290,15 @@ impl Subscription {
         self.id
     }
 
+    pub fn is_payslip(&self) -> bool {
+        self.news.as_ref().is_some_and(is_awaited)
+    }
+
+    /// Whether the request had another caller when this one came.
+    pub fn is_copy(&self) -> bool {
+        self.copied_by.is_some()
+    }
+
     /// The next update says again all that has been said.
     pub fn rewind(&mut self) {
         self.cursor = Cursor::default();
@@ -302,8 +315,8 @@ impl Subscription {
                 _only_copy = Some(self.gateway.copies.acquire(veilpay_node::caller_at(address)).await);
                 tokio::task::yield_now().await;
             }
-            let is_payslip = *news.borrow() == Ok(Some(Class::Awaited));
-            let _turn = if is_payslip { None } else { Some(self.gateway.gate.reply_turn(self.values).await) };
+            let _turn =
+                if is_awaited(news) { None } else { Some(self.gateway.gate.reply_turn(self.values).await) };
             let state = self.gateway.state.lock();
             // Under the lock, so that a request which was refused and opened again is not taken for this one.
             if let Err(problem) = news.borrow_and_update().clone() {

@@ -10,12 +10,12 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use veilpay_node::Meter;
+use veilpay_node::{Hold, Meter, Priority};
 use veilpay_protocol::frames::{Encoding, LineWriter};
-use veilpay_protocol::gateway::{DecryptLine, Problem};
+use veilpay_protocol::gateway::{DecryptLine, DecryptUpdate, Problem};
 
 use super::{charge, malformed};
-use crate::Gateway;
+use crate::gateway::{Gateway, Subscription};
 
 /// A request's entry in the pool, and its places in queues and tables.
 const ENTRY_BYTES: usize = 1 << 10;
@@ -36,6 +36,24 @@ impl<S: Sync> FromRequestParts<S> for Encodings {
     }
 }
 
+struct Reply {
+    subscription: Subscription,
+    writer: LineWriter,
+    hold: Hold,
+    /// A payslip waits in silence, and so would be among the first to lose its connection in a full server.
+    priority: Option<Priority>,
+}
+
+impl Reply {
+    async fn next(&mut self) -> Option<Result<DecryptUpdate, Problem>> {
+        let news = self.subscription.next().await;
+        if self.priority.is_none() && self.subscription.is_payslip() && !self.subscription.is_copy() {
+            self.priority = self.hold.priority();
+        }
+        news
+    }
+}
+
 /// The reply begins only with the first news, so a refusal has its own status, and a quick answer is one write.
 pub async fn decrypt(
     gateway: &Arc<Gateway>,
@@ -49,20 +67,17 @@ pub async fn decrypt(
     let hold = charge(meter, ENTRY_BYTES + copies * body.len())?;
     let call = encodings.call.decode_call(&body).map_err(malformed);
     drop(body);
-    let mut subscription = match call {
+    let subscription = match call {
         Ok(call) => gateway.subscribe(call, caller).await?,
         Err(problem) => return Err(gateway.refuse(problem, caller).await),
     };
-    let first = subscription.next().await.transpose()?.map(DecryptLine::Update);
-    let rest = stream::unfold(subscription, async |mut subscription| {
-        let line = subscription.next().await?.map_or_else(DecryptLine::Problem, DecryptLine::Update);
-        Some((line, subscription))
+    let mut reply = Reply { subscription, writer: LineWriter::new(encodings.reply), hold, priority: None };
+    let first = reply.next().await.transpose()?.map(|update| reply.writer.write(update.into()));
+    let rest = stream::unfold(reply, async |mut reply| {
+        let line = reply.next().await?.map_or_else(DecryptLine::Problem, DecryptLine::Update);
+        Some((reply.writer.write(line), reply))
     });
-    let mut writer = LineWriter::new(encodings.reply);
-    let lines = stream::iter(first).chain(rest).map(move |line| {
-        let _until_the_call_ends = &hold;
-        Ok::<_, Infallible>(writer.write(line))
-    });
+    let lines = stream::iter(first).chain(rest).map(Ok::<_, Infallible>);
     // Neither a browser nor a proxy must hold lines back, to sniff or to buffer them.
     let headers = [
         (header::CONTENT_TYPE, encodings.reply.media_type()),
