@@ -12,7 +12,10 @@ use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
     extract::Request,
-    http::{HeaderValue, Method, StatusCode, Version, header::CONNECTION},
+    http::{
+        HeaderValue, Method, StatusCode, Version,
+        header::{CONNECTION, RETRY_AFTER},
+    },
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
@@ -158,5 +161,5 @@ fn full() -> axum::Error {
 /// It has no body, which the caller could leave unread at no charge.
 fn shed() -> Response {
     metrics::counter!("veilpay_http_shed_total").increment(1);
-    StatusCode::SERVICE_UNAVAILABLE.into_response()
+    (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, HeaderValue::from_static("1"))]).into_response()
 }
