@@ -117,7 +117,7 @@ async fn carry_out(
         let (action, gateway) =
             (actions.recv().await.expect("the gateway holds the sender"), gateway.clone());
         match action {
-            LedgerAction::Screen(screening) => tasks.spawn(screen(gateway, screening, head.subscribe())),
+            LedgerAction::Screen(screening) => tasks.spawn(screen(gateway, screening)),
             LedgerAction::Fetch(call) => tasks.spawn(fetch(gateway, call)),
             LedgerAction::Submit(batch) => {
                 tasks.spawn(submit(gateway, sender.clone(), batch, head.subscribe()))
@@ -127,8 +127,8 @@ async fn carry_out(
     }
 }
 
-async fn screen(gateway: Arc<Gateway>, mut screening: Screening, applied: watch::Receiver<u64>) {
-    let verdicts = verdicts(&gateway, &mut screening, applied).await;
+async fn screen(gateway: Arc<Gateway>, mut screening: Screening) {
+    let verdicts = verdicts(&gateway, &mut screening).await;
     let verdicts = verdicts.inspect_err(|error| debug!(%error, "cannot screen requests")).ok();
     let verdicts = verdicts.filter(|given| screening.is_answered_by(given));
     // The pool asks again as soon as it hears of a failure, so it hears a moment later.
@@ -155,20 +155,19 @@ async fn access_at(
     Ok(answers.into_iter().map(verdict).collect())
 }
 
-async fn verdicts(
-    gateway: &Gateway,
-    screening: &mut Screening,
-    applied: watch::Receiver<u64>,
-) -> Result<Verdicts, RpcError> {
+async fn verdicts(gateway: &Gateway, screening: &mut Screening) -> Result<Verdicts, RpcError> {
     let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
-    let head = rpc.header(Tag::Latest).await?;
-    if (rpc.known_finalized()..head.number).contains(&*applied.borrow())
-        && let Ok(finalized) = rpc.header(Tag::Finalized).await
+    if screening.requests.iter().any(|&(.., may_go_directly)| may_go_directly)
+        && let Some(finalized) = rpc.known_final_header()
         && let Ok(verdicts) = access_at(gateway, screening, &finalized).await
     {
         let earlier = Verdicts { block: finalized.number, verdicts };
         gateway.pool(|pool, now_ms| pool.on_screened_earlier(screening, earlier, now_ms));
     }
+    if screening.requests.is_empty() {
+        return Ok(Verdicts { block: rpc.known_finalized(), verdicts: Vec::new() });
+    }
+    let head = rpc.header(Tag::Latest).await?;
     let mut verdicts = access_at(gateway, screening, &head).await?;
 
     // Looking a request up costs more than the access check, and the direct way has no use for it.

@@ -119,6 +119,11 @@ impl Rpc {
         self.endpoint.furthest.lock().finalized.as_ref().map_or(0, |header| header.number)
     }
 
+    /// That block's header, if there is one.
+    pub fn known_final_header(&self) -> Option<Header> {
+        self.endpoint.furthest.lock().finalized.clone()
+    }
+
     /// The final block at this height. Fails with [`RpcError::Missing`] if there is none yet.
     pub async fn final_header(&self, number: u64) -> Result<Header, RpcError> {
         let hash = self.endpoint.final_hashes.get(&Calls(self), number).await?;
