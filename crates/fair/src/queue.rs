@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 use std::num::NonZeroUsize;
 use std::ops::RangeBounds;
+use std::sync::OnceLock;
 
 use foldhash::HashMap;
 use lru::LruCache;
@@ -17,8 +18,9 @@ pub struct FairQueue<F: Hash + Eq, K> {
     flows: HashMap<F, Flow<K>>,
     /// Each flow's first item, by the virtual time at which it would be finished.
     turns: BTreeSet<(u64, K, F)>,
-    /// Each flow, by the cost that it holds.
-    sizes: BTreeSet<(u64, F)>,
+    /// Each flow, by the cost that it holds. Keeping that is half of all the work, and only a full queue needs it. So
+    /// it is kept only from when it is asked for until the queue is empty.
+    sizes: OnceLock<BTreeSet<(u64, F)>>,
     /// The finish of the item that was served last.
     now: u64,
     total: u64,
@@ -107,13 +109,13 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
 
     /// Whether a new item would take the total beyond `limit`, and its flow would then be the one to give way.
     pub fn is_full_for(&self, flow: F, cost: u64, limit: u64) -> bool {
-        let most = self.sizes.last().map_or(0, |&(held, _)| held);
-        !self.is_empty() && self.total + cost > limit && self.held_by(flow) + cost >= most
+        let most = || self.sizes().last().map_or(0, |&(held, _)| held);
+        !self.is_empty() && self.total + cost > limit && self.held_by(flow) + cost >= most()
     }
 
     /// The flow that holds the most.
     pub fn largest(&self) -> Option<F> {
-        self.sizes.last().map(|&(_, flow)| flow)
+        self.sizes().last().map(|&(_, flow)| flow)
     }
 
     /// A flow's keys, in the order in which they would be served.
@@ -124,6 +126,10 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
     /// The keys within `range` that one flow has waiting, in order.
     pub fn keys_in(&self, flow: F, range: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = K> {
         self.flows.get(&flow).map(|flow| flow.costs.range(range)).into_iter().flatten().map(|(&key, _)| key)
+    }
+
+    fn sizes(&self) -> &BTreeSet<(u64, F)> {
+        self.sizes.get_or_init(|| self.flows.iter().map(|(&id, flow)| (flow.held, id)).collect())
     }
 
     fn change(&mut self, id: F, change: impl FnOnce(&mut Flow<K>)) {
@@ -138,18 +144,19 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
         let (turn_after, held_after) = (turn(flow), flow.held);
 
         self.total = self.total + held_after - held_before;
-        if let Some(turn) = turn_before {
-            self.sizes.remove(&(held_before, id));
-            if turn_after != turn_before {
-                self.turns.remove(&turn);
-            }
+        if let Some(sizes) = self.sizes.get_mut() {
+            sizes.remove(&(held_before, id));
+            sizes.extend(turn_after.map(|_| (held_after, id)));
         }
-        match turn_after {
-            Some(turn) => {
-                self.sizes.insert((held_after, id));
-                self.turns.insert(turn);
-            }
-            None => _ = self.flows.remove(&id),
+        if turn_after != turn_before {
+            turn_before.inspect(|turn| _ = self.turns.remove(turn));
+            self.turns.extend(turn_after);
+        }
+        if turn_after.is_none() {
+            self.flows.remove(&id);
+        }
+        if self.flows.is_empty() {
+            self.sizes.take();
         }
     }
 }

@@ -321,7 +321,7 @@ impl RequestPool {
     /// The request that must give way, if any must: the last of the flow that holds most.
     fn excess(&self, class: Class, limit: u64, now_ms: u64) -> Option<(Serial, Problem)> {
         let queue = &self.admission.held[class];
-        let mut largest = queue.keys(queue.largest().filter(|_| queue.total() > limit)?);
+        let mut largest = queue.keys((queue.total() > limit).then(|| queue.largest())??);
         let (_, newest) = largest.next_back()?;
         // A bound too small for one request still lets one in at a time.
         (size_of(&self.entries[&newest].signed) < queue.total()).then(|| (newest, self.full(class, now_ms)))
