@@ -2,12 +2,7 @@
 //!
 //! The name is not signed. It shows mistakes, while signatures and digests guard against lies.
 
-use axum::{
-    Router,
-    http::{HeaderMap, HeaderName, HeaderValue},
-    middleware::map_response,
-    response::Response,
-};
+use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use veilpay_protocol::{Address, Network, wire};
 
 const HEADER: HeaderName = HeaderName::from_static("veilpay-node");
@@ -24,13 +19,8 @@ impl NodeName {
         Self(format!("{role}{member} of {}", network.label()).try_into().expect("a name is ASCII"))
     }
 
-    pub fn put_on_replies(self, router: Router) -> Router {
-        let version = HeaderValue::from(wire::VERSION);
-        router.layer(map_response(move |mut reply: Response| {
-            reply.headers_mut().insert(HEADER, self.0.clone());
-            reply.headers_mut().insert(VERSION_HEADER, version.clone());
-            async { reply }
-        }))
+    pub fn reply_headers(self) -> Vec<(HeaderName, HeaderValue)> {
+        vec![(HEADER, self.0), (VERSION_HEADER, wire::VERSION.into())]
     }
 
     /// Whether a reply bears this name or none. If it bears another, that is the error, fit to be printed.

@@ -238,7 +238,8 @@ impl Context {
 
     async fn serve_on(&self, mut server: Server, router: Router, member: Option<Address>) -> Result<()> {
         self.write_name();
-        let router = NodeName::new(&self.network, self.shared.role, member).put_on_replies(router);
+        server =
+            server.with_reply_headers(NodeName::new(&self.network, self.shared.role, member).reply_headers());
         let config = self.config();
         if let Some(files) = &config.tls {
             server = server.with_tls(files).context(BadConfig)?;

@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use axum::{
@@ -21,6 +22,7 @@ use axum::{
 use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use tower::ServiceExt;
 
 use crate::{Hold, Meter, activity::Busy};
@@ -73,6 +75,7 @@ pub fn answer(
     mut request: Request,
     meter: &Meter,
     busy: Busy,
+    idle: Duration,
 ) -> impl Future<Output = Response> + use<> {
     let (is_http1, is_read) = (request.version() < Version::HTTP_2, request.body().is_end_stream());
     meter.end_message();
@@ -97,7 +100,7 @@ pub fn answer(
     async move {
         let (mut response, is_read) = match admitted {
             Some((router, request, tab)) => {
-                let response = Box::pin(route(router, request, &tab)).await;
+                let response = Box::pin(route(router, request, &tab, idle)).await;
                 (response.unwrap_or_else(shed), tab.is_read.load(Ordering::Relaxed))
             }
             None => (shed(), is_read),
@@ -110,8 +113,8 @@ pub fn answer(
     }
 }
 
-async fn route(router: Router, request: Request, tab: &Arc<Tab>) -> Option<Response> {
-    let Ok(response) = router.oneshot(request.map(|body| gathered(body, tab.clone()))).await;
+async fn route(router: Router, request: Request, tab: &Arc<Tab>, idle: Duration) -> Option<Response> {
+    let Ok(response) = router.oneshot(request.map(|body| gathered(body, tab.clone(), idle))).await;
     // The handler is done with the request's body, though its reply may stream for minutes.
     drop(tab.body.lock().take());
     // A reply that exists already is charged now, when it can still be refused. A stream pays for each piece.
@@ -133,13 +136,15 @@ async fn route(router: Router, request: Request, tab: &Arc<Tab>) -> Option<Respo
 }
 
 /// Bytes count as they arrive, so that nobody can use up the room by promising them. They are copied, since even
-/// one byte would keep alive the whole buffer into which it was read.
-fn gathered(body: Body, tab: Arc<Tab>) -> Body {
+/// one byte would keep alive the whole buffer into which it was read. A body that is silent for `idle` fails.
+fn gathered(body: Body, tab: Arc<Tab>, idle: Duration) -> Body {
     Body::from_stream(stream::try_unfold((Some(body.into_data_stream()), 0), move |(chunks, total_bytes)| {
         let tab = tab.clone();
         async move {
             let (Some(mut chunks), mut piece) = (chunks, Vec::new()) else { return Ok(None) };
-            while let Some(chunk) = chunks.next().await.transpose()? {
+            while let Some(chunk) =
+                timeout(idle, chunks.next()).await.map_err(axum::Error::new)?.transpose()?
+            {
                 tab.charge_body(chunk.len())?;
                 piece.extend_from_slice(&chunk);
                 if piece.len() >= PIECE_BYTES {

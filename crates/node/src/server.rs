@@ -12,8 +12,7 @@ use axum::{
     Router,
     body::Body,
     extract::{ConnectInfo, DefaultBodyLimit},
-    http::{StatusCode, header::AUTHORIZATION},
-    middleware::map_request,
+    http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header::AUTHORIZATION},
 };
 use futures::FutureExt;
 use hyper::{Request, Version, body::Incoming, service::service_fn};
@@ -30,7 +29,6 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
-use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::{
     Limits, Meter, TlsFiles,
@@ -66,6 +64,7 @@ pub struct Server {
     limits: Limits,
     max_streams: u32,
     turns: Option<AddressTurns>,
+    reply_headers: Vec<(HeaderName, HeaderValue)>,
 }
 
 impl Server {
@@ -84,6 +83,7 @@ impl Server {
             limits: Limits::default(),
             max_streams: DEFAULT_MAX_STREAMS,
             turns: None,
+            reply_headers: Vec::new(),
         })
     }
 
@@ -93,6 +93,10 @@ impl Server {
 
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
+    }
+
+    pub(crate) fn with_reply_headers(self, reply_headers: Vec<(HeaderName, HeaderValue)>) -> Self {
+        Self { reply_headers, ..self }
     }
 
     /// Bounds the requests on one HTTP/2 connection.
@@ -122,14 +126,12 @@ impl Server {
         }
         let files = Arc::new(Semaphore::new(files));
         let bytes = self.limits.buffered_bytes.unwrap_or(DEFAULT_BUFFERED_BYTES);
-        let is_exposed = self.tls.is_none() && !cleartext::is_private_link(self.address.ip());
-        let router = if is_exposed { router.layer(map_request(refuse_exposed_secret)) } else { router };
         let service = Arc::new(Service {
-            router: router
-                .layer(DefaultBodyLimit::max(self.limits.body_bytes))
-                .layer(RequestBodyTimeoutLayer::new(idle))
-                // Otherwise every handler and its layers are built anew for each request.
-                .with_state(()),
+            // Otherwise every handler and its layers are built anew for each request.
+            router: router.with_state(()),
+            reply_headers: self.reply_headers.into(),
+            body_bytes: self.limits.body_bytes,
+            is_exposed: self.tls.is_none() && !cleartext::is_private_link(self.address.ip()),
             tls: self.tls,
             room: Room::new(places, self.limits.requests, bytes),
             lobby: Semaphore::new(lobby),
@@ -162,21 +164,22 @@ impl Server {
 }
 
 /// A proxy on another machine may end TLS and pass a secret on without it. That must fail, or nobody would notice.
-async fn refuse_exposed_secret(
-    ConnectInfo(caller): ConnectInfo<SocketAddr>,
-    request: Request<Body>,
-) -> Result<Request<Body>, (StatusCode, &'static str)> {
+fn refuse_exposed_secret(caller: SocketAddr, headers: &HeaderMap) -> Result<(), (StatusCode, &'static str)> {
     const REASON: &str = "a credential came from another machine without TLS; give this node a certificate";
-    if cleartext::is_private_link(caller.ip()) || !request.headers().contains_key(AUTHORIZATION) {
-        return Ok(request);
+    if cleartext::is_private_link(caller.ip()) || !headers.contains_key(AUTHORIZATION) {
+        return Ok(());
     }
     static WARNING: Once = Once::new();
     WARNING.call_once(|| tracing::warn!(%caller, "{REASON}"));
     Err((StatusCode::FORBIDDEN, REASON))
 }
 
+/// What holds for every route is done here, since each layer of a router copies all those within it for each request.
 struct Service {
     router: Router,
+    reply_headers: Arc<[(HeaderName, HeaderValue)]>,
+    body_bytes: usize,
+    is_exposed: bool,
     tls: Option<TlsAcceptor>,
     room: Room,
     lobby: Semaphore,
@@ -231,14 +234,28 @@ impl Service {
     {
         let (activity, spawner) = (Arc::new(Activity::default()), Spawner::default());
         let handler = service_fn(|mut request: Request<Incoming>| {
+            let (mut router, reply_headers) = (&self.router, self.reply_headers.clone());
+            let refusing;
+            if self.is_exposed
+                && let Err(refusal) = refuse_exposed_secret(caller, request.headers())
+            {
+                refusing = Router::new().fallback(async move || refusal);
+                router = &refusing;
+            }
             request.extensions_mut().insert(ConnectInfo(caller));
+            DefaultBodyLimit::max(self.body_bytes).apply(&mut request);
             if !activity.is_busy() {
                 meter.rest();
             }
             let is_detached = self.turns.is_some() && request.version() < Version::HTTP_2;
-            let call = exchange::answer(&self.router, request.map(Body::new), &meter, activity.begin());
+            let call = exchange::answer(router, request.map(Body::new), &meter, activity.begin(), self.idle);
             let call = if is_detached { spawner.detach(call).left_future() } else { call.right_future() };
-            call.map(Ok::<_, Infallible>)
+            call.map(move |mut reply| {
+                reply_headers
+                    .iter()
+                    .for_each(|(name, value)| drop(reply.headers_mut().insert(name, value.clone())));
+                Ok::<_, Infallible>(reply)
+            })
         });
 
         let mut builder = auto::Builder::new(spawner.clone());
@@ -249,7 +266,8 @@ impl Service {
         builder.http2().max_pending_accept_reset_streams(MAX_RESET_STREAMS);
         let mut connection =
             std::pin::pin!(builder.serve_connection_with_upgrades(TokioIo::new(io), handler));
-        let mut is_ending = false;
+        // Each wake-up locks the token, so all connections must not share one.
+        let (mut is_ending, shutdown) = (false, self.shutdown.child_token());
         loop {
             let driven = async {
                 match &self.turns {
@@ -261,7 +279,7 @@ impl Service {
                 _ = driven => return,
                 () = meter.worn_out(), if !is_ending => is_ending = true,
                 () = activity.silence(self.idle) => break,
-                () = self.shutdown.cancelled() => break,
+                () = shutdown.cancelled() => break,
             }
             // It takes no new call, and those that are open may last as long as they need.
             connection.as_mut().graceful_shutdown();
@@ -275,13 +293,13 @@ impl Service {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn a_server_without_tls_takes_a_credential_only_from_its_own_machine() {
-        let passes = async |caller: &str, header| {
-            let request = Request::builder().header(header, "x").body(Body::empty()).unwrap();
-            refuse_exposed_secret(ConnectInfo(caller.parse().unwrap()), request).await.is_ok()
+    #[test]
+    fn a_server_without_tls_takes_a_credential_only_from_its_own_machine() {
+        let passes = |caller: &str, header| {
+            let request = Request::builder().header(header, "x").body(()).unwrap();
+            refuse_exposed_secret(caller.parse().unwrap(), request.headers()).is_ok()
         };
-        assert!(passes("127.0.0.1:1", "authorization").await && passes("192.0.2.1:1", "accept").await);
-        assert!(!passes("192.0.2.1:1", "authorization").await);
+        assert!(passes("127.0.0.1:1", "authorization") && passes("192.0.2.1:1", "accept"));
+        assert!(!passes("192.0.2.1:1", "authorization"));
     }
 }
