@@ -113,7 +113,7 @@ impl Readers {
                 let payslip = if index % COLD_ONE_IN == 0 { Kind::ColdPayslip } else { Kind::Payslip };
                 for (kind, count) in [(payslip, args.payslips), (Kind::Statement, args.statements)] {
                     if index < count {
-                        reads.spawn(self.clone().read(kind, Payment { second, index }, Instant::now()));
+                        reads.spawn(self.clone().read(kind, Payment { second, index }, None));
                     }
                 }
             }
@@ -129,16 +129,16 @@ impl Readers {
                 sleep_until(due).await;
             }
             let index = (rand::random::<f64>().powi(2) * f64::from(OLD_PAYMENTS)) as u32;
-            reads.spawn(self.clone().read(Kind::OldValue, Payment { second: 0, index }, due));
+            reads.spawn(self.clone().read(Kind::OldValue, Payment { second: 0, index }, Some(due)));
         }
         reads
     }
 
-    async fn read(self: Arc<Self>, kind: Kind, payment: Payment, mut since: Instant) -> Result<()> {
+    async fn read(self: Arc<Self>, kind: Kind, payment: Payment, mut since: Option<Instant>) -> Result<()> {
         let hedged = async {
             if kind != Kind::OldValue {
                 self.chain.until_final(payment.second).await;
-                since = Instant::now();
+                since = Some(Instant::now());
             }
             let later = async |hedge: u8| {
                 sleep(Duration::from_millis(HEDGE_STEP_MS * u64::from(hedge))).await;
@@ -150,7 +150,8 @@ impl Readers {
             tokio::select! { outcome = self.ask(kind, payment, 0) => outcome, outcome = hedged => outcome }
         };
         let outcome = timeout_at(self.ends, any).await;
-        self.waits.lock().entry(kind).or_default().push((since.elapsed(), outcome.is_ok()));
+        let wait = since.map_or(Duration::ZERO, |since| since.elapsed());
+        self.waits.lock().entry(kind).or_default().push((wait, outcome.is_ok()));
         outcome.unwrap_or(Ok(()))
     }
 

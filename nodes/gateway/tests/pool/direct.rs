@@ -3,7 +3,7 @@
 use veilpay_gateway::pool::{Call, Signature, Verdict, Verdicts};
 use veilpay_protocol::gateway::{DecryptCall, ProblemKind, Stage};
 use veilpay_protocol::stream::{Refused, Want};
-use veilpay_protocol::{Request, Via};
+use veilpay_protocol::{Class, Request, Via};
 
 use crate::world::{FIRM, World, handle, permanent, reader, stranger};
 
@@ -69,8 +69,9 @@ fn an_old_value_does_not_wait_for_a_block_that_is_on_its_way_but_a_payslip_of_th
     let [old, payslip] = [world.request(), call].map(|call| world.call(&call));
     world.pass(10);
     let mut screening = world.screenings.remove(0);
-    let at_first = |&(id, ..): &_| if id == old { permanent(FIRM) } else { stranger() };
-    let earlier = Verdicts { block: 0, verdicts: screening.requests.iter().map(at_first).collect() };
+    let at_first = |id| if id == old { permanent(FIRM) } else { stranger() };
+    let earlier =
+        Verdicts { block: 0, verdicts: screening.requests.iter().map(|it| at_first(it.0)).collect() };
     world.pool.on_screened_earlier(&mut screening, earlier, world.now_ms);
     let verdicts = Verdicts { block: 1, verdicts: vec![permanent(FIRM)] };
     world.pool.on_screened(screening, Some(verdicts), world.now_ms);
