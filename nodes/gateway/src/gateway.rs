@@ -30,8 +30,6 @@ const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 const KEY_NODE_PERCENT: u32 = 15;
 /// About twice what it costs. An honest key node's stream is thus never slowed, however much is read.
 const EARNED_BY_A_LIMB: Duration = Duration::from_nanos(400);
-/// With more turns at once, callers would keep the key nodes' answers from the pool's lock.
-const THREADS_PER_TURN: usize = 2;
 
 /// The longest reply to any call that a gateway makes to a node. An honest one has a few kilobytes at most.
 pub const MAX_REPLY_BYTES: usize = 16 << 10;
@@ -87,7 +85,7 @@ impl Gateway {
     pub fn new(ctx: Context, rpc: Rpc, settings: Settings) -> (Self, mpsc::UnboundedReceiver<LedgerAction>) {
         let (for_ledger, actions) = mpsc::unbounded_channel();
         let pool = RequestPool::new(&ctx.network, settings);
-        let turns = runtime::Handle::current().metrics().num_workers().div_ceil(THREADS_PER_TURN);
+        let turns = runtime::Handle::current().metrics().num_workers();
         let started = Instant::now();
         let gateway = Self {
             // With one caller for each request of a full pool, this leaves the server room for payslips.

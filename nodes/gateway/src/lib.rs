@@ -26,7 +26,9 @@ use paced::PacedRuntime;
 pub use pool::RequestPool;
 pub use settings::Settings;
 
-const BACKEND_THREADS: usize = 2;
+const LEAST_BACKEND_THREADS: usize = 2;
+/// Turns that one thread would need more than a beat for.
+const BACKLOG: usize = 128;
 
 /// Runs a gateway until shutdown.
 pub async fn run(ctx: Context) -> anyhow::Result<()> {
@@ -35,8 +37,9 @@ pub async fn run(ctx: Context) -> anyhow::Result<()> {
         Gateway::new(ctx.clone(), Rpc::new(&ctx.ledger_url).context(BadConfig)?, settings);
     let gateway = Arc::new(gateway);
     // However many callers come, the work that sends them home must not queue behind the work of letting them in.
-    let backend = PacedRuntime::new("backend", BACKEND_THREADS)?;
-    let callers = PacedRuntime::new("callers", Handle::current().metrics().num_workers())?;
+    let (threads, gated) = (Handle::current().metrics().num_workers(), gateway.clone());
+    let backend = PacedRuntime::new("backend", LEAST_BACKEND_THREADS.max(threads / 2), || false)?;
+    let callers = PacedRuntime::new("callers", threads, move || gated.gate.waiting() > BACKLOG)?;
     let work = backend.spawn({
         let gateway = gateway.clone();
         async move {

@@ -19,10 +19,18 @@ const BEAT_US: u64 = POLL_MS * 1_000 / 2;
 pub struct PacedRuntime(Option<Runtime>);
 
 impl PacedRuntime {
-    pub fn new(name: &str, threads: usize) -> io::Result<Self> {
+    /// A resting thread cannot be woken to share another's work. So none rests while it `has_backlog`.
+    pub fn new(
+        name: &str,
+        threads: usize,
+        has_backlog: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let started = Instant::now();
-        let rest =
-            move || sleep(Duration::from_micros(BEAT_US - started.elapsed().as_micros() as u64 % BEAT_US));
+        let rest = move || {
+            if !has_backlog() {
+                sleep(Duration::from_micros(BEAT_US - started.elapsed().as_micros() as u64 % BEAT_US));
+            }
+        };
         let mut builder = Builder::new_multi_thread();
         builder.thread_name(name).worker_threads(threads).on_thread_park(rest).enable_all();
         Ok(Self(Some(builder.build()?)))
