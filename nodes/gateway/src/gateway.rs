@@ -6,7 +6,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use tokio::runtime;
@@ -20,9 +19,11 @@ use veilpay_protocol::stream::WantShares;
 use veilpay_protocol::{Class, RequestId};
 use veilpay_reads::Marks;
 
+use crate::callers::{Callers, News};
 use crate::gate::{Caller, Full, Gate, Turn};
-use crate::ledger::LedgerAction;
-use crate::pool::{Action, Call, Cursor, Lane, POLL_MS, Signature, Status, queued_ms, too_many};
+use crate::pool::{
+    Action, Batch, Call, Cursor, Fetch, Lane, POLL_MS, Screening, Signature, Status, queued_ms, too_many,
+};
 use crate::{RequestPool, Settings};
 
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +40,13 @@ pub fn brief(peer: &Peer) -> Peer {
     peer.with_max_reply_bytes(MAX_REPLY_BYTES)
 }
 
+/// The pool's actions that need the ledger.
+pub enum LedgerAction {
+    Screen(Screening),
+    Fetch(Fetch),
+    Submit(Batch),
+}
+
 pub struct Gateway {
     pub ctx: Context,
     pub rpc: Rpc,
@@ -49,8 +57,7 @@ pub struct Gateway {
     /// Copies of a call cost their caller next to nothing, and all wake at once. So an address has one at work at a time.
     copies: KeyedSemaphore<IpAddr>,
     marks: Marks,
-    /// Requests that have lost a caller since the last poll.
-    hung_up: Mutex<Vec<RequestId>>,
+    pub callers: Callers,
     /// The pool bounds how many of these are under way.
     for_ledger: mpsc::UnboundedSender<LedgerAction>,
     started: Instant,
@@ -58,15 +65,13 @@ pub struct Gateway {
 
 struct State {
     pool: RequestPool,
-    callers: HashMap<RequestId, watch::Sender<News>>,
+    /// How often it has been used.
+    version: u64,
     key_nodes: BTreeMap<(Lane, usize), Outbox<WantShares>>,
 }
 
-/// What wakes the callers of an open request: its class, once it has one, or at last why it was refused.
-type News = Result<Option<Class>, Problem>;
-
 fn is_awaited(news: &watch::Receiver<News>) -> bool {
-    *news.borrow() == Ok(Some(Class::Awaited))
+    matches!(&*news.borrow(), News::Open(_, progress) if progress.class == Some(Class::Awaited))
 }
 
 /// One caller's hold on a request. Dropping the last closes the request.
@@ -92,10 +97,10 @@ impl Gateway {
             gate: Gate::new(turns, ctx.config().limits.requests / 4, started),
             copies: KeyedSemaphore::new(1),
             marks: pool.marks(),
-            hung_up: Mutex::default(),
+            callers: Callers::default(),
             operators: ctx.operators().iter().map(brief).collect(),
             key_nodes: ctx.key_nodes().iter().map(brief).collect(),
-            state: Mutex::new(State { pool, callers: HashMap::default(), key_nodes: BTreeMap::new() }),
+            state: Mutex::new(State { pool, version: 0, key_nodes: BTreeMap::new() }),
             for_ledger,
             started,
             ctx,
@@ -152,21 +157,13 @@ impl Gateway {
     fn open(self: &Arc<Self>, call: DecryptCall, caller: IpAddr) -> Result<Subscription, Problem> {
         let values = call.request.handles.len();
         let call = Call::new(&self.ctx.network, call)?;
-        if self.pool(|pool, now_ms| pool.precheck(&call, now_ms))? == Signature::Unchecked {
+        // It only saves work, and waiting for the pool would cost more.
+        let precheck = self.state.try_lock().map(|mut state| state.pool.precheck(&call, self.now_ms()));
+        if precheck.transpose()? != Some(Signature::Known) {
             call.verify(&self.ctx.network)?;
         }
         let id = call.id;
-        let (news, is_copy) = self.with_state(|State { pool, callers, .. }, now_ms| {
-            let was_open = callers.contains_key(&id);
-            let is_copy = callers.get(&id).is_some_and(|others| !others.is_closed());
-            let mut news = callers.entry(id).or_insert_with(|| watch::Sender::new(Ok(None))).subscribe();
-            // A reader who comes back finds the answers that have gathered.
-            if was_open {
-                news.mark_changed();
-            }
-            pool.open(call, veilpay_node::caller_at(caller), now_ms);
-            (news, is_copy)
-        });
+        let (news, is_copy) = self.callers.join(call, veilpay_node::caller_at(caller));
         let copied_by = is_copy.then_some(caller);
         Ok(Subscription {
             gateway: self.clone(),
@@ -197,15 +194,16 @@ impl Gateway {
     fn with_state<T>(&self, act: impl FnOnce(&mut State, u64) -> T) -> T {
         let (mut state, mut woken) = (self.state.lock(), Vec::new());
         let result = act(&mut state, self.now_ms());
+        state.version += 1;
         for action in state.pool.take_actions() {
             // Nobody listens to the ledger's actions only while the gateway shuts down.
             match action {
                 Action::Notify(id) => {
-                    woken.extend(state.callers.get(&id).map(|it| (it.clone(), state.pool.class_of(id))));
+                    woken.extend(
+                        state.pool.progress(id).and_then(|it| self.callers.notify(state.version, it)),
+                    );
                 }
-                Action::Refuse(id, problem) => {
-                    _ = state.callers.remove(&id).map(|callers| callers.send_replace(Err(problem)));
-                }
+                Action::Refuse(id, problem) => self.callers.refuse(id, problem),
                 Action::Screen(screening) => _ = self.for_ledger.send(LedgerAction::Screen(screening)),
                 Action::Fetch(fetch) => _ = self.for_ledger.send(LedgerAction::Fetch(fetch)),
                 Action::Submit(batch) => _ = self.for_ledger.send(LedgerAction::Submit(batch)),
@@ -213,9 +211,7 @@ impl Gateway {
         }
         // Waking another thread is slow.
         drop(state);
-        for (callers, class) in woken {
-            callers.send_modify(|news| _ = news.as_mut().map(|known| *known = class));
-        }
+        woken.into_iter().for_each(|wake| wake());
         result
     }
 
@@ -226,14 +222,8 @@ impl Gateway {
         loop {
             polls.tick().await;
             is_odd = !is_odd;
-            let hung_up = std::mem::take(&mut *self.hung_up.lock());
-            self.with_state(|State { pool, callers, key_nodes }, now_ms| {
-                for id in hung_up {
-                    if callers.get(&id).is_some_and(watch::Sender::is_closed) {
-                        callers.remove(&id);
-                        pool.close(id);
-                    }
-                }
+            self.with_state(|State { pool, key_nodes, .. }, now_ms| {
+                self.callers.hand_to(pool, now_ms);
                 pool.poll(now_ms);
                 // A message costs both ends more than a want does, and old values come one by one.
                 for (&(lane, key_node), outbox) in key_nodes.iter() {
@@ -308,6 +298,9 @@ impl Subscription {
         let news = self.news.as_mut().filter(|_| !self.cursor.is_complete())?;
         loop {
             news.changed().await.ok()?;
+            if matches!(*news.borrow(), News::None) {
+                continue;
+            }
             let mut _only_copy = None;
             if let Some(address) = self.copied_by {
                 _only_copy = Some(self.gateway.copies.acquire(veilpay_node::caller_at(address)).await);
@@ -315,12 +308,12 @@ impl Subscription {
             }
             let _turn =
                 if is_awaited(news) { None } else { Some(self.gateway.gate.reply_turn(self.values).await) };
-            let state = self.gateway.state.lock();
-            // Under the lock, so that a request which was refused and opened again is not taken for this one.
-            if let Err(problem) = news.borrow_and_update().clone() {
-                return Some(Err(problem));
-            }
-            if let Some(update) = state.pool.next_update(self.id, &mut self.cursor) {
+            let progress = match news.borrow_and_update().clone() {
+                News::None => continue,
+                News::Open(_, progress) => progress,
+                News::Refused(problem) => return Some(Err(problem)),
+            };
+            if let Some(update) = progress.next_update(&mut self.cursor) {
                 return Some(Ok(update));
             }
         }
@@ -330,6 +323,6 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         drop(self.news.take());
-        self.gateway.hung_up.lock().push(self.id);
+        self.gateway.callers.hang_up(self.id);
     }
 }

@@ -19,7 +19,7 @@ use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::wire::AskValues;
 use veilpay_protocol::{BlockId, ChainUpdate, Grantor};
 
-use crate::Gateway;
+use crate::gateway::{Gateway, LedgerAction};
 use crate::pool::{Batch, FETCH_TIMEOUT_MS, Fetch, Screening, Verdict, Verdicts};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -27,13 +27,6 @@ const FUNDS_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 /// A gateway starts this far before the finalized block, so that a payslip which waited through its restart stays one.
 const RECALLED_BLOCKS: u64 = 128;
-
-/// The pool's actions that need the ledger.
-pub enum LedgerAction {
-    Screen(Screening),
-    Fetch(Fetch),
-    Submit(Batch),
-}
 
 /// Returns only if the ledger breaks finality.
 pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<LedgerAction>) -> FollowError {

@@ -4,6 +4,7 @@
 //! and makes every decision about them; `gateway`, `ledger` and `api` do the IO that it asks for.
 
 mod api;
+mod callers;
 mod gate;
 mod gateway;
 mod ledger;

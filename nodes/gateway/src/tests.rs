@@ -119,6 +119,7 @@ async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_a
         signature,
     };
     gateway.pool(|pool, now_ms| {
+        gateway.callers.hand_to(pool, now_ms);
         for key_node in 0..4 {
             pool.on_stream(key_node, Lane::Awaited, true);
             pool.on_push(key_node, Lane::Awaited, Shares { credit: 1_000, ..Shares::default() }, now_ms);

@@ -7,28 +7,32 @@ use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{AnswerGroup, DecryptUpdate, SealedShares, Stage};
 use veilpay_protocol::stream::Refused;
 use veilpay_protocol::wire::{Answer, MAX_BYTES_PER_LIMB};
-use veilpay_protocol::{Digest, Request, RequestId, cost_of_reading};
+use veilpay_protocol::{Class, Digest, Request, RequestId, cost_of_reading};
 use veilpay_reads::NodeSet;
 
 use super::{Entry, Phase, RequestPool};
 
 /// Answers are sealed, so a gateway cannot tell right from wrong. It keeps each key node's latest, and the reader judges.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Answers {
-    latest: Vec<Held>,
+    /// Clones share it until it changes.
+    latest: Arc<Vec<Held>>,
+    /// Whose those are, and whose of them have their ciphertexts. Each answer would otherwise look through all.
+    heard: NodeSet,
+    counted: NodeSet,
     /// How many have had their ciphertexts so far.
     count: u64,
     /// The ciphertexts that the gateway has fetched itself.
     fetched: Option<Arc<Ciphertexts>>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Held {
     shares: SealedShares,
     subject: Subject,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Subject {
     /// Ciphertexts that the gateway has yet to get. Until then the answer is of no use, and does not count.
     Omitted(Vec<Digest>),
@@ -49,6 +53,35 @@ impl Ciphertexts {
     }
 }
 
+/// Where a request stood at one moment. It is cheap to make, and needs no pool to read.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    pub id: RequestId,
+    /// None until the request is admitted.
+    pub class: Option<Class>,
+    stage: Stage,
+    block: Option<u64>,
+    answers: Answers,
+    is_complete: bool,
+}
+
+impl Progress {
+    pub fn differs_from(&self, other: &Self) -> bool {
+        let gist = |it: &Self| (it.class, it.stage, it.block, it.answers.count);
+        gist(self) != gist(other)
+    }
+
+    /// What is new to a caller, if anything is.
+    pub fn next_update(&self, cursor: &mut Cursor) -> Option<DecryptUpdate> {
+        let (Self { id, stage, block, is_complete, .. }, answers) =
+            (self, self.answers.after(cursor.answers));
+        let is_news = !answers.is_empty() || cursor.stage != Some((*stage, *block));
+        *cursor =
+            Cursor { answers: self.answers.count, stage: Some((*stage, *block)), is_complete: *is_complete };
+        is_news.then_some(DecryptUpdate { id: *id, stage: *stage, block: *block, answers })
+    }
+}
+
 /// What one caller has been told.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cursor {
@@ -66,12 +99,12 @@ impl Cursor {
 
 impl Answers {
     pub fn len(&self) -> usize {
-        self.known().count()
+        self.counted.len()
     }
 
     /// With those that lack their ciphertexts.
     pub fn heard(&self) -> usize {
-        self.latest.len()
+        self.heard.len()
     }
 
     /// An answer whose very size is wrong counts as none, and so does one without the ciphertexts that it `must_carry`.
@@ -100,13 +133,18 @@ impl Answers {
         let same = (self.fetched.iter().chain(self.known().map(|(_, known, _)| known)))
             .find(|known| known.digests == omitted || known.bytes == ciphertexts);
         let known = same.cloned().or_else(|| omitted.is_empty().then(|| Ciphertexts::new(ciphertexts)));
-        self.latest.retain(|held| held.shares.key_node != shares.key_node);
-        self.latest.push(Held { shares, subject: Subject::Omitted(omitted) });
+        let latest = Arc::make_mut(&mut self.latest);
+        if self.heard.contains(key_node) {
+            latest.retain(|held| held.shares.key_node != shares.key_node);
+        }
+        let first_bare = if self.heard == self.counted { latest.len() } else { 0 };
+        (self.heard, self.counted) = (self.heard.with(key_node), self.counted.without(key_node));
+        latest.push(Held { shares, subject: Subject::Omitted(omitted) });
         let Some(known) = known else { return Ok(()) };
-        for Held { subject, .. } in &mut self.latest {
+        for Held { shares, subject } in &mut latest[first_bare..] {
             if matches!(subject, Subject::Omitted(digests) if digests.is_empty() || *digests == known.digests)
             {
-                self.count += 1;
+                (self.count, self.counted) = (self.count + 1, self.counted.with(shares.key_node.into()));
                 *subject = Subject::Known(known.clone(), self.count);
             }
         }
@@ -126,12 +164,7 @@ impl Answers {
 
     /// The key nodes whose answers lack their ciphertexts.
     pub fn bare(&self) -> NodeSet {
-        let all = self.latest.iter().map(|held| held.shares.key_node.into());
-        all.fold(NodeSet::default(), NodeSet::with).except(self.key_nodes())
-    }
-
-    fn key_nodes(&self) -> NodeSet {
-        self.known().map(|(shares, ..)| shares.key_node.into()).fold(NodeSet::default(), NodeSet::with)
+        self.heard.except(self.counted)
     }
 
     fn after(&self, seen: u64) -> Vec<AnswerGroup> {
@@ -152,16 +185,26 @@ impl Answers {
 impl RequestPool {
     /// What is new to a caller of an open request, if anything is.
     pub fn next_update(&self, id: RequestId, cursor: &mut Cursor) -> Option<DecryptUpdate> {
+        self.progress(id)?.next_update(cursor)
+    }
+
+    /// `None` unless the request is open.
+    pub fn progress(&self, id: RequestId) -> Option<Progress> {
         let entry = &self.entries[self.serials.get(&id)?];
-        let (stage, block, answers) = (self.stage(entry), entry.block(), entry.answers.after(cursor.answers));
-        let is_news = !answers.is_empty() || cursor.stage != Some((stage, block));
-        let is_complete = entry.answers.len() == self.key_nodes;
-        *cursor = Cursor { answers: entry.answers.count, stage: Some((stage, block)), is_complete };
-        is_news.then_some(DecryptUpdate { id, stage, block, answers })
+        let (class, is_complete) =
+            (entry.route.map(|route| route.class), entry.answers.len() == self.key_nodes);
+        Some(Progress {
+            id,
+            class,
+            stage: self.stage(entry),
+            block: entry.block(),
+            answers: entry.answers.clone(),
+            is_complete,
+        })
     }
 
     fn stage(&self, entry: &Entry) -> Stage {
-        let answered = entry.answers.key_nodes();
+        let answered = entry.answers.counted;
         match (entry.phase, entry.route) {
             _ if answered.len() >= self.threshold => Stage::Ready,
             (Phase::Screening | Phase::Relaying, _) | (_, None) => Stage::Queued,

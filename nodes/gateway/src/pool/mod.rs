@@ -37,7 +37,7 @@ use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 use admission::Admission;
 pub use admission::{Call, Signature, too_many};
 use answers::Answers;
-pub use answers::Cursor;
+pub use answers::{Cursor, Progress};
 pub use lane::{Lane, PerLane};
 use screening::Screener;
 pub use screening::{Screening, Verdict, Verdicts};
@@ -234,9 +234,9 @@ impl RequestPool {
         self.index.marks()
     }
 
-    /// None until the request is admitted.
-    pub fn class_of(&self, id: RequestId) -> Option<Class> {
-        Some(self.entries[self.serials.get(&id)?].route?.class)
+    /// For a caller who joins a request, and may have missed its news.
+    pub fn notify_if_open(&mut self, id: RequestId) {
+        self.actions.extend(self.serials.contains_key(&id).then_some(Action::Notify(id)));
     }
 
     /// None for best effort, and until the request is admitted.
