@@ -128,8 +128,9 @@ impl RequestPool {
         }
     }
 
+    /// One for each poll. With more, a flood would wait at the ledger, where addresses cannot take turns.
     pub(super) fn poll_screening(&mut self, now_ms: u64) {
-        while self.screener.under_way < MAX_SCREENINGS
+        if self.screener.under_way < MAX_SCREENINGS
             && let Some(screening) = self.next_screening(now_ms)
         {
             self.screener.under_way += 1;
