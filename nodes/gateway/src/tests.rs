@@ -5,16 +5,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tempfile::TempDir;
 use tokio::task::yield_now;
+use tokio::{io::AsyncReadExt, net::TcpStream};
 use veilpay_chain::Rpc;
-use veilpay_node::{CancellationToken, Context, Server, http, identity_file, network_file};
+use veilpay_node::{CancellationToken, Context, Limits, Server, http, identity_file, network_file};
 use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
 use veilpay_protocol::stream::Shares;
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{
-    Address, B256, Block, ChainUpdate, Committee, Event, Grantor, Handle, Identity, KeyNodeInfo, Network,
-    OperatorInfo, PermanentGrant, Platform, Program, Request, Signature,
+    Address, B256, Block, BlockId, ChainUpdate, Committee, Event, Grantor, Handle, Identity, KeyNodeInfo,
+    Network, OperatorInfo, PermanentGrant, Platform, Program, Request, Signature,
 };
 
 use crate::pool::Lane;
@@ -135,4 +137,50 @@ async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_a
     let places = futures::future::try_join_all(callers).await.unwrap();
     let ahead = places[COPIES].min(places[COPIES + 1]);
     assert!(ahead < COPIES / 20, "it waited for {ahead} copies");
+}
+
+#[tokio::test]
+async fn a_call_comes_and_goes_while_the_pool_is_in_use() {
+    let (gateway, _folder) = idle_gateway();
+    let call = payslip(&gateway);
+    gateway.pool(|pool, now_ms| {
+        let mut open_requests = || {
+            gateway.callers.hand_to(pool, now_ms);
+            pool.status(true, now_ms).open_requests
+        };
+        let subscribe = |call: &DecryptCall| {
+            gateway.subscribe(call.clone(), [10, 0, 0, 1].into()).now_or_never().unwrap()
+        };
+        drop(subscribe(&call).unwrap());
+        assert_eq!(open_requests(), 0, "it hung up before the pool heard of it");
+
+        let [first, copy] = [(); 2].map(|()| subscribe(&call).unwrap());
+        let forged = DecryptCall { signature: Signature(Default::default()).into(), ..call.clone() };
+        assert!(!first.is_copy() && copy.is_copy() && subscribe(&forged).is_err());
+        drop(first);
+        assert_eq!(open_requests(), 1);
+        drop(copy);
+        assert_eq!(open_requests(), 0);
+    });
+}
+
+#[tokio::test]
+async fn a_payslip_that_waits_keeps_its_connection_while_a_crowd_takes_every_other_place() {
+    let (gateway, _folder) = idle_gateway();
+    let (call, _tasks) = (payslip(&gateway), gateway.spawn_tasks());
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let (address, server) =
+        (server.address(), server.with_limits(Limits { connections: 4, ..Limits::default() }));
+    tokio::spawn(server.run(api::router(gateway.clone()), CancellationToken::new()));
+    let mut reply =
+        http::client().post(format!("http://{address}{DECRYPT_PATH}")).json(&call).send().await.unwrap();
+    let mut next_line = async || String::from_utf8(reply.chunk().await.unwrap().unwrap().into()).unwrap();
+    assert!(next_line().await.contains("not_final"));
+
+    let closing = async |_| TcpStream::connect(address).await.unwrap().read(&mut [0]).await;
+    let mut crowd: FuturesUnordered<_> = (0..13).map(closing).collect();
+    crowd.by_ref().take(10).count().await;
+    let finality = ChainUpdate::Finalize(BlockId { number: 1, hash: B256::ZERO });
+    gateway.pool(|pool, now_ms| pool.on_chain(&finality, now_ms));
+    assert!(next_line().await.contains("too_few_key_nodes"));
 }
