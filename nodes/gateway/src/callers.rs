@@ -52,8 +52,8 @@ impl Callers {
         self.0.lock().hung_up.push(id);
     }
 
-    /// Opens and closes requests in the pool.
-    pub fn hand_to(&self, pool: &mut RequestPool, now_ms: u64) {
+    /// Opens and closes requests in the pool. The result has the answers of those that were closed, which are slow to free.
+    pub fn hand_to(&self, pool: &mut RequestPool, now_ms: u64) -> impl Sized + use<> {
         let (arrived, deserted) = {
             let Tables { news, arrived, hung_up } = &mut *self.0.lock();
             hung_up.retain(|id| news.get(id).is_none_or(watch::Sender::is_closed));
@@ -62,11 +62,12 @@ impl Callers {
             arrived.retain(|(call, _)| news.contains_key(&call.id));
             (std::mem::take(arrived), deserted)
         };
-        deserted.into_iter().for_each(|(id, _)| pool.close(id));
+        deserted.iter().for_each(|&(id, _)| pool.close(id));
         for (call, address) in arrived {
             pool.notify_if_open(call.id);
             pool.open(call, address, now_ms);
         }
+        deserted
     }
 
     /// Call it before the pool is used again, or it could end the request's next call too.

@@ -223,7 +223,7 @@ impl Gateway {
             polls.tick().await;
             is_odd = !is_odd;
             self.with_state(|State { pool, key_nodes, .. }, now_ms| {
-                self.callers.hand_to(pool, now_ms);
+                let closed = self.callers.hand_to(pool, now_ms);
                 pool.poll(now_ms);
                 // A message costs both ends more than a want does, and old values come one by one.
                 for (&(lane, key_node), outbox) in key_nodes.iter() {
@@ -231,6 +231,7 @@ impl Gateway {
                         outbox.fill(|| pool.next_message(key_node, lane));
                     }
                 }
+                closed
             });
         }
     }

@@ -145,6 +145,8 @@ impl RequestPool {
         let Some(&serial) = self.serials.get(&id) else {
             let entry = Entry {
                 id,
+                cost: signed.request.cost(),
+                answers: Answers::new(&signed.request, self.key_nodes),
                 signed,
                 grant_keys,
                 callers: [caller].into(),
@@ -155,7 +157,6 @@ impl RequestPool {
                 values: Vec::new(),
                 fetches: 0,
                 asked: Asked::default(),
-                answers: Answers::default(),
                 reviews: 0,
                 denials: 0,
                 review_ms: None,

@@ -13,8 +13,11 @@ use veilpay_reads::NodeSet;
 use super::{Entry, Phase, RequestPool};
 
 /// Answers are sealed, so a gateway cannot tell right from wrong. It keeps each key node's latest, and the reader judges.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Answers {
+    handles: usize,
+    max_bytes: u64,
+    key_nodes: usize,
     /// Clones share it until it changes.
     latest: Arc<Vec<Held>>,
     /// Whose those are, and whose of them have their ciphertexts. Each answer would otherwise look through all.
@@ -62,7 +65,6 @@ pub struct Progress {
     stage: Stage,
     block: Option<u64>,
     answers: Answers,
-    is_complete: bool,
 }
 
 impl Progress {
@@ -73,12 +75,11 @@ impl Progress {
 
     /// What is new to a caller, if anything is.
     pub fn next_update(&self, cursor: &mut Cursor) -> Option<DecryptUpdate> {
-        let (Self { id, stage, block, is_complete, .. }, answers) =
-            (self, self.answers.after(cursor.answers));
-        let is_news = !answers.is_empty() || cursor.stage != Some((*stage, *block));
-        *cursor =
-            Cursor { answers: self.answers.count, stage: Some((*stage, *block)), is_complete: *is_complete };
-        is_news.then_some(DecryptUpdate { id: *id, stage: *stage, block: *block, answers })
+        let (&Self { id, stage, block, .. }, answers) = (self, self.answers.after(cursor.answers));
+        let is_news = !answers.is_empty() || cursor.stage != Some((stage, block));
+        let is_complete = self.answers.len() == self.answers.key_nodes;
+        *cursor = Cursor { answers: self.answers.count, stage: Some((stage, block)), is_complete };
+        is_news.then_some(DecryptUpdate { id, stage, block, answers })
     }
 }
 
@@ -98,6 +99,12 @@ impl Cursor {
 }
 
 impl Answers {
+    pub fn new(Request { handles, .. }: &Request, key_nodes: usize) -> Self {
+        let (latest, heard, counted, count, fetched) = Default::default();
+        let max_bytes = MAX_BYTES_PER_LIMB * cost_of_reading(handles);
+        Self { handles: handles.len(), max_bytes, key_nodes, latest, heard, counted, count, fetched }
+    }
+
     pub fn len(&self) -> usize {
         self.counted.len()
     }
@@ -108,16 +115,10 @@ impl Answers {
     }
 
     /// An answer whose very size is wrong counts as none, and so does one without the ciphertexts that it `must_carry`.
-    pub fn insert(
-        &mut self,
-        key_node: usize,
-        answer: Answer,
-        request: &Request,
-        must_carry: bool,
-    ) -> Result<(), Refused> {
-        let (handles, shape) = (request.handles.len(), (answer.ciphertexts.len(), answer.omitted.len()));
+    pub fn insert(&mut self, key_node: usize, answer: Answer, must_carry: bool) -> Result<(), Refused> {
+        let (handles, shape) = (self.handles, (answer.ciphertexts.len(), answer.omitted.len()));
         if (shape != (handles, 0) && (must_carry || shape != (0, handles)))
-            || answer.size_bytes() as u64 > MAX_BYTES_PER_LIMB * cost_of_reading(&request.handles)
+            || answer.size_bytes() as u64 > self.max_bytes
         {
             return Err(Refused::Shed);
         }
@@ -137,6 +138,7 @@ impl Answers {
         if self.heard.contains(key_node) {
             latest.retain(|held| held.shares.key_node != shares.key_node);
         }
+        latest.reserve_exact(self.key_nodes - latest.len());
         let first_bare = if self.heard == self.counted { latest.len() } else { 0 };
         (self.heard, self.counted) = (self.heard.with(key_node), self.counted.without(key_node));
         latest.push(Held { shares, subject: Subject::Omitted(omitted) });
@@ -191,16 +193,8 @@ impl RequestPool {
     /// `None` unless the request is open.
     pub fn progress(&self, id: RequestId) -> Option<Progress> {
         let entry = &self.entries[self.serials.get(&id)?];
-        let (class, is_complete) =
-            (entry.route.map(|route| route.class), entry.answers.len() == self.key_nodes);
-        Some(Progress {
-            id,
-            class,
-            stage: self.stage(entry),
-            block: entry.block(),
-            answers: entry.answers.clone(),
-            is_complete,
-        })
+        let (class, answers) = (entry.route.map(|route| route.class), entry.answers.clone());
+        Some(Progress { id, class, stage: self.stage(entry), block: entry.block(), answers })
     }
 
     fn stage(&self, entry: &Entry) -> Stage {

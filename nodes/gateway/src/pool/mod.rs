@@ -23,7 +23,7 @@ mod unanswered;
 mod unscreened;
 mod values;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -90,6 +90,8 @@ pub enum Action {
 struct Entry {
     id: RequestId,
     signed: Arc<SignedRequest>,
+    /// The request's. Each answer needs it, and should not have to fetch the request from memory.
+    cost: u64,
     grant_keys: GrantKeys,
     /// The network addresses that brought it. Whenever it is screened, it waits at the least crowded.
     callers: BTreeSet<IpAddr>,
@@ -197,7 +199,7 @@ pub struct RequestPool {
     /// By key node.
     links: PerLane<Vec<Link>>,
     /// Requests that have a threshold of answers, and got one since the last poll.
-    answered: Vec<RequestId>,
+    answered: BTreeMap<Serial, RequestId>,
     stats: Stats,
     actions: Vec<Action>,
 }
@@ -224,7 +226,7 @@ impl RequestPool {
             backlogs: PerLane::default(),
             unanswered: Unanswered::default(),
             links: PerLane::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
-            answered: Vec::new(),
+            answered: BTreeMap::new(),
             stats: Stats::default(),
             actions: Vec::new(),
         }
@@ -304,7 +306,7 @@ impl RequestPool {
         }
         self.poll_screening(now_ms);
         self.poll_fetches(now_ms);
-        self.actions.extend(self.answered.drain(..).map(Action::Notify));
+        self.actions.extend(std::mem::take(&mut self.answered).into_values().map(Action::Notify));
         self.poll_relayer(now_ms);
     }
 

@@ -90,7 +90,7 @@ impl RequestPool {
                 entry.route.filter(|route| route.lane() == lane && entry.asked.sent.contains(key_node))
             {
                 entry.asked.forget(NodeSet::only(key_node));
-                link.queue.push(route.flow, serial, entry.signed.request.cost());
+                link.queue.push(route.flow, serial, entry.cost);
             }
         }
     }
@@ -142,10 +142,10 @@ impl RequestPool {
             // Readers look up any epoch that is new to them, so no key node may make them wait for a false one.
             let outcome =
                 outcome.and_then(|it| if it.epoch == self.epoch { Ok(it) } else { Err(Refused::Shed) });
-            let (request, must_carry) = (&entry.signed.request, asked.carriers.contains(key_node));
-            match outcome.and_then(|answer| entry.answers.insert(key_node, answer, request, must_carry)) {
+            let must_carry = asked.carriers.contains(key_node);
+            match outcome.and_then(|answer| entry.answers.insert(key_node, answer, must_carry)) {
                 Ok(()) => {
-                    new_limbs += if entry.answers.heard() > heard_before { request.cost() } else { 0 };
+                    new_limbs += if entry.answers.heard() > heard_before { entry.cost } else { 0 };
                     asked.answered = asked.answered.with(key_node);
                     (asked.refused, asked.doubting) =
                         (asked.refused.without(key_node), asked.doubting.without(key_node));
@@ -175,7 +175,7 @@ impl RequestPool {
             if answers_before < self.threshold || entry.asked.answered.len() == self.threshold {
                 self.timers.insert((now_ms + GRACE_MS, serial, Timer::Lingers));
             }
-            self.answered.push(id);
+            self.answered.insert(serial, id);
         }
         new_limbs
     }
@@ -188,11 +188,7 @@ impl RequestPool {
         if entry.answers.len() < self.threshold {
             self.unanswered.update(entry, serial);
         }
-        self.backlogs[route.lane()].push(
-            route.flow,
-            entry.place_in_backlog(serial),
-            entry.signed.request.cost(),
-        );
+        self.backlogs[route.lane()].push(route.flow, entry.place_in_backlog(serial), entry.cost);
     }
 
     pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
@@ -335,8 +331,7 @@ impl RequestPool {
 
     fn queue_for(&mut self, key_nodes: NodeSet, serial: Serial) {
         let entry = &self.entries[&serial];
-        let (route, cost) =
-            (entry.route.expect("only an admitted entry subscribes"), entry.signed.request.cost());
+        let (route, cost) = (entry.route.expect("only an admitted entry subscribes"), entry.cost);
         key_nodes
             .iter()
             .for_each(|key_node| self.links[route.lane()][key_node].queue.push(route.flow, serial, cost));

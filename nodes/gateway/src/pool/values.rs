@@ -139,7 +139,7 @@ impl RequestPool {
         if entry.answers.len() < self.threshold {
             self.unanswered.update(entry, serial);
         }
-        let cost = entry.signed.request.cost();
+        let cost = entry.cost;
         self.fetcher.queues[route.class].push(route.flow, entry.place_in_backlog(serial), cost);
     }
 
