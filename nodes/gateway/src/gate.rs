@@ -58,6 +58,8 @@ pub struct Gate(Arc<Mutex<Queue>>);
 
 struct Queue {
     free_turns: usize,
+    /// How many more requests may be opened. With none, only replies get turns.
+    openings: usize,
     capacity: usize,
     /// By arrival.
     replies: BTreeMap<u64, oneshot::Sender<Turn>>,
@@ -131,14 +133,18 @@ impl Queue {
     }
 
     fn pop(&mut self) -> Option<oneshot::Sender<Turn>> {
-        let is_wide_next =
-            std::mem::replace(&mut self.is_wide_next, true) || self.wide_replies.len() == self.waiting();
+        let is_wide_next = std::mem::replace(&mut self.is_wide_next, true)
+            || self.wide_replies.len() == self.waiting()
+            || self.openings == 0 && self.replies.is_empty();
         if is_wide_next && let Some((_, reply)) = self.wide_replies.pop_first() {
             self.is_wide_next = false;
             return Some(reply);
         }
         if let Some((_, reply)) = self.replies.pop_first() {
             return Some(reply);
+        }
+        if self.openings == 0 {
+            return None;
         }
         let is_spare_next = self.spares.next_ms().is_some_and(|spare_ms| {
             let is_due = |call_ms| spare_ms <= call_ms && self.calls_since_spare >= CALLS_PER_SPARE;
@@ -167,6 +173,7 @@ impl Gate {
     pub fn new(turns: usize, capacity: usize, started: Instant) -> Self {
         Self(Arc::new(Mutex::new(Queue {
             free_turns: turns,
+            openings: usize::MAX,
             capacity,
             replies: BTreeMap::new(),
             wide_replies: BTreeMap::new(),
@@ -212,6 +219,17 @@ impl Gate {
             .expect("only a call is refused")
     }
 
+    /// Calls get turns until so many have [opened a request](Turn::opened).
+    pub fn allow(&self, openings: usize) {
+        let turns = {
+            let queue = &mut *self.0.lock();
+            let turns = queue.free_turns.min(queue.waiting());
+            (queue.openings, queue.free_turns) = (openings, queue.free_turns - turns);
+            turns
+        };
+        (0..turns).for_each(|_| drop(Turn(self.0.clone())));
+    }
+
     pub fn waiting(&self) -> usize {
         self.0.lock().waiting()
     }
@@ -231,7 +249,7 @@ impl Gate {
     /// otherwise always be the one to go. But it gets in if its address has far fewer waiting than the others have.
     fn enter(&self, work: Work) -> Result<Entered<'_>, Full> {
         let queue = &mut *self.0.lock();
-        if queue.free_turns > 0 {
+        if queue.free_turns > 0 && (queue.openings > 0 || !matches!(work, Work::Call(_))) {
             queue.free_turns -= 1;
             return Ok(Entered::Served(Turn(self.0.clone())));
         }
@@ -255,6 +273,13 @@ impl Gate {
             queue.replies.insert(arrival, give);
         }
         Ok(Entered::Queued(Waiter(self, (work, arrival)), given))
+    }
+}
+
+impl Turn {
+    pub fn opened(self) {
+        let mut queue = self.0.lock();
+        queue.openings = queue.openings.saturating_sub(1);
     }
 }
 
@@ -286,6 +311,7 @@ mod tests {
     use futures::future::join_all;
     use futures::{FutureExt, poll};
     use rand::{Rng, SeedableRng, rngs::StdRng};
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -415,6 +441,22 @@ mod tests {
             drop((waiting, held));
             assert_eq!((gate.waiting(), gate.0.lock().free_turns), (0, TURNS));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_wait_once_the_pool_has_enough_while_replies_pass_and_a_refused_call_does_not_count() {
+        let gate = gate(9);
+        gate.allow(1);
+        drop(gate.turn(call(1)).await);
+        gate.turn(call(2)).await.unwrap().opened();
+        let mut waiting = pin!(gate.turn(call(3)));
+        assert!(timeout(BLOCK_LAG, &mut waiting).await.is_err());
+        let replies = [Work::WideReply, Work::WideReply, Work::WideReply, Work::Reply, Work::WideReply];
+        timeout(BLOCK_LAG, join_all(replies.map(async |work| drop(gate.turn(work).await)))).await.unwrap();
+        assert_eq!(gate.waiting(), 1);
+        gate.allow(1);
+        assert!(timeout(BLOCK_LAG, waiting).await.unwrap().is_ok());
+        assert_eq!(gate.0.lock().free_turns, 1);
     }
 
     /// With the one turn taken for ever: how a call ends if it shows itself a payslip after this long, and when.

@@ -31,6 +31,9 @@ const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 const KEY_NODE_PERCENT: u32 = 15;
 /// About twice what it costs. An honest key node's stream is thus never slowed, however much is read.
 const EARNED_BY_A_LIMB: Duration = Duration::from_nanos(400);
+/// Fewer than a poll can screen and send on. So when polls grow long, the backlog forms at the gate. A call costs nothing
+/// there, and of a reader's three calls only one is worked on.
+const OPENINGS_PER_POLL: usize = 160;
 
 /// The longest reply to any call that a gateway makes to a node. An honest one has a few kilobytes at most.
 pub const MAX_REPLY_BYTES: usize = 16 << 10;
@@ -142,7 +145,7 @@ impl Gateway {
         let turn = self.turn_for(&call, caller).await?;
         match self.open(call, caller) {
             Err(problem) if turn.is_none() => Err(self.refuse(problem, caller).await),
-            opened => opened,
+            opened => opened.inspect(|_| turn.into_iter().for_each(Turn::opened)),
         }
     }
 
@@ -233,6 +236,7 @@ impl Gateway {
                 }
                 closed
             });
+            self.gate.allow(OPENINGS_PER_POLL);
         }
     }
 
