@@ -235,7 +235,7 @@ mod tests {
                 prop_assert_eq!(queue.total(), held.values().sum::<u64>());
             }
             prop_assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<BTreeMap<_, _>>(), held);
-            prop_assert!(queue.flows.is_empty() && queue.sizes.is_empty());
+            prop_assert!(queue.flows.is_empty() && queue.sizes().is_empty());
         }
     }
 }

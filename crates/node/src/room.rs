@@ -288,7 +288,7 @@ impl Books {
 
     /// The connections that give way to `asker`, at its own address and at those that hold no less. One that is
     /// larger than the asker's does so sooner, in proportion. All do if a small asker would otherwise be refused.
-    fn laggards(&self, asker: Asker, own_rank: usize, kind: usize, count: usize) -> Losers {
+    fn laggards(&self, asker: Asker, mut own_rank: usize, kind: usize, count: usize) -> Losers {
         let (now, insists) = (Instant::now(), !asker.can_wait && asker.bytes <= SMALL_BYTES);
         let holder = |id: u64| {
             let party = *self.open.get(&id).filter(|party| matches!(party, Party::Address(_)))?;
@@ -299,7 +299,12 @@ impl Books {
         let lag = |id| holder(id).map(|(_, it)| (it.lag_at(now).max(0), Reverse(id)));
         let mut losers = self.laggards[kind].borrow_mut().worst(count, self.open.keys().copied(), lag);
         if let Some(Account { connections, laggards, .. }) = self.callers.get(&asker.party) {
-            losers.extend(laggards[kind].borrow_mut().worst(count, connections.keys().copied(), lag));
+            let own = laggards[kind].borrow_mut().worst(count, connections.keys().copied(), lag);
+            // Its neighbours all keep their places, which must not keep it out.
+            if own.is_empty() && kind == Resource::Connections as usize {
+                own_rank = 0;
+            }
+            losers.extend(own);
         }
         losers.retain(|&((lag, _), id)| {
             holder(id).is_some_and(|(rank, it)| {

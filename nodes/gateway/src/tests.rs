@@ -148,15 +148,14 @@ async fn a_call_comes_and_goes_while_the_pool_is_in_use() {
             gateway.callers.hand_to(pool, now_ms);
             pool.status(true, now_ms).open_requests
         };
-        let subscribe = |call: &DecryptCall| {
-            gateway.subscribe(call.clone(), [10, 0, 0, 1].into()).now_or_never().unwrap()
-        };
+        let subscribe =
+            |call: &DecryptCall| gateway.subscribe(call.clone(), [10, 0, 0, 1].into()).now_or_never()?.ok();
         drop(subscribe(&call).unwrap());
         assert_eq!(open_requests(), 0, "it hung up before the pool heard of it");
 
         let [first, copy] = [(); 2].map(|()| subscribe(&call).unwrap());
         let forged = DecryptCall { signature: Signature(Default::default()).into(), ..call.clone() };
-        assert!(!first.is_copy() && copy.is_copy() && subscribe(&forged).is_err());
+        assert!(!first.is_copy() && copy.is_copy() && subscribe(&forged).is_none());
         drop(first);
         assert_eq!(open_requests(), 1);
         drop(copy);

@@ -211,8 +211,10 @@ impl Readers {
         let call = call.header(header::CONTENT_TYPE, binary).header(header::ACCEPT, binary).body(body);
         let Ok(mut reply) = call.send().await else { return Ok(Some(Duration::ZERO)) };
         if !reply.status().is_success() {
+            let asked_s =
+                reply.headers().get(header::RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
             let asked_ms = reply.json::<Problem>().await.ok().and_then(|problem| problem.retry_after_ms);
-            return Ok(Some(Duration::from_millis(asked_ms.unwrap_or(0))));
+            return Ok(Some(Duration::from_millis(asked_ms.unwrap_or(1000 * asked_s.unwrap_or(0)))));
         }
         let (mut frames, mut answered) = (FrameReader::default(), 0_u64);
         while let Ok(Some(chunk)) = reply.chunk().await {
