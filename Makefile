@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx openapi programs pages tools
+.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator bench-gateway fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx openapi programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -43,6 +43,10 @@ conformance: programs tools
 # Measures one operator at ten times payday's rush. See docs/operators.md.
 bench-operator: programs tools
 	target/release/veilpay-operator-bench --report $(REPORT) $(FLAGS)
+
+# Measures one gateway at its share of a national payday. See docs/gateways.md.
+bench-gateway: programs
+	target/release/veilpay-gateway-bench --report $(REPORT) $(FLAGS)
 
 # Times a large run through the employer's page, and checks every payslip. See docs/figures.md.
 bench-pages: programs pages tools
