@@ -31,7 +31,11 @@ impl<T: Copy> Shortlist<T> {
     ) -> Vec<(R, T)> {
         let (now, with_rank) = (Instant::now(), |it| Some((rank(it)?, it)));
         self.uses += count;
-        if self.uses >= crowd.len() || self.made_at.is_none_or(|at| now >= at + LIFETIME) {
+        let mut is_used_up = false;
+        while self.ranked.pop_if(|it| rank(*it).is_none()).is_some() {
+            is_used_up = self.ranked.is_empty();
+        }
+        if is_used_up || self.uses >= crowd.len() || self.made_at.is_none_or(|at| now >= at + LIFETIME) {
             let mut all: Vec<_> = crowd.filter_map(with_rank).collect();
             all.sort_unstable_by(|a, b| a.0.cmp(&b.0));
             *self = Self { ranked: all.iter().map(|&(_, it)| it).collect(), uses: 0, made_at: Some(now) };
