@@ -130,8 +130,7 @@ impl KeyShare {
             let mut bytes = Zeroizing::new(Vec::with_capacity(share_len(hints.clone().count())));
             parts.iter().for_each(|part| bytes.extend_from_slice(&part.partials));
             let bindings = parts.iter().map(|part| &part.binding);
-            let (transcript, weights) =
-                statement(preamble(request_id, bindings), self.index, &self.public, &bytes);
+            let (transcript, weights) = statement(request_id, bindings, self.index, &self.public, &bytes);
             weighted_hints.push(weights.into_iter().zip(hints));
             begun.push((transcript.nonce(&self.secret, rng), transcript, bytes));
         }
@@ -179,23 +178,19 @@ fn share_len(hints: usize) -> usize {
     hints * WORD + PROOF_BYTES
 }
 
-/// What the transcripts of all key nodes begin with.
-pub(crate) fn preamble<'a>(request_id: &[u8; 32], bindings: impl Iterator<Item = &'a Binding>) -> Transcript {
-    let mut transcript = Transcript::new(b"veilpay/share/v2");
-    transcript.append_message(b"request", request_id);
-    bindings.for_each(|binding| binding.append_to(&mut transcript));
-    transcript
-}
-
 /// A proof's transcript up to its commitments, and a weight for each partial decryption.
 ///
 /// The weights hash the node's own partial decryptions. If it knew them sooner, it could choose errors that cancel.
-pub(crate) fn statement(
-    mut transcript: Transcript,
+pub(crate) fn statement<'a>(
+    request_id: &[u8; 32],
+    bindings: impl Iterator<Item = &'a Binding>,
     key_node: u8,
     public: &PublicKey,
     partials: &[u8],
 ) -> (Transcript, Vec<Scalar>) {
+    let mut transcript = Transcript::new(b"veilpay/share/v2");
+    transcript.append_message(b"request", request_id);
+    bindings.for_each(|binding| binding.append_to(&mut transcript));
     transcript.append_u64(b"key-node", key_node.into());
     transcript.append_message(b"public-share", public.encoded.as_bytes());
     transcript.append_message(b"partials", partials);
@@ -239,12 +234,13 @@ impl ShareProof {
             .zip(&publics)
             .map(|(share, public)| share.bytes.as_chunks().0[..hints + 2].iter().chain([&public.encoded.0]));
         let decoded = shares.iter().zip(&publics).zip(group::decode_each(words));
-        let preamble = preamble(request_id, subjects.iter().map(|subject| &subject.binding));
         decoded
             .map(|((share, public), points)| {
                 let (partials, proof) = share.bytes.split_at(hints * WORD);
                 let (commitment, response) = proof.split_at(2 * WORD);
-                let (mut transcript, weights) = statement(preamble.clone(), share.key_node, public, partials);
+                let bindings = subjects.iter().map(|subject| &subject.binding);
+                let (mut transcript, weights) =
+                    statement(request_id, bindings, share.key_node, public, partials);
                 let mut points = points?;
                 let (public_share, b, a) = (points.pop()?, points.pop()?, points.pop()?);
                 Some(Self {

@@ -56,8 +56,7 @@ impl Scene {
         let key = self.dealer.key_share(node);
         let partials = encode_points(&[0, 1].map(|i| G * (self.randomness[i] * *key.secret + errors[i])));
         let bindings = self.subjects.iter().map(|subject| &subject.binding);
-        let (mut transcript, weights) =
-            statement(crate::share::preamble(&REQUEST, bindings), node, &key.public, &partials);
+        let (mut transcript, weights) = statement(&REQUEST, bindings, node, &key.public, &partials);
         let weigh = |[a, b]: [Scalar; 2]| weights[0] * a + weights[1] * b;
         let commitment = encode_points(&[G, G * weigh(self.randomness)]);
         let response =

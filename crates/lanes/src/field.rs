@@ -139,12 +139,12 @@ impl Element {
 
     #[inline(always)]
     pub fn mul(&self, other: &Self) -> Loose {
-        Loose(multiplier::mul(&self.0, &other.0))
+        vectorized!({ Loose(multiplier::mul(&self.0, &other.0)) })
     }
 
     #[inline(always)]
     pub fn square(&self) -> Loose {
-        Loose(multiplier::square(&self.0))
+        vectorized!({ Loose(multiplier::square(&self.0)) })
     }
 
     /// The product, ready for another.
@@ -234,12 +234,9 @@ pub fn inverse_roots<const N: usize>(v: [Element; N]) -> [(Mask, Element); N] {
         let cubes = square_then_multiply(v, 1, &v);
         let roots = square_then_multiply(power_p58(square_then_multiply(cubes, 1, &v)), 0, &cubes);
         std::array::from_fn(|i| {
-            vectorized!({
-                let (check, one) = (roots[i].squared().mul(&v[i]), Loose::ONE);
-                let (is_right, is_negated) =
-                    (sum([&check], [&one]).is_zero(), sum([&check, &one], []).is_zero());
-                (is_right | is_negated, roots[i].or_where(is_negated, &roots[i].times(&Element::SQRT_M1)))
-            })
+            let (check, one) = (roots[i].squared().mul(&v[i]), Loose::ONE);
+            let (is_right, is_negated) = (sum([&check], [&one]).is_zero(), sum([&check, &one], []).is_zero());
+            (is_right | is_negated, roots[i].or_where(is_negated, &roots[i].times(&Element::SQRT_M1)))
         })
     })
 }

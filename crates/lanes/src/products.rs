@@ -85,12 +85,8 @@ pub fn times_base(scalars: [&Word; LANES]) -> Extended {
 
 #[inline(never)]
 fn base_tables() -> Vec<[ElementRow; 8]> {
-    let mut power = Extended {
-        x: BASE_X.loose(),
-        y: BASE_Y.loose(),
-        t: BASE_X.times(&BASE_Y).loose(),
-        ..Extended::IDENTITY
-    };
+    let mut power =
+        Extended { x: BASE_X.loose(), y: BASE_Y.loose(), t: BASE_X.mul(&BASE_Y), ..Extended::IDENTITY };
     let table = |_| {
         let table = power.multiples().map(|multiple| ElementRow::scatter(&multiple.0)[0]);
         power.double(WINDOW_BITS);

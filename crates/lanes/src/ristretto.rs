@@ -61,14 +61,12 @@ fn decode_vectors<const N: usize>(words: [[Word; LANES]; N]) -> [(Mask, Extended
     vectorized!({
         let one = Loose::ONE;
         let begun: [_; N] = from_fn(|i| {
-            vectorized!({
-                let s = Element::from_words(words[i].each_ref());
-                let ss = s.square();
-                let (u1, u2) = (sum([&one], [&ss]), sum([&one, &ss], []));
-                let u2_squared = u2.square();
-                let v = sum([], [&D.mul(&u1.squared()), &u2_squared]);
-                [s, u1, u2, v, v.times(&u2_squared.carried())]
-            })
+            let s = Element::from_words(words[i].each_ref());
+            let ss = s.square();
+            let (u1, u2) = (sum([&one], [&ss]), sum([&one, &ss], []));
+            let u2_squared = u2.square();
+            let v = sum([], [&D.mul(&u1.squared()), &u2_squared]);
+            [s, u1, u2, v, v.times(&u2_squared.carried())]
         });
         let roots = inverse_roots::<N>(from_fn(|i| begun[i][4]));
         from_fn(|i| {

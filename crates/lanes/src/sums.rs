@@ -24,14 +24,6 @@ pub fn sums(terms: &[Term], lengths: &[usize]) -> Vec<Point> {
     if lengths == [terms.len()] && terms.len() >= MIN_TERMS_FOR_BUCKETS {
         return vec![pippenger(terms)];
     }
-    if lengths == [terms.len()] && !terms.is_empty() {
-        // Short scalars go side by side, where their high places are skipped.
-        let mut sorted = terms.to_vec();
-        sorted.sort_by_key(|(scalar, _)| scalar[16..] == [0; 16]);
-        sorted.resize(terms.len().next_multiple_of(LANES), (&[0; 32], terms[0].1));
-        let dealt: Vec<_> = (0..LANES).flat_map(|lane| sorted.iter().skip(lane).step_by(LANES)).copied().collect();
-        return in_pieces(&dealt, &[dealt.len()], straus);
-    }
     in_pieces(terms, lengths, straus)
 }
 
