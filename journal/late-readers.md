@@ -20,6 +20,8 @@ The first feeds itself. A full gateway closes connections, each of which carried
 It fits what `national` showed, but that run recorded no protocol, so it is not proved there. The price is a minute's outage for a running client if a proxy without HTTP/2 is put before its server.
 A client that has never had an answer still falls back at once, so a cold reader with two requests can hold two sockets at a gateway.
 
+The 16 turns have a price too: a bad gateway can cost a read 8 s while its client has 16 older ones that wait.
+
 The SDK had no leak. Node gives each call a socket, and closes it when the call is aborted.
 
 Another fault needed no late reader. Every read took one fair lock to see whether the committee was due for a look, and the queue that formed during a look cleared at about 8,000 reads a second.
