@@ -1,45 +1,12 @@
 //! Answering another node's calls.
 
-use std::fmt::Display;
-
-use axum::{
-    Router,
-    body::Bytes,
-    http::{Extensions, StatusCode},
-    response::{IntoResponse, Response},
-    routing::post,
-};
+use axum::{Router, body::Bytes, http::Extensions, routing::post};
 use veilpay_protocol::wire::{self, Call};
 
-use crate::{Account, Caller, Paid, TimeShare};
+use crate::{Account, Caller, Paid, Refusal, TimeShare};
 
 /// A call up to this size is decoded faster than it could be handed to another thread.
 const SMALL_CALL_BYTES: usize = 4096;
-
-/// Why a call gets no reply. The caller sees it as [`PeerError::Refused`](crate::PeerError::Refused).
-#[derive(Debug)]
-pub struct Refusal {
-    status: StatusCode,
-    reason: String,
-}
-
-impl Refusal {
-    /// The call is at fault, and repeating it will not help.
-    pub fn bad_call(reason: impl Display) -> Self {
-        Self { status: StatusCode::BAD_REQUEST, reason: reason.to_string() }
-    }
-
-    /// This node cannot answer now: it is catching up, full or stopping.
-    pub fn unavailable(reason: impl Display) -> Self {
-        Self { status: StatusCode::SERVICE_UNAVAILABLE, reason: reason.to_string() }
-    }
-}
-
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
-        (self.status, self.reason).into_response()
-    }
-}
 
 pub trait RouterExt {
     /// Routes calls of type `C` to `handler`, as in `.answer(move |call: Votes| async move { Ok(reply) })`.

@@ -20,7 +20,7 @@ use tokio::{
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::{Hold, Member, stream::READ_BUFFER_BYTES};
+use crate::{Hold, Member};
 
 /// The most that HTTP/1 reads at once, which bounds a request's headers.
 pub const HTTP1_BUFFER_BYTES: usize = 32 << 10;
@@ -34,6 +34,8 @@ const HTTP2_TABLE_BYTES_PER_FRAME: usize = 2 << 10;
 const HTTP2_PINNED_BYTES: usize = 2 << 20;
 /// An HTTP/2 connection that has sent this much costs several times what a new one would.
 const HTTP2_WORN_BYTES: usize = 128 << 10;
+/// A WebSocket's. The default of 128 KiB is cleared before every read.
+pub(crate) const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A message lies in a buffer that doubles, and may be copied, queued and decoded while the next one comes.
 const WEBSOCKET_COPIES: usize = 6;
 /// No server takes a WebSocket message as long as this.

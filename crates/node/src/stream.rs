@@ -17,15 +17,13 @@ use veilpay_protocol::{
 };
 use veilpay_transport::websocket;
 
-use crate::{Account, Meter, Peer, PeerError, Refusal, time_share::CpuBudget};
+use crate::{Account, Meter, Peer, PeerError, Refusal, meter::READ_BUFFER_BYTES, time_share::CpuBudget};
 
 /// An end that has had nothing to say for this long sends an empty message.
 pub const HEARTBEAT: Duration = Duration::from_secs(3);
 /// A stream that is silent for this long is dead. It is long, so that a very slow link still works.
 pub const SILENCE: Duration = Duration::from_secs(15);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(300);
-/// The default of 128 KiB is cleared before every read.
-pub(crate) const READ_BUFFER_BYTES: usize = 16 << 10;
 /// An end that does not read its pongs loses its stream when this much is waiting to be sent.
 pub(crate) const MAX_UNSENT_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// An outgoing message lies encoded and in the socket's buffer, while two more wait in the outbox.
