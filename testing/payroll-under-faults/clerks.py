@@ -121,6 +121,9 @@ def replay_call(dice, office, firm, leader):
         call = ledger.call(leader.url, "eth_getTransactionByHash", event["transaction"])
         outsiders = [firm.stranger, firm.auditor, dice.choice(firm.workers), office.firms[firm.index - 1].auditor]
         who = dice.choice(outsiders) if kind in REPEATABLE or dice.random() < 0.5 else call["from"].lower()
+        # The relayer sent it.
+        if who not in office.keys:
+            who = dice.choice(outsiders)
     except (*ledger.FAILURES, IndexError, TypeError):
         return None
     sent = raw.send(leader.url, office.keys[who].read_text().strip(), firm.address, call["input"], int(call["gas"], 16))

@@ -71,14 +71,15 @@ def play(options, root, record):
         office = hazards.office(network, witness, record, root, now, calm)
         kind = Firm if options.first_release else TokenFirm if options.token else PeriodFirm
         office.firms = [kind(office, index) for index in range(options.firms)]
-        funder = ["--network", network.file, "--key", network.dir / "funder.key"]
+        office.network_file = root / "through-links.toml"
+        relays = links.put_before(network.of("ledger", "gateway"), network.file, office.network_file, Front)
+
+        # That file names no token, so only employers get test dollars.
+        funder = ["--network", office.network_file, "--key", network.dir / "funder.key"]
         gasless = {it for firm in office.firms for it in firm.workers} if options.gasless else set()
         network.run("fund", *(it for it in office.keys if it not in gasless), *funder)
         if options.token:
             office.token = network.run("fund", *(it.employer for it in office.firms), "--dollars", 10**9, *funder)["token"].lower()
-
-        office.network_file = root / "through-links.toml"
-        relays = links.put_before(network.of("ledger", "gateway"), network.file, office.network_file, Front)
 
         say(f"Playing for {options.seconds} s")
         if not options.no_faults:
