@@ -42,6 +42,20 @@ The audit now prints how busy its own thread was in each act.
 
 1. **The command line took the relayer's word.** A relayer that sent a call and answered 403 got exit 4 for a change that had landed (C4, C5). One that answered 409 had the worker sign the same call again under each next nonce: it landed 41 times, and the command outlived its time-out (C6).
 2. The cure of the stale read made the witnesses of three fault rigs weaker. A replica now catches up before it names its final block, which would hide one that had fallen back. They now take stale replies.
+3. **An employer could mint money, in a draft of `adoptToken`.** With over 100 members it takes two calls. Between them a worker drew its limit, the limit was cut to zero, and a due pay repaid the debt. The second call then freed the reserve, and reversing the pay brought the debt back: $2,000 of tokens on $1,000. It never landed.
+4. A draft of the scheduler's rule for standstills let a sponsor ask later for all that it had saved meanwhile. New payslips waited 16 s, where they had waited 1. It never landed.
+
+Each is fixed, and each but the second has the test that showed it.
+
+## What was read
+
+| Change | Verdict |
+|---|---|
+| Lanes on doubles | The bounds were derived again. All 2^20 products of limbs at 0, 1 and the two largest values equal big integers, on all three backends. In the compiled code, no table look-up or swap has a masked load. Encoding had one, by a secret product's sign, which was removed. The timing test was run only by its author. |
+| Several access checks at a key node, the gateway's pool without a lock for callers, its shedding, and readers that hedge less | No fault of safety was found. The audit below played them. |
+| Relayed calls of the token, and reserves apart from the treasury | No way to mint or steal was found. |
+| Releasing code by its factory | Sound. No fault rig plays a release. |
+| Changes to older tests: the ledger's client, `nuisances.rs`, `lanes.rs`, `spread.rs`, the field's tests, `Money.t.sol`, `Solvency.t.sol`, `relayed.rs`, the model of payroll under faults, the fronts' streams and the mutants' runner | Each is as strict. A front may now fail to record one vote or share in 10^14. |
 
 The proofs of a dealing were read, and no flaw was found. Each is bound to its sharing, dealer, commitments, seat and key. A range proof can be forged only with that seat's own dealing key, and spoils only that seat's share. The hint fixes a limb's randomness, so a dealer must know each share even then, and cannot cancel others' secrets.
 
@@ -53,6 +67,6 @@ Each seed was played once. Unless a row says otherwise, the build is a debug bui
 |---|---|---|---|---|
 | `final_reads.py`, as a control | `567860a9`, release | 94101 | 155 replies | **Failed**, as it should, before any fault: a mirror was a block behind. |
 | `final_reads.py` | `638e5d66` | 94102 | 15,267 unmarked replies, through 42 faults | Held. |
-| `stand_by` at a real operator, the six covered priorities in 40 orders, and the largest total in an endless rush | `638e5d66` | | | Held. They are new tests in `make test`. |
+| `stand_by` at a real operator, the six covered priorities in 40 orders, the largest total in an endless rush, and random arrivals and hang-ups at the gate | `638e5d66` | | | Held. They are new tests in `make test`. |
 | Payroll under faults with workers who have no gas, 240 s, without `raw` and `strangers` | `638e5d66` | 94111 | 782 commands, 24 relayed advances | All 15 checks were kept. |
 | The solvency fuzzer, for a firm that takes a token after 15 steps of books | Before it landed | | 24 histories | Held. It has too few members for the third finding. |
