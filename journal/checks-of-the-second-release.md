@@ -10,9 +10,9 @@ This is the newest verdict of each kind of run. [The promises](../docs/promises.
 | Run | Build | Seed | Result |
 |---|---|---|---|
 | The audit, one ledger node | `567860a9` | 93002 | All 15 checks were kept. |
-| The audit, three ledger nodes | `567860a9` | 93001 | 14 were kept. `recovers` **failed**, by [the audit's own fault](#the-audits-codec). |
-| Payroll under faults, `--token` | `567860a9` | 93003 | 14 were kept. `right` **failed** by [a stale read](bugs/stale-read-at-a-follower.md), which is fixed. |
-| Payroll under faults | `793fc71d` | 92011 | All 14 were kept. |
+| The audit, three ledger nodes | [The merge](#the-runs) | 94121 | All 15 were kept. |
+| Payroll under faults, `--token --gasless` | The merge | 94112 | 13 were kept. `right` and `finishes` **failed**, by [two faults of the rig](#the-runs). |
+| Payroll under faults, without gas for workers | `638e5d66` | 94111 | All 15 were kept. |
 | `powercut.py snapshot` and `backup` | `9290e92f` | 90701, 90702 | Held. |
 | `final_reads.py` | `638e5d66` | 94102 | Held. |
 
@@ -36,7 +36,7 @@ Three benchmarks ran beside it, at a load of up to 87, and starved the audit's o
 
 Seed 93002 played beside it, and left a record. There a read took a median of 60 s after the SDK had nine answers in hand, and under 3.3 s before the benchmarks began.
 The backlog did not drain in the two quiet minutes that were left. A wrong guess: that the SDK gives each thread only one job for each turn of a busy event loop. 400 empty jobs took four threads 20 turns.
-The audit now prints how busy its own thread was in each act.
+The audit now prints how busy its own thread was in each act. With 16 cores to itself that was 64 to 100%, so it has little slack, and nothing should run beside it.
 
 ## Findings
 
@@ -61,7 +61,8 @@ The proofs of a dealing were read, and no flaw was found. Each is bound to its s
 
 ## The runs
 
-Each seed was played once. Unless a row says otherwise, the build is a debug build, on seven shared cores of a machine whose load was 100 to 150.
+Each seed was played once. Unless a row says otherwise, the build is a debug build, on seven shared cores of a machine whose load was 100 to 200.
+"The merge" is a release build of `4d678b1e` with the drafts of four changes that landed soon after: the gateway's pool, lanes on doubles, money by default, and the order after a standstill.
 
 | Run | Build | Seed | Reached | Result |
 |---|---|---|---|---|
@@ -70,3 +71,8 @@ Each seed was played once. Unless a row says otherwise, the build is a debug bui
 | `stand_by` at a real operator, the six covered priorities in 40 orders, the largest total in an endless rush, and random arrivals and hang-ups at the gate | `638e5d66` | | | Held. They are new tests in `make test`. |
 | Payroll under faults with workers who have no gas, 240 s, without `raw` and `strangers` | `638e5d66` | 94111 | 782 commands, 24 relayed advances | All 15 checks were kept. |
 | The solvency fuzzer, for a firm that takes a token after 15 steps of books | Before it landed | | 24 histories | Held. It has too few members for the third finding. |
+| The audit, three ledger nodes, on 16 cores of its own | The merge | 94121 | 4,319 reads through 657 faults of nodes | All 15 checks were kept, and all 48 doctored records caught. The three acts that had been slow took 25, 53 and 38 s. |
+| Payroll under faults, `--token --gasless` | The merge | 94112 | 1,316 commands, 22 advances, 8 spends | **Failed** `right` 27 times and `finishes` once. The other 13 were kept. |
+
+Both failures of 94112 were the rig's. `veilpay fund` had begun to give everyone a billion test dollars, which the model did not expect. Less that billion, the record has no violation. And the rig crashed when it looked for the relayer's key, to send a call again.
+`04accc7c` mends both, and leaves the model as it was. This review found that as strict.
