@@ -20,10 +20,13 @@ const PROOF_BYTES: usize = 2 * WORD;
 /// One attempt to make a key for one network. A dealing is worthless in any other.
 #[derive(Clone, Debug)]
 pub struct Ceremony {
+    /// The ledger's.
     pub chain_id: u64,
     /// The key generation contract.
     pub contract: [u8; 20],
+    /// Counts the contract's tries.
     pub attempt: u32,
+    /// How many shares open a value.
     pub threshold: u8,
     /// Each key node's public sealing key, by index.
     pub sealing_keys: Vec<[u8; 32]>,

@@ -10,7 +10,9 @@ use crate::encoding::{WORD, Word};
 use crate::group::{self, G, Point};
 use crate::{Error, Result};
 
+/// The most limbs that a value has.
 pub const MAX_LIMBS: u8 = 8;
+/// The size of an encrypted limb: its hint, and then its masked point.
 pub const LIMB_BYTES: usize = 2 * WORD;
 pub(crate) const MALFORMED: Error = Error::Malformed("ciphertext");
 
@@ -25,6 +27,7 @@ pub struct Ciphertext {
 
 #[allow(clippy::should_implement_trait, reason = "the names are those of the contracts' operations")]
 impl Ciphertext {
+    /// Reads 1 to [`MAX_LIMBS`] limbs, in their canonical encoding alone.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         Self::decode_all(&[bytes]).remove(0)
     }
@@ -37,10 +40,12 @@ impl Ciphertext {
             .collect()
     }
 
+    /// The encoding, whose hash is the value's digest.
     pub fn to_bytes(&self) -> Vec<u8> {
         group::encode(&self.points).into_flattened()
     }
 
+    /// Its width.
     pub fn limbs(&self) -> u8 {
         (self.points.len() / 2) as u8
     }
@@ -56,14 +61,17 @@ impl Ciphertext {
         Self::of_sums(2 * width, |i| (i % 2 == 1).then(|| (value.to_le_bytes()[i / 2].into(), &*G)))
     }
 
+    /// Adds limb by limb, without carrying. The narrower operand is extended with zeros.
     pub fn add(&self, other: &Self) -> Self {
         self.plus_multiple(1, other)
     }
 
+    /// Subtracts limb by limb, so limbs may become negative.
     pub fn sub(&self, other: &Self) -> Self {
         self.plus_multiple(-1, other)
     }
 
+    /// Negates each limb.
     pub fn neg(&self) -> Self {
         Self::of_sums(self.points.len(), |i| self.term(-1, i))
     }

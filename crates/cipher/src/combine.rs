@@ -19,6 +19,7 @@ pub struct Combiner {
 }
 
 impl Combiner {
+    /// For a committee with these keys, of which `threshold` shares open a value.
     pub fn new(keys: &PublicKeys, threshold: usize) -> Result<Self> {
         check_threshold(threshold, keys.key_nodes())?;
         Ok(Self { keys: keys.clone(), threshold })

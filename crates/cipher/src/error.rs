@@ -1,7 +1,9 @@
+/// The result of anything that the cipher may refuse.
 pub type Result<T> = std::result::Result<T, Error>;
 
 /// Why bytes or a value were refused. Where a party is at fault, the error names it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum Error {
     #[error("malformed {0}")]
     Malformed(&'static str),

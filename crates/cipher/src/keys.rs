@@ -47,10 +47,12 @@ impl PublicKeys {
         }
     }
 
+    /// The network key and then each public share, as the ledger holds them.
     pub fn to_bytes(&self) -> Vec<u8> {
         std::iter::once(&self.network).chain(&self.shares).flat_map(|key| key.encoded.0).collect()
     }
 
+    /// The size of the committee.
     pub fn key_nodes(&self) -> usize {
         self.shares.len()
     }
@@ -80,6 +82,7 @@ impl KeyShare {
         }
     }
 
+    /// Its key node's seat, from zero.
     pub fn index(&self) -> u8 {
         self.index
     }

@@ -11,6 +11,7 @@
 //! | operators | [`InputKey::verify_all`], the arithmetic on [`Ciphertext`] or its faster form, [`Working`] |
 //! | key nodes | [`Ceremony`] or [`Sharing`] for a share, then [`KeyShare::answer_all`] |
 //! | whoever reads an amount | [`SealingKey::open_answers`], [`Combiner::combine`], [`Plaintext::decode_all`] |
+#![warn(missing_docs)]
 
 mod ceremony;
 mod ciphertext;

@@ -37,14 +37,17 @@ pub(crate) struct Message<'a> {
 }
 
 impl SealingKey {
+    /// A new key, as a reader makes for each request.
     pub fn generate(rng: &mut impl CryptoRngCore) -> Self {
         Self::from_bytes(&random(rng))
     }
 
+    /// The key with this X25519 secret.
     pub fn from_bytes(secret: &[u8; 32]) -> Self {
         Self { secret: Zeroizing::new(*secret), public: group::x25519_base(&[secret])[0] }
     }
 
+    /// What others seal to.
     pub fn public_key(&self) -> [u8; 32] {
         self.public
     }

@@ -21,6 +21,7 @@ const PROOF_BYTES: usize = 3 * WORD;
 
 /// A request that a key node is to answer.
 pub struct AnswerJob<'a> {
+    /// The share's proof and its seal are bound to this.
     pub request_id: &'a [u8; 32],
     /// The request's one-time public key.
     pub reader_key: &'a [u8; 32],
@@ -39,7 +40,9 @@ pub struct Partial {
 /// One key node's share of a whole request, opened but not yet verified.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Share {
+    /// The seat of its author.
     pub key_node: u8,
+    /// The partial decryptions, and then their proof.
     pub bytes: Vec<u8>,
 }
 
@@ -151,6 +154,7 @@ impl KeyShare {
 }
 
 impl SealingKey {
+    /// Takes the seal off a key node's answer to this request.
     pub fn open_answer(&self, request_id: &[u8; 32], key_node: u8, sealed: &[u8]) -> Result<Share> {
         self.open_answers(request_id, &[(key_node, sealed)]).remove(0)
     }

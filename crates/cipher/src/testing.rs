@@ -20,6 +20,7 @@ pub struct Dealer {
 }
 
 impl Dealer {
+    /// The same seed gives the same keys.
     pub fn new(threshold: u8, key_nodes: u8, seed: u64) -> Self {
         let polynomial = Polynomial::random(threshold.into(), &mut ChaCha20Rng::seed_from_u64(seed));
         let shares = (0..key_nodes).map(|index| RistrettoPoint::mul_base(&polynomial.share(index)).into());
@@ -27,6 +28,7 @@ impl Dealer {
         Self { keys: PublicKeys { network, shares: shares.collect() }, polynomial }
     }
 
+    /// What the ledger would hold.
     pub fn public_keys(&self) -> &PublicKeys {
         &self.keys
     }
@@ -36,6 +38,7 @@ impl Dealer {
         KeyShare::new(index, self.polynomial.share(index), &self.keys).expect("no such key node")
     }
 
+    /// Opens a value whose limbs are within `bound`.
     pub fn decrypt(&self, ciphertext: &Ciphertext, bound: u64) -> Result<i128> {
         let scale = signed_scalar(SCALE.into());
         let factors = [-scale * self.polynomial.secret(), scale];

@@ -35,22 +35,27 @@ impl Working {
         }
     }
 
+    /// As [`Ciphertext::add`].
     pub fn add(&self, other: &Self) -> Self {
         self.combine(other, Ciphertext::add)
     }
 
+    /// As [`Ciphertext::sub`].
     pub fn sub(&self, other: &Self) -> Self {
         self.combine(other, Ciphertext::sub)
     }
 
+    /// As [`Ciphertext::neg`].
     pub fn neg(&self) -> Self {
         Self { value: self.value.neg(), ..*self }
     }
 
+    /// As [`Ciphertext::mul`].
     pub fn mul(&self, factor: u16) -> Self {
         Self { value: self.value.mul(factor), ..*self }
     }
 
+    /// As [`Ciphertext::fold`].
     pub fn fold(&self) -> Self {
         Self { value: self.value.fold(), ..*self }
     }

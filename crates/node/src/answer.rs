@@ -8,6 +8,7 @@ use crate::{Account, Caller, Paid, Refusal, TimeShare};
 /// A call up to this size is decoded faster than it could be handed to another thread.
 const SMALL_CALL_BYTES: usize = 4096;
 
+/// Adds the calls between nodes to a router.
 pub trait RouterExt {
     /// Routes calls of type `C` to `handler`, as in `.answer(move |call: Votes| async move { Ok(reply) })`.
     fn answer<C, H, F>(self, handler: H) -> Self

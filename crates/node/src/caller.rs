@@ -21,14 +21,17 @@ use crate::{Member, Meter, caller_at};
 /// A credential is renewed when half of this has passed, so the two clocks may differ by the other half.
 const LIFETIME_S: u64 = 3600;
 
+/// Who makes a call, by its credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
+    /// A node of the network.
     Seat(Seat),
     /// Anyone without a valid credential. That is no reason to refuse a call, so a wrong clock only costs time.
     Stranger(IpAddr),
 }
 
 impl Caller {
+    /// `None` for a stranger.
     pub fn seat(self) -> Option<Seat> {
         match self {
             Self::Seat(seat) => Some(seat),

@@ -25,6 +25,7 @@ pub struct NodeConfig {
     pub backup: Option<PathBuf>,
     /// The data folder. It is created if it is missing.
     pub data: PathBuf,
+    /// The node's one port.
     pub listen: SocketAddr,
     /// Where other nodes find this one, which it registers on the ledger. A member that the network file lists there
     /// needs none. With it, a node that has no seat waits for one.
@@ -48,6 +49,7 @@ pub struct NodeConfig {
     // journal/bugs/secrets-in-the-clear.md, and journal/bugs/caller-memory.md for memory under attack with TLS.
     /// Serve HTTPS instead of HTTP.
     pub tls: Option<TlsFiles>,
+    /// What callers can make it hold.
     #[serde(default)]
     pub limits: Limits,
     /// The table named for the role, which only the role understands.
@@ -59,7 +61,9 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
+    /// The chain, from the server's own certificate on.
     pub certificate: PathBuf,
+    /// That certificate's private key.
     pub key: PathBuf,
 }
 
@@ -73,6 +77,7 @@ pub struct Limits {
     /// Requests being answered, those that wait included. Further ones get status 503. It should exceed what a
     /// gateway's own bounds admit, which refuse by tenant and not by address.
     pub requests: usize,
+    /// The largest body of a request.
     pub body_bytes: usize,
     /// The memory of all connections, requests and unsent replies. Beyond it, new requests get status 503.
     /// Unless it is set, it is 1 GiB, and 4 GiB at a gateway.

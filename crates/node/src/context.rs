@@ -50,10 +50,13 @@ pub struct BadConfig;
 /// One node's surroundings. Clones share readiness and shutdown.
 #[derive(Clone)]
 pub struct Context {
+    /// Its view of who sits, which lasts until the process starts again.
     pub network: Arc<Network>,
+    /// Its own key.
     pub identity: Arc<Identity>,
     /// It exists, and no other process or network is using it.
     pub data_dir: PathBuf,
+    /// The ledger endpoint that it uses, or several with commas between them.
     pub ledger_url: String,
     /// Cancelled on SIGTERM or [`halt`](Self::halt). The role should then flush its stores and return.
     pub shutdown: CancellationToken,
@@ -113,6 +116,7 @@ impl Context {
         Ok(context)
     }
 
+    /// Its `node.toml`.
     pub fn config(&self) -> &NodeConfig {
         &self.shared.config
     }
@@ -155,6 +159,7 @@ impl Context {
         }
     }
 
+    /// Whether it has caught up, and answers calls.
     pub fn is_serving(&self) -> bool {
         self.shared.is_serving.load(Ordering::Relaxed) && !self.shutdown.is_cancelled()
     }

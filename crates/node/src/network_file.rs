@@ -29,6 +29,7 @@ pub fn create(path: &Path, network: &Network) -> Result<()> {
         .with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// Replaces the file whole, or leaves it as it was.
 pub fn write(path: &Path, network: &Network) -> Result<()> {
     whole_file::replace(path, PUBLIC, network.to_toml().as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))

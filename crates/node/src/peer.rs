@@ -33,7 +33,9 @@ pub struct Peer {
     max_reply_bytes: usize,
 }
 
+/// Why a call to another node gave no reply.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum PeerError {
     #[error("no reply in time")]
     Timeout,
@@ -111,6 +113,7 @@ impl Peer {
         Self { max_reply_bytes, ..self.clone() }
     }
 
+    /// Where it is called.
     pub fn url(&self) -> &str {
         &self.url
     }

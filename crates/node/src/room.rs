@@ -64,6 +64,7 @@ enum Resource {
 /// A caller that has proved that it is part of the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Member {
+    /// An operator, a key node or a gateway.
     Seat(Seat),
     /// The replicas of a ledger trust each other, and share one account.
     Replica,
@@ -437,6 +438,7 @@ impl Hold {
         fits.then_some(hold)
     }
 
+    /// Charges so many bytes more, and says whether there was room.
     #[must_use = "there may have been no room"]
     pub fn take(&mut self, bytes: usize) -> bool {
         if bytes == 0 {

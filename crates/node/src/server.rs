@@ -68,6 +68,7 @@ pub struct Server {
 }
 
 impl Server {
+    /// Opens the port, and serves nothing yet.
     pub async fn bind(address: SocketAddr) -> Result<Self> {
         let listen = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -87,10 +88,12 @@ impl Server {
         })
     }
 
+    /// Speaks TLS, and takes up these files again when they are renewed.
     pub fn with_tls(self, files: &TlsFiles) -> Result<Self> {
         Ok(Self { tls: Some(tls::server_config(files)?.into()), ..self })
     }
 
+    /// Sets what callers can make it hold.
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
     }
@@ -110,6 +113,7 @@ impl Server {
         Self { turns: Some(AddressTurns::new(Handle::current().metrics().num_workers())), ..self }
     }
 
+    /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
     }

@@ -91,8 +91,11 @@ impl<T: DeserializeOwned + 'static> Inbox<T> {
 
 /// What [`Peer::stay_subscribed`] reports, always in this order.
 pub enum StreamEvent<S: Subscription> {
+    /// A new stream, whose other end knows of no earlier want.
     Opened(Outbox<S>),
+    /// A message from the other end.
     Pushed(S::Push),
+    /// The stream has ended, and its wants with it.
     Closed,
 }
 

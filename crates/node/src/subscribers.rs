@@ -26,9 +26,13 @@ use crate::{
 
 /// One stream that a peer has opened.
 pub struct Subscriber<S: Subscription> {
+    /// Who opened the stream.
     pub caller: Caller,
+    /// The class of reads that it carries.
     pub class: Class,
+    /// For what is pushed to the caller.
     pub outbox: Outbox<S::Push>,
+    /// For what the caller wants.
     pub inbox: Inbox<S>,
     /// Cancelled when a newer stream takes this one's place.
     pub replaced: CancellationToken,

@@ -11,6 +11,7 @@ use tokio::{
     task::JoinError,
 };
 
+/// A fixed number of threads for callers' work, apart from those that do IO.
 pub struct Threads {
     free: Arc<Semaphore>,
     /// Only its pool is used, which starts threads as they are needed and ends idle ones.
@@ -21,6 +22,7 @@ pub struct Threads {
 pub struct Thread<'a>(&'a Threads, OwnedSemaphorePermit);
 
 impl Threads {
+    /// So many, under this name.
     pub fn new(name: &str, count: usize) -> Self {
         let pool = Builder::new_current_thread().max_blocking_threads(count).thread_name(name).build();
         Self { free: Arc::new(Semaphore::new(count)), pool: Some(pool.expect("it opens no file")) }

@@ -41,6 +41,7 @@ struct Shared {
 /// One caller's way to a [`TimeShare`].
 #[derive(Clone)]
 pub struct Account {
+    /// Who is charged.
     pub caller: Caller,
     share: Arc<Shared>,
 }
@@ -72,6 +73,7 @@ impl TimeShare {
         }))
     }
 
+    /// The account that this caller is charged to.
     pub fn account(&self, caller: Caller) -> Account {
         Account { caller, share: self.0.clone() }
     }

@@ -5,11 +5,14 @@ use std::fs;
 /// Linux shows CPU time in `/proc` in hundredths of a second, whatever its own tick is.
 const TICKS_PER_S: f64 = 100.0;
 
+/// What a process has taken of the machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
     /// User and system time of all its threads.
     pub cpu_s: f64,
+    /// Its resident memory now.
     pub rss_mb: f64,
+    /// The most resident memory that it has had.
     pub peak_rss_mb: f64,
 }
 
@@ -20,6 +23,7 @@ impl Usage {
         Self::parse(&read("stat")?, &read("status")?)
     }
 
+    /// Of this process.
     pub fn own() -> Self {
         Self::of(std::process::id()).unwrap_or_default()
     }

@@ -11,6 +11,7 @@ use tempfile::{Builder, NamedTempFile, PersistError};
 
 /// The modes of a file that holds a secret, and of one that does not. The umask still applies.
 pub const SECRET: u32 = 0o600;
+/// The mode of a file that holds no secret, before the umask.
 pub const PUBLIC: u32 = 0o666;
 
 /// Fails if `path` exists, even if another process has only just made it.
@@ -18,6 +19,7 @@ pub fn create(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
     write(path, mode, bytes, |draft| draft.persist_noclobber(path))
 }
 
+/// Writes a file in place of any other, so that a crash leaves the old one or the new one.
 pub fn replace(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
     write(path, mode, bytes, |draft| draft.persist(path))
 }

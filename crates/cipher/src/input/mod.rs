@@ -26,9 +26,13 @@ static RANGE: Range = Range::new(LIMB_BITS, MAX_LIMBS as usize);
 /// Where an input may be used. Anywhere else its proof fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InputContext {
+    /// The ledger's.
     pub chain_id: u64,
+    /// The network's executor.
     pub executor: [u8; 20],
+    /// The contract that takes the input.
     pub app: [u8; 20],
+    /// The account that gives it to that contract.
     pub sender: [u8; 20],
 }
 

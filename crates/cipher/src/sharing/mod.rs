@@ -58,6 +58,7 @@ impl fmt::Debug for DealingKey {
 /// One sharing of the network's key among a committee. A dealing is worthless in any other.
 #[derive(Clone, Debug)]
 pub struct Sharing {
+    /// The ledger's.
     pub chain_id: u64,
     /// The contract that holds the dealings.
     pub contract: [u8; 20],
@@ -74,7 +75,9 @@ pub struct Sharing {
 /// The committee that hands the key on.
 #[derive(Clone, Debug)]
 pub struct PreviousCommittee {
+    /// The network key, and each dealer's public share.
     pub keys: PublicKeys,
+    /// How many of its shares open a value, and so how many must deal.
     pub threshold: u8,
 }
 
