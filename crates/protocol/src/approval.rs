@@ -9,9 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Signature, abi::typed};
 
+/// A reader's signature on a request, alone or as one of a pair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "Bytes", try_from = "Bytes")]
 pub struct Approval {
+    /// The reader's.
     pub signature: Signature,
     /// The other request, if the signature is on a `RequestPair`.
     pub partner: Option<Partner>,
@@ -20,10 +22,13 @@ pub struct Approval {
 /// The EIP-712 struct hash of a pair's other request, and where that one stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Partner {
+    /// The other request is the first.
     First(B256),
+    /// The other request is the second.
     Second(B256),
 }
 
+/// Bytes that are no [`Approval`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a request's signature has 65 bytes, followed in a pair by 0 or 1 and the other request's hash")]
 pub struct MalformedApproval;

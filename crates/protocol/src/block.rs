@@ -12,16 +12,23 @@ use crate::{
     abi::{Checkpoints, Decryption, Executor},
 };
 
+/// Names one block of one fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BlockId {
+    /// Its height.
     pub number: u64,
+    /// Its hash.
     pub hash: B256,
 }
 
+/// A block, with only the network's events.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
+    /// Its height.
     pub number: u64,
+    /// Its own hash.
     pub hash: B256,
+    /// The hash of the block before it.
     pub parent: B256,
     /// Unix seconds.
     pub timestamp: u64,
@@ -30,10 +37,12 @@ pub struct Block {
 }
 
 impl Block {
+    /// Its number and hash.
     pub fn id(&self) -> BlockId {
         BlockId { number: self.number, hash: self.hash }
     }
 
+    /// Its programs, in order.
     pub fn programs(&self) -> impl Iterator<Item = &Program> {
         self.events.iter().filter_map(|event| match event {
             Event::Program(program) => Some(program),
@@ -41,6 +50,7 @@ impl Block {
         })
     }
 
+    /// The operations of all its programs, in order.
     pub fn computations(&self) -> impl Iterator<Item = &Computation> {
         self.programs().flat_map(|program| &program.computations)
     }
@@ -52,6 +62,7 @@ impl Block {
             .flat_map(|program| &program.computations)
     }
 
+    /// The permanent grants that it makes.
     pub fn permanent_grants(&self) -> impl Iterator<Item = &PermanentGrant> {
         self.events.iter().filter_map(|event| match event {
             Event::GrantedForever(grant) => Some(grant),
@@ -59,6 +70,7 @@ impl Block {
         })
     }
 
+    /// The requests that it allows.
     pub fn requests(&self) -> impl Iterator<Item = &Requested> {
         self.events.iter().filter_map(|event| match event {
             Event::Requested(request) => Some(request),
@@ -70,7 +82,9 @@ impl Block {
 /// Every change of the chain. A reorganization is some reverts, newest first, and then commits.
 #[derive(Clone, Debug)]
 pub enum ChainUpdate<B = Block> {
+    /// This block is the new head.
     Commit(Arc<B>),
+    /// This block was the head, and is abandoned.
     Revert(Arc<B>),
     /// This committed block and all before it will never be reverted.
     Finalize(BlockId),
@@ -79,29 +93,39 @@ pub enum ChainUpdate<B = Block> {
 /// A request that the access list allowed at its position in its block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Requested {
+    /// Its EIP-712 hash.
     pub id: RequestId,
+    /// Who signed it.
     pub reader: Address,
     /// The one-time key that shares are sealed to.
     pub public_key: B256,
     /// Every handle is publicly decryptable, so key nodes may sign their values.
     pub is_public: bool,
+    /// What is to be decrypted.
     pub handles: Vec<Handle>,
     /// One for each handle.
     pub grantors: Vec<Grantor>,
+    /// Whether high limbs are folded first.
     pub fold: Fold,
 }
 
 /// The events that nodes act on. Revocable grants are not among them: only the ledger applies those.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
+    /// A contract ran operations.
     Program(Program),
+    /// A contract let a reader decrypt some handles for ever.
     GrantedForever(PermanentGrant),
+    /// A request was allowed.
     Requested(Requested),
+    /// A request was refused, with the contract's number for the reason.
     Denied { id: RequestId, reader: Address, reason: u8 },
+    /// A batch got its checkpoint.
     Recorded { batch: BatchId, root: B256 },
 }
 
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum EventError {
     #[error("a log of the network's contracts does not decode: {0}")]
     Abi(#[from] alloy_sol_types::Error),

@@ -27,14 +27,17 @@ pub const PAGE_ENTRIES: usize = 1 << PAGE_HEIGHT;
 pub struct BatchId(pub u64);
 
 impl BatchId {
+    /// That of one tier of a block.
     pub const fn new(block: u64, tier: Tier) -> Self {
         Self(block << 1 | matches!(tier, Tier::BestEffort) as u64)
     }
 
+    /// Its block's height.
     pub fn block(self) -> u64 {
         self.0 >> 1
     }
 
+    /// Which of that block's two batches it is.
     pub fn tier(self) -> Tier {
         if self.0 & 1 == 0 { Tier::Covered } else { Tier::BestEffort }
     }
@@ -55,6 +58,7 @@ pub struct Tree {
 }
 
 impl Tree {
+    /// The tree whose leaves are these votes, in this order.
     pub fn new(manifest: &[Vote]) -> Self {
         Self::above(manifest.iter().map(|vote| leaf(vote.handle, vote.digest)).collect())
     }
@@ -128,6 +132,7 @@ fn hash(kind: u8, left: B256, right: B256) -> B256 {
 /// A run of a manifest's entries. It is a whole subtree, so it can be checked without the rest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestPage {
+    /// Its entries, in the manifest's order.
     pub votes: Vec<Vote>,
     /// The siblings from the subtree up to the root.
     pub path: Vec<B256>,
@@ -149,8 +154,10 @@ pub struct InclusionProof {
     /// Block n's batches are 2n and 2n + 1.
     #[schema(value_type = u64)]
     pub batch: BatchId,
+    /// Of the accepted ciphertext.
     #[schema(value_type = schema::Word)]
     pub digest: Digest,
+    /// The siblings on the way from its leaf to the root.
     #[schema(value_type = Vec<schema::Word>)]
     pub path: Vec<B256>,
 }
@@ -165,9 +172,11 @@ impl InclusionProof {
 /// A ciphertext, and its way up to the root of a checkpoint. Clones share their bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProvedValue {
+    /// The batch whose checkpoint it is.
     pub batch: BatchId,
     /// The siblings, end to end.
     pub path: Bytes,
+    /// Its bytes.
     pub ciphertext: Bytes,
 }
 
@@ -202,14 +211,18 @@ pub(crate) fn climb(bottom: B256, path: &[u8]) -> Option<B256> {
 /// One operator's signature on a finalized batch's root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
+    /// The batch that it is about.
     pub batch: BatchId,
     /// Of the batch's block. A height alone would also name the block that takes its place in a restored ledger.
     pub block_hash: B256,
+    /// Of the batch's manifest.
     pub root: B256,
+    /// The operator's.
     pub signature: Signature,
 }
 
 impl Endorsement {
+    /// Endorses `root` for this batch of the block with this hash.
     pub fn sign(
         network: &Network,
         operator: &Identity,

@@ -12,10 +12,12 @@ pub enum Class {
     Awaited,
     /// Any other read whose grantors all have a quota.
     Covered,
+    /// Reads that no quota covers.
     BestEffort,
 }
 
 impl Class {
+    /// From the most urgent to the least.
     pub const ALL: [Self; 3] = [Self::Awaited, Self::Covered, Self::BestEffort];
 
     /// As it appears in paths and metrics.
@@ -42,14 +44,17 @@ impl Class {
 pub struct PerClass<T>([T; 3]);
 
 impl<T> PerClass<T> {
+    /// With what `each` gives for each class.
     pub fn new(each: impl FnMut(Class) -> T) -> Self {
         Self(Class::ALL.map(each))
     }
 
+    /// From the most urgent class to the least.
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.0.iter()
     }
 
+    /// From the most urgent class to the least.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.0.iter_mut()
     }

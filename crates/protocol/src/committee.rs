@@ -7,6 +7,7 @@ use std::ops::{Deref, DerefMut};
 pub struct Committee<M> {
     /// Zero for the members that the network began with. It grows with each change, though not always by one.
     pub epoch: u32,
+    /// In the order of their seats.
     pub members: Vec<M>,
     /// How many operators must agree on a ciphertext, or how many key nodes it takes to decrypt.
     pub threshold: usize,

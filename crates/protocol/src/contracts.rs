@@ -4,19 +4,27 @@ use alloy_primitives::{Address, B256};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// Where a network's contracts are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Contracts {
     /// It created the others, whose addresses follow from its own. See [`Platform`](crate::Platform).
     pub factory: Address,
+    /// Says which code each proxy runs.
     pub releases: Address,
+    /// Holds the members, and the dealings of the key.
     pub committees: Address,
+    /// Holds the roots of accepted results.
     pub checkpoints: Address,
+    /// Derives handles, and keeps the access list.
     pub executor: Address,
+    /// Takes requests, and checks public values.
     pub decryption: Address,
+    /// Creates applications, so that clients can verify them.
     pub app_registry: Address,
     /// From the approval of a change until it can be executed.
     pub change_delay_s: u32,
+    /// Only in a network that was upgraded from the first release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub founding: Option<Founding>,
 }
@@ -31,11 +39,17 @@ pub struct Founding {
     /// The hash of the block before that.
     #[serde(default)]
     pub seed: B256,
+    /// It created the others.
     pub factory: Address,
+    /// Holds the founders.
     pub committees: Address,
+    /// Holds their dealings.
     pub key_generation: Address,
+    /// Holds the roots from before the upgrade.
     pub checkpoints: Address,
+    /// Old applications check public values with this.
     pub decryption: Address,
+    /// It created the old applications.
     pub app_registry: Address,
 }
 
@@ -43,8 +57,10 @@ pub struct Founding {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Verifier {
+    /// The network's `Decryption`, which knows the sitting key nodes.
     #[default]
     Current,
+    /// The first release's, which knows only the founders.
     Founding,
 }
 

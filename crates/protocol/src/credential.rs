@@ -15,8 +15,11 @@ const SCHEME: &str = "Veilpay-1 ";
 /// A node's place in the network file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Seat {
+    /// Its index among the operators.
     Operator(usize),
+    /// Its index among the key nodes.
     KeyNode(usize),
+    /// Its index among the gateways.
     Gateway(usize),
 }
 
@@ -25,14 +28,17 @@ pub enum Seat {
 pub struct Credential {
     /// Unix seconds.
     pub expiry: u64,
+    /// The caller's, on the callee and the expiry.
     pub signature: Signature,
 }
 
+/// Text that is no [`Credential`].
 #[derive(Debug, thiserror::Error)]
 #[error("not a credential: expected `{SCHEME}<expiry>.<signature>`")]
 pub struct CredentialError;
 
 impl Credential {
+    /// One that only `callee` takes, until `expiry` in Unix seconds.
     pub fn sign(network: &Network, caller: &Identity, callee: Address, expiry: u64) -> Self {
         let hash = network.signing_hash(network.contracts.committees, &typed::Credential { callee, expiry });
         Self { expiry, signature: caller.sign(hash) }

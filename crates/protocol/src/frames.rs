@@ -23,9 +23,12 @@ const UPDATE: u8 = 0;
 /// A [`Problem`](crate::gateway::Problem) in JSON, as everywhere else.
 const PROBLEM: u8 = 1;
 
+/// How a call to a gateway, or its reply, is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
+    /// JSON, with a line for each update.
     Json,
+    /// Postcard, with a frame for each update.
     Binary,
 }
 
@@ -45,6 +48,7 @@ impl Encoding {
         }
     }
 
+    /// Reads a call's body, or says what is wrong with it.
     pub fn decode_call(self, body: &[u8]) -> Result<DecryptCall, String> {
         match self {
             Self::Json => serde_json::from_slice(body).map_err(|error| error.to_string()),
@@ -65,10 +69,12 @@ pub struct LineWriter {
 }
 
 impl LineWriter {
+    /// For one reply.
     pub fn new(encoding: Encoding) -> Self {
         Self { encoding, ciphertexts: Vec::new() }
     }
 
+    /// The bytes of the reply's next line.
     pub fn write(&mut self, line: DecryptLine) -> Vec<u8> {
         match (self.encoding, line) {
             (Encoding::Json, line) => {
@@ -103,6 +109,7 @@ fn frame_for(kind: u8, size: usize) -> Vec<u8> {
     frame
 }
 
+/// Bytes that are no line of a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a frame is malformed, or too long")]
 pub struct BadFrame;

@@ -12,8 +12,11 @@ use crate::{
     bounded::at_most, checkpoint::InclusionProof, network::MAX_COMMITTEE, schema,
 };
 
+/// Takes a [`DecryptCall`].
 pub const DECRYPT_PATH: &str = "/v1/decrypt";
+/// Takes a [`ClaimCall`].
 pub const CLAIMS_PATH: &str = "/v1/claims";
+/// Gives a [`HandleStatus`], when `/` and a handle follow.
 pub const HANDLES_PATH: &str = "/v1/handles";
 /// The head start that each gateway has on the next. So two bad gateways cost twice this.
 pub const HEDGE_STEP_MS: u64 = 300;
@@ -221,12 +224,14 @@ pub enum ProblemKind {
 }
 
 impl Problem {
+    /// One that names no time to stay away.
     pub fn new(error: ProblemKind, message: impl ToString) -> Self {
         Self { error, message: message.to_string(), retry_after_ms: None }
     }
 }
 
 impl ProblemKind {
+    /// The status of a reply that has nothing but this problem.
     pub fn http_status(self) -> u16 {
         match self {
             Self::Malformed => 400,

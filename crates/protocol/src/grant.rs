@@ -13,15 +13,18 @@ pub const MAX_GRANTS: usize = MAX_REQUEST_HANDLES;
 pub struct Grantor {
     /// The granting contract's sponsor if that has a quota, and otherwise the contract.
     pub account: Address,
+    /// Without a quota, its reads are best effort.
     pub has_quota: bool,
 }
 
 /// Lets `reader` decrypt `handles` for ever. The ledger keeps only a hash of the list, so a request shows the list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PermanentGrant {
+    /// Who may decrypt.
     pub reader: Address,
     /// As it stood when the grant was made.
     pub grantor: Grantor,
+    /// The list.
     pub handles: Vec<Handle>,
 }
 

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
+/// The most limbs that a value has.
 pub const MAX_LIMBS: u8 = 8;
 /// No limb's magnitude may exceed this, so that every handle that exists can be decoded.
 pub const MAX_BOUND: u64 = 1 << 42;
@@ -21,10 +22,12 @@ const HASH_BYTES: usize = 25;
 pub struct Handle(pub B256);
 
 impl Handle {
+    /// The value's width.
     pub fn limbs(self) -> u8 {
         self.0[HASH_BYTES]
     }
 
+    /// The largest magnitude that any of the value's limbs can have.
     pub fn bound(self) -> u64 {
         self.0[HASH_BYTES + 1..].iter().fold(0, |bound, &byte| bound << 8 | u64::from(byte))
     }
@@ -67,6 +70,7 @@ impl fmt::Debug for Handle {
 pub struct Digest(pub B256);
 
 impl Digest {
+    /// Of a ciphertext's encoding.
     pub fn of(ciphertext: &[u8]) -> Self {
         Self(B256::new(Sha256::digest(ciphertext).into()))
     }
@@ -81,25 +85,37 @@ impl fmt::Display for Digest {
 /// An encrypted input with its proof, and all that the proof is checked against.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input {
+    /// The contract that took it.
     pub app: Address,
+    /// The account that gave it.
     pub sender: Address,
+    /// The width that the contract asked for.
     pub limbs: u8,
+    /// The ciphertext, and then its proof.
     pub bytes: Bytes,
 }
 
 /// One homomorphic operation, on operands of type `T`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation<T = Handle> {
+    /// A value that a user encrypted, or zero if its proof fails.
     Input(Box<Input>),
+    /// A public value.
     Constant(u64),
+    /// The sum.
     Add(T, T),
+    /// The first less the second.
     Sub(T, T),
+    /// The negative.
     Neg(T),
+    /// The product with a public number.
     Mul(T, u16),
+    /// The same value in one limb.
     Fold(T),
 }
 
 impl<T: Copy> Operation<T> {
+    /// Its operands, in order.
     pub fn operands(&self) -> impl Iterator<Item = T> + use<T> {
         match *self {
             Self::Input(_) | Self::Constant(_) => [None, None],
@@ -124,7 +140,9 @@ impl<T: Copy> Operation<T> {
     }
 }
 
+/// Why the executor refuses an operation's result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum ShapeError {
     #[error("the result would have {0} limbs, and 1 to {MAX_LIMBS} are allowed")]
     Limbs(u16),

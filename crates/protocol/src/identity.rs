@@ -19,11 +19,13 @@ pub struct Identity {
     address: Address,
 }
 
+/// Bytes or text that are no secret key.
 #[derive(Debug, thiserror::Error)]
 #[error("not a secret key: expected 32 bytes of hex, below the order of secp256k1")]
 pub struct IdentityError;
 
 impl Identity {
+    /// A new one.
     pub fn generate(rng: &mut (impl RngCore + CryptoRng)) -> Self {
         let mut secret = Zeroizing::new([0; 32]);
         loop {
@@ -39,11 +41,13 @@ impl Identity {
         Self::from_secret(&Sha256::digest(b"veilpay/anyone").into()).expect("this hash is a secret key")
     }
 
+    /// The one with this secp256k1 secret.
     pub fn from_secret(secret: &[u8; 32]) -> Result<Self, IdentityError> {
         let secret = SecretKey::from_byte_array(*secret).map_err(|_| IdentityError)?;
         Ok(Self { secret, address: address_of(&secret.public_key(SECP256K1)) })
     }
 
+    /// Its account on the ledger.
     pub fn address(&self) -> Address {
         self.address
     }
@@ -65,11 +69,13 @@ impl Identity {
         Zeroizing::new(hash.finalize().into())
     }
 
+    /// The public key to which the first release dealt its share.
     pub fn sealing_key(&self) -> B256 {
         let secret = x25519_dalek::StaticSecret::from(*self.sealing_secret());
         x25519_dalek::PublicKey::from(&secret).to_bytes().into()
     }
 
+    /// Signs a hash as it is, with no prefix.
     pub fn sign(&self, hash: B256) -> Signature {
         encode(SECP256K1.sign_ecdsa_recoverable(Message::from_digest(hash.0), &self.secret))
     }

@@ -2,7 +2,9 @@
 //!
 //! Nothing here touches a socket, a disk or a clock, and nothing here knows the cipher: a ciphertext is
 //! bytes with a [`Digest`].
+#![warn(missing_docs)]
 
+#[allow(missing_docs, reason = "the contracts describe these")]
 pub mod abi;
 mod approval;
 mod block;
@@ -14,6 +16,7 @@ mod contracts;
 mod credential;
 mod fold;
 pub mod frames;
+#[allow(missing_docs, reason = "a message is described as a whole")]
 pub mod gateway;
 mod grant;
 mod handle;
@@ -24,8 +27,10 @@ mod program;
 mod program_code;
 mod request;
 pub mod schema;
+#[allow(missing_docs, reason = "a message is described as a whole")]
 pub mod stream;
 mod vote;
+#[allow(missing_docs, reason = "a message is described as a whole")]
 pub mod wire;
 
 pub use alloy_primitives::{Address, B256};

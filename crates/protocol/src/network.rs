@@ -16,9 +16,11 @@ pub(crate) const MAX_COMMITTEE: usize = 64;
 /// A dealing to more would not fit Ethereum's cap on a transaction's gas. The first release allowed 64.
 pub const MAX_KEY_NODES: usize = 32;
 
+/// What the network file says, or a later view of who sits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "NetworkFile", into = "NetworkFile")]
 pub struct Network {
+    /// The ledger's.
     pub chain_id: u64,
     /// The JSON-RPC endpoint for those who have none of their own. A ledger with replicas has several, with
     /// commas between them.
@@ -38,9 +40,13 @@ pub struct Network {
     pub registrar_url: Option<String>,
     /// The confidential token that new firms pay in, unless they choose otherwise.
     pub token: Option<Address>,
+    /// Where its contracts are.
     pub contracts: Contracts,
+    /// The operators that sit, and their quorum.
     pub operators: Committee<OperatorInfo>,
+    /// The key nodes that sit, and their threshold.
     pub key_nodes: Committee<KeyNodeInfo>,
+    /// Any of them will do for a read.
     pub gateways: Vec<GatewayInfo>,
     /// This party's own ways to members, in place of the URLs that they have registered.
     pub urls: BTreeMap<Address, String>,
@@ -116,30 +122,41 @@ impl From<Network> for NetworkFile {
     }
 }
 
+/// An operator's entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OperatorInfo {
+    /// Of its identity key.
     pub address: Address,
+    /// Where it is called.
     pub url: String,
 }
 
+/// A key node's entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeyNodeInfo {
+    /// Of its identity key.
     pub address: Address,
     /// What its share is encrypted to: its dealing key, or an X25519 key for a founder of the first release.
     pub sealing_key: B256,
+    /// Where it is called.
     pub url: String,
 }
 
+/// A gateway's entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayInfo {
+    /// Of its identity key.
     pub address: Address,
+    /// Where it is called.
     pub url: String,
 }
 
+/// Why a network file cannot be used.
 #[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum NetworkError {
     #[error("the network file does not parse: {0}")]
     Syntax(#[from] toml::de::Error),
@@ -233,6 +250,7 @@ impl Network {
         }
     }
 
+    /// The text of its file.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a network has only strings, numbers and tables")
     }
@@ -242,6 +260,7 @@ impl Network {
         format!("chain {}, executor {}", self.chain_id, self.contracts.executor)
     }
 
+    /// Checks the committees' sizes and thresholds, and that no address is listed twice.
     pub fn validate(&self) -> Result<(), NetworkError> {
         Self::check_committee("operators", self.operators.threshold, self.operators.len())?;
         Self::check_committee("key nodes", self.key_nodes.threshold, self.key_nodes.len())?;
@@ -268,10 +287,12 @@ impl Network {
         Ok(())
     }
 
+    /// The seat of this operator, if it has one.
     pub fn operator_index(&self, address: Address) -> Option<usize> {
         self.operators.iter().position(|operator| operator.address == address)
     }
 
+    /// The seat of this key node, if it has one.
     pub fn key_node_index(&self, address: Address) -> Option<usize> {
         self.key_nodes.iter().position(|node| node.address == address)
     }

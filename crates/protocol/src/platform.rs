@@ -12,6 +12,7 @@ use crate::{Contracts, Founding, Network, NetworkError};
 
 /// The contracts of a network whose deployer was honest.
 pub struct Platform {
+    /// Their addresses.
     pub contracts: Contracts,
     /// In an order in which they can be created.
     pub creations: Vec<Creation>,
@@ -21,9 +22,13 @@ pub struct Platform {
 pub struct Creation {
     /// Its key in the network file, if it has one.
     pub name: &'static str,
+    /// The contract that creates it.
     pub factory: Address,
+    /// Where it will be.
     pub address: Address,
+    /// Its creation code.
     pub code: Vec<u8>,
+    /// Its constructor's, encoded.
     pub arguments: Vec<u8>,
     /// The code that the constructor leaves, in hex, with each immutable as its `{name}`.
     runtime: &'static str,
@@ -31,6 +36,7 @@ pub struct Creation {
 }
 
 impl Creation {
+    /// What the factory is given.
     pub fn init_code(&self) -> Vec<u8> {
         [&self.code[..], &self.arguments].concat()
     }

@@ -10,16 +10,20 @@ use crate::{Handle, Operation};
 pub enum Tier {
     /// A sponsor's quota paid for the program, and for all unfinished work that it builds on.
     Covered,
+    /// No quota paid for it, so it waits for idle time.
     BestEffort,
 }
 
 /// Names a best-effort program by its block, and its place among that block's best-effort programs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ProgramId {
+    /// Its block's height.
     pub block: u64,
+    /// From zero.
     pub index: u32,
 }
 
+/// The operations that a contract handed to the executor in one call.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {
     /// The contract that ran it.
@@ -37,6 +41,7 @@ pub struct Program {
 }
 
 impl Program {
+    /// Whether a quota covered it.
     pub fn tier(&self) -> Tier {
         if self.id.is_some() { Tier::BestEffort } else { Tier::Covered }
     }
@@ -45,6 +50,8 @@ impl Program {
 /// An operation that a contract performed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Computation {
+    /// The handle that it made.
     pub result: Handle,
+    /// How that is computed.
     pub operation: Operation,
 }

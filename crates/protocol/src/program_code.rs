@@ -10,7 +10,9 @@ const MARK: u8 = 7;
 /// Code names a result by its index, and an operand by this plus its index.
 const FIRST_OPERAND: u16 = 256;
 
+/// Why an event holds no program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum ProgramError {
     #[error("its format has version {0}")]
     Version(u8),
@@ -27,6 +29,7 @@ impl From<TryGetError> for ProgramError {
 }
 
 impl Program {
+    /// Decodes the executor's event.
     pub fn from_abi(event: ProgramRan) -> Result<Self, ProgramError> {
         let ProgramRan { app, sponsor, id, buildsOn, ref code, ref operands, ref inputs, ref results } =
             event;

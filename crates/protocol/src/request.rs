@@ -13,6 +13,7 @@ use crate::{
     schema,
 };
 
+/// The most handles in one request.
 pub const MAX_REQUEST_HANDLES: usize = 32;
 /// Checking a request, and proving, sealing and signing its answer, cost about as much as this many limbs.
 const LIMBS_PER_ANSWER: u64 = 8;
@@ -32,8 +33,10 @@ pub type RequestId = B256;
 /// The reader signs all of this, so whoever passes a request on can change nothing about how it is served.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Request {
+    /// The account whose grants count, and which signs.
     #[schema(value_type = schema::Address)]
     pub reader: Address,
+    /// What is to be decrypted.
     #[schema(value_type = schema::Handles)]
     pub handles: Vec<Handle>,
     /// A one-time X25519 key, to which the shares are sealed.
@@ -80,10 +83,12 @@ impl Request {
         matches!(self.handles[..], [handle] if *self == Self::public(vec![handle]))
     }
 
+    /// Its EIP-712 hash.
     pub fn id(&self, network: &Network) -> RequestId {
         digest(network, self.struct_hash())
     }
 
+    /// Signs it alone, and not as one of a pair.
     pub fn sign(self, network: &Network, reader: &Identity) -> SignedRequest {
         SignedRequest { signature: reader.sign(self.id(network)).into(), request: self }
     }
@@ -135,13 +140,18 @@ impl From<&Decryption::SignedRequest> for Request {
     }
 }
 
+/// A request with a signature that has yet to be verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedRequest {
+    /// What is signed.
     pub request: Request,
+    /// The reader's, if the request is genuine.
     pub signature: Approval,
 }
 
+/// Why a request is refused, whatever the access list says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum RequestError {
     #[error("a request names 1 to {MAX_REQUEST_HANDLES} handles, not {0}")]
     Handles(usize),
@@ -170,6 +180,7 @@ impl SignedRequest {
         (approval.signature.signer(signed) == Some(request.reader)).then_some(()).ok_or(RequestError::Forged)
     }
 
+    /// Checks the numbers of its handles and lists, which is cheaper than its signature.
     pub fn check_sizes(&self) -> Result<(), RequestError> {
         let fits = |list: &Vec<Handle>| (1..=MAX_REQUEST_HANDLES).contains(&list.len());
         if !fits(&self.request.handles) {
@@ -187,6 +198,7 @@ impl SignedRequest {
         Decryption::Read { reader, handles, grants }
     }
 
+    /// As the ledger takes it.
     pub fn to_abi(&self) -> Decryption::SignedRequest {
         Decryption::SignedRequest {
             reader: self.request.reader,

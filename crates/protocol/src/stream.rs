@@ -28,8 +28,10 @@ const ON_LEDGER_CREDIT: u64 = 16;
 pub trait Subscription: Serialize + DeserializeOwned + Send + 'static {
     /// A stream's path is this, a slash, and the name of its class.
     const PATH: &'static str;
+    /// What the other end sends.
     type Push: Serialize + DeserializeOwned + Send + 'static;
 
+    /// Where the stream of this class is opened.
     fn path(class: Class) -> String {
         format!("{}/{}", Self::PATH, class.name())
     }
@@ -86,6 +88,7 @@ impl Want {
         Self::Direct { signed: signed.into(), block, delivery: Delivery::default() }
     }
 
+    /// The credit that it takes.
     pub fn credit(&self) -> u64 {
         match self {
             Self::Direct { signed, .. } => signed.request.cost(),

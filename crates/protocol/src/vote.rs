@@ -8,20 +8,26 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::{Tree, root_above};
 use crate::{Digest, Handle, Identity, Network, Signature, abi::typed};
 
+/// An operator's word on a handle's ciphertext.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vote {
+    /// The value's name.
     pub handle: Handle,
+    /// The hash of its ciphertext.
     pub digest: Digest,
 }
 
 /// Many votes under one signature. It is on the root of their [`Tree`], so one vote can be shown without the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedVotes {
+    /// In the order of the tree's leaves.
     pub votes: Vec<Vote>,
+    /// The operator's.
     pub signature: Signature,
 }
 
 impl SignedVotes {
+    /// Signs these votes, in this order.
     pub fn sign(network: &Network, operator: &Identity, votes: Vec<Vote>) -> Self {
         Self { signature: operator.sign(signing_hash(network, Tree::new(&votes).root())), votes }
     }
@@ -31,6 +37,7 @@ impl SignedVotes {
         Self::voter_of_root(network, Tree::new(&self.votes).root(), &self.signature)
     }
 
+    /// The seat of the operator that signed the votes with this root, if any did.
     pub fn voter_of_root(network: &Network, root: B256, signature: &Signature) -> Option<usize> {
         network.operator_index(signature.signer(signing_hash(network, root))?)
     }

@@ -26,10 +26,14 @@ pub const MAX_VALUES: usize = 512;
 /// More than an honest [`Answer`] takes for each limb of its request's cost.
 pub const MAX_BYTES_PER_LIMB: u64 = 192;
 
+/// A message that one node posts to another, which replies once.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Where it is posted.
     const PATH: &'static str;
+    /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
+    /// Reads a reply's body.
     fn decode_reply(bytes: &[u8]) -> Result<Self::Reply, postcard::Error> {
         decode(bytes)
     }
@@ -62,10 +66,12 @@ calls! {
     Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
 }
 
+/// A message's bytes.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("messages hold only sequences of known length")
 }
 
+/// Reads what [`encode`] wrote.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, postcard::Error> {
     postcard::from_bytes(bytes)
 }
@@ -113,6 +119,7 @@ pub struct AskSettled;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskHandle(pub Handle);
 
+/// What an operator knows of a handle.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HandleReport {
     pub state: HandleState,
@@ -120,6 +127,7 @@ pub struct HandleReport {
     pub finalized: u64,
 }
 
+/// How far an operator has come with a handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HandleState {
     Unknown,
@@ -167,6 +175,7 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// An answer with a signature of its own.
     pub fn sign(
         network: &Network,
         key_node: &Identity,
@@ -244,7 +253,9 @@ pub struct Claim {
     pub verifier: Verifier,
 }
 
+/// Why a key node does not sign a claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum ClaimRefusal {
     #[error("the request is not final, or its ciphertexts are not accepted yet")]
     NotReady,
