@@ -118,10 +118,22 @@ pub enum Event {
     GrantedForever(PermanentGrant),
     /// A request was allowed.
     Requested(Requested),
-    /// A request was refused, with the contract's number for the reason.
-    Denied { id: RequestId, reader: Address, reason: u8 },
+    /// A request was refused.
+    Denied {
+        /// The request's.
+        id: RequestId,
+        /// Who asked.
+        reader: Address,
+        /// The contract's number for why.
+        reason: u8,
+    },
     /// A batch got its checkpoint.
-    Recorded { batch: BatchId, root: B256 },
+    Recorded {
+        /// Which one.
+        batch: BatchId,
+        /// Of its manifest.
+        root: B256,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
