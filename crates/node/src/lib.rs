@@ -4,6 +4,7 @@
 //! it is and where it keeps its data, and serves its routes. It calls other nodes through a [`Peer`] and
 //! answers them with [`RouterExt::answer_metered`], which shares its time among them. To wait for something, it
 //! keeps a stream open with [`Peer::stay_subscribed`], whose other end is [`Subscribers`].
+#![warn(missing_docs)]
 
 mod activity;
 mod address_turns;
