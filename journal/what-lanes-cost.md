@@ -44,13 +44,13 @@ How far payslips are above the ideal, on seeds 101 to 130, as mean / worst (seed
 So the cause is the other limits, which `ideal.py` knows nothing of. Advances take 5.6% of the slots all through the rush, and small firms a fifth, which stretches whatever a large firm waits.
 I had guessed that the lane let in far too many. It lets in a quarter of the work, where small firms are 19%.
 
-[deadline-model.py](deadline-model.py) gives the best that any order can do, for an operator that knows which firms are small and does nothing else. In `rush-mixed` its longest wait is 3.5 to 3.8 s above the ideal on seeds 121, 123 and 124.
+[deadline-model.py](deadline-model.py) gives the best that any order can do, for an operator that knows which firms are small, holds them to `rush`'s 8 s, and does only payslips and advances. In `rush-mixed` its longest wait is 3.5 to 3.8 s above the ideal on seeds 121, 123 and 124.
 Even if it leaves one request in 100 for ever, it misses on 121 and 124. **On the other 12 seeds, and on the 3 of `rush`, such an operator would hold and ours does not.**
 No option was kept: each spends the slack of another limit, and together they cure two seeds of 15.
 
 ## `payday-full` on seeds 4 and 7: not cured
 
-There payslips alone fill the slots for minutes, and totals may wait only two. These runs play only the rushes, which gave the same p99s as whole runs on the seeds where both were played.
+There payslips alone fill the slots for minutes, and totals may wait only two. All rows but the last play only the rushes, which moves the flood's draws, so allow half a second.
 
 | Payslips / totals | Seed 4, limits 30.5 / 120 | Seed 7, limits 28.8 / 120 |
 |---|---|---|
@@ -60,7 +60,9 @@ There payslips alone fill the slots for minutes, and totals may wait only two. T
 | No lanes for totals | 28.6 / **269** | 26.5 / **228** |
 | Small firms enter after 5 blocks, and only two thirds of the sponsors | **35.8** / 119 | **28.9** / 92 |
 
-So totals cause it, and every order that was tried misses one limit or the other. That is no proof that all must. The cure is [more slots](../docs/capacity.md#how-many-slots-a-payday-needs).
+Without lost time, letting in only two thirds of the sponsors gives 35.1 and 28.1, and so cures seed 7. It was not kept: a few dozen sponsors with one operation each could then shut small firms out.
+
+So totals cause it, and on seed 4 every order that was tried misses one limit or the other. That is no proof that all must. The cure is [more slots](../docs/capacity.md#how-many-slots-a-payday-needs).
 
 ## The largest firms' totals
 
@@ -75,7 +77,8 @@ Now one ranks with statements once it is far older than they are. A cell is stat
 | 90 blocks and twice their wait | 60 / 210 | **129.4** / 234 |
 | **90 blocks and three times** | 60 / 236 | 124 / 245 |
 
-So that seed chose the factor.
+So that seed chose the factor. On seeds 52001 to 52003, first played after that, statements did not change, and **the slowest total gained only 3 or 4 s** of 160 to 184. It helps only where a rush has a long tail.
+Doing more takes slots from statements, one for one.
 
 ## `national`
 
