@@ -30,6 +30,14 @@ Signed limbs let two products share one rounding constant, so a pair takes nine 
 
 **A lone share gains nothing,** since most of its lanes are empty. A key node gains once it is busy.
 
+Three short floods of 1,000 old values a second, on nine shared cores, had no violation. They cannot compare the kinds, since other work took the cores.
+
+| In order | Old value, p99 in seconds |
+|---|---|
+| AVX2, with a lying key node, one gateway that stalls, and the other two killed for a while | 8.5 |
+| `dalek` | 8.2 |
+| AVX2, while the load average rose to 880 | 68 |
+
 An independent review derived the bounds again, tried all products of extreme limbs, and read the machine code. It found one load that was masked by a secret's sign, which is cured.
 
 ## The roofline
