@@ -43,6 +43,13 @@ The token takes signed calls. The question was whom the relayer pays for.
 
 The same review found that the command line believed the relayer. One that sent a call and then said 403 got exit code 4 for a change that had landed. One that said 409 had a single command signed and sent 41 times. Once a relayer has seen a call, only a final receipt of that call is now believed, and all else exits 8.
 
+## Under faults
+
+Seed 95107, with `--token --gasless`, first broke `right`, as did an independent review's 94112. The rig was at fault: its model takes every plain balance but an employer's to start at zero, and `veilpay fund` had given each a billion.
+The rig now gives dollars only to employers, with the model unchanged, and that review found it as strict. The same seed then kept all 15 checks: 3,156 commands, 163 payments, 60 advances, 59 transfers and 29 withdrawals, through 45 reorganizations and 52 kills. No run plays `use-token`.
+
+A crowded machine showed an older bug. `veilpay payslip` reads one final block, whose state the ledger keeps for eight more, so a slower decryption ended it with exit code 6. It now goes on at a later block.
+
 ## The benchmark with a token
 
 One run of `payday-wide`, cut down to 20 firms, 593 workers and 30 s, in an unoptimized build on 16 cores, with a pad that waits. All firms credit the same four payees. There was no violation. The column for books is [an earlier run](the-benchmark-on-the-new-payroll.md) of twice that size.
