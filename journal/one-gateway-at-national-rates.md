@@ -4,10 +4,10 @@
 
 ## How it was measured
 
-[`make bench-gateway`](../docs/gateways.md#measuring-one-gateway) with `--seconds 15`: one gateway on eight Zen 5 cores, and the rig on eight more. Builds kept the machine's other 16 busy. Every row is one run.
+[`make bench-gateway`](../docs/gateways.md#measuring-one-gateway) with `--seconds 15`: one gateway on eight Zen 5 cores, and the rig on eight more. Builds kept the machine's other 16 busy. Every row is one run: old and new were not timed in turn. The new gateway ran from a small program of its own, with switches and counters added.
 The rig is harsher than the scenario. Every old value must be screened, readers see a block before the gateway has read it, every late read hedges, and the crowd hardly backs off. It has no tunnel, and its key nodes are never slow.
 
-**The gateway of `567860a9` shows both failures by itself.** Waits are p50 and p99 in seconds, a payslip's from finality.
+**The unchanged gateway shows both failures by itself.** Waits are p50 and p99 in seconds, a payslip's from finality.
 
 | Load | Old value | Payslip | |
 |---|---|---|---|
