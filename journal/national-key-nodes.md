@@ -78,10 +78,16 @@ For one key node of eight cores and three gateways. The peak has 4,000 payslips 
 | Waiting payslips | 87,000 | 28,000 |
 | Waiting statements | 70,000 | 47 s of the peak |
 | Kept answers, and checked signatures | 2 to 3 s of the flood | A later copy is sealed again. |
-| After a restart | 256 old blocks and 4,096 roots at once for each gateway, and 1,048,576 wants at an operator | Seven blocks, 300 roots, and 13 for each waiting statement |
+| After a restart | 4,096 roots for each gateway, and 1,048,576 wants at an operator | 300, and 13 for each waiting statement |
+| Old blocks, after a restart | One of this size at a time | About 100, whose marks gateways still know. The other key nodes serve those reads meanwhile. |
 | **A gateway's link** | About 137 MB a second, on those machines | **120 out and 75 in** |
 
 An old value takes nine copies of 1.6 KB: the request with its list, the path and the ciphertext. All are hashes or points, so nothing compresses. Key nodes could fetch values themselves, for nine times the operators' work. The layout got eight gateways instead.
+
+## The whole rate at one key node
+
+The same small network, with `43c5bf21`, took 2,600 payslips and 800 statements a second beside 3,500 old values, and then 14,000 old values. Its only key node was killed in the peak.
+A whole test suite ran on the same cores, so **it does not show that rate served on time:** payslips took 20.7 s at p99, and old values 16.2. It shows an overload. All 343,300 requests were answered, with no violation, and the key node was asked only 1.1 times for each. Readers hedge less by then too, so that is not the gateway's doing alone.
 
 ## What failed
 
