@@ -41,7 +41,7 @@ The busy cores of one machine, with its tunnel, in that second run. An old value
 - **The first layout counted cores, and not bytes.** No machine ever sent over 137 MB/s. A block of the peak is 11 MB for each follower, and an old value costs its gateway 16 KB.
 - **Followers chose mirrors at random,** and so one had eleven and another four. Giving each follower one mirror would even that out, but a lost mirror would then stop honest operators, of which none can be spared. So an endpoint can be marked `#first`, and the others stay behind it.
 - Each shard's people know three of the eight gateways, so that a late read is never more than three calls.
-- **Key nodes have the least slack,** and their machines cannot be larger.
+- **Key nodes have the least slack,** and their machines cannot be larger. The table leaves out that operators now list fewer votes in large blocks.
 - `payday-x5` has half the slots, a tenth of the flood and no statements, and gets machines of half the size. Neither layout has been run.
 
 The same samples give [each role's distance from its roofline](../docs/capacity.md#distance-from-the-roofline), from its process's time. The rooflines are those of [reads](lists-and-paths.md) and [operators](operator-tasks.md).

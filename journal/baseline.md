@@ -118,3 +118,21 @@ Both have already been used to [simulate `rush`](payslips-first.md), so for the 
 
 What got worse is bold. The later commit also funds each run, which takes one more finality to drain. Its key nodes count the votes for every granted amount, though this scenario reads only the net pay.
 The host held up its first and third run, for 374 and 121 core-seconds.
+
+The second pair's cores had AVX2, and no AVX-512 at all. `8fb40e36` has [lanes for them](lanes-without-ifma.md).
+
+| Seeds 44201, 44202, 44203 | `b170554` | `8fb40e36` |
+|---|---|---|
+| Payslip, p99 in seconds | 7.08, 7.05, 7.08 | 7.04, 7.03, 7.05 |
+| The slowest payslip | 7.13, 7.09, 7.12 | **7.16, 7.14, 7.13** |
+| Cold payslips, p99 | 7.08, 7.04, 7.08 | **7.13, 7.12, 7.11** |
+| Totals, p99 | 7.13, 7.09, 7.09 | 7.04, 7.03, 7.05 |
+| Drain | 7.7, 8.0, 8.0 | **14.7, 16.0, 15.0** |
+| Gas for a payment, in thousands | 425, 425, 425 | 337, 337, 337 |
+| Microseconds of overhead for an operation | 176, 165, 161 | 89, 86, 91 |
+| An operator's MB | 262, 267, 262 | **267, 267, 269** |
+| Busy cores of all key nodes | 1.76, 1.61, 1.55 | **1.78, 1.70, 1.77** |
+| Busy cores of the fronts | 0.48, 0.44, 0.44 | **0.48, 0.46, 0.49** |
+| Core-seconds for the whole run | 1,782, 1,714, 1,675 | 1,163, 1,139, 1,189 |
+
+Both are at the floor of 7 s, so the gain is a third of the processor time and a fifth of the gas. Key nodes gained nothing at this low rate.

@@ -22,3 +22,15 @@ Clients now offer X25519 first, and the benchmark's certificate is P-256. The re
 | X25519 and P-256, a debug build that kept up | 3.5 ms | 3.4 ms |
 
 Each is one run on eight crowded cores, and the two changes were not measured apart. Neither is a figure to size by: the rates of `flood-x4` and `payday-local` need the whole machine, and have not been run this way.
+
+## The fronts
+
+They cost about 1,190 us for a payslip, against a goal of 700. A profile at `payday-local`'s rate had 31% in the kernel, 17% in allocating and copying, 15% in hash tables, 11% in tokio and 7% in encoding.
+Each message went through three tasks and was encoded again, and each operator's front kept its last 32,000 votes whole.
+
+Now one task carries each direction, an unchanged message leaves as the bytes that came, and the tables keep hashes. These were not timed apart.
+Waking at a beat would save more, but it would batch the nodes' messages for them, and flatter their costs. It was not built.
+
+- **In `payday-wide` the fronts took 0.46 to 0.49 cores, where they had taken 0.53 to 0.65.** Those are [three runs each](baseline.md#against-the-first-version-and-the-first-release), not in turn, and other changes lie between them.
+- **The goal is not shown to be met.** One `costs` of 24 s at `payday-local`'s rate gave 1,480 for a payslip and 426 for a statement, against 700 and 1,500.
+  It had 16 cores of a machine whose other half was building, and gave operators 8,484 and -1,712. An unread payment costs the fronts 3,200, so a drift of a third between two runs is larger than the goal. The command needs a quiet machine.
