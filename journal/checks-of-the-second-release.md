@@ -11,7 +11,7 @@ This is the newest verdict of each kind of run. [The promises](../docs/promises.
 |---|---|---|---|
 | The audit, one ledger node | `567860a9` | 93002 | All 15 checks were kept. |
 | The audit, three ledger nodes | [The merge](#the-runs) | 94121 | All 15 were kept. |
-| Payroll under faults, `--token --gasless` | The merge | 94112 | 13 were kept. `right` and `finishes` **failed**, by [two faults of the rig](#the-runs). |
+| Payroll under faults, `--token --gasless` | The merge | 95107 | All 15 were kept, once [two faults of the rig](#the-runs) were mended. [The change's author](money-by-default.md#under-faults) played it. |
 | Payroll under faults, without gas for workers | `638e5d66` | 94111 | All 15 were kept. |
 | `powercut.py snapshot` and `backup` | `9290e92f` | 90701, 90702 | Held. |
 | `final_reads.py` | `638e5d66` | 94102 | Held. |
@@ -76,3 +76,8 @@ Each seed was played once. Unless a row says otherwise, the build is a debug bui
 
 Both failures of 94112 were the rig's. `veilpay fund` had begun to give everyone a billion test dollars, which the model did not expect. Less that billion, the record has no violation. And the rig crashed when it looked for the relayer's key, to send a call again.
 `04accc7c` mends both, and leaves the model as it was. This review found that as strict.
+
+## Not run
+
+This review played nothing later than the merge. It did not play the audit with one ledger node, payroll under faults with `--further` or `--first-release`, `powercut.py`, `storm`, `succession`, the mutants or the simulator's 10,000 seeds.
+No run here filled a gateway, had a block too large for its lists, or had a firm take a token. On real nodes, only the lanes with IFMA were played.
