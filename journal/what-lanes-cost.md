@@ -3,7 +3,7 @@
 2027-01-08. [The docs](../docs/quotas.md#the-order-of-work) give the rules. This follows up the misses of [long-totals](long-totals.md#what-a-model-with-no-overhead-still-misses).
 Figures are **simulated** unless they say otherwise, with slots that lose 0.5%. Waits are p99, in seconds. Every option is in `04825a10`, behind variables of the environment.
 
-## `outage` recovered slowly
+## `outage` recovers slowly: not cured
 
 A real run on seed 22136 took 29.3 s against 20, on a machine that was too small. The model took 22.5, and missed on 12 of seeds 101 to 130.
 The returning operator had done all old payslips after 10.6 s. The last to open were old statements and totals: three seconds of work, which stood behind every new payslip.
@@ -13,16 +13,16 @@ The returning operator had done all old payslips after 10.6 s. The last to open 
 | New payslips always yield while finality hides their wait | Not built. It would gain about 3 s, and spend on every day the slack that a rush needs. |
 | A request passes a payslip that is several times younger | Not built. In a rush, statements are as old as these, and must not pass. |
 | After a standstill, requests for the work of its blocks go first | An independent review broke it. It never lapsed, so a sponsor could ask half a minute later for what it had saved, and payslips waited 16 s for 1. |
-| **The same, only for work that was in time, and it lapses** | Kept. A mark would have put that work first anyway. The figures below are the same for both. |
+| The same, only for work that was in time, and it lapses (`7ba4e3ba`) | No sponsor gains by it, and the figures below are the same for both. It landed, and was taken out again: it puts statements in front of payslips, which promise R18 forbids. It never met a real `outage`. |
 
 | Seeds 101 to 130, mean / worst | Recovery | Misses | Statements | Totals | Longest payslip |
 |---|---|---|---|---|---|
-| Before | 18.4 / 32.3 | 12 | 33.4 / 43.3 | 33.6 / 43.2 | 22.9 / 27.0 |
-| After | 12.2 / 24.4 | 3 | 28.6 / 38.3 | 28.9 / 37.4 | 22.9 / 27.0 |
+| **Payslips first, as it is** | 18.4 / 32.3 | 12 | 33.4 / 43.3 | 33.6 / 43.2 | 22.9 / 27.0 |
+| With that rule | 12.2 / 24.4 | 3 | 28.6 / 38.3 | 28.9 / 37.4 | 22.9 / 27.0 |
 
-**Those paid just after the repair pay for it.** On seed 22136, recovery falls to 14.0. Of the 1,719 later payslips, 636 are late where 283 were, and the slowest takes 12.8 s for 10.5.
+Those paid just after the repair would pay for it. On seed 22136, recovery falls to 14.0. Of the 1,719 later payslips, 636 are late where 283 were, and the slowest takes 12.8 s for 10.5.
 
-Seeds 101, 105 and 128 still miss, with 22 to 24 s. Their outage holds up 2,250 to 2,470 payments, whose requested work alone takes all slots 16 to 18 s. Small firms' new payslips pass it in their lane. An operator that closed that lane might just hold, and a real one also needs a second or two to start.
+Even so, seeds 101, 105 and 128 miss, with 22 to 24 s. Their outage holds up 2,250 to 2,470 payments, whose requested work alone takes all slots 16 to 18 s. Small firms' new payslips pass it in their lane. An operator that closed that lane might just hold, and a real one also needs a second or two to start.
 
 ## `rush` and `rush-mixed`: not cured
 

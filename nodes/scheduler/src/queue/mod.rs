@@ -5,7 +5,7 @@
 //! the slots' time goes out of turn. Best effort has a small share too, and covered work of great age passes everything.
 //!
 //! No bucket bounds how much work a sponsor saves up. So what was parked behind a long chain passes other work only by
-//! a share, and payslips that are asked for late join their line at a [`Pace`]. After a [`Standstill`], what it held up goes first.
+//! a share, and payslips that are asked for late join their line at a [`Pace`].
 //!
 //! An entry that no longer holds is skipped when it comes up, or pruned with all others once they have doubled.
 
@@ -14,13 +14,12 @@ mod line;
 mod loads;
 mod pace;
 mod share;
-mod standstill;
 
 use std::cmp::Reverse;
 
 use smallvec::SmallVec;
 
-use self::{lane::Lane, line::Line, pace::Pace, share::Share, standstill::Standstill};
+use self::{lane::Lane, line::Line, pace::Pace, share::Share};
 use crate::{
     Capacity, LanePolicy, Policy,
     graph::{Graph, Node, NodeId, Priority},
@@ -62,7 +61,6 @@ pub struct Queue {
     /// What only totals need, by how much of it each sponsor has. It needs no credit.
     totals: Lane,
     pace: Pace,
-    standstill: Standstill,
     best_effort: Share,
     repeats: Share,
     parked: Share,
@@ -91,7 +89,6 @@ impl Queue {
             parked_lines: Priority::ALL.map(Line::new),
             put_off: Line::new(Priority::Awaited),
             pace: Pace::new(policy, capacity.slots),
-            standstill: Standstill::default(),
             lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)),
             totals: Lane::new(
                 Priority::Unread,
@@ -190,7 +187,6 @@ impl Queue {
         let lines = self.lines[Priority::Covered as usize..].iter_mut().chain(&mut self.parked_lines);
         let heads: SmallVec<[&Node; 16]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
         let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
-        self.standstill.watch(&heads, graph, self.head, &self.pace);
         let waited = |node: &Node| self.head.saturating_sub(node.covered_in);
         let statements = heads.iter().filter(|node| node.priority.rank() == Priority::Secondary);
         let overdue_after =
@@ -200,7 +196,7 @@ impl Queue {
             let is_overdue =
                 node.priority == Priority::LongTotal && overdue_after.is_some_and(|it| waited(node) >= it);
             let rank = if is_overdue { Priority::Secondary } else { node.priority.rank() };
-            (is_free, self.standstill.held_up(node), rank, Reverse(node.position))
+            (is_free, rank, Reverse(node.position))
         })?;
         let in_turn = match (most_urgent.priority, is_parked(most_urgent)) {
             (priority, true) => Turn::Parked(priority),

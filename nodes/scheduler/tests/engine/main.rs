@@ -9,7 +9,6 @@ mod random;
 mod reorganizations;
 mod rig;
 mod shortcuts;
-mod standstills;
 mod subscriptions;
 mod tangles;
 mod tasks;
