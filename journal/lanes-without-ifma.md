@@ -28,6 +28,8 @@ Signed limbs let two products share one rounding constant, so a pair takes nine 
 | Checking an input, in a batch of 48 | 433 | 204 | 160 | 95 | 98 |
 | A real operator, for each operation (one rush of 15 s at `--scale=0.1`) | 121 | 55 | | 50 | |
 
+On an EPYC that has only AVX2, one run took a share from 349 to 147, a payslip's reader from 1,741 to 792, and a statement's from 10,166 to 3,653.
+
 **A lone share gains nothing,** since most of its lanes are empty. A key node gains once it is busy.
 
 Three short floods of 1,000 old values a second, on nine shared cores, had no violation. They cannot compare the kinds, since other work took the cores.
