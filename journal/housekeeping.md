@@ -26,3 +26,19 @@ and upgrading a frozen network of `b170554` by hand. Every figure opened right a
 - **`cargo deny`:** licences, bans and sources pass. Its database of advisories could not be reached, so that part has never run.
 - **The nodes' ABIs** are still written by hand. Generated ones would give `Grantor` and `Access` a type in each contract, and lack `Founders`. `crates/chain/tests/abi.rs` holds every argument, result and topic against the compiler's instead.
 - **Links:** four comments named journal entries that did not exist. `tools/check_links.py` now finds those, and files in `results/` that nothing cites.
+
+## The mutants
+
+They were played in pieces on a busy machine, and never by one `make mutants`. A storm takes two minutes and 270 to 300 core-seconds. A bug's incremental build takes 15 to 260, and mostly under 90. So the whole is some three core-hours.
+
+| Result | Bugs |
+|---|---|
+| Caught by their tests | All 9 |
+| Caught by a storm | 20 of 25. The unpatched copy was clean. |
+| **Missed** in an otherwise clean storm | `direct-mixed-grants` |
+| **Missed** in a disturbed storm | `advances-race`, `access-check-skipped` |
+| No verdict | `finalized-too-soon` did not end in time. `denial-believed` had 57 reads unanswered, but the storms beside it had as many. |
+
+None of the last five has been explained. Storms that lack cores prove nothing: on cores that builds shared, the unpatched copy left 488 reads unanswered.
+Five storms beside a full build got 0.9 cores each, where they need 2.5, and two of them were missed. All five were caught when played again.
+The verdict cannot tell such a storm from a catch of `unanswered` or `unresolved`.
