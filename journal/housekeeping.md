@@ -34,11 +34,11 @@ They were played in pieces on a busy machine, and never by one `make mutants`. A
 | Result | Bugs |
 |---|---|
 | Caught by their tests | All 9 |
-| Caught by a storm | 20 of 25. The unpatched copy was clean. |
+| Caught by a storm | 21 of 25. The unpatched copy was clean. |
 | **Missed** in an otherwise clean storm | `direct-mixed-grants` |
 | **Missed** in a disturbed storm | `advances-race`, `access-check-skipped` |
-| No verdict | `finalized-too-soon` did not end in time. `denial-believed` had 57 reads unanswered, but the storms beside it had as many. |
+| No verdict | `denial-believed` had 57 reads unanswered, but the storms beside it had as many. |
 
-None of the last five has been explained. Storms that lack cores prove nothing: on cores that builds shared, the unpatched copy left 488 reads unanswered.
+None of the last four has been explained. Six storms shared 16 cores, and the reports name the benchmark as a bottleneck. Storms that lack cores prove nothing: on cores that builds shared, the unpatched copy left 488 reads unanswered.
 Five storms beside a full build got 0.9 cores each, where they need 2.5, and two of them were missed. All five were caught when played again.
 The verdict cannot tell such a storm from a catch of `unanswered` or `unresolved`.
