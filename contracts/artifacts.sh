@@ -27,12 +27,12 @@ node artifact.mjs "$work/out" Firm.sol Firm "$fresh"
 rm "$fresh/Firm.bin"
 for module in "$fresh"/Firm[A-Z]*.abi.json; do rm "$module"; done
 
-# Handles, proofs and every existing network depend on the very bytes of these.
-for name in Executor Decryption AppRegistry Payroll; do
-    cmp -s {"$fresh",released/b170554}/$name.bin || { echo "$name must stay as it was released" >&2; exit 1; }
-done
-
 if [[ ${1:-} == --check ]]; then
+    # Handles, proofs and every existing network depend on the very bytes of these. Only the check
+    # refuses a change, since testing/mutants plants bugs in them.
+    for name in Executor Decryption AppRegistry Payroll; do
+        cmp -s {"$fresh",released/b170554}/$name.bin || { echo "$name must stay as it was released" >&2; exit 1; }
+    done
     diff -rq "$fresh" artifacts || { echo "Stale artifacts: run contracts/artifacts.sh" >&2; exit 1; }
 else
     rm -f artifacts/*
