@@ -84,3 +84,10 @@ What to do before the next try:
 The quarter held, but it is half an hour: a backlog, a store or a queue that grows slowly has had no time to show. Twenty operators with 40 million operations each need 350 GB of disk, which one machine here lacks.
 
 **Does the whole hold its limits for two hours, what grows, and how long does a wiped operator take to return?** The model expects statements of 99 s and totals of 91.
+
+## The question for a third national payday
+
+Each cause of the second's collapse was then found alone, on one machine: [a key node's one access check at a time](national-key-nodes.md), [a gateway's lock and its evictions](one-gateway-at-national-rates.md), and [a client's sockets](late-readers.md). The credit, my first suspect, was not one.
+No machine here can give 13 key nodes that rate at once. [The layout](a-benchmark-for-a-national-payday.md#the-layout) now has eight gateways and twelve mirrors, for the sake of their links.
+
+**Do the cures hold together, at the peak and in the flood of 20,000 a second?**
