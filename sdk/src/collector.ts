@@ -82,12 +82,20 @@ export class Collector {
       )
       if (named.length === 0) continue
       const digests = ciphertexts.map((bytes) => sha256(bytes))
-      const outcomes = await Promise.all(named.map((answer) => this.#unseal(digests, answer)))
+      const unheard = named.flatMap(({ block, ...answer }) => {
+        if (block !== null) return this.#ifUnheard(digests, block, answer) ?? []
+        // No ledger has a height that JSON cannot carry, and the signature cannot be checked without it.
+        spoiled.push(answer.key_node)
+        return []
+      })
+      if (unheard.length === 0) continue
+      const jobs = unheard.map(({ job }) => job)
+      const outcomes = await this.context.engine('openAnswers', jobs, this.options)
 
-      for (const [i, { key_node: keyNode }] of named.entries()) {
+      for (const [i, { keyNode }] of jobs.entries()) {
         const share = at(outcomes, i)
+        if (share !== 'unsigned') this.#heard.add(at(unheard, i).name)
         if (share === 'unsigned') spoiled.push(keyNode)
-        else if (share === 'heard') continue
         else if (share === 'malformed' || !this.#fits(ciphertexts, share))
           this.#blame(keyNode, 'its answer is malformed')
         else this.#keep({ keyNode, ciphertexts, digests: `${digests}`, share })
@@ -171,19 +179,17 @@ export class Collector {
     return [...groups.values()].sort((a, b) => b.length - a.length)[0] ?? []
   }
 
-  async #unseal(digests: Hex[], answer: SealedShare) {
-    const [{ network, engine }, { id, key }] = [this.context, this.request]
-    // No ledger has a height that JSON cannot carry, and the signature cannot be checked without it.
-    if (answer.block === null) return 'unsigned'
+  #ifUnheard(digests: Hex[], block: number, answer: Omit<SealedShare, 'block'>) {
+    const [{ network }, { id, key }] = [this.context, this.request]
     const contents = sha256(concat([...digests, sha256(answer.sealed)]))
     const hash = hashTypedData({
       domain: decryptionDomain(network),
       types: answerTypes,
       primaryType: 'Answer',
-      message: { request: id, epoch: answer.epoch, block: BigInt(answer.block), contents },
+      message: { request: id, epoch: answer.epoch, block: BigInt(block), contents },
     })
     const name = `${answer.key_node} ${hash}`
-    if (this.#heard.has(name)) return 'heard'
+    if (this.#heard.has(name)) return undefined
     const job = {
       hash: hexToBytes(signedHash(decryptionDomain(network), hash, answer.path)),
       signature: hexToBytes(answer.signature),
@@ -193,9 +199,7 @@ export class Collector {
       requestId: hexToBytes(id),
       sealed: hexToBytes(answer.sealed),
     }
-    const outcome = await engine('openAnswer', job, this.options)
-    if (outcome !== 'unsigned') this.#heard.add(name)
-    return outcome
+    return { name, job }
   }
 
   /** Whether an answer has the shape of the request. */

@@ -1,6 +1,6 @@
 /** Where the heavy cryptography runs: on the caller's thread, or on Web Workers. */
 
-import { openAnswer } from './cipher/answer.ts'
+import { openAnswers } from './cipher/answer.ts'
 import { decodeLimbs } from './cipher/decode.ts'
 import { encryptInput, verifyInput } from './cipher/input.ts'
 import { checkShares, openShares } from './cipher/share.ts'
@@ -9,7 +9,15 @@ import { loadCipher } from './cipher/wasm.ts'
 import { type JobOptions, JobQueue } from './job-queue.ts'
 
 /** Pure functions whose arguments and results can be copied between threads. */
-const JOBS = { encryptInput, verifyInput, openAnswer, checkShares, openShares, decodeLimbs, warmUp }
+const JOBS = {
+  encryptInput,
+  verifyInput,
+  openAnswers,
+  checkShares,
+  openShares,
+  decodeLimbs,
+  warmUp,
+}
 
 type Jobs = typeof JOBS
 

@@ -1,5 +1,7 @@
 /** The jobs that wait for a thread, in an order that keeps opening reads when there are too many. */
 
+import { Line } from './line.ts'
+
 /** An urgent job goes ahead of those that have not begun. */
 export type Priority = 'urgent'
 
@@ -12,7 +14,11 @@ export type JobOptions = {
 /** The reason with which an action that has ended aborts what is left of it. Nobody has given up. */
 export const LEFT_OVER = new DOMException('The action has ended.', 'AbortError')
 
-type Entry<Thread> = JobOptions & {
+type Action<Thread> = { hasBegun: boolean; waiting: Set<Entry<Thread>> }
+
+type Entry<Thread> = {
+  isUrgent: boolean
+  action: Action<Thread>
   start: (thread: Thread) => void
   drop: (reason: unknown) => void
 }
@@ -27,46 +33,70 @@ const TURNS_FOR_THE_NEWEST = 32
  * spent on it is not lost.
  */
 export class JobQueue<Thread> {
-  #entries: Entry<Thread>[] = []
+  readonly #urgent = { begun: new Line<Entry<Thread>>(), fresh: new Line<Entry<Thread>>() }
+  readonly #ordinary = { begun: new Line<Entry<Thread>>(), fresh: new Line<Entry<Thread>>() }
+  readonly #actions = new WeakMap<AbortSignal, Action<Thread>>()
   #turnsForTheNewest = 0
-  readonly #watched = new WeakSet<AbortSignal>()
-  readonly #begun = new WeakSet<AbortSignal>()
 
   /** Resolves with the thread that the job may use. */
-  add(options: JobOptions): Promise<Thread> {
-    const { signal } = options
-    if (signal && !this.#watched.has(signal)) {
-      this.#watched.add(signal)
-      signal.addEventListener('abort', () => this.#dropAll(signal))
-    }
-    return new Promise((start, drop) => this.#entries.push({ ...options, start, drop }))
+  add({ priority, signal }: JobOptions): Promise<Thread> {
+    const action = this.#actionOf(signal)
+    return new Promise((start, drop) => {
+      const entry = { isUrgent: priority === 'urgent', action, start, drop }
+      action.waiting.add(entry)
+      this.#lineOf(entry).push(entry)
+    })
   }
 
   /** Gives the thread to the next job, if there is one. */
   offer(thread: Thread): boolean {
-    const urgent = this.#entries.filter(({ priority }) => priority)
-    const eligible = urgent.length > 0 ? urgent : this.#entries
-    const begun = eligible.find(({ signal }) => signal && this.#begun.has(signal))
-    const next = begun ?? eligible.at(this.#turnsForTheNewest > 0 ? -1 : 0)
+    const end = this.#turnsForTheNewest > 0 ? 'last' : 'first'
+    const next = [this.#urgent, this.#ordinary]
+      .map(({ begun, fresh }) => begun.first ?? fresh[end])
+      .find(Boolean)
     if (!next) {
       this.#turnsForTheNewest = 0
       return false
     }
-    if (!begun && this.#turnsForTheNewest > 0) this.#turnsForTheNewest--
-    this.#entries.splice(this.#entries.indexOf(next), 1)
-    if (next.signal) this.#begun.add(next.signal)
+    this.#remove(next)
+    if (!next.action.hasBegun) this.#begin(next.action)
     next.start(thread)
     return true
   }
 
-  #dropAll(signal: AbortSignal) {
-    const abandoned = this.#entries.filter((entry) => entry.signal === signal)
-    const wasDue = (entry: Entry<Thread>) =>
-      this.#begun.has(signal) ||
-      entry === this.#entries.find(({ priority }) => priority === entry.priority)
-    if (signal.reason !== LEFT_OVER && abandoned.some(wasDue))
+  #actionOf(signal?: AbortSignal): Action<Thread> {
+    const known = signal && this.#actions.get(signal)
+    if (known) return known
+    const action = { hasBegun: false, waiting: new Set<Entry<Thread>>() }
+    if (signal) this.#actions.set(signal, action)
+    signal?.addEventListener('abort', () => this.#dropAll(action, signal.reason))
+    return action
+  }
+
+  #lineOf({ isUrgent, action }: Entry<Thread>) {
+    return (isUrgent ? this.#urgent : this.#ordinary)[action.hasBegun ? 'begun' : 'fresh']
+  }
+
+  #remove(entry: Entry<Thread>) {
+    this.#lineOf(entry).delete(entry)
+    entry.action.waiting.delete(entry)
+  }
+
+  #begin(action: Action<Thread>) {
+    if (this.#turnsForTheNewest > 0) this.#turnsForTheNewest--
+    for (const entry of action.waiting) this.#lineOf(entry).delete(entry)
+    action.hasBegun = true
+    for (const entry of action.waiting) this.#lineOf(entry).push(entry)
+  }
+
+  #dropAll(action: Action<Thread>, reason: unknown) {
+    const abandoned = [...action.waiting]
+    const wasDue = (entry: Entry<Thread>) => action.hasBegun || entry === this.#lineOf(entry).first
+    if (reason !== LEFT_OVER && abandoned.some(wasDue))
       this.#turnsForTheNewest = TURNS_FOR_THE_NEWEST
-    this.#entries = this.#entries.filter((entry) => entry.signal !== signal)
-    for (const { drop } of abandoned) drop(signal.reason)
+    for (const entry of abandoned) {
+      this.#remove(entry)
+      entry.drop(reason)
+    }
   }
 }

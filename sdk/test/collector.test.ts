@@ -26,7 +26,8 @@ function reader() {
     if (checkShares(job).length === 0) return { plaintexts: PLAINTEXTS }
     return { wrongKeyNodes: checkShares(job) }
   }
-  const jobs = { openAnswer: () => new Uint8Array(shareLength(1)), checkShares, openShares }
+  const openAnswers = (answers: unknown[]) => answers.map(() => new Uint8Array(shareLength(1)))
+  const jobs = { openAnswers, checkShares, openShares }
   const context = {
     network: {
       chainId: 1,
@@ -35,7 +36,7 @@ function reader() {
     liars: new Set(),
     onFault: ({ index }: Fault) => named.push(index),
     epochs: { newest: { number: 0, keyNodes: Array(13).fill(ADDRESS), threshold: 9 } },
-    engine: async (name: keyof typeof jobs, job: OpenJob) => jobs[name](job),
+    engine: async (name: keyof typeof jobs, job: never) => jobs[name](job),
   }
   const request = {
     id: toHex(1, { size: 32 }),

@@ -51,8 +51,8 @@ const GROUP = {
 const READY = `${JSON.stringify({ stage: 'ready', answers: [GROUP] })}\n`
 
 const standIn = async (...[name, job]: Parameters<Engine>) =>
-  name === 'openAnswer'
-    ? new Uint8Array(shareLength(1))
+  name === 'openAnswers'
+    ? (job as unknown[]).map(() => new Uint8Array(shareLength(1)))
     : inlineEngine(name, (name === 'openShares' ? OPEN_JOB : job) as never)
 
 const TIMEOUT_MS = 240_000

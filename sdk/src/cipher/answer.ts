@@ -17,8 +17,11 @@ export type AnswerJob = {
   sealed: Uint8Array
 }
 
+/** They are one job, since each job takes a turn of the caller's thread, which may be busy. */
+export const openAnswers = (jobs: AnswerJob[]) => jobs.map(openAnswer)
+
 /** Only `malformed` is surely the key node's fault. */
-export function openAnswer(job: AnswerJob): Uint8Array | 'unsigned' | 'malformed' {
+function openAnswer(job: AnswerJob): Uint8Array | 'unsigned' | 'malformed' {
   if (!isSigned(job)) return 'unsigned'
   return wasm.unseal(job.key.secretKey, job.requestId, job.keyNode, job.sealed) ?? 'malformed'
 }
