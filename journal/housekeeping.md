@@ -39,6 +39,8 @@ They were played in pieces on a busy machine, and never by one `make mutants`. A
 | **Missed** in a disturbed storm | `advances-race`, `access-check-skipped` |
 | No verdict | `denial-believed` had 57 reads unanswered, but the storms beside it had as many. |
 
-None of the last four has been explained. Six storms shared 16 cores, and the reports name the benchmark as a bottleneck. Storms that lack cores prove nothing: on cores that builds shared, the unpatched copy left 488 reads unanswered.
+`run.sh` then caught all four, in one run on twelve cores. Two had never been planted: `contracts/artifacts.sh` refused any change to a released contract, and the script that played the pieces hid that error. `make mutants` itself would have stopped there. Now only `--check` refuses. `advances-race` was caught by a single miscount, so that storm has little margin.
+
+In the pieces, six storms shared 16 cores, and the reports name the benchmark as a bottleneck. Storms that lack cores prove nothing: on cores that builds shared, the unpatched copy left 488 reads unanswered.
 Five storms beside a full build got 0.9 cores each, where they need 2.5, and two of them were missed. All five were caught when played again.
 The verdict cannot tell such a storm from a catch of `unanswered` or `unresolved`.

@@ -85,6 +85,23 @@ The quarter held, but it is half an hour: a backlog, a store or a queue that gro
 
 **Does the whole hold its limits for two hours, what grows, and how long does a wiped operator take to return?** The model expects statements of 99 s and totals of 91.
 
+**It holds, and only the stores grow.** [The figures](../docs/figures.md#the-whole-payday) have the run. Its report names `d9bf5c4e`, whose Rust is that of `567860a9`.
+
+- Set-up took 364 s. Saving the ledger and checking took 327, and 13 GB.
+- The model was within 4%: statements took 102 s, and totals 95.
+- Three rushes each left over two million operations unrecorded, and each backlog was gone within ten minutes. The least busy operator kept nearly all its slots busy in them.
+- The flood ended as the first rush began, so old values had it easier than in the quarter.
+- The machine of operator 13 vanished at 2,002 s. That was luck: it was one of the six bad ones. An honest one would have been a seventh, and no standby ran. I let the run go on.
+
+| Median MB of one node, in the ten minutes from | 0 | 30 | 60 | 100 | 110 |
+|---|---|---|---|---|---|
+| Operator | 361 | 381 | 662 | 703 | 622 |
+| Key node | 634 | 848 | 952 | 964 | 884 |
+| Gateway | 216 | 261 | 379 | 451 | 393 |
+| Ledger | 835 | 709 | 766 | 804 | 718 |
+
+Memory steps up in the first rush, and mostly stays. The gateway's went on rising a little with later rushes, so two hours do not show that it has a ceiling.
+
 ## The question for a third national payday
 
 Each cause of the second's collapse was then found alone, on one machine: [a key node's one access check at a time](national-key-nodes.md), [a gateway's lock and its evictions](one-gateway-at-national-rates.md), and [a client's sockets](late-readers.md). The credit, my first suspect, was not one.
