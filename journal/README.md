@@ -95,6 +95,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`mute-leader-stays`](bugs/mute-leader-stays.md) | A leader whose replies are lost or late stays leader. | B10, B13, L4 | Fixed |
 | [`ledger-clock-jump`](bugs/ledger-clock-jump.md) | Two seconds of a wrong clock on the ledger stop every read. | B13 | Partly fixed |
 | [`stale-read-at-a-follower`](bugs/stale-read-at-a-follower.md) | A figure was read as of an earlier final block. | B13, L14 | Fixed |
+| [`sdk-backlog-slows-itself`](bugs/sdk-backlog-slows-itself.md) | A backlog of reads in the SDK grew until they timed out. | | Fixed |
 | [`rotten-leader`](bugs/rotten-leader.md) | One bad bit at the leader keeps a new replica out for ever, in silence. | L3 | Fixed |
 | [`typo-for-good`](bugs/typo-for-good.md) | One mistyped number ends a firm's pay runs or tax years. |  | Fixed |
 | [`proofs-starve`](bugs/proofs-starve.md) | Without a quorum, a backlog makes checkpointed values unreadable. | O9 | Fixed |

@@ -9,12 +9,15 @@ This is the newest verdict of each kind of run. [The promises](../docs/promises.
 
 | Run | Build | Seed | Result |
 |---|---|---|---|
-| The audit, one ledger node | `567860a9` | 93002 | All 15 checks were kept. |
-| The audit, three ledger nodes | [The merge](#the-runs) | 94121 | All 15 were kept. |
-| Payroll under faults, `--token --gasless` | The merge | 95107 | All 15 were kept, once [two faults of the rig](#the-runs) were mended. [The change's author](money-by-default.md#under-faults) played it. |
+| The audit, one ledger node | `6a619008` | 94002 | All 15 checks were kept. |
+| The audit, three ledger nodes | `6a619008` | 94001 | **Failed** `answered`, `recovers` and `named`, by [a fault of the SDK](bugs/sdk-backlog-slows-itself.md). |
+| The same, with that cured | `369a1561` | 94001, 94007 | All 15 were kept. |
+| Payroll under faults, `--token --gasless` | `6a619008` | 94003 | All 15 were kept. |
+| Payroll under faults, `--further --first-release` | `6a619008` | 94004 | All 15 were kept. |
+| `powercut.py power`, three nodes | `6a619008` | 94006 | Held. |
 | Payroll under faults, without gas for workers | `638e5d66` | 94111 | All 15 were kept. |
 | `powercut.py snapshot` and `backup` | `9290e92f` | 90701, 90702 | Held. |
-| `final_reads.py` | `638e5d66` | 94102 | Held. |
+| `final_reads.py` | `6a619008` | 94005 | Held. |
 
 ## The audit's codec
 

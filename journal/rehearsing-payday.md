@@ -108,3 +108,20 @@ Each cause of the second's collapse was then found alone, on one machine: [a key
 No machine here can give 13 key nodes that rate at once. [The layout](a-benchmark-for-a-national-payday.md#the-layout) now has eight gateways and twelve mirrors, for the sake of their links.
 
 **Do the cures hold together, at the peak and in the flood of 20,000 a second?**
+
+**No. It now finishes with every answer right, and misses five of its eight limits.** [The figures](../docs/figures.md#a-national-payday) have the run. Its report names `369a1561`, whose Rust is that of `6a619008`. Other tenants took up to half of single machines.
+
+| The clock, for one shard's readers | Payslip, p50 and p99 | Old values opened a second, times eight | The slowest key node, in blocks behind | What happened |
+|---|---|---|---|---|
+| 80 to 120 s | 7.1 and 8 | 4,600 to 4,900 | 0 | All was in time. The second run had given way at 105. |
+| 120 to 170 | Up to 18, and over 56 | 900 to 2,200 | 5 to 18 | The peak, and from 125 s two key nodes were dead. |
+| 170 to 270 | Back to 6.9 and 10 by 220 | 900 to 2,300 | 0 to 2, from 180 | Gateways filled to 200,000 calls each. Six to eight million operations had no checkpoint. |
+| 270 to 380 | 6.9 and 8 | Up to 10,700 | 1 | Checkpoints caught up, and so did the reads. |
+
+- **Key nodes could not follow the chain at the peak, on 2.5 of their 8 cores.** Those that lost a fifth or more of their machines fell behind. With two dead and two late, exactly nine were left. So something on a block's way in is serial; [the one lock](national-key-nodes.md) is the suspect.
+- **Old values stayed slow for 90 s after the key nodes were level,** and recovered only with the checkpoints, just after the large flood had ended too. At 230 s a key node was asked 10,300 times a second, proved only 2,700 values by a path, and held under 8,000 requests.
+  So the backlog stood at the gateways. Three suspects, none proved: a value without a checkpoint takes the way of votes; credit comes 32 times more slowly under congestion; and a gateway looks at each hedged call that it holds every 300 ms, under its lock. Its four threads for the pool added up to 0.86 of a core, with `poll` and its trees' searches on top.
+- **Operators kept only 0.75 to 0.84 of their slots busy as the peak began,** and then 0.94 to 1. One that lost a fifth of its machine kept 0.85 to 0.9. With six bad, the slowest sets the pace: at 230 s it had 1.2 million operations left, and the quickest none.
+- Inclusion took about 2 s until 240 s. It missed only from 250 to 290, while the ledger was not busy and each load machine held some 150,000 reads. So that miss is probably the benchmark's, which names itself a bottleneck.
+
+Before the next try, on one machine: give a key node the peak's blocks with a third of its time taken away, and read values whose checkpoints are 100 s late at 20,000 a second, with hedges.
