@@ -242,7 +242,7 @@ function __wbg_get_imports() {
         __wbg__wbg_cb_unref_ab6f575739c988e0: function(arg0) {
             arg0._wbg_cb_unref();
         },
-        __wbg_ask_b09d6ad4108fb68b: function(arg0, arg1, arg2, arg3, arg4) {
+        __wbg_ask_237943b607963381: function(arg0, arg1, arg2, arg3, arg4) {
             const ret = arg0.ask(getStringFromWasm0(arg1, arg2), getStringFromWasm0(arg3, arg4));
             return ret;
         },
@@ -295,7 +295,7 @@ function __wbg_get_imports() {
             const ret = typeof window === 'undefined' ? undefined : window;
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_tell_7910b6179429fba6: function(arg0, arg1, arg2, arg3, arg4, arg5) {
+        __wbg_tell_960169ad0da869b7: function(arg0, arg1, arg2, arg3, arg4, arg5) {
             const ret = arg1.tell(getStringFromWasm0(arg2, arg3), getStringFromWasm0(arg4, arg5));
             const ptr1 = passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
             const len1 = WASM_VECTOR_LEN;
