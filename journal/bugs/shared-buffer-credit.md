@@ -12,7 +12,7 @@ An account with a limit of 10 MiB passed 16 MiB, where the documents allow one a
 
 **Cost.** At a full ledger, more readers of one block may be closed to make the same room.
 
-**Test.** `closing_a_connection_makes_no_room_for_a_buffer_that_others_still_share`, in `crates/node/src/room.rs`. It failed before.
+**Test.** `closing_a_connection_makes_no_room_for_a_buffer_that_others_still_share`, in `crates/node/src/room/tests.rs`. It failed before.
 
 **Attack.** An independent review broke the first fix, which still counted a shared buffer for the connection that kept it first. With 48 buffers that two connections kept each, the account again passed 16 MiB, also where a buffer was shared only once its first keeper had been closed.
 Both were shown on the account alone, by `closing_the_first_keeper_of_a_buffer_makes_no_room_if_another_keeps_it_too`.

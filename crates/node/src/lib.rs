@@ -25,7 +25,6 @@ pub mod process;
 mod refusal;
 mod room;
 mod server;
-mod shortlist;
 mod stream;
 mod subscribers;
 mod telemetry;
