@@ -75,6 +75,15 @@ pub struct Payroll {
 /// By round, worker and step.
 type Table<T> = Vec<Vec<Vec<T>>>;
 
+/// One payday's blocks.
+pub struct Round {
+    pub blocks: Range<u64>,
+    /// By block, like the payments.
+    pub roots: Vec<B256>,
+    pub payments: Vec<Vec<Payment>>,
+    pub operations: usize,
+}
+
 impl Payroll {
     pub fn new(network: &Network, keys: &[u8], blocks: usize, payments: usize, seed: u64) -> Result<Self> {
         Ok(Self {

@@ -23,10 +23,11 @@ use veilpay_protocol::{
     wire::{AskValues, MAX_ASK, MAX_VALUES},
 };
 
-use crate::{site::OPERATOR, trial::Round};
+use crate::{
+    payroll::Round,
+    site::{GATEWAYS, KEY_NODES, OPERATOR},
+};
 
-pub const KEY_NODES: usize = 13;
-pub const GATEWAYS: usize = 3;
 const PAYSLIP_SHARE: f64 = 0.68;
 const STATEMENT_SHARE: f64 = 0.25;
 const OLD_VALUES_PER_S: f64 = 20_000.0;

@@ -24,12 +24,11 @@ use veilpay_chain::Rpc;
 use veilpay_localnet::{Localnet, NodeId, Options, Pad, PadMode, Plan, Process, ProcessGroup};
 use veilpay_node::{Peer, usage::Usage};
 
-use crate::{
-    feed::Feed,
-    readers::{GATEWAYS, KEY_NODES},
-};
+use crate::feed::Feed;
 
 pub const OPERATOR: NodeId = NodeId::operator(0);
+pub const KEY_NODES: usize = 13;
+pub const GATEWAYS: usize = 3;
 const SLOTS_PER_WORKER: usize = 140;
 /// Only a bound on a hang.
 const PATIENCE: Duration = Duration::from_secs(900);

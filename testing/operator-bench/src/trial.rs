@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -11,12 +10,12 @@ use serde::Serialize;
 use tokio::{task::block_in_place, time::sleep};
 use veilpay_chain::Tag;
 use veilpay_node::Peer;
-use veilpay_protocol::{B256, BatchId, Tier, abi::Committees, wire::AskEndorsements};
+use veilpay_protocol::{BatchId, Tier, abi::Committees, wire::AskEndorsements};
 
 use crate::{
     Args,
     feed::receipt_of,
-    payroll::{Load, Payment, Payroll},
+    payroll::{Load, Payroll, Round},
     readers,
     site::{OPERATOR, Site, Status, status_when},
 };
@@ -47,14 +46,6 @@ pub struct Payday {
     pub disk_bytes_per_handle: f64,
     written_bytes_per_handle: Option<f64>,
     pub peak_rss_mb: f64,
-}
-
-pub struct Round {
-    pub blocks: Range<u64>,
-    /// By block, like the payments.
-    pub roots: Vec<B256>,
-    pub payments: Vec<Vec<Payment>>,
-    operations: usize,
 }
 
 struct Trial {
