@@ -2,6 +2,7 @@
 //!
 //! Nothing here reads a ledger, a clock or a disk. The command line and the employer's page each gather the facts,
 //! and both run these functions on them, the page as WebAssembly. So no message names a flag or a button.
+#![warn(missing_docs)]
 
 mod history;
 mod money;

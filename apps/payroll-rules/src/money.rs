@@ -22,7 +22,9 @@ pub struct Micros(pub i128);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rate(pub u16);
 
+/// Why a text is no amount.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum AmountError {
     #[error("{0:?} is not a plain number with at most two decimals, such as 1234.50")]
     Malformed(String),
@@ -64,6 +66,7 @@ impl FromStr for Cents {
 }
 
 impl Rate {
+    /// 100 percent.
     pub const WHOLE: Self = Self(10_000);
 }
 

@@ -29,17 +29,20 @@ const MAX_DAYS: u32 = 366;
 /// The days from `first` to `last`, both included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Period {
+    /// The first day that is paid for.
     pub first: Date,
+    /// The last day that is paid for.
     pub last: Date,
 }
 
 /// Why a text is no period.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum PeriodError {
     #[error(
         "{0:?} does not say which days are paid. Give a month such as 2027-01, a week such as 2027-W05, or the \
-         first and last day, such as 2027-01-01..2027-01-15. Every period pays a whole salary, so a forgotten \
-         bonus belongs in the next period's file"
+         first and last day, such as 2027-01-01..2027-01-15. Every period pays a whole salary, so do not make \
+         one up for a forgotten bonus"
     )]
     NotDates(String),
     #[error("{0:?} ends before it begins")]

@@ -45,7 +45,9 @@ pub const MAX_RUN_STEP: u32 = 100_000_000;
 pub const PAYMENT: Work = Work { adds: 21, muls: 5, inputs: 1 };
 /// A salary or a credit limit.
 pub const TERM: Work = Work { adds: 0, muls: 0, inputs: 1 };
+/// Asking for an advance.
 pub const ADVANCE_REQUEST: Work = Work { adds: 2, muls: 1, inputs: 2 };
+/// Settling an advance.
 pub const ADVANCE_SETTLEMENT: Work = Work { adds: 2, muls: 1, inputs: 0 };
 /// A claim that the present salary covers a limit.
 pub const COVER: Work = Work { adds: 7, muls: 5, inputs: 3 };
@@ -77,6 +79,7 @@ pub fn deploy(on: &Contracts, employer: Address, rates: Rates, year: u16, salt: 
     (address, tx.gas(DEPLOY_GAS + GAS_PER_CODE_BYTE * CODE.bytes().len() as u64))
 }
 
+/// A deposit, which counts once for each idempotency `key`.
 pub fn fund(payroll: Address, key: B256, cents: Bytes) -> Tx {
     Tx::call(payroll, &Payroll::fundCall { idempotencyKey: key, cents }).gas(SMALL_CALL_GAS).known_widths()
 }
@@ -137,11 +140,13 @@ pub fn request_advance(
     .known_widths()
 }
 
+/// Settles an advance, with the key nodes' word that its `check` is zero.
 pub fn settle_advance(payroll: Address, check: Handle, signatures: Bytes) -> Tx {
     let gas = attested_gas(&signatures);
     Tx::call(payroll, &Payroll::settleAdvanceCall { check: check.0, signatures }).gas(gas)
 }
 
+/// Confirms what a pay covers, with the key nodes' word that its `check` is zero.
 pub fn confirm_cover(payroll: Address, check: Handle, signatures: Bytes) -> Tx {
     let gas = attested_gas(&signatures);
     Tx::call(payroll, &Payroll::confirmCoverCall { check: check.0, signatures }).gas(gas)
@@ -177,6 +182,7 @@ impl Rates {
             .fold(Rate::WHOLE.0, u16::saturating_sub)
     }
 
+    /// What these rates leave of `pay`.
     pub fn net_of(&self, pay: Cents) -> Micros {
         Micros(i128::from(pay.0) * i128::from(self.net()))
     }

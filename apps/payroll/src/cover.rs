@@ -21,18 +21,24 @@ const LIMB_BOUND: u64 = 1 << 18;
 /// A salary or a limit, and what it holds.
 #[derive(Clone, Copy, Debug)]
 pub struct Term {
+    /// Its name on the ledger.
     pub handle: B256,
+    /// Its value.
     pub cents: Cents,
 }
 
 /// That what `net_rate` leaves of the salary covers [`share`](Self::share) of the limit.
 #[derive(Clone, Debug)]
 pub struct Claim {
+    /// The worker's address.
     pub worker: Address,
+    /// The salary that the claim is about.
     pub salary: Term,
     /// The input of a salary that is yet to be set, or empty for the present one.
     pub new_salary: Bytes,
+    /// The worker's credit limit.
     pub limit: Term,
+    /// What is left after withholding, in basis points.
     pub net_rate: u16,
 }
 

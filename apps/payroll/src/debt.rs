@@ -8,8 +8,10 @@ use veilpay_protocol::Handle;
 
 use crate::{Employer, Error, Micros, contract::Payroll, firm::open_own};
 
+/// What a dismissed worker owes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Debt {
+    /// The worker's address.
     pub worker: Address,
     /// All that was drawn. The dismissal handed back any instalments.
     pub owed: Micros,

@@ -1,4 +1,4 @@
-//! Running a firm.
+//! Running a firm of the first release.
 //!
 //! Two things make each payment land exactly once. The contract ties a run to its file, skips whoever was already
 //! paid in it and pays nobody twice for a period, so sending again is harmless. And only what is final counts as
@@ -41,6 +41,7 @@ use crate::{
 const BATCHES_IN_FLIGHT: usize = 4;
 const WORKERS_PER_QUERY: usize = 2_000;
 
+/// The employer of a firm of the first release.
 #[derive(Clone)]
 pub struct Employer {
     firm: Firm,
@@ -52,6 +53,7 @@ pub struct Employer {
 /// Reported each time that a batch enters a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Progress {
+    /// The workers whose batches are in a block.
     pub included: usize,
     /// Leaves out the workers who were done before.
     pub total: usize,
@@ -60,7 +62,9 @@ pub struct Progress {
 /// How many of a file's workers were hired or paid by this call, and how many had been before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Outcome {
+    /// Those whom this call hired or paid.
     pub now: usize,
+    /// Those for whom there was nothing to do.
     pub before: usize,
     /// Those whom another run had paid for the same period.
     #[serde(skip_serializing_if = "is_zero")]
@@ -72,6 +76,7 @@ fn is_zero(count: &usize) -> bool {
 }
 
 impl Employer {
+    /// Fails unless `identity` is the firm's employer.
     pub fn new(firm: Firm, identity: Arc<Identity>) -> Result<Self, Error> {
         if identity.address() != firm.employer() {
             return Err(Error::NotEmployer { account: identity.address(), employer: firm.employer() });
@@ -84,6 +89,7 @@ impl Employer {
         Self { batch_size: workers.clamp(1, MAX_BATCH), ..self }
     }
 
+    /// The firm that it runs.
     pub fn firm(&self) -> &Firm {
         &self.firm
     }
@@ -217,6 +223,7 @@ impl Employer {
         self.firm.treasury(&self.identity).await
     }
 
+    /// Ends a worker's pay and credit.
     pub async fn dismiss(&self, account: Address) -> Result<(), Error> {
         let is_done = || async {
             let worker = self.firm.view_final(Payroll::workerOfCall { account }).await?;

@@ -12,7 +12,9 @@ use crate::{AmountError, Cents, Micros, contract::Payroll::PayrollErrors, sheet:
 const NO_REASON: &str =
     "the transaction failed without a reason, as one does that runs out of gas; run it again";
 
+/// Why a call to a firm failed.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum Error {
     #[error(transparent)]
     Sheet(#[from] SheetError),

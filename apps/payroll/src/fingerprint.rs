@@ -25,6 +25,7 @@ sol! {
 pub struct FingerprintKey(FixedBytes<64>);
 
 impl FingerprintKey {
+    /// Derives the key from a signature of the employer.
     pub fn new(employer: &Identity, chain_id: u64, payroll: Address) -> Self {
         let domain = eip712_domain! { name: "Veilpay Payroll", version: "1", chain_id: chain_id, verifying_contract: payroll, };
         let signature = employer.sign(PayFileKey { purpose: PURPOSE.into() }.eip712_signing_hash(&domain));

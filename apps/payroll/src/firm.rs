@@ -44,10 +44,12 @@ impl Firm {
         Self { timeout, ..self }
     }
 
+    /// The address of its contract.
     pub fn address(&self) -> Address {
         self.app.address()
     }
 
+    /// The account that runs it.
     pub fn employer(&self) -> Address {
         self.app.creator()
     }

@@ -18,7 +18,9 @@ use crate::{
 /// The firm that an employer wants to have. Its address follows from these and the employer's.
 #[derive(Clone, Debug)]
 pub struct Founding<'a> {
+    /// What is withheld from each payment.
     pub rates: Rates,
+    /// The first tax year.
     pub year: u16,
     /// Tells it from another firm that began with the same rates and year. It may be empty.
     pub reference: &'a str,

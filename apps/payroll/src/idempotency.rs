@@ -14,7 +14,9 @@ const REPEAT_WINDOW_S: u64 = 3_600;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum When {
+    /// This call did it.
     Now,
+    /// An earlier call did.
     Before,
 }
 

@@ -1,8 +1,12 @@
-//! The employer's and the worker's side of the Payroll contract.
+//! Payroll outside a browser. It has two parts:
+//!
+//! - [`Native`] does the IO of `veilpay_payroll_client`, which is the client of today's firms.
+//! - [`Employer`], [`Worker`] and [`Firm`] are the client of the first release's firms (`contracts/src/apps`).
 //!
 //! [`Employer`] and [`Worker`] each act with one key and keep nothing on disk. The ledger says what is done,
 //! so whatever was interrupted is resumed by asking for it again. A call that changes the firm returns once
 //! the change is final, or with [`Error::Unknown`] if it cannot tell in time.
+#![warn(missing_docs)]
 
 mod approving;
 pub mod contract;

@@ -56,6 +56,7 @@ impl Payslips {
         Self { timeout, ..self }
     }
 
+    /// The account that runs the firm.
     pub fn employer(&self) -> Address {
         self.app.creator()
     }

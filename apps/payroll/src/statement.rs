@@ -15,6 +15,7 @@ const LABELS: [&str; 6] = ["Gross", "Federal tax", "State tax", "Social security
 
 /// How one payment, or a sum of payments, divides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "its fields are named as they are printed")]
 pub struct Split {
     pub gross: Micros,
     pub federal: Micros,
@@ -64,7 +65,9 @@ impl Serialize for Split {
     }
 }
 
+/// One payment, as its worker sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "its fields are named as they are printed")]
 pub struct Payslip {
     pub run: u32,
     pub amounts: Split,
@@ -74,7 +77,9 @@ pub struct Payslip {
     pub balance: Micros,
 }
 
+/// A run's sums, as the employer or an auditor sees them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "its fields are named as they are printed")]
 pub struct Totals {
     pub run: u32,
     pub workers_paid: u32,
@@ -94,6 +99,7 @@ pub struct Totals {
 
 /// One worker's year, as a tax authority sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "its fields are named as they are printed")]
 pub struct Taxes {
     pub worker: Address,
     pub year: u16,
@@ -109,6 +115,7 @@ pub struct Taxes {
 
 /// What is public about a firm, in the final state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "its fields are named as they are printed")]
 pub struct Summary {
     pub payroll: Address,
     pub employer: Address,
@@ -128,6 +135,7 @@ pub struct Summary {
 
 /// How far a firm's latest run has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "its fields are named as they are printed")]
 pub struct LatestRun {
     pub latest_run: u32,
     pub paid_in_latest_run: u32,

@@ -1,4 +1,4 @@
-//! Taking advances.
+//! Taking advances in a firm of the first release.
 
 use std::sync::Arc;
 
@@ -17,6 +17,7 @@ use crate::{
     rejection::refuse_any,
 };
 
+/// A worker at a firm of the first release.
 #[derive(Clone)]
 pub struct Worker {
     firm: Firm,
@@ -26,7 +27,9 @@ pub struct Worker {
 /// An advance that is settled for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Advance {
+    /// The amount of the advance.
     pub drawn: Micros,
+    /// Whether this call drew it, or an earlier one had.
     pub when: When,
     /// What can still be drawn before the next pay.
     pub headroom: Micros,
@@ -35,18 +38,23 @@ pub struct Advance {
 /// What an advance is waiting for. Each step takes a round of finality.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdvanceStep {
+    /// Reading how much can be drawn.
     OpeningHeadroom,
     /// Only for the first advance under a salary and a limit.
     ProvingCover,
+    /// Having the key nodes confirm that the draw is within the headroom.
     Checking,
+    /// Bringing their word to the contract.
     Settling,
 }
 
 impl Worker {
+    /// Acts with the key of `identity`.
     pub fn new(firm: Firm, identity: Arc<Identity>) -> Self {
         Self { firm, identity }
     }
 
+    /// The worker's address.
     pub fn address(&self) -> Address {
         self.identity.address()
     }

@@ -22,7 +22,9 @@ pub enum Severity {
 /// A line of the file that a finding is about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Line {
+    /// Its number in the file, from 1.
     pub line: u64,
+    /// The worker's address.
     pub worker: Address,
     /// Completes a sentence that begins with the worker.
     pub remark: String,
@@ -31,6 +33,7 @@ pub struct Line {
 /// One thing that a clerk should know of a file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "a finding is described as a whole")]
 pub enum Finding {
     /// Addresses for which nobody has a key.
     Nobody { lines: Vec<Line> },

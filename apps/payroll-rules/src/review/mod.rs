@@ -29,6 +29,7 @@ const TIMES_THE_MEDIAN: u64 = 10;
 /// The review of one file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Review {
+    /// What would be sent.
     pub summary: Summary,
     /// The gravest come first.
     pub findings: Vec<Finding>,
@@ -37,7 +38,9 @@ pub struct Review {
 /// What would be sent. Workers who are already hired or paid do not count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "its fields are named as they are printed")]
 pub enum Summary {
+    /// A pay run.
     Pay {
         period: Option<ChosenPeriod>,
         year: u16,
@@ -47,30 +50,23 @@ pub enum Summary {
         total: Cents,
         treasury: Micros,
     },
-    Unopened {
-        period: Option<ChosenPeriod>,
-        year: u16,
-        workers: usize,
-        bonuses: Cents,
-    },
-    Raises {
-        workers: usize,
-        before: Cents,
-        after: Cents,
-    },
-    Hire {
-        workers: usize,
-        salaries: Cents,
-        limits: Cents,
-    },
+    /// A pay run whose salaries and treasury could not be opened.
+    Unopened { period: Option<ChosenPeriod>, year: u16, workers: usize, bonuses: Cents },
+    /// New terms.
+    Raises { workers: usize, before: Cents, after: Cents },
+    /// Hires.
+    Hire { workers: usize, salaries: Cents, limits: Cents },
 }
 
 /// Whether a file may be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
+    /// It may be sent without a question.
     Clean,
+    /// It may be sent once the clerk accepts the findings.
     NeedsYes,
+    /// It must be corrected first.
     Refused,
 }
 

@@ -18,6 +18,7 @@ const TIMES_THE_SALARY: u64 = 3;
 /// Somebody who works for the firm.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Employee {
+    /// The worker's address.
     pub worker: Address,
     /// Needed only for those who are to be paid.
     pub salary: Option<Cents>,
@@ -30,10 +31,13 @@ pub struct PayFacts {
     pub period: Option<ChosenPeriod>,
     /// The firm's tax year.
     pub year: u16,
+    /// What the firm has to pay from.
     pub treasury: Micros,
+    /// Everyone who works here now.
     pub staff: Vec<Employee>,
     /// Those whom this run, or another of the very same period, has paid.
     pub already_paid: Vec<Address>,
+    /// The firm's earlier periods.
     pub earlier: Vec<EarlierPeriod>,
     /// Addresses that are known to be contracts.
     pub contracts: Vec<Address>,

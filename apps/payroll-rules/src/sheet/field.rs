@@ -9,6 +9,7 @@ pub(super) const NAMES: &[Field] = &[Field::Name, Field::FirstName, Field::LastN
 /// What a column may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "docs/files.md describes each")]
 pub enum Field {
     Address,
     Name,

@@ -28,6 +28,7 @@ const ITEMISED: Form = Form {
 pub struct Terms {
     /// For each run.
     pub salary: Cents,
+    /// The most that the worker may draw in advances.
     pub limit: Option<Cents>,
 }
 

@@ -37,7 +37,9 @@ pub const MAX_BYTES: usize = 32 << 20;
 /// A file that was read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sheet<T> {
+    /// One for each worker.
     pub rows: Vec<Row<T>>,
+    /// The columns from which no field was read.
     pub unused: Vec<Column>,
     /// The lines that are not blank and are no worker's, such as titles and totals.
     pub skipped: Vec<u64>,
@@ -58,14 +60,20 @@ impl<T> Sheet<T> {
 /// One worker's line in a file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row<T> {
+    /// Its number in the file, from 1.
     pub line: u64,
+    /// The worker's address.
     pub worker: Address,
+    /// What the line gives that worker.
     pub value: T,
 }
 
+/// Why one line of a file is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Problem {
+    /// Its number in the file, from 1.
     pub line: u64,
+    /// What is wrong with it, for a clerk to read.
     pub reason: String,
 }
 
@@ -114,6 +122,7 @@ pub struct Layout {
 pub struct Outline {
     /// Those of a workbook that list workers.
     pub sheets: Vec<String>,
+    /// The name of each column.
     pub header: Vec<String>,
     /// The column of each field that was found, from 0.
     pub columns: BTreeMap<Field, usize>,

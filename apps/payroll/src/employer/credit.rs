@@ -50,6 +50,7 @@ impl Employer {
         Ok(share)
     }
 
+    /// Changes a worker's credit limit.
     pub async fn set_limit(&self, account: Address, limit: Cents) -> Result<(), Error> {
         let input = self.encrypt(limit, AMOUNT_LIMBS).await?;
         let version = self.terms_version().await?;

@@ -4,6 +4,7 @@ use alloy_primitives::Address;
 
 /// An amount whose proof failed, and which the firm's books therefore hold as zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each has its message")]
 pub enum Rejection {
     Salary(Address),
     /// A salary that a run has paid as zero.
