@@ -30,6 +30,8 @@ pub enum Command {
         /// The ERC-20, which must have six decimals
         #[arg(value_name = "ADDRESS", required_unless_present = "test_dollars")]
         asset: Option<Address>,
+        // Off by default. Gain: a token can be tried on a ledger that has no ERC-20. Why off: its dollars are
+        // worthless. Turn on: for trials and tests. No journal entry covers it.
         /// For a trial: create an ERC-20 too, and take its million worthless dollars
         #[arg(long, conflicts_with = "asset")]
         test_dollars: bool,

@@ -27,6 +27,8 @@ pub struct NodeConfig {
     pub data: PathBuf,
     /// The node's one port.
     pub listen: SocketAddr,
+    // Off by default. Gain: the node can join a committee, or move. Why off: a founder's URL is in the network
+    // file, and registering one takes gas. Turn on: to join or to move. See journal/housekeeping.md.
     /// Where other nodes find this one, which it registers on the ledger. A member that the network file lists there
     /// needs none. With it, a node that has no seat waits for one.
     pub url: Option<String>,

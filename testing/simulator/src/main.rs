@@ -10,6 +10,9 @@ struct Args {
     seed: u64,
     #[arg(long, default_value_t = 10_000)]
     count: u64,
+    // Off by default. Gain: storms also cover changes of members. Not measured. Why off: a seed then plays
+    // another storm, so it would not replay a failure without changes. Turn on: after changing how nodes start
+    // or take their seats. No journal entry covers it.
     /// Change the committees during each storm
     #[arg(long)]
     changes: bool,

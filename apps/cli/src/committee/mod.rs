@@ -100,6 +100,9 @@ pub struct KeyNodeArgs {
     /// Your key node's identity key
     #[arg(long, default_value = "identity.key", value_name = "FILE")]
     key: PathBuf,
+    // Off by default. Gain: a change can be approved although it has a cost, such as cancelling another. Why
+    // off: a slip would have that cost unasked. Turn on: after reading what the command names. See
+    // journal/housekeeping.md.
     /// Go on despite the consequences that the command names
     #[arg(long)]
     yes: bool,
