@@ -95,7 +95,11 @@ impl Transaction {
 
     /// For bytes that were verified when they first arrived.
     pub fn trusted(raw: Bytes, sender: Address) -> Result<Self, Rejection> {
-        let envelope = TxEnvelope::decode_2718_exact(&raw).map_err(|_| Rejection::Malformed)?;
+        let mut envelope = TxEnvelope::decode_2718_exact(&raw).map_err(|_| Rejection::Malformed)?;
+        // Decoding copies the input, which is nearly all of a transaction. The pool is charged for it once.
+        if let Some(at) = memchr::memmem::find(&raw, envelope.input()) {
+            *envelope.input_mut() = raw.slice(at..at + envelope.input().len());
+        }
         Ok(Self { hash: keccak256(&raw), sender, raw, envelope })
     }
 
@@ -159,9 +163,23 @@ mod tests {
     use super::*;
 
     fn valid() -> Vec<u8> {
-        let tx = TxEip1559 { chain_id: 1, gas_limit: 90_000, max_fee_per_gas: 2_000, ..TxEip1559::default() };
+        let input = Bytes::from_static(b"an input");
+        let tx = TxEip1559 {
+            chain_id: 1,
+            gas_limit: 90_000,
+            max_fee_per_gas: 2_000,
+            input,
+            ..TxEip1559::default()
+        };
         let signature = sign_message(B256::repeat_byte(1), tx.signature_hash()).unwrap();
         TxEnvelope::from(tx.into_signed(signature)).encoded_2718()
+    }
+
+    #[test]
+    fn the_input_is_held_once() {
+        let tx = Transaction::verify(valid().into(), 1).unwrap();
+        assert_eq!(&tx.envelope.input()[..], b"an input");
+        assert!(tx.raw.as_ptr_range().contains(&tx.envelope.input().as_ptr()));
     }
 
     proptest! {

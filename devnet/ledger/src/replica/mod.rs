@@ -58,8 +58,10 @@ const MIN_SECRET_BYTES: usize = 16;
 const HEARTBEAT_MS: u64 = 100;
 /// A follower waits for the longest of these, which is the leader's lease, and then for a random one.
 const ELECTION_TIMEOUT_MS: (u64, u64) = (500, 1_000);
-/// The log keeps between one and two times this many entries. A replica that is further behind copies blocks.
+/// The log keeps at least this many entries. A replica that is further behind copies blocks.
 const ENTRIES_KEPT: u64 = 16;
+/// Older ones go so many at a time. Each holds a block in memory, and each purge takes two synced writes.
+const ENTRIES_PURGED: u64 = 8;
 const CHECK_LEVEL_EVERY: Duration = Duration::from_millis(200);
 /// A replica that takes longer than this to reach the leader's head is behind again by then.
 const LEVEL_WITHIN: Duration = Duration::from_secs(2);
@@ -305,7 +307,7 @@ fn config() -> anyhow::Result<Config> {
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_KEPT),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_PURGED),
         max_in_snapshot_log_to_keep: ENTRIES_KEPT,
         max_payload_entries: 4,
         backoff: Some("50ms 100ms 200ms 200ms 200ms".into()),
