@@ -30,7 +30,7 @@ where
     B: Linked + Send + Sync + 'static,
     F: Future<Output = Result<B, RpcError>> + Send + 'static,
 {
-    let rpc = rpc.with_own_limit();
+    let rpc = rpc.for_following();
     let (sender, deliveries) = mpsc::channel(QUEUED_UPDATES);
     let (tips, ledger) = watch::channel(None);
     tokio::spawn(async move {

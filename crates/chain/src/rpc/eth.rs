@@ -111,7 +111,11 @@ impl Rpc {
 
     /// All receipts of a block, checked against its `receiptsRoot`, so that a missing log is an error.
     pub async fn receipts(&self, header: &Header) -> Result<Receipts, RpcError> {
-        self.or_leave(self.download_receipts(header)).await
+        let download = self.or_leave(self.download_receipts(header));
+        match self.shares_downloads {
+            true => self.endpoint.downloads.share(header.receipts_root, Box::pin(download)).await,
+            false => download.await,
+        }
     }
 
     async fn download_receipts(&self, header: &Header) -> Result<Receipts, RpcError> {

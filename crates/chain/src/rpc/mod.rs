@@ -1,5 +1,6 @@
 //! A thin JSON-RPC client. Every call has a time-out and every reply a size limit.
 
+mod downloads;
 mod error;
 mod eth;
 mod headers;
@@ -19,6 +20,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
+use downloads::Downloads;
 pub use error::{Rejection, Revert, RpcError};
 pub use eth::Tag;
 use headers::Furthest;
@@ -53,6 +55,7 @@ pub struct Rpc {
     timeout: Duration,
     /// Whether a reply that is marked stale may stand for the present state.
     takes_stale: bool,
+    shares_downloads: bool,
 }
 
 #[derive(Debug)]
@@ -64,6 +67,7 @@ struct Endpoint {
     /// Cleared once it turns out not to serve `ledger_getFinalizedHash`.
     has_final_hashes: AtomicBool,
     final_hashes: FinalHashes,
+    downloads: Downloads,
     furthest: Mutex<Furthest>,
     /// How long the last reply took to begin.
     latency_ms: AtomicU64,
@@ -118,6 +122,7 @@ impl Rpc {
             has_raw_receipts: AtomicBool::new(true),
             has_final_hashes: AtomicBool::new(true),
             final_hashes: FinalHashes::new(MAX_FORK_BLOCKS),
+            downloads: Downloads::default(),
             furthest: Mutex::default(),
             latency_ms: AtomicU64::new(0),
         };
@@ -126,6 +131,7 @@ impl Rpc {
             in_flight: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
             takes_stale: false,
+            shares_downloads: false,
         })
     }
 
@@ -137,6 +143,11 @@ impl Rpc {
     /// The same endpoint, for a caller that must never wait behind the calls of this one's clones.
     pub fn with_own_limit(&self) -> Self {
         Self { in_flight: Arc::default(), ..self.clone() }
+    }
+
+    /// For a follower. It waits behind nobody's calls, but does wait for a block that another follower is reading.
+    pub(crate) fn for_following(&self) -> Self {
+        Self { shares_downloads: true, ..self.with_own_limit() }
     }
 
     /// The endpoint that is in use now.
