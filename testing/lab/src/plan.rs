@@ -419,6 +419,6 @@ mod tests {
 
         let network = Network { gateways: plan.committee().unwrap().gateways, ..Network::default() };
         let known = plan.all(Service::Load).flat_map(|shard| plan.known_to(shard, &network).gateways);
-        assert_eq!(least_and_most(8, known.map(|gateway| gateway.url)), [3, 3]);
+        assert_eq!(least_and_most(12, known.map(|gateway| gateway.url)), [3, 3]);
     }
 }
