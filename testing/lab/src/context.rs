@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{runtime::Handle, time::sleep};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use veilpay_adversary::{DirectProbe, RigAsks};
 use veilpay_chain::{Pending, Rpc, Sender, Status, Tx, Watcher};
@@ -21,6 +21,7 @@ use veilpay_protocol::{Identity, Network};
 
 use crate::{
     clock::Clock,
+    flood_runtime::FloodRuntime,
     measure::{Class, Delays, GasMeter, Job, Offered, Plaintexts, Waits, on_runtime},
     population::Population,
 };
@@ -33,6 +34,15 @@ const ERRORS_KEPT: usize = 20;
 pub enum Sockets {
     Shared,
     Own,
+}
+
+impl Sockets {
+    fn client_like(self, client: &Client) -> Client {
+        match self {
+            Self::Shared => client.separate(),
+            Self::Own => client.with_own_connections(),
+        }
+    }
 }
 
 pub struct LoadContext {
@@ -55,6 +65,10 @@ pub struct LoadContext {
     /// What the flood's strangers have asked of key nodes.
     pub asks: RigAsks,
     pub delays: Delays,
+    /// The longest that a cold reader took to find a final payslip on the ledger, since this was last taken.
+    pub cold_arrival_s: Mutex<f64>,
+    runtime: Handle,
+    flood: FloodRuntime,
     sockets: Sockets,
     watcher: Watcher,
     clock: OnceLock<Clock>,
@@ -81,6 +95,8 @@ impl LoadContext {
             population: Arc::new(population),
             client: Client::connect(network.clone()).await?,
             bulk_verifiers: Arc::default(),
+            runtime: Handle::current(),
+            flood: FloodRuntime::start(network.clone()).await?,
             network,
             recorder,
             waits: Waits::default(),
@@ -90,6 +106,7 @@ impl LoadContext {
             probe: DirectProbe::default(),
             asks: RigAsks::default(),
             delays: Delays::default(),
+            cold_arrival_s: Mutex::default(),
             sockets,
             watcher,
             clock: OnceLock::new(),
@@ -103,10 +120,12 @@ impl LoadContext {
 
     /// The client of someone who has just arrived.
     pub fn new_client(&self) -> Client {
-        match self.sockets {
-            Sockets::Shared => self.client.separate(),
-            Sockets::Own => self.client.with_own_connections(),
-        }
+        self.sockets.client_like(&self.client)
+    }
+
+    /// The same, for use only [in the flood](Self::spawn_in_flood).
+    pub fn new_flood_client(&self) -> Client {
+        self.sockets.client_like(&self.flood.client)
     }
 
     pub fn rpc(&self) -> &Rpc {
@@ -116,7 +135,8 @@ impl LoadContext {
     pub fn start(self: &Arc<Self>, clock: Clock) {
         self.clock.set(clock).expect("the clock starts once");
         let bulk_verifiers = self.bulk_verifiers.clone();
-        self.time_queue("clients", on_runtime(tokio::runtime::Handle::current()));
+        self.time_queue("clients", on_runtime(self.runtime.clone()));
+        self.time_queue("flood", on_runtime(self.flood.handle.clone()));
         self.time_queue("verifiers", |job| Verifiers::global().run(job));
         self.time_queue("bulk_verifiers", move |job| bulk_verifiers.run(job));
     }
@@ -146,7 +166,16 @@ impl LoadContext {
 
     /// Runs a piece of the load beside all others, so that nothing that is due waits for something earlier.
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
-        self.load.spawn(self.clone().supervise(self.load_ended.clone(), Box::pin(task)));
+        self.spawn_on(&self.runtime, task);
+    }
+
+    /// The same, on the [flood's threads](FloodRuntime).
+    pub fn spawn_in_flood(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
+        self.spawn_on(&self.flood.handle, task);
+    }
+
+    fn spawn_on(self: &Arc<Self>, runtime: &Handle, task: impl Future<Output = Result<()>> + Send + 'static) {
+        self.load.spawn_on(self.clone().supervise(self.load_ended.clone(), Box::pin(task)), runtime);
     }
 
     /// Runs something that the end of the load does not wait for. It lasts until [`Self::end_services`].

@@ -16,6 +16,7 @@ mod commit;
 mod context;
 mod costs;
 mod fixtures;
+mod flood_runtime;
 mod generator;
 mod indexer;
 mod layout;

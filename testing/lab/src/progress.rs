@@ -61,6 +61,7 @@ impl Progress {
             (Metric::Unrecorded, unrecorded as f64),
             (Metric::QueueS, ctx.delays.take_longest_s()),
             (Metric::PayslipS, payslips.map(Wait::length_s).fold(0.0, f64::max)),
+            (Metric::ColdArrivalS, std::mem::take(&mut ctx.cold_arrival_s.lock())),
         ])
     }
 

@@ -20,7 +20,7 @@ pub async fn arrive(
     payroll: Address,
     payslip: &Watch,
 ) -> Person {
-    payslip.final_at().await;
+    let final_at = payslip.final_at().await;
     loop {
         let attempt = async {
             let client = Client::connect(ctx.network.clone()).await?;
@@ -38,7 +38,9 @@ pub async fn arrive(
                     payslip.grant() == Some(it.handles().iter().copied().map(Handle).collect())
                 }) =>
             {
-                return ctx.person(identity).through(client);
+                let mut longest_s = ctx.cold_arrival_s.lock();
+                *longest_s = longest_s.max(final_at.elapsed().as_secs_f64());
+                return Person::new(identity, client);
             }
             Ok(_) => {}
             Err(error) => tracing::debug!(%error, "a cold reader cannot find its payslip; trying again"),

@@ -50,8 +50,8 @@ pub async fn play(ctx: Arc<LoadContext>, indexer: Arc<ChainIndexer>, index: usiz
         if !rng.gen_bool(flood.forbidden_share) {
             let is_via_ledger = flood.via == Some(Via::Ledger);
             let is_old = !is_via_ledger && readable.was_recorded_before(&grant, ctx.clock().instant(due_s));
-            let reader = ctx.person(grant.reader()).via_ledger(is_via_ledger);
-            ctx.spawn(read(of, reader, grant, due_s, is_old));
+            let reader = Person::new(grant.reader(), ctx.new_flood_client()).via_ledger(is_via_ledger);
+            ctx.spawn_in_flood(read(of, reader, grant, due_s, is_old));
             continue;
         }
         let way: f64 = rng.r#gen();

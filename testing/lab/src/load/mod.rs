@@ -106,7 +106,7 @@ impl Load {
             ctx.spawn(sums::play_deposits(ctx.clone(), fixtures.clone(), account, hot));
         }
         for index in 0..scenario.floods.len() {
-            ctx.spawn(flood::play(ctx.clone(), fixtures.indexer.clone(), index));
+            ctx.spawn_in_flood(flood::play(ctx.clone(), fixtures.indexer.clone(), index));
         }
         if !ctx.population.shard.is_lead() {
             return;

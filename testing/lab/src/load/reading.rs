@@ -26,19 +26,19 @@ pub struct Person {
 }
 
 impl Person {
+    pub fn new(identity: &Arc<Identity>, client: Client) -> Self {
+        Self { identity: identity.clone(), client, is_via_ledger: false }
+    }
+
     /// Has every request put on the ledger, as an auditor's must be.
     pub fn via_ledger(self, is_via_ledger: bool) -> Self {
         Self { is_via_ledger, ..self }
-    }
-
-    pub fn through(self, client: Client) -> Self {
-        Self { client, ..self }
     }
 }
 
 impl LoadContext {
     pub fn person(&self, identity: &Arc<Identity>) -> Person {
-        Person { identity: identity.clone(), client: self.new_client(), is_via_ledger: false }
+        Person::new(identity, self.new_client())
     }
 
     /// The same person, whose answers are verified apart from payslips.

@@ -68,6 +68,8 @@ pub enum Metric {
     QueueS,
     /// The longest payslip wait that has ended since then.
     PayslipS,
+    /// The longest that a cold reader has taken since then to find a final payslip on the ledger.
+    ColdArrivalS,
 }
 
 pub type Values = BTreeMap<Metric, f64>;
