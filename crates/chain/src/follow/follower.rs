@@ -146,6 +146,13 @@ impl<B: Linked> Follower<B> {
             && !self.by_hash.contains_key(&block.hash)
     }
 
+    /// The block with this hash, if it is here and not finalized yet. A follower that falls behind comes to want by their
+    /// heights the blocks that it has fetched by their hashes, and must not fall further by fetching them again.
+    pub fn held(&self, hash: B256) -> Option<Arc<B>> {
+        let mut by_height = self.committed.iter().chain(self.by_final_height.values());
+        self.by_hash.get(&hash).or_else(|| by_height.find(|block| block.id().hash == hash)).cloned()
+    }
+
     fn advance(&mut self) -> Result<Vec<ChainUpdate<B>>, FollowError> {
         let mut updates = Vec::new();
         self.take_final_blocks(&mut updates)?;

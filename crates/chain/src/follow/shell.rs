@@ -1,9 +1,11 @@
 //! Does the IO that a [`Follower`] asks for.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::fmt::Debug;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use metrics::histogram;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -15,7 +17,8 @@ use super::{Delivery, FollowError, Follower, GasLimiter, Linked, Position, Start
 use crate::{Header, Rpc, RpcError, Tag};
 
 const QUEUED_UPDATES: usize = 16;
-const MGAS_AT_ONCE: u32 = 1500;
+/// Two blocks of a national payday's peak, so that one is downloaded while another is decoded.
+const MGAS_AT_ONCE: u32 = 4000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type Deliveries<B> = mpsc::Sender<Result<Delivery<B>, FollowError>>;
@@ -66,6 +69,8 @@ where
     let mut follower = Follower::new(anchor);
     let mut position = Position { head: anchor.number, finalized: anchor.number, is_settled: false };
     let (mut headers, mut blocks, mut under_way) = (JoinSet::new(), JoinSet::new(), HashSet::new());
+    // A block is read once, even if it comes to be wanted both by its hash and by its height.
+    let mut reading = HashMap::new();
     let (room, mut warned_at) = (GasLimiter::new(MGAS_AT_ONCE), None);
     loop {
         let (mut updates, mut parent) = (Vec::new(), None);
@@ -82,18 +87,27 @@ where
             Some(Ok((want, header))) = headers.join_next() => match header {
                 Some(header @ Header { number, parent: hash, .. }) => {
                     parent = Some(BlockId { number: number.saturating_sub(1), hash });
-                    let (room, download) = (room.clone(), load(rpc.clone(), header.clone()));
-                    blocks.spawn(attempt(want, async move {
-                        let _room = room.admit(&header).await;
-                        download.await
-                    }));
+                    if let Some(block) = follower.held(header.hash) {
+                        under_way.remove(&want);
+                        updates = follower.on_block(want, block)?;
+                    } else {
+                        let wants: &mut Vec<Want> = reading.entry(header.hash).or_default();
+                        if wants.is_empty() {
+                            let download = load(rpc.clone(), header.clone());
+                            blocks.spawn(attempt(header.hash, read(room.clone(), header, download)));
+                        }
+                        wants.push(want);
+                    }
                 }
                 None => _ = under_way.remove(&want),
             },
-            Some(Ok((want, block))) = blocks.join_next() => {
-                under_way.remove(&want);
-                if let Some(block) = block {
-                    updates = follower.on_block(want, Arc::new(block))?;
+            Some(Ok((hash, block))) = blocks.join_next() => {
+                let block = block.map(Arc::new);
+                for want in reading.remove(&hash).unwrap_or_default() {
+                    under_way.remove(&want);
+                    if let Some(block) = &block {
+                        updates.extend(follower.on_block(want, block.clone())?);
+                    }
                 }
             }
             else => return Ok(()),
@@ -150,8 +164,19 @@ async fn header(rpc: &Rpc, want: Want) -> Result<Header, RpcError> {
     }
 }
 
+async fn read<T>(room: GasLimiter, header: Header, download: impl Future<Output = T>) -> T {
+    let wanted_at = Instant::now();
+    let _room = room.admit(&header).await;
+    let block = download.await;
+    histogram!("veilpay_block_read_seconds").record(wanted_at.elapsed());
+    block
+}
+
 /// A failure is reported after a pause, since the follower will at once want the same again.
-async fn attempt<T>(want: Want, download: impl Future<Output = Result<T, RpcError>>) -> (Want, Option<T>) {
+async fn attempt<W: Debug, T>(
+    want: W,
+    download: impl Future<Output = Result<T, RpcError>>,
+) -> (W, Option<T>) {
     match download.await {
         Ok(downloaded) => return (want, Some(downloaded)),
         // Outages are reported once, by whoever watches the tips.

@@ -1,7 +1,11 @@
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
 use alloy_primitives::{Address, B256};
 use serde_json::json;
-use veilpay_chain::{FollowError, Rpc, Start, Tag, follow_logs};
-use veilpay_protocol::BlockId;
+use tokio::sync::watch;
+use veilpay_chain::{FollowError, RawLog, Rpc, Start, Tag, follow_logs};
+use veilpay_protocol::{BlockId, ChainUpdate};
 
 use crate::harness::{Bench, Notes, deploy_echo, eventually, note};
 use crate::proxy::{self, Handling};
@@ -49,4 +53,38 @@ async fn a_node_that_remembers_another_finalized_block_is_stopped() {
     let first = eventually(updates.recv()).await.unwrap();
     assert!(matches!(first, Err(FollowError::FinalityViolated { ours, .. }) if ours == remembered));
     assert!(eventually(updates.recv()).await.is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_finality_overtakes_reads_no_block_twice() {
+    let bench = Bench::start().await;
+    let sender = bench.sender().await;
+    let echo = deploy_echo(&sender).await;
+    let (read, may_go_on) = (Arc::new(watch::Sender::new(Vec::new())), Arc::new(OnceLock::new()));
+    let keep = {
+        let (read, may_go_on) = (read.clone(), may_go_on.clone());
+        move |log: &RawLog<'_>| {
+            read.send_modify(|read| read.push(log.data[0]));
+            log.data == [1] || *may_go_on.wait()
+        }
+    };
+    let mut updates = follow_logs(Rpc::new(bench.rpc.url()).unwrap(), keep, Start::Now);
+    let (finalized, mut heard) = watch::channel(0);
+    tokio::spawn(async move {
+        while let Some(update) = updates.recv().await {
+            if let ChainUpdate::Finalize(block) = update.unwrap() {
+                finalized.send_replace(block.number);
+            }
+        }
+    });
+
+    // It has taken in the first note's block, and is still reading the second's when that becomes final.
+    sender.send(note(echo, 1)).await.unwrap();
+    eventually(read.subscribe().wait_for(|read| !read.is_empty())).await.unwrap();
+    let second = eventually(sender.send(note(echo, 2)).await.unwrap().finalized()).await.unwrap().block;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    may_go_on.set(true).unwrap();
+
+    eventually(heard.wait_for(|&finalized| finalized >= second.number)).await.unwrap();
+    assert_eq!(*read.borrow(), [1, 2]);
 }
