@@ -1,6 +1,6 @@
 //! A stream between two nodes, and the subscriber's end of it. The messages are in [`veilpay_protocol::stream`].
 
-use std::{convert::Infallible, marker::PhantomData, time::Duration};
+use std::{convert::Infallible, future::ready, marker::PhantomData, time::Duration};
 
 use bytes::Bytes;
 use futures::{Sink, SinkExt, Stream, StreamExt, future::OptionFuture};
@@ -99,6 +99,15 @@ pub enum StreamEvent<S: Subscription> {
     Closed,
 }
 
+/// The outcome of messages that were handed to another thread.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Deferred {
+    /// The processor time that they took there.
+    pub cost: Duration,
+    /// The time that they earned their sender.
+    pub earned: Duration,
+}
+
 impl Peer {
     /// Opens one stream.
     pub async fn subscribe<S: Subscription>(
@@ -130,7 +139,18 @@ impl Peer {
         &self,
         class: Class,
         percent: u32,
+        on_event: impl FnMut(StreamEvent<S>) -> Duration,
+    ) -> Infallible {
+        self.stay_subscribed_deferring(class, percent, on_event, || ready(Deferred::default())).await
+    }
+
+    /// The same, for an `on_event` that hands its work on. The next message is read only once `room` has returned.
+    pub async fn stay_subscribed_deferring<S: Subscription, F: Future<Output = Deferred>>(
+        &self,
+        class: Class,
+        percent: u32,
         mut on_event: impl FnMut(StreamEvent<S>) -> Duration,
+        mut room: impl FnMut() -> F,
     ) -> Infallible {
         let (mut budget, mut has_warned) = (CpuBudget::new(percent), false);
         loop {
@@ -145,9 +165,11 @@ impl Peer {
                         let (outcome, _) = budget.charge(take_in, |_| MESSAGE_OVERHEAD_BYTES + bytes.len());
                         let Ok(earned) = outcome else { break };
                         budget.refund(earned);
+                        budget.settle(room().await);
                         budget.wait().await;
                     }
                     budget.charge(|| on_event(StreamEvent::Closed), |_| 0);
+                    budget.settle(room().await);
                     budget.wait().await;
                 }
                 Err(error @ (PeerError::WrongNode(_) | PeerError::OtherVersion(_))) if !has_warned => {

@@ -18,7 +18,7 @@ use veilpay_protocol::{
     wire::{self, Call},
 };
 
-use crate::{Caller, KeyedSemaphore, Refusal, Threads};
+use crate::{Caller, Deferred, KeyedSemaphore, Refusal, Threads};
 
 /// An account saves up its allowance for this long, which lets an honest caller's bursts through.
 const SAVINGS_S: u64 = 20;
@@ -150,6 +150,11 @@ impl CpuBudget {
         self.microseconds.refund(time.as_micros() as u64);
     }
 
+    pub fn settle(&mut self, Deferred { cost, earned }: Deferred) {
+        self.microseconds.spend(cost.as_micros() as u64);
+        self.refund(earned);
+    }
+
     /// Does `work` on this thread, and says what it cost.
     pub fn charge<T>(&mut self, work: impl FnOnce() -> T, bytes: impl FnOnce(&T) -> usize) -> (T, Duration) {
         let before = thread_cpu_time();
@@ -160,8 +165,8 @@ impl CpuBudget {
     }
 }
 
-/// It stands still while others have the core, so a busy machine overdraws nobody's account.
-fn thread_cpu_time() -> Duration {
+/// This thread's processor time. It stands still while others have the core, so a busy machine overdraws nobody's account.
+pub fn thread_cpu_time() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

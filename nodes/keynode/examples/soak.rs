@@ -1,31 +1,33 @@
 //! Puts payday through one key node's machine, with no sockets and no sealing, and prints its memory and its time.
 //!
-//! `cargo run --release -p veilpay-keynode --example soak [MINUTES [national]]`
+//! `cargo run --release -p veilpay-keynode --example soak [MINUTES [peak | flood]]`
 //!
 //! Each half hour has five minutes of rush, in which statements fall 100 s behind, and 2,000 old values are read a
-//! second. Fourteen operators are honest, two lie and four are silent. `national` is that scenario's peak throughout,
-//! with a key node's part of its largest flood.
+//! second. Fourteen operators are honest, two lie and four are silent. `peak` and `flood` are those two stretches of
+//! the scenario `national`, in which half of the old values have no checkpoint yet.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
-use veilpay_keynode::{Action, Bounds, Caller, CheckedVotes, KeyNode, SubscriberId, WantChecker};
+use veilpay_keynode::{
+    Action, Bounds, Caller, CheckedVotes, CheckedWant, Job, KeyNode, SubscriberId, WantChecker,
+};
 use veilpay_node::usage::Usage;
 use veilpay_protocol::checkpoint::{ProvedValue, Tree};
 use veilpay_protocol::stream::{Delivery, Want};
 use veilpay_protocol::wire::{Answer, MAX_ASK};
 use veilpay_protocol::{
-    B256, BatchId, Block, BlockId, ChainUpdate, Class, Committee, Digest, Event, Grantor, Handle, Identity,
-    Network, OperatorInfo, PerClass, PermanentGrant, Program, Request, SignedVotes, Vote,
+    Address, B256, BatchId, Block, BlockId, ChainUpdate, Class, Committee, Digest, Event, Grantor, Handle,
+    Identity, Network, OperatorInfo, PerClass, PermanentGrant, Program, Request, SignedVotes, Vote,
 };
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const FIRM: Grantor = Grantor { account: veilpay_protocol::Address::repeat_byte(1), has_quota: true };
+const GATEWAYS: usize = 12;
 const LISTS_PER_BLOCK: usize = 10;
 const LIARS: usize = 2;
 const VOTERS: usize = 16;
@@ -36,32 +38,35 @@ struct Payday {
     identities: Vec<Identity>,
     node: Timed,
     checker: WantChecker,
-    streams: PerClass<SubscriberId>,
+    streams: PerClass<Vec<SubscriberId>>,
+    /// Those that have come since the last poll.
+    wants: Vec<(SubscriberId, CheckedWant)>,
     now_ms: u64,
     answers: u64,
     votes: u32,
     checking: Duration,
-    counting: Duration,
 }
 
-/// The machine, which the shell keeps under one lock, and the time spent in it.
+/// The machine, which has only one thread, and the time that each kind of event has taken.
 struct Timed {
     node: KeyNode,
-    total: Duration,
+    totals: BTreeMap<&'static str, Duration>,
     longest: Duration,
 }
 
 impl Timed {
-    fn with<T>(&mut self, work: impl FnOnce(&mut KeyNode) -> T) -> T {
+    fn with<T>(&mut self, kind: &'static str, work: impl FnOnce(&mut KeyNode) -> T) -> T {
         let begun = thread_time();
         let outcome = work(&mut self.node);
         let took = thread_time() - begun;
-        (self.total, self.longest) = (self.total + took, self.longest.max(took));
+        *self.totals.entry(kind).or_default() += took;
+        self.longest = self.longest.max(took);
         outcome
     }
 }
 
 /// What one second brings.
+#[derive(Clone, Copy)]
 struct Rates {
     payments: u64,
     /// One in so many statements is read.
@@ -69,26 +74,34 @@ struct Rates {
     /// The payments whose statements operators finish.
     finished: usize,
     old_values: u64,
+    /// Old values beside those, which come without a path to a checkpoint.
+    unrecorded: u64,
 }
 
-const CALM: Rates = Rates { payments: 160, statement_step: 1, finished: 300, old_values: 0 };
+const CALM: Rates = Rates { payments: 160, statement_step: 1, finished: 300, old_values: 0, unrecorded: 0 };
 const RUSH: Rates = Rates { payments: 450, old_values: 2_000, ..CALM };
-const NATIONAL: Rates = Rates { payments: 4_500, statement_step: 3, finished: 4_200, old_values: 14_000 };
+const PEAK: Rates =
+    Rates { payments: 4_500, statement_step: 3, finished: 4_200, old_values: 1_800, unrecorded: 1_800 };
+const FLOOD: Rates =
+    Rates { payments: 2_000, statement_step: 4, finished: 2_000, old_values: 7_000, unrecorded: 7_000 };
 
 fn main() {
     let minutes: u64 = std::env::args().nth(1).map_or(120, |it| it.parse().expect("a number of minutes"));
-    let is_national = std::env::args().nth(2).is_some_and(|it| it == "national");
+    let national = std::env::args().nth(2).map(|stretch| match &*stretch {
+        "peak" => PEAK,
+        "flood" => FLOOD,
+        _ => panic!("the stretch is `peak` or `flood`"),
+    });
     let (mut day, mut paid, mut unlisted) = (Payday::new(), 0, VecDeque::new());
-    println!(
-        "minute  payments   answers  waiting     MB  ns to check a vote  to count it  % locked  longest ms"
-    );
+    let mut wanted = Vec::new();
+    println!("minute  payments   answers  waiting     MB  ns to check a vote  longest ms  % of the thread");
     for number in 1..=minutes * 60 {
-        let rates = match number % 1_800 {
+        let rates = match (national, number % 1_800) {
             // No value is old yet.
-            1..15 if is_national => Rates { old_values: 0, ..NATIONAL },
-            _ if is_national => NATIONAL,
-            900..1_200 => RUSH,
-            _ => CALM,
+            (Some(rates), 1..15) => Rates { old_values: 0, unrecorded: 0, ..rates },
+            (Some(rates), _) => rates,
+            (None, 900..1_200) => RUSH,
+            (None, _) => CALM,
         };
         let lists: Vec<_> = (paid..paid + rates.payments).map(amounts).collect();
         paid += rates.payments;
@@ -98,13 +111,20 @@ fn main() {
         day.commit(number, &lists, tree.root());
         unlisted.extend(lists.clone());
         let mut old = old.iter().enumerate();
+        // Payments that are final, and another of their values in each second.
+        let unrecorded =
+            (0..rates.unrecorded).map(|at| (number * rates.unrecorded + at) * 104_729 % (paid / 2));
+        let (mut unrecorded, line) = (unrecorded.map(amounts), 2 + number as usize % 12);
         for payslips in lists.chunks(lists.len() / LISTS_PER_BLOCK) {
             payslips.iter().for_each(|list| day.ask(Class::Awaited, &list[..1], list, number, Vec::new()));
             day.list(Class::Awaited, payslips.iter().map(|list| list[0]));
             let finished = unlisted.drain(..unlisted.len().min(rates.finished / LISTS_PER_BLOCK));
             // Of a large block, operators list only the payslips, and send the other votes that are wanted.
             let statements = finished.step_by(rates.statement_step).flat_map(|list| list.into_iter().skip(1));
-            day.list(Class::Covered, statements.chain(payslips.iter().map(|list| list[0])));
+            day.list(
+                Class::Covered,
+                statements.chain(payslips.iter().map(|list| list[0])).chain(wanted.drain(..)),
+            );
             let mut statements = payslips.iter().step_by(rates.statement_step);
             let per_poll = statements.len().div_ceil(10);
             for _ in 0..10 {
@@ -116,12 +136,16 @@ fn main() {
                     let value = ProvedValue { batch: BatchId(number), path, ciphertext };
                     day.ask(Class::Covered, &list[1..2], list, number, vec![value]);
                 }
+                for list in unrecorded.by_ref().take(rates.unrecorded as usize / 100) {
+                    day.ask(Class::Covered, &list[line..=line], &list, number, Vec::new());
+                    wanted.push(list[line]);
+                }
                 day.poll();
             }
         }
-        let every_s = if is_national { 60 } else { 300 };
+        let every_s = if national.is_some() { 20 } else { 300 };
         if number % every_s == 0 {
-            day.report(number / 60, paid, every_s);
+            day.report(number as f64 / 60., paid, every_s);
         }
     }
 }
@@ -136,22 +160,22 @@ impl Payday {
         let mut node = KeyNode::new(&network, 0, bounds, BlockId { number: 0, hash: B256::ZERO }, 0);
         let streams = PerClass::new(|class| {
             (0..20).for_each(|operator| node.on_stream(operator, class, true, 0));
-            let stream = node.subscribe(Caller::Gateway(0), class);
-            node.next_push(stream, 0);
-            stream
+            let streams = Vec::from_iter((0..GATEWAYS).map(|at| node.subscribe(Caller::Gateway(at), class)));
+            streams.iter().for_each(|&stream| _ = node.next_push(stream, 0));
+            streams
         });
-        let (checker, (checking, counting)) = (WantChecker::new(network.clone()), Default::default());
+        let checker = WantChecker::new(network.clone());
         Self {
             network,
             identities,
-            node: Timed { node, total: Duration::ZERO, longest: Duration::ZERO },
+            node: Timed { node, totals: BTreeMap::new(), longest: Duration::ZERO },
             checker,
             streams,
+            wants: Vec::new(),
             now_ms: 0,
             answers: 0,
             votes: 0,
-            checking,
-            counting,
+            checking: Duration::ZERO,
         }
     }
 
@@ -162,15 +186,15 @@ impl Payday {
             events.push(Event::Program(Program { awaited: vec![list[0]], ..Program::default() }));
             events.push(Event::GrantedForever(PermanentGrant {
                 reader,
-                grantor: FIRM,
+                grantor: firm_of(list[0]),
                 handles: list.clone(),
             }));
         }
         let block = Block { number, hash, parent: hash, timestamp: number, events };
         let commit = ChainUpdate::Commit(block.into());
-        self.node.with(|node| node.on_chain(&commit));
+        self.node.with("blocks", |node| node.on_chain(&commit));
         let finalized = BlockId { number: number.saturating_sub(6), hash };
-        self.node.with(|node| node.on_chain(&ChainUpdate::Finalize(finalized)));
+        self.node.with("blocks", |node| node.on_chain(&ChainUpdate::Finalize(finalized)));
     }
 
     fn ask(&mut self, class: Class, asked: &[Handle], list: &[Handle], block: u64, values: Vec<ProvedValue>) {
@@ -179,8 +203,8 @@ impl Payday {
             Request::new(reader.address(), asked.to_vec(), B256::new(rand::random()), block + 3_600);
         let signed = Request { grants: vec![list.to_vec()], ..request }.sign(&self.network, reader).into();
         let want = Want::Direct { signed, block, delivery: Delivery { values, omits_ciphertexts: true } };
-        let want = self.checker.check(want);
-        self.node.with(|node| node.add(self.streams[class], want)).expect("a block's wants fit the window");
+        let stream = self.streams[class][rand::random::<usize>() % GATEWAYS];
+        self.wants.push((stream, self.checker.check(want)));
     }
 
     fn list(&mut self, class: Class, handles: impl Iterator<Item = Handle>) {
@@ -193,66 +217,74 @@ impl Payday {
             let signed = SignedVotes::sign(&self.network, &self.identities[operator], votes);
             let begun = thread_time();
             let checked = CheckedVotes::check(&self.network, operator, signed).expect("it was just signed");
-            let middle = thread_time();
-            self.node.with(|node| node.on_votes(class, &checked, self.now_ms));
-            self.checking += middle - begun;
-            self.counting += thread_time() - middle;
+            self.checking += thread_time() - begun;
+            self.node.with("votes", |node| node.on_votes(class, &checked, self.now_ms));
             self.votes += right.len() as u32;
         }
     }
 
     fn poll(&mut self) {
         self.now_ms += 10;
-        self.answers += self.node.with(|node| Self::turn(node, &self.streams, self.now_ms));
-    }
+        let (now_ms, mut wants) = (self.now_ms, self.wants.drain(..));
+        let add = |node: &mut KeyNode| wants.try_for_each(|(stream, want)| node.add(stream, want));
+        self.node.with("wants", add).expect("a poll's wants fit the window");
 
-    /// Plays the workers, the ledger, the operators and the gateway, and counts the answers.
-    fn turn(node: &mut KeyNode, streams: &PerClass<SubscriberId>, now_ms: u64) -> u64 {
-        let mut answers = 0;
-        for action in node.poll(now_ms) {
+        // The rest plays the workers, the ledger, the operators and the gateways.
+        let mut sealed = Vec::new();
+        for action in self.node.with("poll", |node| node.poll(now_ms)) {
             match action {
-                Action::Seal(job) => {
-                    let sealed = vec![0; 144 + 160 * job.ciphertexts.len()].into();
-                    node.on_sealed(
-                        job.ticket,
-                        Answer { ciphertexts: job.ciphertexts, sealed, ..Answer::default() },
-                    );
+                Action::Seal(Job { ticket, ciphertexts, .. }) => {
+                    let shares = vec![0; 144 + 160 * ciphertexts.len()].into();
+                    sealed.push((ticket, Answer { ciphertexts, sealed: shares, ..Answer::default() }));
                 }
                 Action::CheckAccess(check) => {
-                    let verdicts = check.requests().map(|it| Some(vec![FIRM; it.request.handles.len()]));
-                    node.on_access(&check, Some(verdicts.collect()));
+                    let grantors = |it: &Request| vec![firm_of(it.grants[0][0]); it.handles.len()];
+                    let verdicts = check.requests().map(|it| Some(grantors(&it.request))).collect();
+                    self.node.with("ledger", |node| node.on_access(&check, Some(verdicts)));
                 }
                 _ => {}
             }
         }
+        let streams = || self.streams.iter().flatten().copied();
+        let pushes: Vec<_> = self.node.with("answers", |node| {
+            sealed.into_iter().for_each(|(ticket, answer)| node.on_sealed(ticket, answer));
+            streams().filter_map(|stream| Some((stream, node.next_push(stream, now_ms)?))).collect()
+        });
+        for (stream, push) in pushes {
+            assert!(push.refused.is_empty(), "a request was refused");
+            self.answers += push.answers.len() as u64;
+            self.node.with("wants", |node| push.answers.iter().for_each(|&(id, _)| node.cancel(stream, id)));
+        }
         for class in Class::ALL {
-            for operator in 0..20 {
-                let fetch = node.next_message(operator, class, now_ms).unwrap_or_default().fetch;
-                if operator < VOTERS && !fetch.is_empty() {
-                    let reply = fetch.into_iter().map(|handle| (handle, ciphertext(handle)));
-                    node.on_ciphertexts(operator, class, reply.collect(), now_ms);
+            let ask =
+                |node: &mut KeyNode| Vec::from_iter((0..20).map(|at| node.next_message(at, class, now_ms)));
+            for (operator, message) in self.node.with("asks", ask).into_iter().enumerate().take(VOTERS) {
+                let fetch = message.unwrap_or_default().fetch;
+                if !fetch.is_empty() {
+                    let reply = fetch.into_iter().map(|handle| (handle, ciphertext(handle))).collect();
+                    self.node.with("ciphertexts", |node| node.on_ciphertexts(operator, class, reply, now_ms));
                 }
             }
-            while let Some(push) = node.next_push(streams[class], now_ms) {
-                assert!(push.refused.is_empty(), "a request was refused");
-                answers += push.answers.len() as u64;
-                push.answers.into_iter().for_each(|(id, _)| node.cancel(streams[class], id));
-            }
         }
-        answers
     }
 
-    fn report(&mut self, minute: u64, paid: u64, seconds: u64) {
-        let votes = std::mem::take(&mut self.votes);
-        let [checking, counting] =
-            [&mut self.checking, &mut self.counting].map(|time| (std::mem::take(time) / votes).as_nanos());
+    fn report(&mut self, minute: f64, paid: u64, seconds: u64) {
+        let checking = (std::mem::take(&mut self.checking) / std::mem::take(&mut self.votes)).as_nanos();
         let (answers, waiting, mb) =
             (self.answers, self.node.node.stats().waiting_requests, Usage::own().rss_mb as u64);
-        let locked = std::mem::take(&mut self.node.total).as_millis() as u64 / (10 * seconds);
         let longest = std::mem::take(&mut self.node.longest).as_millis();
-        print!("{minute:6} {paid:9} {answers:9} {waiting:8} {mb:6} {checking:19} {counting:12}");
-        println!(" {locked:9} {longest:11}");
+        let percent = |time: Duration| time.as_secs_f64() * 100. / seconds as f64;
+        let totals = std::mem::take(&mut self.node.totals);
+        let each = Vec::from_iter(totals.iter().map(|(kind, &time)| format!("{kind} {:.1}", percent(time))));
+        print!("{minute:6.1} {paid:9} {answers:9} {waiting:8} {mb:6} {checking:19} {longest:11}");
+        println!("  {:.0}: {}", percent(totals.values().sum()), each.join(", "));
     }
+}
+
+/// One of 32,768, of which a few pay most.
+fn firm_of(payslip: Handle) -> Grantor {
+    let rank = 2_f64.powf(f64::from(u16::from_le_bytes([payslip.0[0], payslip.0[1]])) * 15. / 65_536.);
+    Grantor { account: Address::left_padding_from(&(rank as u16).to_be_bytes()), has_quota: true }
 }
 
 /// A payment's granted values. The first is its payslip.

@@ -142,6 +142,10 @@ impl Budget {
         self.accounts.iter_mut().find_map(|account| account.pay(&is_congested, now_ms))
     }
 
+    pub fn debts(&self) -> usize {
+        self.accounts.iter().map(|account| account.unpaid.len() + account.lent.len()).sum()
+    }
+
     /// Drops a stream's debts, and gives their cost.
     pub fn write_off(&mut self, stream: SubscriberId) -> u64 {
         let mut cost = 0;

@@ -209,6 +209,10 @@ impl CiphertextFetcher {
         self.wanted.len()
     }
 
+    pub fn undecided(&self) -> usize {
+        self.undecided.len()
+    }
+
     pub fn are_operators_behind(&self) -> bool {
         self.undecided.len() > MAX_OVERDUE
     }

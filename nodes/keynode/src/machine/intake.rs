@@ -104,8 +104,16 @@ impl KeyNode {
         }
     }
 
+    /// Whether any want still waits for this block. Another caller's read of it may have ended since it was asked for.
+    pub fn needs(&self, load: Load) -> bool {
+        let first = |subscriber: &Subscriber| {
+            subscriber.waiting(Wait::Load, load.block).next().map(|want| want.block)
+        };
+        self.subscribers.values().any(|subscriber| first(subscriber) == Some(load.block))
+    }
+
     /// `loaded` must be the final block that `load` names, with the bytes that its receipts took. It is `None` if
-    /// the ledger gave no answer.
+    /// the ledger gave no answer, or the node no longer [needs](Self::needs) it.
     pub fn on_loaded(&mut self, load: Load, loaded: Option<(&Block, usize)>) {
         let budgets = self.budgets.get_mut(&load.caller).expect("a caller's budgets are kept");
         budgets[load.class].loading.remove(&load.block);

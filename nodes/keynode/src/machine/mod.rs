@@ -272,6 +272,21 @@ impl KeyNode {
         }
     }
 
+    /// How many wait at each step of a read, by what they wait for. Votes and ciphertexts are counted in handles, and
+    /// sealing in limbs.
+    pub fn queues(&self, class: Class) -> [(&'static str, usize); 6] {
+        let pool = &self.pools[class];
+        let streams = || self.subscribers.values().filter(|it| it.class == class);
+        [
+            ("ledger", streams().map(Subscriber::unproven).sum()),
+            ("credit", self.budgets.values().map(|budgets| budgets[class].debts()).sum()),
+            ("votes", pool.fetcher.undecided()),
+            ("ciphertext", pool.fetcher.wanted() - pool.fetcher.undecided()),
+            ("sealing", pool.unsealed_limbs() as usize),
+            ("subscriber", streams().map(Subscriber::unsent).sum()),
+        ]
+    }
+
     fn each_pool(&mut self, change: impl Fn(&mut RequestPool)) {
         for class in Class::ALL {
             change(&mut self.pools[class]);

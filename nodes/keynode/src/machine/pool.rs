@@ -269,6 +269,10 @@ impl RequestPool {
         self.entries.len()
     }
 
+    pub fn unsealed_limbs(&self) -> u64 {
+        self.queued_limbs.iter().sum::<u64>() + self.sealing_limbs
+    }
+
     pub fn kept_answers(&self) -> usize {
         self.released.len()
     }

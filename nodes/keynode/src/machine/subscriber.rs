@@ -197,6 +197,14 @@ impl Subscriber {
         self.places.contains_key(&id)
     }
 
+    pub fn unproven(&self) -> usize {
+        self.waits.len()
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.outcomes.len()
+    }
+
     pub fn wanted(&self) -> Vec<RequestId> {
         self.places.keys().copied().collect()
     }

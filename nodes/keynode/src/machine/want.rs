@@ -72,6 +72,18 @@ impl CheckedWant {
         }
     }
 
+    /// About what it takes in memory.
+    pub fn size_bytes(&self) -> usize {
+        let handles = match &self.basis {
+            Basis::Grants(signed, _) | Basis::Shared(signed) => {
+                signed.request.handles.len() + signed.request.grants.iter().map(Vec::len).sum::<usize>()
+            }
+            Basis::Ledger | Basis::Nothing => 0,
+        };
+        let offers = self.offers.iter().map(|offer| size_of::<Offer>() + offer.ciphertext.len());
+        size_of::<Self>() + handles * size_of::<Handle>() + offers.sum::<usize>()
+    }
+
     pub(super) fn key(&self) -> (RequestId, ReadPath) {
         let is_on_ledger = matches!(self.basis, Basis::Ledger | Basis::Shared(_));
         (self.id, if is_on_ledger { ReadPath::Ledger } else { ReadPath::Direct })

@@ -1,9 +1,11 @@
 //! The IO around the state machines.
 
 mod disk;
+mod driver;
 mod routes;
 mod service;
 mod streams;
+mod telemetry;
 mod workers;
 
 use std::sync::{Arc, OnceLock};
@@ -18,6 +20,7 @@ use veilpay_protocol::BlockId;
 
 use crate::{Bounds, Sealer, ceremony};
 use disk::Disk;
+use driver::Driver;
 use routes::Front;
 pub use routes::Status;
 use service::Service;
@@ -64,9 +67,10 @@ pub async fn run(ctx: Context) -> Result<()> {
         let (keys, share) = key.await?;
         let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share)?;
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
-        let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), index, bounds, sealer, disk, &start));
+        let (driver, events) = Driver::new();
+        let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), bounds, sealer, disk, driver));
         let _streams = streams::follow_operators(&started);
-        service.get_or_init(|| started).clone().run(start.id()).await
+        service.get_or_init(|| started).clone().run(index, &start, events).await
     };
     tokio::select! {
         served = ctx.serve(front.router(bounds)) => served,

@@ -15,6 +15,7 @@ use veilpay_protocol::wire::{Claim, ClaimRefusal};
 use veilpay_protocol::{Class, PerClass, Seat};
 
 use super::disk::Disk;
+use super::driver::State;
 use super::service::Service;
 use super::streams::{self, caller_of};
 use crate::{Bounds, Stats};
@@ -84,16 +85,18 @@ impl Front {
         };
         subscribers
             .answer_metered(&for_claims, move |account, claim| claims.clone().claim(account, claim))
-            .route("/v1/status", get(async move || Json(front.status())))
+            .route("/v1/status", get(async move || Json(front.status().await)))
             .route("/v1/evidence", get(evidence))
     }
 
     async fn claim(self: Arc<Self>, account: Account, claim: Claim) -> Result<Paid<Claim>, Refusal> {
         let (service, caller) = (self.service()?.clone(), caller_of(&account));
-        let look = || {
-            let (service, Claim { request, block, .. }) = (service.clone(), &claim);
-            let (id, block) = (*request, *block);
-            account.run(move || Ok(service.state.lock().node.claimable(id, block, caller, service.now_ms())))
+        let (id, block) = (claim.request, claim.block);
+        let look = async || {
+            // Its turn is what keeps one caller's claims from filling the machine's queue.
+            account.run(|| Ok(())).await?;
+            let look = move |state: &mut State| state.node.claimable(id, block, caller, state.now_ms);
+            Ok::<_, Refusal>(service.driver.ask("claims", look).await)
         };
         let find = async {
             for pause_ms in CLAIM_PAUSES_MS {
@@ -120,14 +123,20 @@ impl Front {
         }
     }
 
-    fn status(&self) -> Status {
+    async fn status(&self) -> Status {
+        let (operators_up, stats) = match self.service.get() {
+            Some(service) => {
+                service.driver.ask("status", |state| (state.operators_up(), state.node.stats())).await
+            }
+            None => Default::default(),
+        };
         Status {
             index: self.index,
             has_key: self.service.get().is_some(),
             ready: self.ctx.is_ready(),
-            operators_up: self.service.get().map_or(0, |service| service.operators_up()),
+            operators_up,
             liars: self.disk.evidence().iter().map(|exhibit| exhibit.operator).collect(),
-            stats: self.service.get().map(|service| service.state.lock().node.stats()).unwrap_or_default(),
+            stats,
         }
     }
 }

@@ -1,31 +1,36 @@
 //! Drives the [`KeyNode`]: feeds it the chain, carries out its actions, and sends what it has for each stream.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::{from_fn, once};
+use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context as _, Result};
-use metrics::{counter, gauge};
+use anyhow::{Context as _, Result, bail};
+use metrics::{counter, histogram};
 use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::{debug, warn};
 use veilpay_chain::{GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
-use veilpay_node::{Context, Outbox, Peer, READY_FOR};
+use veilpay_node::{Context, Peer, READY_FOR};
 use veilpay_protocol::abi::Executor::Access;
 use veilpay_protocol::checkpoint::InclusionProof;
-use veilpay_protocol::stream::{Shares, WantResults};
 use veilpay_protocol::wire::AskProofs;
-use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
+use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
 
 use super::disk::{Disk, save_newest};
+use super::driver::{Driver, Events, State};
+use super::telemetry::publish_metrics;
 use super::workers::Workers;
 use super::{CALL_TIMEOUT, LEDGER_RETRY};
-use crate::{AccessCheck, Action, Bounds, Caller, KeyNode, Load, Sealer, SubscriberId, WantChecker};
+use crate::{AccessCheck, Action, Bounds, Caller, KeyNode, Load, Sealer, WantChecker};
 
-/// What comes in between two polls goes out in one message.
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The machine takes updates only once in a poll, so a node that catches up gives it several.
+const UPDATES_AT_ONCE: usize = 16;
 /// How often a node that gets no blocks looks whether it has fallen behind, or lost its operators.
 const LAG_INTERVAL: Duration = Duration::from_millis(100);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,7 +44,7 @@ const MAX_PROOF_BYTES: usize = 1_200;
 pub struct Service {
     pub ctx: Context,
     bounds: Bounds,
-    pub state: Mutex<State>,
+    pub driver: Driver,
     pub sealer: Arc<Sealer>,
     pub checker: WantChecker,
     pub operators: Vec<Peer>,
@@ -50,33 +55,22 @@ pub struct Service {
     checked_at: Mutex<Option<Arc<Header>>>,
     loads: PerClass<GasLimiter>,
     disk: Arc<Disk>,
-    started: Instant,
-}
-
-/// The machine, and the streams that it knows to be open.
-pub struct State {
-    pub node: KeyNode,
-    pub subscribers: BTreeMap<SubscriberId, Outbox<Shares>>,
-    pub operators: BTreeMap<(Class, usize), Outbox<WantResults>>,
 }
 
 impl Service {
     pub fn new(
         ctx: Context,
         rpc: Rpc,
-        index: usize,
         bounds: Bounds,
         sealer: Sealer,
         disk: Arc<Disk>,
-        finalized: &Header,
+        driver: Driver,
     ) -> Self {
-        let node = KeyNode::new(&ctx.network, index, bounds, finalized.id(), finalized.timestamp);
         Self {
-            state: Mutex::new(State { node, subscribers: BTreeMap::new(), operators: BTreeMap::new() }),
+            driver,
             sealer: sealer.into(),
             checker: WantChecker::new(ctx.network.clone()),
             operators: ctx.operators(),
-            started: Instant::now(),
             ctx,
             bounds,
             rpc,
@@ -87,25 +81,21 @@ impl Service {
         }
     }
 
-    pub fn now_ms(&self) -> u64 {
-        self.started.elapsed().as_millis() as u64
-    }
-
-    /// The operators to which its stream for payslips is open.
-    pub fn operators_up(&self) -> usize {
-        self.state.lock().operators.keys().filter(|(class, _)| *class == Class::Awaited).count()
-    }
-
     /// Runs until it is dropped, or the ledger breaks finality.
-    pub async fn run(self: Arc<Self>, start: BlockId) -> Result<()> {
-        self.publish_metrics();
+    pub async fn run(self: Arc<Self>, index: usize, start: &Header, events: Events) -> Result<()> {
+        let node = KeyNode::new(&self.ctx.network, index, self.bounds, start.id(), start.timestamp);
+        let calls = self.start_machine(node, events)?;
+        self.driver.tell("status", |state| publish_metrics(state));
         let mut tasks = JoinSet::new();
-        tasks.spawn(self.clone().act());
-        let (finalized, disk) = (watch::Sender::new(start), self.disk.clone());
+        tasks.spawn(self.clone().make_calls(calls));
+        let (finalized, disk) = (watch::Sender::new(start.id()), self.disk.clone());
         tokio::spawn(save_newest(finalized.subscribe(), SAVE_INTERVAL, move |block| {
             disk.set_finalized(block)
         }));
-        self.follow_chain(start, &finalized).await
+        tokio::select! {
+            ended = self.follow_chain(start.id(), &finalized) => ended,
+            _ = tasks.join_next() => bail!("the machine's thread stopped"),
+        }
     }
 
     async fn follow_chain(&self, start: BlockId, finalized: &watch::Sender<BlockId>) -> Result<()> {
@@ -114,86 +104,106 @@ impl Service {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                update = updates.recv() => {
-                    let update = update.context("the chain follower stopped")?;
-                    self.take_in(&update.map_err(|violation| self.ctx.halt(violation))?, finalized);
+                first = updates.recv() => {
+                    let first = first.context("the chain follower stopped")?;
+                    let all = once(first).chain(from_fn(|| updates.try_recv())).take(UPDATES_AT_ONCE);
+                    let all = all.collect::<Result<_, _>>().map_err(|violation| self.ctx.halt(violation))?;
+                    self.take_in(all, finalized).await;
                     self.ctx.note_update(updates.is_progressing());
                     updated_at = Instant::now();
                 }
                 _ = ticks.tick() => {
-                    let is_cut_off = self.operators_up() < self.ctx.network.operators.threshold;
+                    let operators_up = self.driver.ask("status", |state| state.operators_up()).await;
+                    let is_cut_off = operators_up < self.ctx.network.operators.threshold;
                     self.ctx.set_lacking(is_cut_off.then_some("streams to a quorum of operators"));
                 }
             }
             self.ctx.set_serving(updates.caught_up() || (self.ctx.is_serving() && updates.keeps_up()));
             // No block may come to say that a request has expired. A clock that is wrong does no harm while they do.
             if self.ctx.is_serving() && updated_at.elapsed() >= READY_FOR {
-                self.state.lock().node.pass_time(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+                let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+                self.driver.tell("blocks", move |state| state.node.pass_time(now));
             }
         }
     }
 
-    fn take_in(&self, update: &ChainUpdate, finalized: &watch::Sender<BlockId>) {
-        self.state.lock().node.on_chain(update);
-        if let &ChainUpdate::Finalize(block) = update {
-            self.publish_metrics();
+    async fn take_in(&self, updates: Vec<ChainUpdate>, finalized: &watch::Sender<BlockId>) {
+        let newest_final = updates.iter().rev().find_map(|update| match update {
+            ChainUpdate::Finalize(block) => Some(*block),
+            _ => None,
+        });
+        let take_in = move |state: &mut State| {
+            updates.iter().for_each(|update| state.node.on_chain(update));
+            publish_metrics(state);
+            // Freeing a block is slow too, so it is left to the caller.
+            updates
+        };
+        self.driver.ask("blocks", take_in).await;
+        if let Some(block) = newest_final {
             finalized.send_replace(block);
         }
     }
 
-    async fn act(self: Arc<Self>) -> std::convert::Infallible {
-        let mut calls = JoinSet::new();
+    /// Gives the calls that the machine wants made. It stops when they are dropped.
+    fn start_machine(&self, node: KeyNode, events: Events) -> Result<UnboundedReceiver<Action>> {
+        let (ctx, (calls, to_make)) = (self.ctx.clone(), unbounded_channel());
         let workers = Workers::start(&self.sealer, self.bounds.cores.map_or(1, u16::from));
-        let mut ticks = interval(POLL_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            ticks.tick().await;
+        let poll = move |State { node, subscribers, operators, now_ms }: &mut State| {
+            workers.take_sealed().for_each(|(ticket, answer)| node.on_sealed(ticket, answer));
             let mut jobs = PerClass::<Vec<_>>::default();
-            for action in self.turn(&workers) {
+            for action in node.poll(*now_ms) {
                 match action {
                     Action::Seal(job) => jobs[job.ticket.class].push(job),
-                    call => drop(calls.spawn(self.clone().perform(call))),
+                    call => _ = calls.send(call),
                 }
             }
             Class::ALL.into_iter().for_each(|class| workers.seal(class, std::mem::take(&mut jobs[class])));
-            while calls.try_join_next().is_some() {}
-        }
+            if ctx.is_serving() {
+                subscribers.iter().for_each(|(&id, outbox)| outbox.fill(|| node.next_push(id, *now_ms)));
+            }
+            for (&(class, operator), outbox) in operators.iter() {
+                outbox.fill(|| node.next_message(operator, class, *now_ms));
+            }
+            if calls.is_closed() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        thread::Builder::new().name("machine".into()).spawn(move || events.run(node, poll))?;
+        Ok(to_make)
     }
 
-    fn turn(&self, workers: &Workers) -> Vec<Action> {
-        let State { node, subscribers, operators } = &mut *self.state.lock();
-        let now_ms = self.now_ms();
-        workers.take_sealed().for_each(|(ticket, answer)| node.on_sealed(ticket, answer));
-        let actions = node.poll(now_ms);
-        if self.ctx.is_serving() {
-            subscribers.iter().for_each(|(&id, outbox)| outbox.fill(|| node.next_push(id, now_ms)));
+    async fn make_calls(self: Arc<Self>, mut calls: UnboundedReceiver<Action>) {
+        let mut under_way = JoinSet::new();
+        while let Some(call) = calls.recv().await {
+            under_way.spawn(self.clone().perform(call));
+            while under_way.try_join_next().is_some() {}
         }
-        for (&(class, operator), outbox) in operators.iter() {
-            outbox.fill(|| node.next_message(operator, class, now_ms));
-        }
-        actions
     }
 
     async fn perform(self: Arc<Self>, action: Action) {
         match action {
             Action::CheckAccess(check) => {
+                let asked_at = Instant::now();
                 let verdicts = or_pause(self.check_access(&check).await).await;
-                self.state.lock().node.on_access(&check, verdicts);
+                histogram!("veilpay_keynode_access_check_seconds").record(asked_at.elapsed());
+                self.driver.tell("ledger", move |state| state.node.on_access(&check, verdicts));
             }
             Action::AskRoots(query) => {
                 let roots =
                     self.rpc.recorded_roots(self.ctx.network.contracts.checkpoints, &query.batches).await;
-                self.state.lock().node.on_roots(&query, &roots.unwrap_or_default());
+                self.driver
+                    .tell("ledger", move |state| state.node.on_roots(&query, &roots.unwrap_or_default()));
             }
             Action::Load(load) => {
-                let loaded = or_pause(self.load(load).await).await;
-                self.state.lock().node.on_loaded(load, loaded.as_ref().map(|(block, size)| (block, *size)));
+                if or_pause(self.load(load).await).await != Some(true) {
+                    self.driver.tell("ledger", move |state| state.node.on_loaded(load, None));
+                }
             }
             Action::AskProofs { operator, class, handles } => {
                 let reply = self.fetch_proofs(operator, handles).await;
                 let (proofs, roots) =
                     reply.inspect_err(|error| debug!(operator, %error, "no proofs")).unwrap_or_default();
-                self.state.lock().node.on_proofs(operator, class, &proofs, &roots, self.now_ms());
+                self.driver.tell("proofs", move |state| {
+                    state.node.on_proofs(operator, class, &proofs, &roots, state.now_ms)
+                });
             }
             Action::Keep(evidence) => {
                 warn!(operator = evidence.operator, handle = %evidence.handle, "an operator signed a wrong digest");
@@ -233,10 +243,21 @@ impl Service {
         Ok(self.checked_at.lock().insert(header).clone())
     }
 
-    async fn load(&self, load: Load) -> Result<(Block, usize), RpcError> {
+    /// Returns whether the machine was given the block. After a restart all gateways ask for the same ones.
+    async fn load(&self, load: Load) -> Result<bool, RpcError> {
         let header = self.rpc.final_header(load.block).await?;
         let _room = self.loads[load.class].admit(&header).await;
-        self.rpc.decode_block(header, self.ctx.network.contracts, Scope::All).await
+        if !self.driver.ask("ledger", move |state| state.node.needs(load)).await {
+            return Ok(false);
+        }
+        let (block, size_bytes) =
+            self.rpc.decode_block(header, self.ctx.network.contracts, Scope::All).await?;
+        let take_in = move |state: &mut State| {
+            state.node.on_loaded(load, Some((&block, size_bytes)));
+            block
+        };
+        self.driver.ask("ledger", take_in).await;
+        Ok(true)
     }
 
     /// The proofs that the operator has, and the ledger's roots for their batches.
@@ -253,24 +274,6 @@ impl Service {
         let batches: BTreeSet<_> = proofs.iter().map(|(_, proof)| proof.batch).collect();
         let batches = batches.into_iter().take(MAX_ROOTS_PER_REPLY).collect();
         Ok((proofs, self.rpc.recorded_roots(self.ctx.network.contracts.checkpoints, &batches).await?))
-    }
-
-    fn publish_metrics(&self) {
-        let stats = self.state.lock().node.stats();
-        gauge!("veilpay_keynode_finalized").set(stats.finalized as f64);
-        gauge!("veilpay_keynode_operators_up").set(self.operators_up() as f64);
-        gauge!("veilpay_keynode_parked_requests").set(stats.waiting_requests as f64);
-        gauge!("veilpay_keynode_waiting_handles").set(stats.waiting_handles as f64);
-        gauge!("veilpay_keynode_held_answers").set(stats.held_answers as f64);
-        counter!("veilpay_keynode_asked_total").absolute(stats.asked);
-        counter!("veilpay_keynode_sealed_total").absolute(stats.sealed);
-        counter!("veilpay_keynode_released_total").absolute(stats.released);
-        counter!("veilpay_keynode_proved_total").absolute(stats.proved);
-        counter!("veilpay_keynode_shed_total").absolute(stats.shed);
-        counter!("veilpay_keynode_loaded_blocks_total").absolute(stats.loaded);
-        for (operator, &count) in stats.wrong_votes.iter().enumerate() {
-            counter!("veilpay_keynode_wrong_votes_total", "operator" => operator.to_string()).absolute(count);
-        }
     }
 }
 

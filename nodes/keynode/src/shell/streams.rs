@@ -6,18 +6,22 @@ use std::time::Duration;
 
 use metrics::counter;
 use tokio::task::JoinSet;
-use veilpay_node::{Account, Refusal, StreamEvent, Subscriber};
-use veilpay_protocol::stream::{Results, WantResults, WantShares};
+use veilpay_node::{Account, StreamEvent, Subscriber};
+use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Results, WantResults, WantShares};
+use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{Class, Seat};
 
+use super::driver::State;
 use super::service::Service;
-use crate::{Caller, CheckedVotes, SubscriberId, Useful};
+use crate::{Caller, CheckedVotes, CheckedWant, KeyNode, Useful};
 
 /// The part of a core that one operator's stream may take with what is of no use.
 const OPERATOR_PERCENT: u32 = 6;
 /// About twice what each costs. An honest operator's stream is thus never slowed, however much is computed.
 const EARNED_BY_A_VOTE: Duration = Duration::from_micros(2);
 const EARNED_BY_A_CIPHERTEXT: Duration = Duration::from_micros(8);
+/// In the machine's queue, so many bytes count as much as a vote. So the longest message fills its stream's room.
+const BYTES_PER_ITEM: usize = MAX_MESSAGE_BYTES / MAX_ASK;
 
 pub fn caller_of(account: &Account) -> Caller {
     match account.caller.seat() {
@@ -28,36 +32,44 @@ pub fn caller_of(account: &Account) -> Caller {
 
 pub async fn serve(service: Arc<Service>, account: Account, subscriber: Subscriber<WantShares>) {
     let Subscriber { class, outbox, mut inbox, replaced, .. } = subscriber;
-    let id = {
-        let mut state = service.state.lock();
-        let id = state.node.subscribe(caller_of(&account), class);
+    let caller = caller_of(&account);
+    let subscribe = move |state: &mut State| {
+        let id = state.node.subscribe(caller, class);
         state.subscribers.insert(id, outbox);
         id
     };
+    let id = service.driver.ask("streams", subscribe).await;
+    let (queue, ended) = (service.driver.stream_queue(), replaced.child_token());
     let take_in = || {
-        let service = service.clone();
-        move |wants| take_in(&service, id, wants)
+        let (service, queue, ended) = (service.clone(), queue.clone(), ended.clone());
+        move |WantShares { cancel, add }| {
+            let add: Vec<_> = add.into_iter().map(|want| service.checker.check(want)).collect();
+            let size_bytes: usize = add.iter().map(CheckedWant::size_bytes).sum();
+            queue.push(
+                "wants",
+                cancel.len() + add.len() + size_bytes / BYTES_PER_ITEM,
+                move |State { node, .. }| {
+                    cancel.into_iter().for_each(|request| node.cancel(id, request));
+                    if add.into_iter().try_for_each(|want| node.add(id, want)).is_err() {
+                        ended.cancel();
+                    }
+                    Duration::ZERO
+                },
+            );
+            Ok(())
+        }
     };
-    replaced
-        .run_until_cancelled(async { while inbox.recv_metered(&account, take_in()).await.is_some() {} })
-        .await;
+    let read = async {
+        while inbox.recv_metered(&account, take_in()).await.is_some() {
+            queue.room().await;
+        }
+    };
+    ended.run_until_cancelled(read).await;
 
-    let mut state = service.state.lock();
-    state.subscribers.remove(&id);
-    state.node.unsubscribe(id);
-}
-
-/// The machine is locked for one request at a time, and never while a signature is checked.
-fn take_in(
-    service: &Service,
-    id: SubscriberId,
-    WantShares { cancel, add }: WantShares,
-) -> Result<(), Refusal> {
-    cancel.into_iter().for_each(|request| service.state.lock().node.cancel(id, request));
-    add.into_iter().try_for_each(|want| {
-        let want = service.checker.check(want);
-        service.state.lock().node.add(id, want).map_err(Refusal::bad_call)
-    })
+    service.driver.tell("streams", move |state| {
+        state.subscribers.remove(&id);
+        state.node.unsubscribe(id);
+    });
 }
 
 /// Follows every operator's results, until the set is dropped.
@@ -69,33 +81,45 @@ pub fn follow_operators(service: &Arc<Service>) -> JoinSet<Infallible> {
 }
 
 async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -> Infallible {
-    let take_in = |event: StreamEvent<WantResults>| match event {
-        StreamEvent::Opened(outbox) => {
-            let mut state = service.state.lock();
-            state.operators.insert((class, operator), outbox);
-            state.node.on_stream(operator, class, true, service.now_ms());
-        }
-        StreamEvent::Pushed(Results::Votes(batch)) => {
-            match CheckedVotes::check(&service.ctx.network, operator, batch) {
-                Some(votes) => service.state.lock().node.on_votes(class, &votes, service.now_ms()),
-                None => counter!("veilpay_keynode_bad_batches_total", "operator" => operator.to_string())
-                    .increment(1),
-            }
-        }
-        StreamEvent::Pushed(Results::Ciphertexts(reply)) => {
-            counter!("veilpay_keynode_fetched_total").increment(reply.len() as u64);
-            service.state.lock().node.on_ciphertexts(operator, class, reply, service.now_ms());
-        }
-        StreamEvent::Closed => {
-            let mut state = service.state.lock();
-            state.operators.remove(&(class, operator));
-            state.node.on_stream(operator, class, false, service.now_ms());
-        }
-    };
-    let on_event = |event| {
-        take_in(event);
-        let Useful { votes, ciphertexts } = service.state.lock().node.take_useful(operator, class);
+    let queue = service.driver.stream_queue();
+    let earned = move |node: &mut KeyNode| {
+        let Useful { votes, ciphertexts } = node.take_useful(operator, class);
         EARNED_BY_A_VOTE * votes + EARNED_BY_A_CIPHERTEXT * ciphertexts
     };
-    service.operators[operator].stay_subscribed(class, OPERATOR_PERCENT, on_event).await
+    let on_event = |event: StreamEvent<WantResults>| {
+        match event {
+            StreamEvent::Opened(outbox) => queue.push("streams", 1, move |state| {
+                state.operators.insert((class, operator), outbox);
+                state.node.on_stream(operator, class, true, state.now_ms);
+                Duration::ZERO
+            }),
+            StreamEvent::Pushed(Results::Votes(batch)) => {
+                let count = batch.votes.len();
+                match CheckedVotes::check(&service.ctx.network, operator, batch) {
+                    Some(votes) => queue.push("votes", count, move |State { node, now_ms, .. }| {
+                        node.on_votes(class, &votes, *now_ms);
+                        earned(node)
+                    }),
+                    None => counter!("veilpay_keynode_bad_batches_total", "operator" => operator.to_string())
+                        .increment(1),
+                }
+            }
+            StreamEvent::Pushed(Results::Ciphertexts(reply)) => {
+                counter!("veilpay_keynode_fetched_total").increment(reply.len() as u64);
+                let items = reply.iter().map(|(_, bytes)| 1 + bytes.len() / BYTES_PER_ITEM).sum();
+                queue.push("ciphertexts", items, move |State { node, now_ms, .. }| {
+                    node.on_ciphertexts(operator, class, reply, *now_ms);
+                    earned(node)
+                });
+            }
+            StreamEvent::Closed => queue.push("streams", 1, move |state| {
+                state.operators.remove(&(class, operator));
+                state.node.on_stream(operator, class, false, state.now_ms);
+                Duration::ZERO
+            }),
+        }
+        Duration::ZERO
+    };
+    let peer = &service.operators[operator];
+    peer.stay_subscribed_deferring(class, OPERATOR_PERCENT, on_event, || queue.room()).await
 }

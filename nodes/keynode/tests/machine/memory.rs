@@ -158,6 +158,24 @@ fn asking_about_every_old_block_makes_only_a_bounded_stream_of_ledger_reads() {
     }
 }
 
+#[test]
+fn a_block_that_two_gateways_wait_for_is_needed_only_until_one_read_of_it_has_ended() {
+    let mut world = World::new();
+    world.commit_final([request(1, &[10]), request(2, &[11])]);
+    world.commit_final([request(3, &[12])]);
+    world.restart();
+    world.block_bytes = None;
+    for (caller, id, block) in [(GATEWAY, 1, 1), (BAD_GATEWAY, 2, 1), (BAD_GATEWAY, 3, 2)] {
+        world.on(caller, Class::Covered).flood([Want::OnLedger { id: word(id), block }]);
+        world.run_ms(50);
+    }
+    let load = |action: &Action| if let Action::Load(load) = *action { Some(load) } else { None };
+    let loads: [_; 3] = Vec::from_iter(world.log.iter().filter_map(load)).try_into().unwrap();
+    assert_eq!(loads.map(|load| world.node.needs(load)), [true; 3]);
+    world.node.on_loaded(loads[0], Some((&world.chain[1], 0)));
+    assert_eq!(loads.map(|load| world.node.needs(load)), [false, false, true]);
+}
+
 /// How many blocks a key node begins to read in ten seconds, when 48 streams of strangers each want a request in the
 /// block that `block_of` gives for the stream's number.
 fn loads_for_strangers(block_bytes: Option<usize>, block_of: fn(u64) -> u64) -> usize {
