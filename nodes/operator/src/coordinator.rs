@@ -19,7 +19,7 @@ use crate::{
     command::Command,
     intake::Intake,
     store::Store,
-    workers::{Crew, InputRules, Progress, WorkerEvent, Workers},
+    workers::{Crew, InputRules, Progress, Reserve, WorkerEvent, Workers},
 };
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -29,6 +29,13 @@ const EVENTS_AT_ONCE: usize = 32;
 /// To wake a thread costs more than to hash a job's results.
 const VOTE_EVERY: Duration = Duration::from_millis(5);
 const QUEUED_RESULTS: usize = 4096;
+
+enum Event {
+    Ledger((ChainUpdate, Option<Plan>)),
+    Worker(WorkerEvent),
+    Command(Command),
+    Tick,
+}
 
 pub struct Coordinator {
     operator: Arc<Operator>,
@@ -41,6 +48,7 @@ pub struct Coordinator {
     commands: mpsc::Receiver<Command>,
     workers: Workers,
     crew: Crew,
+    reserve: Reserve,
     /// Results that no block which has been taken in asks for, each with when it came.
     early: VecDeque<(Instant, Vec<Computed>)>,
     /// Blocks taken in since the start.
@@ -48,6 +56,8 @@ pub struct Coordinator {
     /// Blocks reverted since the last commit.
     reverted: u64,
     last_block_took: Duration,
+    /// The time that it has not spent waiting for something to do.
+    busy: Duration,
     started: Instant,
 }
 
@@ -79,10 +89,12 @@ impl Coordinator {
             workers: Workers::start(&settings, operator.ctx.identity.address(), &rules, &operator.store)
                 .await?,
             crew: Crew::default(),
+            reserve: Reserve::default(),
             early: VecDeque::new(),
             committed: 0,
             reverted: 0,
             last_block_took: Duration::ZERO,
+            busy: Duration::ZERO,
             started: Instant::now(),
             operator,
             settings,
@@ -96,23 +108,36 @@ impl Coordinator {
         reports.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let costs = self.settings.capacity(self.crew.slots).costs;
-            tokio::select! {
+            let event = tokio::select! {
                 () = ctx.shutdown.cancelled() => return Ok(()),
-                next = self.intake.next(&self.operator, costs), if self.has_room() => {
-                    let (update, plan) = next?;
+                next = self.intake.next(&self.operator, costs), if self.has_room() => Event::Ledger(next?),
+                event = self.workers.next_event() => Event::Worker(event?),
+                Some(command) = self.commands.recv() => Event::Command(command),
+                _ = reports.tick() => Event::Tick,
+            };
+            let woke = Instant::now();
+            let kind = match &event { Event::Ledger((ChainUpdate::Commit(_), _)) => "commit", Event::Ledger(_) => "final", Event::Worker(_) => "worker", _ => "other" }; // TMP
+            match event {
+                Event::Ledger((update, plan)) => {
                     self.take_in(&update, plan)?;
                     ctx.note_update(self.intake.is_progressing());
                 }
-                event = self.workers.next_event() => self.on_workers(event?)?,
-                Some(command) = self.commands.recv() => self.on_command(command)?,
-                _ = reports.tick() => self.report()?,
+                Event::Worker(event) => self.on_workers(event)?,
+                Event::Command(command) => self.on_command(command)?,
+                Event::Tick => self.report()?,
             }
             self.catch_up()?;
+            let t1 = woke.elapsed(); // TMP
             self.serve_subscribers();
-            self.dispatch(self.crew.room, Duration::MAX)?;
+            let t2 = woke.elapsed(); // TMP
+            self.dispatch(Duration::ZERO)?;
             for batch in self.engine.take_complete()? {
                 self.operator.recording.lock().completed(batch);
             }
+            let pause = woke.elapsed();
+            if pause.as_millis() > 40 { tracing::info!(?pause, kind, ?t1, ?t2, "TMP pause"); }
+            self.reserve.note_pause(pause);
+            self.busy += pause;
         }
     }
 
@@ -156,7 +181,7 @@ impl Coordinator {
     /// No job is handed out while a block is taken in. So workers first get work for as long as the last one took.
     fn take_in(&mut self, update: &ChainUpdate, plan: Option<Plan>) -> Result<()> {
         let ChainUpdate::Commit(_) = update else { return self.on_update(update, None) };
-        self.dispatch(self.crew.room + self.crew.reserve, self.last_block_took * self.crew.slots as u32)?;
+        self.dispatch(self.last_block_took)?;
         let started = Instant::now();
         self.on_update(update, plan)?;
         self.last_block_took = started.elapsed();
@@ -253,22 +278,23 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Hands out jobs until `room` are out, or until these new ones have `pad` between them.
-    fn dispatch(&mut self, room: usize, mut pad: Duration) -> Result<()> {
-        while !pad.is_zero()
+    /// Hands out jobs for every slot and the reserve, and for a `foreseen` pause on top.
+    fn dispatch(&mut self, foreseen: Duration) -> Result<()> {
+        while self.reserve.wants_job(&self.crew, self.engine.running_jobs(), foreseen)
             && !self.crew.is_led_by_another
             && self.catch_up.may_work(&self.engine)
-            && self.engine.running_jobs() < room
             && !self.operator.store.is_congested()
             && let Some(job) = self.engine.next_job()?
         {
-            pad = pad.saturating_sub(Duration::from_micros(job.pad_us()));
+            self.reserve.note_job(job.work_us());
             self.workers.send(job, self.settings.mode);
         }
         Ok(())
     }
 
     fn report(&mut self) -> Result<()> {
+        self.reserve.fade(REPORT_EVERY);
+        metrics::gauge!("veilpay_operator_coordinator_busy_seconds").set(self.busy);
         while self.early.pop_front_if(|(came, _)| came.elapsed() > KEEP_EARLY_RESULTS).is_some() {}
         // An engine that is full falls behind the ledger, and so would a standby's.
         let follows = self.operator.ctx.is_ready() || self.engine.is_full();

@@ -29,6 +29,11 @@ impl Assignment {
         self.steps().map(|step| self.costs.pad_us(&step.operation)).sum()
     }
 
+    /// With a rough figure for the arithmetic.
+    pub fn work_us(&self) -> u64 {
+        self.steps().map(|step| self.costs.work_us(&step.operation)).sum()
+    }
+
     /// The inner error is an operand that the archive lacks, for [`Engine::cannot_load`](crate::Engine::cannot_load).
     pub fn load(self, archive: &impl Archive) -> io::Result<Result<Job, Handle>> {
         let step = |it: &Computation| Step {

@@ -38,6 +38,9 @@ struct Args {
     /// Run these trials alone
     #[arg(long, value_delimiter = ',', default_value = "rush,backlog,failover,reads")]
     trials: Vec<Trial>,
+    /// The slots are threads of the operator, as in a scenario's run, and not of NATS workers. A failover needs NATS
+    #[arg(long, requires = "trials")]
+    without_nats: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// The program to measure [default: the `veilpay` beside this one]

@@ -61,7 +61,7 @@ pub struct Site {
 
 impl Site {
     /// The operator starts without a pad. Only a site that `is_read` has a seat for each of the [readers](crate::readers).
-    pub async fn start(binary: PathBuf, slots: usize, is_read: bool) -> Result<Self> {
+    pub async fn start(binary: PathBuf, slots: usize, is_read: bool, has_nats: bool) -> Result<Self> {
         let (dir, group) = (TempDir::with_prefix("veilpay-operator-")?, ProcessGroup::new()?);
         let pad = Pad { mode: PadMode::Wait, slots, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 };
         let readers = match is_read {
@@ -73,9 +73,10 @@ impl Site {
         let (listener, nats) = (TcpListener::bind("127.0.0.1:0").await?, plan.free_address()?);
         let node = plan.node_mut(OPERATOR);
         node.ledger_url = Some(format!("http://{}", listener.local_addr()?));
-        node.settings.insert("nats".into(), format!("url = 'nats://{nats}'").parse::<toml::Table>()?.into());
+        let server: toml::Table = format!("url = 'nats://{nats}'").parse()?;
+        node.settings.extend(has_nats.then(|| ("nats".into(), server.into())));
         let feed = Feed::serve(listener, Rpc::new(plan.direct_ledger_url())?);
-        let helpers = helper_commands(&binary, nats, slots).into_iter();
+        let helpers = helper_commands(&binary, nats, slots).into_iter().filter(|_| has_nats);
         let helpers = helpers
             .map(|mut it| group.spawn(&mut it, &dir.path().join("workers.log")))
             .collect::<Result<_>>()?;

@@ -60,15 +60,7 @@ pub async fn payday(args: &Args, slots: usize, seconds: usize) -> Result<Payday>
     let start_s = trial.site.restart_cold().await?.as_secs_f64();
     let round = trial.begin_round().await?;
     let (site, cpu_before) = (&trial.site, trial.site.cpu_s());
-    let (mut samples, start) = (Vec::new(), Instant::now());
-    while let head = site.net.rpc().header(Tag::Latest).await?.number
-        && head < round.blocks.end
-    {
-        if head >= round.blocks.start + RAMP_BLOCKS {
-            samples.push((status_when(&site.operator, |_| true).await?, start.elapsed().as_secs_f64()));
-        }
-        sleep(SAMPLE_EVERY).await;
-    }
+    let samples = round.sample(site).await?;
     let evaluated = round.check(&site.operator).await?.evaluated;
     ensure!(
         evaluated >= round.operations as u64,
@@ -110,6 +102,7 @@ pub struct Failover {
 }
 
 pub async fn failover(args: &Args, slots: usize, seconds: usize) -> Result<Failover> {
+    ensure!(!args.without_nats, "a standby needs NATS");
     let mut trial = Trial::start(args, slots, seconds, false).await?;
     status_when(&trial.site.operator, |it| it.ready).await?;
     sleep(TIME_TO_CLAIM_THE_LEAD).await;
@@ -141,6 +134,7 @@ pub struct Reads {
     /// For each kind of call, the largest part of a core that one caller used. Each has an allowance.
     most_cores_of_a_caller: BTreeMap<String, f64>,
     coordinator_cores: f64,
+    slots_busy: f64,
 }
 
 pub async fn reads(args: &Args, slots: usize, seconds: usize) -> Result<Reads> {
@@ -148,17 +142,19 @@ pub async fn reads(args: &Args, slots: usize, seconds: usize) -> Result<Reads> {
     let earlier = trial.prepare(&[]).await?;
     let (round, site) = (trial.begin_round().await?, &trial.site);
     let (start, cpu_before_s) = (Instant::now(), site.usage().cpu_s);
-    let p99_s = readers::play(&site.net, &earlier, &round, args.scale).await?;
+    let (p99_s, samples) =
+        tokio::try_join!(readers::play(&site.net, &earlier, &round, args.scale), round.sample(site))?;
+    let slots_busy = slope(&samples, |it| it.owed_pad_s) / slots as f64;
     let coordinator_cores = (site.usage().cpu_s - cpu_before_s) / start.elapsed().as_secs_f64();
     let mut most_cores_of_a_caller = site.most_charged_s().await?;
     most_cores_of_a_caller.values_mut().for_each(|charged_s| *charged_s /= seconds as f64);
     round.check(&site.operator).await?;
-    Ok(Reads { p99_s, most_cores_of_a_caller, coordinator_cores })
+    Ok(Reads { p99_s, most_cores_of_a_caller, coordinator_cores, slots_busy })
 }
 
 impl Trial {
     async fn start(args: &Args, slots: usize, seconds: usize, is_read: bool) -> Result<Self> {
-        let site = Site::start(args.binary(), slots, is_read).await?;
+        let site = Site::start(args.binary(), slots, is_read, !args.without_nats).await?;
         let (rpc, network) = (site.net.rpc(), site.net.network());
         let keys =
             rpc.call(network.contracts.committees, &Committees::publicKeysCall {}, Tag::Latest).await?;
@@ -196,6 +192,20 @@ impl Trial {
 }
 
 impl Round {
+    /// The operator's status while the round's blocks appear, each with its time in seconds.
+    async fn sample(&self, site: &Site) -> Result<Vec<(Status, f64)>> {
+        let (mut samples, start) = (Vec::new(), Instant::now());
+        while let head = site.net.rpc().header(Tag::Latest).await?.number
+            && head < self.blocks.end
+        {
+            if head >= self.blocks.start + RAMP_BLOCKS {
+                samples.push((status_when(&site.operator, |_| true).await?, start.elapsed().as_secs_f64()));
+            }
+            sleep(SAMPLE_EVERY).await;
+        }
+        Ok(samples)
+    }
+
     /// Waits until the round's checkpoints are final. Their roots cover every byte of every result.
     async fn check(&self, operator: &Peer) -> Result<Status> {
         let status = status_when(operator, |it| it.recorded_through >= self.blocks.end).await?;

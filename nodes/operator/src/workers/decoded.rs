@@ -17,7 +17,6 @@ const CAPACITY: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 #[derive(Clone)]
 pub struct Decoded(Arc<Mutex<LruCache<Handle, Entry>>>);
 
-#[derive(Clone)]
 struct Entry {
     bytes: Bytes,
     value: Arc<Working>,
@@ -32,22 +31,30 @@ impl Default for Decoded {
 impl Decoded {
     /// The bytes decide, not the handle: a worker can outlive the coordinator that it last worked for.
     pub fn decode_all(&self, operands: &[(Handle, Bytes)]) -> Result<Vec<Arc<Working>>, Error> {
+        let mut kept = self.0.lock();
         let known = |(handle, bytes): &(Handle, Bytes)| {
-            let known = self.0.lock().get(handle).cloned();
-            known.filter(|known| known.bytes == bytes).map(|known| known.value)
+            kept.get(handle).filter(|known| known.bytes == bytes).map(|known| known.value.clone())
         };
         let mut values: Vec<_> = operands.iter().map(known).collect();
+        drop(kept);
         let missing: Vec<_> = operands.iter().zip(&mut values).filter(|(_, value)| value.is_none()).collect();
         let decoded =
             Ciphertext::decode_all(&missing.iter().map(|((_, bytes), _)| &bytes[..]).collect::<Vec<_>>());
+        let mut new = Vec::with_capacity(missing.len());
         for (((handle, bytes), value), decoded) in missing.into_iter().zip(decoded) {
-            self.keep(*handle, bytes.clone(), value.insert(Arc::new(decoded?.into())).clone());
+            new.push((*handle, bytes.clone(), value.insert(Arc::new(decoded?.into())).clone()));
         }
+        self.keep(new);
         Ok(values.into_iter().flatten().collect())
     }
 
-    pub fn keep(&self, handle: Handle, bytes: Bytes, value: Arc<Working>) {
-        let _freed_after_unlocking = self.0.lock().push(handle, Entry { bytes, value });
+    /// All threads share the lock, so it is taken once for many values.
+    pub fn keep(&self, values: Vec<(Handle, Bytes, Arc<Working>)>) {
+        let mut freed_after_unlocking = Vec::with_capacity(values.len());
+        let mut kept = self.0.lock();
+        for (handle, bytes, value) in values {
+            freed_after_unlocking.extend(kept.push(handle, Entry { bytes, value }));
+        }
     }
 }
 

@@ -62,12 +62,13 @@ impl Evaluator {
         }
 
         let made: Vec<&Working> = job.steps.iter().map(|step| &*values[&step.result]).collect();
-        let mut results = Vec::with_capacity(made.len());
+        let (mut results, mut kept) = (Vec::with_capacity(made.len()), Vec::with_capacity(made.len()));
         for (step, bytes) in job.steps.iter().zip(Working::encode_all(&made)) {
             let (handle, ciphertext) = (step.result, Bytes::from(bytes));
-            self.decoded.keep(handle, ciphertext.clone(), values[&handle].clone());
+            kept.push((handle, ciphertext.clone(), values[&handle].clone()));
             results.push(Computed { handle, ciphertext });
         }
+        self.decoded.keep(kept);
         Ok(results)
     }
 

@@ -8,6 +8,7 @@ mod loaders;
 mod nats;
 mod pad;
 mod remote;
+mod reserve;
 mod roster;
 mod threads;
 
@@ -25,6 +26,7 @@ pub use self::{
     lead::Progress,
     pad::cpu_time,
     remote::{WorkerArgs, run_worker},
+    reserve::Reserve,
 };
 use crate::{PadMode, Settings, store::Store};
 
@@ -88,8 +90,7 @@ pub struct Crew {
     pub slots: usize,
     /// Jobs that may be out at once. Above `slots` it hides the round trip.
     pub room: usize,
-    /// More that may be out while the coordinator takes in a block. To queue as many all the time would delay every
-    /// step of a payslip.
+    /// The most that the [`Reserve`] may add to those.
     pub reserve: usize,
     /// Used by other processes so far.
     pub cpu: Duration,

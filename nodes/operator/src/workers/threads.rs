@@ -9,7 +9,6 @@ use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use rustix::time::ClockId;
 use veilpay_node::process::give_way;
-use veilpay_scheduler::Computed;
 
 use super::{Report, Task, cpu_time, decoded::Decoded, evaluate::Evaluator, pad};
 use crate::{PadMode, settings::cores};
@@ -24,10 +23,30 @@ const SLOTS_PER_BATCHER: usize = 32;
 /// A shorter pad would not hide the wait for a batch, or would leave the batchers too much to do.
 const LEAST_PAD_TO_BATCH: Duration = Duration::from_millis(40);
 const LEAST_PAD_PER_STEP: Duration = Duration::from_millis(3);
+/// A slot whose arithmetic is this many jobs behind waits for it.
+const UNDONE_PER_SLOT: usize = 4;
 
-/// With the job's share of the CPU time that its batch took.
-type Outcome = (Result<Vec<Computed>, veilpay_cipher::Error>, Duration);
-type Request = (Task, Sender<Outcome>);
+/// A job that has begun. Its slot and a thread for the arithmetic each hold it, and the last to let go reports it.
+struct Running {
+    report: Report,
+    on_report: Option<Box<dyn FnOnce(Report) + Send>>,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let report = Report { results: std::mem::take(&mut self.report.results), ..self.report };
+        if let Some(on_report) = self.on_report.take() {
+            on_report(report);
+        }
+    }
+}
+
+struct Request {
+    task: Task,
+    running: Arc<Mutex<Running>>,
+    /// That of its slot.
+    borrowed: Arc<Mutex<Duration>>,
+}
 
 /// Each task goes in with a `Label` that comes back with its report. The threads end with the sender.
 pub fn spawn<Label: Send + 'static>(
@@ -35,15 +54,18 @@ pub fn spawn<Label: Send + 'static>(
     on_report: impl Fn(Label, Report) + Clone + Send + 'static,
 ) -> io::Result<Sender<(Label, Task)>> {
     let (sender, tasks) = crossbeam_channel::unbounded::<(Label, Task)>();
-    let decoded = Decoded::default();
-    let batchers = spawn_pool("batcher", slots.div_ceil(SLOTS_PER_BATCHER), &decoded, gather)?;
-    let soloists = spawn_pool("soloist", slots.min(cores()), &decoded, |it| Some(vec![it.recv().ok()?]))?;
+    let (decoded, most) = (Decoded::default(), UNDONE_PER_SLOT * slots);
+    let batchers = spawn_pool("batcher", slots.div_ceil(SLOTS_PER_BATCHER), most, &decoded, gather)?;
+    let soloists = spawn_pool("soloist", slots, most, &decoded, |it| Some(vec![it.recv().ok()?]))?;
     for _ in 0..slots {
-        let mut slot =
-            Slot { batchers: batchers.clone(), soloists: soloists.clone(), borrowed: Duration::ZERO };
+        let slot = Slot { batchers: batchers.clone(), soloists: soloists.clone(), borrowed: Arc::default() };
         let (tasks, on_report) = (tasks.clone(), on_report.clone());
-        let work = move || tasks.into_iter().for_each(|(label, task)| on_report(label, slot.run(task)));
-        std::thread::Builder::new().name("slot".into()).spawn(work)?;
+        std::thread::Builder::new().name("slot".into()).spawn(move || {
+            for (label, task) in tasks {
+                let on_report = on_report.clone();
+                slot.run(task, Box::new(move |report| on_report(label, report)));
+            }
+        })?;
     }
     Ok(sender)
 }
@@ -52,28 +74,25 @@ struct Slot {
     batchers: Sender<Request>,
     /// For jobs that cannot wait for a batch.
     soloists: Sender<Request>,
-    /// What its last job's arithmetic took on another thread.
-    borrowed: Duration,
+    /// What its jobs' arithmetic has taken on other threads since its last pad.
+    borrowed: Arc<Mutex<Duration>>,
 }
 
 impl Slot {
-    fn run(&mut self, task: Task) -> Report {
+    /// Returns once the pad is paid. To wait for the arithmetic too would idle the slot whenever a batch is late.
+    fn run(&self, task: Task, on_report: Box<dyn FnOnce(Report) + Send>) {
         let (job, mode, cost) = (task.job.id, task.mode, Duration::from_micros(task.job.pad_us()));
         give_way_in(mode);
-        let (reply, outcome) = crossbeam_channel::bounded(1);
-        let is_long = cost >= LEAST_PAD_TO_BATCH.max(LEAST_PAD_PER_STEP * task.job.steps.len() as u32);
-        _ = if is_long { &self.batchers } else { &self.soloists }.send((task, reply));
         // The core that a waiting slot stands for would have had to do the arithmetic too.
-        let borrowed = if mode == PadMode::Wait { self.borrowed } else { Duration::ZERO };
+        let borrowed = std::mem::take(&mut *self.borrowed.lock());
+        let borrowed = if mode == PadMode::Wait { borrowed } else { Duration::ZERO };
+        let report = Report { job, results: Vec::new(), pad: Duration::ZERO };
+        let running = Arc::new(Mutex::new(Running { report, on_report: Some(on_report) }));
+        let is_long = cost >= LEAST_PAD_TO_BATCH.max(LEAST_PAD_PER_STEP * task.job.steps.len() as u32);
+        let pool = if is_long { &self.batchers } else { &self.soloists };
+        _ = pool.send(Request { task, running: running.clone(), borrowed: self.borrowed.clone() });
         let pad = pad::pay(mode, cost + borrowed) - borrowed;
-        let results;
-        (results, self.borrowed) = outcome.recv().expect("the pools outlive the slots");
-        let results = results.unwrap_or_else(|error| {
-            tracing::error!(job, %error, "cannot evaluate a job");
-            std::thread::sleep(AFTER_FAILURE);
-            Vec::new()
-        });
-        Report { job, results, pad }
+        running.lock().report.pad = pad;
     }
 }
 
@@ -81,12 +100,13 @@ impl Slot {
 fn spawn_pool(
     name: &str,
     threads: usize,
+    most_queued: usize,
     decoded: &Decoded,
     take: fn(&Receiver<Request>) -> Option<Vec<Request>>,
 ) -> io::Result<Sender<Request>> {
-    let (sender, requests) = crossbeam_channel::unbounded();
+    let (sender, requests) = crossbeam_channel::bounded(most_queued);
     let requests = Arc::new(Mutex::new(requests));
-    for _ in 0..threads {
+    for _ in 0..threads.min(cores()) {
         let (mut evaluator, requests) = (Evaluator::new(decoded.clone()), requests.clone());
         let batches = std::iter::from_fn(move || take(&requests.lock()));
         let work = move || batches.for_each(|batch| run_batch(&mut evaluator, &batch));
@@ -104,14 +124,28 @@ fn gather(requests: &Receiver<Request>) -> Option<Vec<Request>> {
 }
 
 fn run_batch(evaluator: &mut Evaluator, batch: &[Request]) {
-    give_way_in(batch[0].0.mode);
+    give_way_in(batch[0].task.mode);
     // A worker may serve the operators of several networks.
-    for batch in batch.chunk_by(|(a, _), (b, _)| a.rules == b.rules) {
-        let jobs = Vec::from_iter(batch.iter().map(|(task, _)| &task.job));
+    for batch in batch.chunk_by(|a, b| a.task.rules == b.task.rules) {
+        let jobs = Vec::from_iter(batch.iter().map(|request| &request.task.job));
         let start = cpu_time(ClockId::ThreadCPUTime);
-        let outcomes = evaluator.run_all(&jobs, &batch[0].0.rules);
+        let outcomes = evaluator.run_all(&jobs, &batch[0].task.rules);
         let share = (cpu_time(ClockId::ThreadCPUTime) - start) / batch.len() as u32;
-        batch.iter().zip(outcomes).for_each(|((_, reply), results)| _ = reply.send((results, share)));
+        for (Request { task, running, borrowed }, outcome) in batch.iter().zip(outcomes) {
+            *borrowed.lock() += share;
+            match outcome {
+                Ok(results) => running.lock().report.results = results,
+                Err(error) => {
+                    tracing::error!(job = task.job.id, %error, "cannot evaluate a job");
+                    // It is handed out again as soon as it is reported.
+                    let running = running.clone();
+                    _ = std::thread::Builder::new().spawn(move || {
+                        std::thread::sleep(AFTER_FAILURE);
+                        drop(running);
+                    });
+                }
+            }
+        }
     }
 }
 
@@ -119,5 +153,52 @@ fn give_way_in(mode: PadMode) {
     thread_local!(static GIVES_WAY: Cell<bool> = const { Cell::new(false) });
     if mode == PadMode::Cpu && !GIVES_WAY.replace(true) {
         give_way(NICENESS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use veilpay_protocol::{Address, B256, Handle, Operation};
+    use veilpay_scheduler::{Job, Step};
+
+    use super::*;
+    use crate::workers::InputRules;
+
+    const PAD: Duration = Duration::from_millis(30);
+
+    fn task(id: u64) -> Task {
+        let pad_us = PAD.as_micros() as u64;
+        let steps = vec![Step { result: Handle(B256::ZERO), operation: Operation::Constant(id), pad_us }];
+        let rules =
+            InputRules { chain_id: 1, executor: Address::ZERO, public_keys: Vec::new().into(), seed: [0; 32] };
+        Task::new(Job { id, operands: Vec::new(), steps }, PadMode::Wait, rules)
+    }
+
+    #[test]
+    fn a_slot_pays_one_pad_after_another_and_no_result_comes_before_its_own() {
+        let (reported, reports) = crossbeam_channel::unbounded();
+        let tasks = spawn(1, move |(), report| _ = reported.send((Instant::now(), report))).unwrap();
+        let start = Instant::now();
+        (1..=4).for_each(|id| tasks.send(((), task(id))).unwrap());
+        drop(tasks);
+        let reports = Vec::from_iter(reports);
+        assert_eq!(reports.len(), 4);
+        for (at, report) in reports {
+            assert!(at - start >= PAD * report.job as u32 && report.pad >= PAD);
+            assert_eq!(report.results.len(), 1);
+        }
+    }
+
+    #[test]
+    fn late_arithmetic_holds_up_its_report_and_not_the_slot() {
+        let ((pool, requests), (reported, reports)) =
+            (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
+        let slot = Slot { batchers: pool.clone(), soloists: pool, borrowed: Arc::default() };
+        slot.run(task(1), Box::new(move |report| _ = reported.send(report)));
+        assert!(reports.is_empty());
+        run_batch(&mut Evaluator::new(Decoded::default()), &[requests.recv().unwrap()]);
+        assert_eq!(reports.try_recv().unwrap().results.len(), 1);
     }
 }
