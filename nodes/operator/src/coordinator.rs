@@ -116,7 +116,6 @@ impl Coordinator {
                 _ = reports.tick() => Event::Tick,
             };
             let woke = Instant::now();
-            let kind = match &event { Event::Ledger((ChainUpdate::Commit(_), _)) => "commit", Event::Ledger(_) => "final", Event::Worker(_) => "worker", _ => "other" }; // TMP
             match event {
                 Event::Ledger((update, plan)) => {
                     self.take_in(&update, plan)?;
@@ -127,15 +126,12 @@ impl Coordinator {
                 Event::Tick => self.report()?,
             }
             self.catch_up()?;
-            let t1 = woke.elapsed(); // TMP
             self.serve_subscribers();
-            let t2 = woke.elapsed(); // TMP
             self.dispatch(Duration::ZERO)?;
             for batch in self.engine.take_complete()? {
                 self.operator.recording.lock().completed(batch);
             }
             let pause = woke.elapsed();
-            if pause.as_millis() > 40 { tracing::info!(?pause, kind, ?t1, ?t2, "TMP pause"); }
             self.reserve.note_pause(pause);
             self.busy += pause;
         }

@@ -38,6 +38,3 @@ pub use plan::{LARGE_JOB_US, Plan};
 pub use policy::{Capacity, CostClass, Costs, LanePolicy, Policy};
 pub use recording::Recording;
 pub use subscriptions::{MustClose, SubscriptionId, Subscriptions};
-
-/// TMP
-pub fn knob(name: &str) -> u64 { static K: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect()); K.iter().find(|it| it.0 == name).map_or(0, |it| it.1) } // TMP

@@ -10,7 +10,7 @@ use veilpay_scheduler::LARGE_JOB_US;
 use super::Crew;
 
 /// The most that a job waits behind the standing reserve.
-const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const HALF_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -25,7 +25,6 @@ pub struct Reserve {
 impl Reserve {
     pub fn note_pause(&mut self, pause: Duration) {
         self.pause = self.pause.max(pause).min(LONGEST_PAUSE);
-        if veilpay_scheduler::knob("R") == 1 { self.pause = Duration::ZERO; } // TMP
     }
 
     pub fn fade(&mut self, elapsed: Duration) {
@@ -64,13 +63,13 @@ mod tests {
     fn the_reserve_follows_the_pauses_up_to_its_bounds() {
         let mut reserve = Reserve::default();
         assert_eq!(fill(&mut reserve, 1000, 0, 0), 1000);
-        reserve.note_pause(Duration::from_millis(100));
-        assert_eq!(fill(&mut reserve, 1000, 1000, 0), 1998);
-        assert_eq!(fill(&mut reserve, 1000, 1500, 0), 1998, "what has been used is replaced");
+        reserve.note_pause(Duration::from_millis(50));
+        assert_eq!(fill(&mut reserve, 1000, 1000, 0), 1498);
+        assert_eq!(fill(&mut reserve, 1000, 1200, 0), 1498, "what has been used is replaced");
         reserve.note_pause(Duration::from_secs(60));
-        assert_eq!(fill(&mut reserve, 1000, 0, 0), 2998);
-        assert_eq!(fill(&mut reserve, 1000, 2998, 100), 3998);
-        assert_eq!(fill(&mut reserve, 1000, 3998, 60_000), 5000);
+        assert_eq!(fill(&mut reserve, 1000, 0, 0), 1998);
+        assert_eq!(fill(&mut reserve, 1000, 1998, 100), 2998);
+        assert_eq!(fill(&mut reserve, 1000, 2998, 60_000), 5000);
         assert_eq!(fill(&mut reserve, 1, 0, 0), 1, "nothing stands between a lone slot and a payslip");
         reserve.fade(10 * HALF_LIFE);
         assert_eq!(fill(&mut reserve, 1000, 0, 0), 1000);

@@ -171,8 +171,12 @@ mod tests {
     fn task(id: u64) -> Task {
         let pad_us = PAD.as_micros() as u64;
         let steps = vec![Step { result: Handle(B256::ZERO), operation: Operation::Constant(id), pad_us }];
-        let rules =
-            InputRules { chain_id: 1, executor: Address::ZERO, public_keys: Vec::new().into(), seed: [0; 32] };
+        let rules = InputRules {
+            chain_id: 1,
+            executor: Address::ZERO,
+            public_keys: Vec::new().into(),
+            seed: [0; 32],
+        };
         Task::new(Job { id, operands: Vec::new(), steps }, PadMode::Wait, rules)
     }
 

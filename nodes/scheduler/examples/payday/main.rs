@@ -92,8 +92,6 @@ fn main() -> Result<()> {
     policy.requested_lane = args.requested_lane.unwrap_or(policy.requested_lane);
     policy.total_lane = args.total_lane.unwrap_or(policy.total_lane);
     policy.long_total_lane = args.long_total_lane.unwrap_or(policy.long_total_lane);
-    if veilpay_scheduler::knob("T") > 0 { policy.long_total_ms = veilpay_scheduler::knob("T"); }
-    if veilpay_scheduler::knob("P") > 0 { policy.parked_percent = veilpay_scheduler::knob("P"); }
     println!("{}", play(&scenario, policy, args.late[0]..args.late[1] + 1, args.lost_percent)?);
     Ok(())
 }
@@ -114,8 +112,6 @@ fn play(
     let (mut unread, mut demand) = (VecDeque::new(), VecDeque::<(u64, Vec<Handle>)>::new());
     let (mut head, mut idle_at_us, mut peak_backlog) = (0, 0, 0);
     let outages_s = outages_s(scenario);
-    let (mut queued, mut queued_us, q_us) = (VecDeque::new(), 0, veilpay_scheduler::knob("Q") * 1000);
-    let (mut ops, mut trace) = (BTreeMap::<u64, usize>::new(), Vec::new());
     let (mut lateness, mut unasked) = (late_blocks.cycle(), BTreeMap::<u64, Vec<Read>>::new());
 
     while !load.is_spent() || engine.backlog(Tier::Covered) > 0 || !unread.is_empty() || !unasked.is_empty() {
@@ -139,11 +135,9 @@ fn play(
                 let due_s = read.due_s + (blocks * block_us) as f64 / 1e6;
                 unasked.entry(head + blocks).or_default().push(Read { due_s, ..read });
             }
-            ops.extend(Some((head, block.batch(Tier::Covered).count())).filter(|it| it.1 > 0));
-            if head % 10 == 0 { trace.push(format!("{head}:{}/{}/{}", engine.backlog(Tier::Covered) / 1000, ops.values().sum::<usize>() / 1000, head - ops.keys().next().unwrap_or(&head))); }
             let reads = unasked.remove(&head).unwrap_or_default();
             let handles = reads.iter().flat_map(|read| &read.handles).copied().collect();
-            demand.push_back((now_us + DEMAND_DELAY_US + 1000 * veilpay_scheduler::knob("D"), handles));
+            demand.push_back((now_us + DEMAND_DELAY_US, handles));
             waits.open(reads, now_us + FINALITY_BLOCKS * block_us, engine.archive());
             unread.push_back(ChainUpdate::Commit(Arc::new(block)));
             let number = head.saturating_sub(FINALITY_BLOCKS);
@@ -154,15 +148,10 @@ fn play(
             engine.apply(&update)?;
         }
         peak_backlog = peak_backlog.max(engine.backlog(Tier::Covered));
-        while (engine.running_jobs() < pad.slots || queued_us < q_us * pad.slots as u64)
+        while engine.running_jobs() < pad.slots
             && !outages_s.iter().any(|outage_s| outage_s.contains(&(now_us as f64 / 1e6)))
             && let Some(job) = engine.next_job()?
         {
-            queued_us += job.pad_us();
-            queued.push_back(job);
-        }
-        while running.len() < pad.slots && let Some(job) = queued.pop_front() {
-            queued_us -= job.pad_us();
             running.push(Reverse((
                 now_us + (job.pad_us() as f64 * (1.0 + lost_percent / 100.0)) as u64,
                 job.id,
@@ -171,14 +160,13 @@ fn play(
         }
         engine.take_results();
         for batch in engine.take_complete()?.iter().filter(|it| it.tier == Tier::Covered) {
-            ops.remove(&batch.block.number);
             batches.reads.push((&["batch"], (batch.block.number * block_us) as f64 / 1e6, now_us));
         }
     }
 
     let counters = engine.counters();
     Ok(json!({
-        "scenario": scenario.name, "seed": scenario.seed, "slots": pad.slots, "simulated": true, "trace": trace.join(" "),
+        "scenario": scenario.name, "seed": scenario.seed, "slots": pad.slots, "simulated": true,
         "operations": counters.evaluated, "extra_adds": counters.extra_adds, "peak_backlog": peak_backlog,
         "recovery_s": outages_s.iter().map(|outage_s| waits.recovery_s(outage_s.end)).reduce(f64::max),
         "until_complete_s": batches.summary(),

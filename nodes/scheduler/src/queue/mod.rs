@@ -196,7 +196,6 @@ impl Queue {
             let is_overdue =
                 node.priority == Priority::LongTotal && overdue_after.is_some_and(|it| waited(node) >= it);
             let rank = if is_overdue { Priority::Secondary } else { node.priority.rank() };
-            let rank = if rank == Priority::LongTotal && crate::knob("L") == 1 { Priority::Covered } else { rank }; // TMP
             (is_free, rank, Reverse(node.position))
         })?;
         let in_turn = match (most_urgent.priority, is_parked(most_urgent)) {

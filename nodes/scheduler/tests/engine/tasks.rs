@@ -210,3 +210,15 @@ fn the_largest_firms_total_ends_in_a_rush_that_does_not() {
     }
     assert!(rig.has(largest));
 }
+
+#[test]
+fn only_many_slots_take_larger_jobs_and_only_of_work_that_nobody_waits_for() {
+    let job_ms = |slots, is_requested: bool| {
+        let mut rig = Rig::new(slots);
+        let handles = Vec::from_iter((0..100).map(|_| rig.fresh(1)));
+        handles.into_iter().filter(|_| is_requested).for_each(|handle| rig.request(handle));
+        rig.commit();
+        rig.next_job().unwrap().pad_us() / 1000
+    };
+    assert_eq!([job_ms(96, false), job_ms(1000, true), job_ms(1000, false)], [40, 40, 200]);
+}
