@@ -294,13 +294,14 @@ async fn operators_that_share_a_server_do_not_vote_on_each_others_results() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn threads_are_given_a_bounded_reserve_of_jobs_before_a_block_is_taken_in() {
-    // No job ends during the test, so each block adds to the reserve until it is full.
-    let pad = Pad { mode: PadMode::Wait, slots: 1, add_ms: 60_000.0, mul_ms: 0.0, input_ms: 0.0 };
+async fn threads_are_given_a_reserve_of_jobs_that_is_bounded_in_time() {
+    // No job ends during the test. Each slot has one, and every eighth a spare. The rest would last them all 7 s.
+    let (slots, with_spares, jobs) = (512, 576, 640);
+    let pad = Pad { mode: PadMode::Wait, slots, add_ms: 60_000.0, mul_ms: 0.0, input_ms: 0.0 };
     let net = TestNet::start(Options { operators: 1, operator_quorum: 1, pad, ..Options::small() }).await;
     let calculator = Calculator::deploy(&net).await;
-    calculator.run(&(0..20).map(Operation::Constant).collect::<Vec<_>>()).await.unwrap();
-    let full = status_when(&net, "the reserve fills", |status| status.running_jobs >= 8).await;
+    calculator.run(&(0..jobs as u64).map(Operation::Constant).collect::<Vec<_>>()).await.unwrap();
+    let full = status_when(&net, "the reserve fills", |status| status.running_jobs > with_spares).await;
     let later = status_when(&net, "blocks pass", |status| status.head > full.head + 3).await;
-    assert_eq!(later.running_jobs, 8);
+    assert!(later.running_jobs < jobs, "{later:?}");
 }
