@@ -70,6 +70,7 @@ struct State {
     pool: RequestPool,
     /// How often it has been used.
     version: u64,
+    busy: Duration,
     key_nodes: BTreeMap<(Lane, usize), Outbox<WantShares>>,
 }
 
@@ -103,7 +104,7 @@ impl Gateway {
             callers: Callers::default(),
             operators: ctx.operators().iter().map(brief).collect(),
             key_nodes: ctx.key_nodes().iter().map(brief).collect(),
-            state: Mutex::new(State { pool, version: 0, key_nodes: BTreeMap::new() }),
+            state: Mutex::new(State { pool, version: 0, busy: Duration::ZERO, key_nodes: BTreeMap::new() }),
             for_ledger,
             started,
             ctx,
@@ -195,7 +196,7 @@ impl Gateway {
     }
 
     fn with_state<T>(&self, act: impl FnOnce(&mut State, u64) -> T) -> T {
-        let (mut state, mut woken) = (self.state.lock(), Vec::new());
+        let (mut state, mut woken, locked) = (self.state.lock(), Vec::new(), Instant::now());
         let result = act(&mut state, self.now_ms());
         state.version += 1;
         for action in state.pool.take_actions() {
@@ -212,6 +213,7 @@ impl Gateway {
                 Action::Submit(batch) => _ = self.for_ledger.send(LedgerAction::Submit(batch)),
             }
         }
+        state.busy += locked.elapsed();
         // Waking another thread is slow.
         drop(state);
         woken.into_iter().for_each(|wake| wake());
@@ -221,9 +223,10 @@ impl Gateway {
     async fn poll_forever(self: Arc<Self>) -> Infallible {
         let mut polls = interval(Duration::from_millis(POLL_MS));
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut is_odd = false;
+        let (mut is_odd, polled) = (false, counter!("veilpay_gateway_polls_total"));
         loop {
             polls.tick().await;
+            polled.increment(1);
             is_odd = !is_odd;
             self.with_state(|State { pool, key_nodes, .. }, now_ms| {
                 let closed = self.callers.hand_to(pool, now_ms);
@@ -273,6 +276,10 @@ impl Gateway {
             counter!("veilpay_gateway_served_total").absolute(status.served);
             counter!("veilpay_gateway_denied_total").absolute(status.denied);
             counter!("veilpay_gateway_rate_limited_total").absolute(status.rate_limited);
+            self.with_state(|state, _| {
+                counter!("veilpay_gateway_pool_microseconds_total").absolute(state.busy.as_micros() as u64);
+                state.pool.publish_load();
+            });
             sleep(METRICS_INTERVAL).await;
         }
     }

@@ -178,7 +178,10 @@ async fn fetch(gateway: Arc<Gateway>, mut fetch: Fetch) {
     let (call, patience) = (AskValues(fetch.handles.clone()), Duration::from_millis(FETCH_TIMEOUT_MS));
     let operator =
         gateway.operators[fetch.operator].with_max_reply_bytes(call.0.len() * ProvedValue::MAX_BYTES);
-    fetch.set_reply(operator.call(&call, patience).await.unwrap_or_default());
+    let reply = operator.call(&call, patience).await.unwrap_or_default();
+    counter!("veilpay_gateway_values_asked_total").increment(call.0.len() as u64);
+    counter!("veilpay_gateway_values_fetched_total").increment(reply.iter().flatten().count() as u64);
+    fetch.set_reply(reply);
     let unknown = gateway.pool(|pool, _| pool.unknown_roots(&fetch));
     let roots =
         timeout(patience, gateway.rpc.recorded_roots(gateway.ctx.network.contracts.checkpoints, &unknown))

@@ -26,6 +26,7 @@ use crate::{
 
 /// Their handles make a tree as high as a full block's.
 pub const OLD_PAYMENTS: u32 = 9_000;
+const WINDOW_LIMBS: u64 = 1 << 16;
 const PUSH_INTERVAL: Duration = Duration::from_millis(10);
 /// A share's proof, and its seal.
 const SEAL_BYTES: usize = 144;
@@ -92,9 +93,9 @@ impl Peers {
         statement_lag_s: u64,
     ) {
         let (mut wanted, mut by_second) = (HashMap::new(), BTreeMap::<u64, Vec<RequestId>>::new());
-        let mut pushes = interval(PUSH_INTERVAL);
+        let (mut pushes, mut credit) = (interval(PUSH_INTERVAL), 0);
         pushes.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        outbox.send(Shares { credit: 1 << 50, ..Shares::default() }).await;
+        outbox.send(Shares { credit: WINDOW_LIMBS, ..Shares::default() }).await;
         loop {
             tokio::select! {
                 message = inbox.recv() => {
@@ -102,6 +103,7 @@ impl Peers {
                     cancel.iter().for_each(|id| drop(wanted.remove(id)));
                     self.wants.fetch_add(add.len() as u64, Relaxed);
                     for want in add {
+                        credit += want.credit();
                         let Want::Direct { signed, delivery, .. } = want else { continue };
                         let (id, handles) = (signed.request.id(&network), signed.request.handles.clone());
                         let lag_s = match handles.len() {
@@ -115,7 +117,7 @@ impl Peers {
                     }
                 }
                 _ = pushes.tick() => {
-                    let (mut push, mut bytes) = (Shares::default(), 0);
+                    let (mut push, mut bytes) = (Shares { credit: std::mem::take(&mut credit), ..Shares::default() }, 0);
                     let later = by_second.split_off(&(chain.final_second() + 1));
                     for id in std::mem::replace(&mut by_second, later).into_values().flatten() {
                         let Some((handles, omits_ciphertexts)) = wanted.remove(&id) else { continue };
@@ -125,7 +127,7 @@ impl Peers {
                             bytes = 0;
                         }
                     }
-                    if bytes > 0 {
+                    if push != Shares::default() {
                         outbox.send(push).await;
                     }
                 }

@@ -152,6 +152,8 @@ impl RequestPool {
                 callers: [caller].into(),
                 hedge,
                 opened_ms: now_ms,
+                since_ms: now_ms,
+                late_as: None,
                 phase: Phase::Screening,
                 route: None,
                 values: Vec::new(),

@@ -20,6 +20,14 @@ pub enum Lane {
 impl Lane {
     pub const ALL: [Self; 4] = [Self::Awaited, Self::Narrow, Self::Wide, Self::BestEffort];
 
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Awaited | Self::BestEffort => self.class().name(),
+            Self::Narrow => "narrow",
+            Self::Wide => "wide",
+        }
+    }
+
     pub fn class(self) -> Class {
         match self {
             Self::Awaited => Class::Awaited,

@@ -13,13 +13,16 @@
 
 mod admission;
 mod answers;
+mod hedges;
 mod lane;
+mod link;
+mod load;
 mod relaying;
 mod screening;
 mod seen;
+mod selection;
 mod stats;
 mod subscriptions;
-mod unanswered;
 mod unscreened;
 mod values;
 
@@ -27,24 +30,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use veilpay_fair::FairQueue;
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
-use veilpay_protocol::{ChainUpdate, Class, Network, RequestId, SignedRequest};
+use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
 use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 
 use admission::Admission;
 pub use admission::{Call, Signature, too_many};
 use answers::Answers;
 pub use answers::{Cursor, Progress};
+use hedges::{Age, Hedges};
 pub use lane::{Lane, PerLane};
+use link::Link;
 use screening::Screener;
 pub use screening::{Screening, Verdict, Verdicts};
 use stats::Stats;
 pub use stats::Status;
-use subscriptions::{Asked, Link};
-use unanswered::Unanswered;
+use subscriptions::Asked;
 use values::ValueFetcher;
 pub use values::{FETCH_TIMEOUT_MS, Fetch};
 
@@ -98,6 +102,10 @@ struct Entry {
     /// The fewest gateways that any caller has asked before this one.
     hedge: u8,
     opened_ms: u64,
+    /// From when it could have been answered here: its arrival or finality, whichever was later.
+    since_ms: u64,
+    /// Set once a review finds a first call unanswered.
+    late_as: Option<Age>,
     phase: Phase,
     /// None while it is being screened.
     route: Option<Route>,
@@ -117,7 +125,7 @@ enum Phase {
     Screening,
     /// For a block to hold it.
     Relaying,
-    /// For finality, and then for the head start of the gateways that were asked first, which grows with its flow's waits.
+    /// For finality, and then for the head start of the gateways that were asked first, which grows with this gateway's own waits.
     Hedging,
     /// For an operator to send its values.
     Fetching,
@@ -165,9 +173,9 @@ impl Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
     Review,
-    HeadStartEnds,
     MayBeItsTurn,
     FetchEnds,
+    Stragglers,
     AskTheRest,
     Lingers,
 }
@@ -195,7 +203,11 @@ pub struct RequestPool {
     fetcher: ValueFetcher,
     /// Subscribed requests that are in no key node's queue yet.
     backlogs: PerLane<FairQueue<Flow, (u64, Serial)>>,
-    unanswered: Unanswered,
+    hedges: Hedges,
+    /// Those that have been fetched, and wait for key nodes.
+    old_values: PerClass<HashSet<Serial>>,
+    /// The wants that have been sent for first calls, and for hedged ones.
+    asks: PerLane<[u64; 2]>,
     /// By key node.
     links: PerLane<Vec<Link>>,
     /// Requests that have a threshold of answers, and got one since the last poll.
@@ -224,7 +236,9 @@ impl RequestPool {
             relayer: Relayer::new(settings),
             fetcher: ValueFetcher::new(network.operators.len()),
             backlogs: PerLane::default(),
-            unanswered: Unanswered::default(),
+            hedges: Hedges::default(),
+            old_values: PerClass::default(),
+            asks: PerLane::default(),
             links: PerLane::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
             answered: BTreeMap::new(),
             stats: Stats::default(),
@@ -278,10 +292,11 @@ impl RequestPool {
             ChainUpdate::Finalize(block) => {
                 let later = self.unsettled.split_off(&(block.number + 1, 0));
                 for (_, serial) in std::mem::replace(&mut self.unsettled, later) {
-                    let hedging = self.entries.get(&serial).filter(|entry| entry.phase == Phase::Hedging);
-                    if let Some(entry) = hedging {
+                    let Some(entry) = self.entries.get_mut(&serial) else { continue };
+                    entry.since_ms = now_ms;
+                    if entry.phase == Phase::Hedging {
                         let ends_ms = now_ms + u64::from(entry.hedge) * HEDGE_STEP_MS;
-                        self.timers.insert((ends_ms, serial, Timer::HeadStartEnds));
+                        self.timers.insert((ends_ms, serial, Timer::MayBeItsTurn));
                     }
                     self.review_within(serial, 0, now_ms);
                 }
@@ -291,19 +306,23 @@ impl RequestPool {
 
     /// Lets time pass. Afterwards, send what the key nodes' streams have room for.
     pub fn poll(&mut self, now_ms: u64) {
-        self.polled_ms = now_ms;
+        let passed_ms = now_ms - std::mem::replace(&mut self.polled_ms, now_ms);
+        for lane in Lane::ALL {
+            self.links[lane].iter_mut().for_each(|link| link.pass(passed_ms));
+        }
         while let Some(&(_, serial, timer)) = self.timers.first().filter(|&&(due_ms, ..)| due_ms <= now_ms) {
             self.timers.pop_first();
             match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
                 (Timer::Review, Some(_)) => self.review(serial, now_ms),
-                (Timer::HeadStartEnds, Some(Phase::Hedging)) => self.subscribe(serial),
-                (Timer::MayBeItsTurn, Some(Phase::Hedging)) => self.subscribe_in_turn(serial, now_ms),
+                (Timer::MayBeItsTurn, Some(Phase::Hedging)) => self.subscribe_in_turn(serial, 0, now_ms),
                 (Timer::FetchEnds, Some(Phase::Fetching)) => self.join_backlog(serial),
-                (Timer::AskTheRest, Some(_)) => self.ask_the_rest(serial),
+                (Timer::Stragglers, Some(_)) => self.replace_stragglers(serial, now_ms),
+                (Timer::AskTheRest, Some(_)) => self.ask_the_rest(serial, now_ms),
                 (Timer::Lingers, Some(_)) => self.on_lingering(serial),
                 _ => {}
             }
         }
+        self.poll_overdue();
         self.poll_screening(now_ms);
         self.poll_fetches(now_ms);
         self.actions.extend(std::mem::take(&mut self.answered).into_values().map(Action::Notify));
@@ -328,22 +347,9 @@ impl RequestPool {
         if unsettled.is_some() && entry.hedge > 0 {
             entry.phase = Phase::Hedging;
         } else {
-            self.subscribe_in_turn(serial, now_ms);
+            self.subscribe_in_turn(serial, HEDGE_STEP_MS, now_ms);
         }
         self.review_soon(serial, now_ms);
-    }
-
-    /// If its own flow or many others take longer here than a head start, the gateway that was called first may be honest,
-    /// and just as slow. A hedged call then waits until all that came before it are answered.
-    fn subscribe_in_turn(&mut self, serial: Serial, now_ms: u64) {
-        let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
-        let latest_ms = queued_ms(entry.opened_ms, entry.hedge);
-        let by_ms = if entry.phase == Phase::Hedging { 0 } else { HEDGE_STEP_MS };
-        if now_ms >= latest_ms || !self.unanswered.has_older_than(entry, by_ms) {
-            return self.subscribe(serial);
-        }
-        entry.phase = Phase::Hedging;
-        self.timers.insert((latest_ms.min(now_ms + HEDGE_STEP_MS), serial, Timer::MayBeItsTurn));
     }
 
     fn review_soon(&mut self, serial: Serial, now_ms: u64) {
@@ -366,6 +372,7 @@ impl RequestPool {
         let entry = self.entries.get_mut(&serial).expect("only an open entry is reviewed");
         (entry.reviews, entry.review_ms) = (entry.reviews + 1, None);
         self.actions.push(Action::Notify(entry.id));
+        self.note_if_late(serial);
         self.ask_again(serial, now_ms);
     }
 
@@ -400,6 +407,7 @@ impl RequestPool {
         Some(Entry {
             phase: Phase::Screening,
             route: None,
+            late_as: None,
             asked: Asked::default(),
             review_ms: None,
             ..entry

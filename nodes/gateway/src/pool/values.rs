@@ -67,10 +67,11 @@ impl ValueFetcher {
         Self { roots: Roots::default(), queues: PerClass::default(), sources }
     }
 
-    /// A contract nearly always grants a value in the block that computes it.
-    fn is_likely_recorded(&self, Route { class, basis, .. }: Route) -> bool {
+    /// A payslip never waits here. A contract nearly always grants a value in the block that computes it.
+    pub(super) fn is_worth_fetching(&self, Route { class, basis, .. }: Route) -> bool {
         let tier = if class == Class::BestEffort { Tier::BestEffort } else { Tier::Covered };
         match basis {
+            _ if class == Class::Awaited || self.sources[class].is_empty() => false,
             Basis::Grant(block) => self.roots.get(BatchId::new(block, tier)).is_some(),
             Basis::OldGrant(_) => true,
             Basis::Ledger(_) => false,
@@ -119,13 +120,11 @@ impl RequestPool {
         self.fetcher.sources[fetch.class][fetch.operator] = Source { is_busy: false, cost_ms };
     }
 
-    /// Sends an allowed request on its way to the key nodes. A payslip never waits here.
+    /// Sends an allowed request on its way to the key nodes.
     pub(super) fn subscribe(&mut self, serial: Serial) {
-        let route = self.entries[&serial].route.expect("only an admitted entry subscribes");
-        if route.class == Class::Awaited
-            || self.fetcher.sources[route.class].is_empty()
-            || !self.fetcher.is_likely_recorded(route)
-        {
+        let entry = &self.entries[&serial];
+        self.hedges.forget(entry, serial);
+        if !self.fetcher.is_worth_fetching(entry.route.expect("only an admitted entry subscribes")) {
             return self.join_backlog(serial);
         }
         self.timers.insert((self.polled_ms + PATIENCE_MS, serial, Timer::FetchEnds));
@@ -136,9 +135,6 @@ impl RequestPool {
         let entry = self.entries.get_mut(&serial).expect("only an open entry is fetched for");
         let route = entry.route.expect("only an admitted entry is fetched for");
         entry.phase = Phase::Fetching;
-        if entry.answers.len() < self.threshold {
-            self.unanswered.update(entry, serial);
-        }
         let cost = entry.cost;
         self.fetcher.queues[route.class].push(route.flow, entry.place_in_backlog(serial), cost);
     }

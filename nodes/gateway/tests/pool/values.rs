@@ -185,6 +185,49 @@ fn key_nodes_that_lie_or_withhold_cost_an_old_value_less_than_a_head_start() {
 }
 
 #[test]
+fn a_straggler_is_replaced_by_one_key_node_and_the_rest_are_asked_if_the_reader_still_stays() {
+    let (mut world, _, id, asked) = under_load();
+    let spares = |world: &World| -> Vec<_> {
+        (0..13).filter(|at| !asked.contains(at) && world.asked_of(*at).contains(&id)).collect()
+    };
+    world.conclude(asked[1..].iter().copied(), &Ok(bare_answer()));
+    world.pass(160);
+    let first = spares(&world);
+    assert_eq!(first.len(), 1);
+    world.conclude(first, &Ok(bare_answer()));
+    assert!(world.is_served(id) && spares(&world).is_empty());
+    world.pass(250);
+    assert_eq!(spares(&world).len(), 3);
+}
+
+#[test]
+fn overdue_hedged_calls_go_on_at_a_limited_rate_and_tenants_take_turns_at_that() {
+    let (mut world, reader) = world();
+    (10..23).for_each(|firm| _ = of_a_small_firm(&mut world, firm, 0));
+    serve(&mut world, |_| Some(value(0)));
+    world.pass(310);
+    let crowd: Vec<_> = (0..1_000)
+        .map(|_| {
+            let call = DecryptCall { hedge: 1, ..world.request_of(&reader, &[handle(1)]) };
+            world.call(&call)
+        })
+        .collect();
+    let modest = of_a_small_firm(&mut world, 99, 1);
+    world.pass(4_900);
+    for _ in 0..10 {
+        world.pass(10);
+        for mut fetch in std::mem::take(&mut world.fetches) {
+            fetch.set_reply(vec![Some(value(0)); fetch.handles.len()]);
+            world.pool.on_fetched(fetch, &BTreeMap::new(), world.now_ms);
+        }
+        world.pass(10);
+    }
+    assert_eq!(brought(&world, modest).len(), 9);
+    let gone_on = crowd.iter().filter(|&&id| !brought(&world, id).is_empty()).count();
+    assert!((10..30).contains(&gone_on), "{gone_on} in a tenth of a second");
+}
+
+#[test]
 fn a_hedged_call_waits_for_its_own_flows_older_requests_but_five_seconds_at_most() {
     for (are_answered, wait_ms, asked) in [(true, 320, 13), (false, 4_020, 9)] {
         let (mut world, reader, ..) = under_load();
@@ -259,10 +302,10 @@ fn a_hedged_call_waits_neither_for_a_few_tenants_nor_for_other_tenants_hedged_ca
 }
 
 #[test]
-fn an_old_grant_is_sought_at_a_final_block_unless_key_nodes_deny_it_there() {
+fn an_old_grant_is_sought_well_before_the_final_block_unless_key_nodes_deny_it_there() {
     let mut world = World::new();
-    world.commit_empty(9);
-    world.finalize(3);
+    world.commit_empty(73);
+    world.finalize(67);
     let named = |world: &World| match world.held[0][0].want {
         Want::Direct { block, .. } => block,
         ref other => panic!("{other:?}"),
@@ -272,7 +315,7 @@ fn an_old_grant_is_sought_at_a_final_block_unless_key_nodes_deny_it_there() {
     world.conclude(0..13, &Err(Refused::NotAllowed));
     world.pass(300);
     world.screen(permanent(FIRM));
-    assert_eq!(named(&world), 9);
+    assert_eq!(named(&world), 73);
 }
 
 #[test]

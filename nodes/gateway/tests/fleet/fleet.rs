@@ -1,0 +1,298 @@
+//! Several real pools in simulated time, with readers who hedge as the client does. The ledger and operators are prompt.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256, U256};
+use axum::body::Bytes;
+use foldhash::HashMap;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use veilpay_gateway::pool::{Action, Call, Cursor, Lane, POLL_MS, Verdict, Verdicts};
+use veilpay_gateway::{RequestPool, Settings};
+use veilpay_protocol::checkpoint::ProvedValue;
+use veilpay_protocol::gateway::{DecryptCall, HEDGE_STEP_MS};
+use veilpay_protocol::stream::Want;
+use veilpay_protocol::{
+    BatchId, Block, BlockId, ChainUpdate, Committee, Event, GatewayInfo, Grantor, Handle, KeyNodeInfo,
+    Network, OperatorInfo, PermanentGrant, Program, Request, RequestId, Signature, Tier,
+};
+use veilpay_reads::NodeSet;
+
+use crate::key_node::{Health, KeyNode, Stream};
+
+pub const FINALITY_BLOCKS: u64 = 6;
+/// Of the eight. All rates are given for eight, and each of these gets its true share.
+const GATEWAYS: usize = 3;
+const FIRMS: u32 = 25_000;
+const BATCH: BatchId = BatchId::new(0, Tier::Covered);
+/// A reader verifies its answers before it hangs up.
+const VERIFYING_MS: u64 = 40;
+
+pub fn uncomputed() -> Handle {
+    handle(usize::MAX)
+}
+
+pub fn ciphertext() -> Bytes {
+    Bytes::from_static(&[0; 32])
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Payslip,
+    Statement,
+    OldValue,
+    /// One value that is final, and has no checkpoint.
+    Unrecorded,
+    /// One that operators will not compute for minutes.
+    Uncomputed,
+}
+
+impl Kind {
+    pub const ALL: [Self; 5] =
+        [Self::Payslip, Self::Statement, Self::OldValue, Self::Unrecorded, Self::Uncomputed];
+}
+
+struct Read {
+    kind: Kind,
+    id: RequestId,
+    request: Request,
+    /// When an answer could first exist.
+    due_ms: u64,
+    opened_ms: Option<u64>,
+    /// By the order in which it calls its gateways.
+    calls: [Option<Cursor>; 3],
+    answers: NodeSet,
+}
+
+enum Step {
+    Call(usize),
+    HangUp,
+}
+
+pub struct Fleet {
+    network: Network,
+    pools: Vec<RequestPool>,
+    key_nodes: Vec<KeyNode>,
+    pub health: [Health; 13],
+    /// The first so many gateways take calls, and do nothing.
+    pub silent_gateways: usize,
+    reads: Vec<Read>,
+    places: HashMap<RequestId, usize>,
+    steps: BTreeMap<u64, Vec<(usize, Step)>>,
+    rng: StdRng,
+    now_ms: u64,
+    head: u64,
+    asks: usize,
+}
+
+impl Fleet {
+    pub fn new(health: Health) -> Self {
+        let (address, url) = (Address::ZERO, String::new);
+        let network = Network {
+            key_nodes: Committee::new(
+                9,
+                vec![KeyNodeInfo { address, sealing_key: B256::ZERO, url: url() }; 13],
+            ),
+            operators: Committee::new(14, vec![OperatorInfo { address, url: url() }; 20]),
+            gateways: vec![GatewayInfo { address, url: url() }; GATEWAYS],
+            ..Network::default()
+        };
+        let pool = |_| RequestPool::new(&network, Settings::default());
+        Self {
+            pools: (0..GATEWAYS).map(pool).collect(),
+            network,
+            key_nodes: (0..13).map(|_| KeyNode::default()).collect(),
+            health: [health; 13],
+            silent_gateways: 0,
+            reads: Vec::new(),
+            places: HashMap::default(),
+            steps: BTreeMap::new(),
+            rng: StdRng::seed_from_u64(1),
+            now_ms: 0,
+            head: 100,
+            asks: 0,
+        }
+    }
+
+    /// The rates are in the order of [`Kind::ALL`].
+    pub fn play(&mut self, seconds: u64, per_s: [u32; 5]) {
+        for _ in 0..seconds {
+            let mut events =
+                vec![Event::Recorded { batch: BATCH, root: old_value().root(handle(0)).unwrap() }];
+            for (kind, count) in Kind::ALL.into_iter().zip(per_s) {
+                (0..share(count)).for_each(|_| self.plan(kind, &mut events));
+            }
+            self.head += 1;
+            let (number, hash) = (self.head, B256::ZERO);
+            let block = Arc::new(Block { number, hash, parent: hash, timestamp: number, events });
+            let finalized = BlockId { number: number - FINALITY_BLOCKS, hash };
+            for update in [ChainUpdate::Commit(block), ChainUpdate::Finalize(finalized)] {
+                self.pools.iter_mut().for_each(|pool| pool.on_chain(&update, self.now_ms));
+            }
+            for _ in 0..1_000 / POLL_MS {
+                self.now_ms += POLL_MS;
+                self.move_readers();
+                (self.silent_gateways..GATEWAYS).for_each(|gateway| self.move_gateway(gateway));
+                (0..13).for_each(|key_node| self.move_key_node(key_node));
+            }
+        }
+    }
+
+    /// From when an answer could exist. A read that is still open counts with its wait so far.
+    pub fn p99_ms(&self, kind: Kind) -> u64 {
+        let reads = self.reads.iter().filter(|read| read.kind == kind);
+        let mut waits: Vec<_> =
+            reads.map(|read| read.opened_ms.unwrap_or(self.now_ms).saturating_sub(read.due_ms)).collect();
+        waits.sort_unstable();
+        waits.get(waits.len() * 99 / 100).copied().unwrap_or(0)
+    }
+
+    /// As for eight gateways.
+    pub fn opened(&self) -> usize {
+        self.reads.iter().filter(|read| read.opened_ms.is_some()).count() * 8 / GATEWAYS
+    }
+
+    /// Of all key nodes together, as for eight gateways.
+    pub fn asks(&self) -> usize {
+        self.asks * 8 / GATEWAYS
+    }
+
+    fn plan(&mut self, kind: Kind, events: &mut Vec<Event>) {
+        let (place, firm) = (self.reads.len(), f64::from(FIRMS).powf(self.rng.r#gen()) as u32);
+        let reader = Address::left_padding_from(&[&place.to_be_bytes()[..], &firm.to_be_bytes()].concat());
+        let (final_ms, within_ms) = (self.now_ms + FINALITY_BLOCKS * 1_000, self.rng.gen_range(0..1_000));
+        let (handles, calls_ms, due_ms) = match kind {
+            Kind::Payslip => (vec![handle(place + 1)], self.now_ms + within_ms / 4, final_ms),
+            Kind::Statement => (vec![handle(place + 1); 7], self.now_ms + within_ms / 4, final_ms),
+            Kind::OldValue => (vec![handle(0)], self.now_ms + within_ms, self.now_ms + within_ms),
+            Kind::Uncomputed => (vec![uncomputed()], final_ms + within_ms, final_ms + within_ms),
+            Kind::Unrecorded => (vec![handle(place + 1)], final_ms + within_ms, final_ms + within_ms),
+        };
+        if kind == Kind::Payslip {
+            events.push(Event::Program(Program { awaited: handles.clone(), ..Program::default() }));
+        }
+        if kind != Kind::OldValue {
+            let grant = PermanentGrant { reader, grantor: firm_of(reader), handles: handles.clone() };
+            events.push(Event::GrantedForever(grant));
+        }
+        let request = Request::new(reader, handles, U256::from(place).into(), u64::MAX);
+        let (id, answers) = (request.id(&self.network), NodeSet::default());
+        self.places.insert(id, place);
+        self.reads.push(Read { kind, id, request, due_ms, opened_ms: None, calls: [None; 3], answers });
+        for (rank, at_ms) in
+            [calls_ms, due_ms + HEDGE_STEP_MS, due_ms + 2 * HEDGE_STEP_MS].into_iter().enumerate()
+        {
+            self.steps.entry(at_ms).or_default().push((place, Step::Call(rank)));
+        }
+    }
+
+    fn move_readers(&mut self) {
+        let later = self.steps.split_off(&(self.now_ms + 1));
+        for (place, step) in std::mem::replace(&mut self.steps, later).into_values().flatten() {
+            let read = &mut self.reads[place];
+            match step {
+                Step::Call(rank) if read.opened_ms.is_none() => {
+                    let (hedge, signature) =
+                        (read.calls.iter().flatten().count() as u8, Signature::default());
+                    let call =
+                        DecryptCall { request: read.request.clone(), signature: signature.into(), hedge };
+                    read.calls[rank] = Some(Cursor::default());
+                    let call = Call::new(&self.network, call).unwrap();
+                    self.pools[(place + rank) % GATEWAYS].open(call, [127, 0, 0, 1].into(), self.now_ms);
+                }
+                Step::Call(_) => {}
+                Step::HangUp => (0..3).for_each(|rank| self.pools[(place + rank) % GATEWAYS].close(read.id)),
+            }
+        }
+    }
+
+    fn move_gateway(&mut self, gateway: usize) {
+        let (pool, now_ms) = (&mut self.pools[gateway], self.now_ms);
+        let rank_of = |place: usize| (gateway + GATEWAYS - place % GATEWAYS) % GATEWAYS;
+        pool.poll(now_ms);
+        for action in pool.take_actions() {
+            match action {
+                Action::Notify(id) => {
+                    let (place, read) = (self.places[&id], &mut self.reads[self.places[&id]]);
+                    let update = read.calls[rank_of(place)].as_mut().and_then(|it| pool.next_update(id, it));
+                    let shares = update.iter().flat_map(|it| &it.answers).flat_map(|it| &it.shares);
+                    read.answers = shares.fold(read.answers, |all, share| all.with(share.key_node.into()));
+                    if read.answers.len() >= 9 && read.opened_ms.is_none() {
+                        read.opened_ms = Some(now_ms + VERIFYING_MS);
+                        self.steps.entry(now_ms + VERIFYING_MS).or_default().push((place, Step::HangUp));
+                    }
+                }
+                Action::Refuse(id, problem) => {
+                    let (place, pause_ms) = (self.places[&id], problem.retry_after_ms.unwrap().min(30_000));
+                    self.reads[place].calls[rank_of(place)] = None;
+                    self.steps
+                        .entry(now_ms + pause_ms)
+                        .or_default()
+                        .push((place, Step::Call(rank_of(place))));
+                }
+                Action::Screen(screening) => {
+                    let verdicts = screening.requests.iter().map(|(_, signed, _)| Verdict {
+                        is_allowed: true,
+                        is_permanent: true,
+                        grantors: vec![firm_of(signed.request.reader); signed.request.handles.len()],
+                        ..Verdict::default()
+                    });
+                    let verdicts = Verdicts { block: self.head, verdicts: verdicts.collect() };
+                    pool.on_screened(screening, Some(verdicts), now_ms);
+                }
+                Action::Fetch(mut fetch) => {
+                    fetch.set_reply(vec![Some(old_value()); fetch.handles.len()]);
+                    pool.on_fetched(fetch, &BTreeMap::new(), now_ms);
+                }
+                Action::Submit(_) => unreachable!("all reads are direct"),
+            }
+        }
+    }
+
+    fn move_key_node(&mut self, at: usize) {
+        let (node, health) = (&mut self.key_nodes[at], self.health[at]);
+        let is_alive = health.per_s > 0;
+        if node.streams.is_empty() == is_alive {
+            *node = KeyNode::default();
+            for (gateway, lane) in (0..GATEWAYS).flat_map(|gateway| Lane::ALL.map(|lane| (gateway, lane))) {
+                self.pools[gateway].on_stream(at, lane, is_alive);
+                node.streams.extend(is_alive.then(|| ((gateway, lane), Stream::new(lane))));
+            }
+        }
+        node.work(Health { per_s: share(health.per_s), ..health }, self.head, self.now_ms + 370 * at as u64);
+        let id_of = |want: &Want| match want {
+            Want::Direct { signed, .. } => {
+                self.reads[U256::from_be_bytes(signed.request.public_key.0).to::<usize>()].id
+            }
+            _ => unreachable!("all reads are direct"),
+        };
+        for (&(gateway, lane), stream) in node.streams.range_mut((self.silent_gateways, Lane::Awaited)..) {
+            self.pools[gateway].on_push(at, lane, std::mem::take(&mut stream.push), self.now_ms);
+            // An outbox holds two.
+            for message in std::iter::from_fn(|| self.pools[gateway].next_message(at, lane)).take(2) {
+                self.asks += message.add.len();
+                stream.receive(message, id_of);
+            }
+        }
+    }
+}
+
+/// Of 14 limbs.
+fn handle(number: usize) -> Handle {
+    let mut word = B256::right_padding_from(&number.to_be_bytes());
+    word[25] = 14;
+    Handle(word)
+}
+
+fn old_value() -> ProvedValue {
+    ProvedValue { batch: BATCH, path: vec![7; 32].into(), ciphertext: ciphertext() }
+}
+
+fn firm_of(reader: Address) -> Grantor {
+    Grantor { account: Address::left_padding_from(&reader[16..]), has_quota: true }
+}
+
+fn share(of_eight: u32) -> u32 {
+    of_eight * GATEWAYS as u32 / 8
+}
