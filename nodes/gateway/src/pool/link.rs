@@ -17,6 +17,11 @@ const BEHIND_AFTER_MS: u64 = 1_000;
 /// It counts as behind for so long more, since it may have caught up only because it was spared.
 const BEHIND_FOR_MS: u64 = 5_000;
 
+/// A slow node's credit is seconds of its work, by the end of which others would have been asked in its place. So it is
+/// full with this much, once this part of its credit is in use.
+const FULL_MS: u64 = 750;
+const FULL_DIVISOR: i64 = 4;
+
 /// Its queue outlives the stream.
 #[derive(Debug, Default)]
 pub struct Link {
@@ -56,6 +61,10 @@ impl Link {
         } else {
             self.behind_for_ms.saturating_sub(ms)
         };
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.credit < self.window - self.window / FULL_DIVISOR && self.delay_ms() > FULL_MS
     }
 
     pub fn keeps_up(&self) -> bool {

@@ -33,10 +33,17 @@ const FEW_OLD_VALUES: usize = 12;
 const FEW_OPEN: usize = 128;
 
 impl RequestPool {
-    /// Whom to tell of the backlog's next request, unless `leader` is too far ahead.
+    /// Whom to tell of the backlog's next request, unless `leader` is too far ahead, or no threshold has room.
     pub(super) fn first_asked(&self, lane: Lane, leader: usize) -> Option<NodeSet> {
         let links = &self.links[lane];
         let mut open: Vec<usize> = self.reachable(lane).iter().collect();
+        let full = open.iter().filter(|&&at| links[at].is_full()).count();
+        if lane.class() == Class::Covered
+            && open.len() >= self.threshold
+            && open.len() - full < self.threshold
+        {
+            return None;
+        }
         open.sort_by_key(|&at| {
             (at != leader, i128::from(links[at].queue.total()) - i128::from(links[at].credit))
         });
