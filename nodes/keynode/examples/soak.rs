@@ -1,4 +1,4 @@
-//! Puts payday through one key node's machine, with no sockets and no sealing, and prints its memory and its time.
+//! Puts payday through one key node's machines, with no sockets and no sealing, and prints its memory and its time.
 //!
 //! `cargo run --release -p veilpay-keynode --example soak [MINUTES [peak | flood]]`
 //!
@@ -13,7 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use veilpay_keynode::{
-    Action, Bounds, Caller, CheckedVotes, CheckedWant, Job, KeyNode, SubscriberId, WantChecker,
+    Action, Bounds, Caller, CheckedVotes, CheckedWant, CiphertextFetcher, Job, Requests, SubscriberId,
+    WantChecker,
 };
 use veilpay_node::usage::Usage;
 use veilpay_protocol::checkpoint::{ProvedValue, Tree};
@@ -36,7 +37,8 @@ struct Payday {
     network: Arc<Network>,
     /// The operators, and then the one reader.
     identities: Vec<Identity>,
-    node: Timed,
+    requests: Timed<Requests>,
+    fetchers: PerClass<Timed<CiphertextFetcher>>,
     checker: WantChecker,
     streams: PerClass<Vec<SubscriberId>>,
     /// Those that have come since the last poll.
@@ -47,17 +49,29 @@ struct Payday {
     checking: Duration,
 }
 
-/// The machine, which has only one thread, and the time that each kind of event has taken.
-struct Timed {
-    node: KeyNode,
+/// A machine, which has only one thread, and the time that each kind of event has taken.
+struct Timed<M> {
+    machine: M,
     totals: BTreeMap<&'static str, Duration>,
     longest: Duration,
 }
 
-impl Timed {
-    fn with<T>(&mut self, kind: &'static str, work: impl FnOnce(&mut KeyNode) -> T) -> T {
+impl<M> Timed<M> {
+    fn new(machine: M) -> Self {
+        Self { machine, totals: BTreeMap::new(), longest: Duration::ZERO }
+    }
+
+    fn report(&mut self, name: &str, seconds: u64) {
+        let (totals, longest) = (std::mem::take(&mut self.totals), std::mem::take(&mut self.longest));
+        let percent = |time: Duration| time.as_secs_f64() * 100. / seconds as f64;
+        let each = Vec::from_iter(totals.iter().map(|(kind, &time)| format!("{kind} {:.1}", percent(time))));
+        let all = percent(totals.values().sum());
+        println!("  {name}: {all:.0}% of a core ({}), longest {longest:.0?}", each.join(", "));
+    }
+
+    fn with<T>(&mut self, kind: &'static str, work: impl FnOnce(&mut M) -> T) -> T {
         let begun = thread_time();
-        let outcome = work(&mut self.node);
+        let outcome = work(&mut self.machine);
         let took = thread_time() - begun;
         *self.totals.entry(kind).or_default() += took;
         self.longest = self.longest.max(took);
@@ -94,7 +108,6 @@ fn main() {
     });
     let (mut day, mut paid, mut unlisted) = (Payday::new(), 0, VecDeque::new());
     let mut wanted = Vec::new();
-    println!("minute  payments   answers  waiting     MB  ns to check a vote  longest ms  % of the thread");
     for number in 1..=minutes * 60 {
         let rates = match (national, number % 1_800) {
             // No value is old yet.
@@ -145,7 +158,7 @@ fn main() {
         }
         let every_s = if national.is_some() { 20 } else { 300 };
         if number % every_s == 0 {
-            day.report(number as f64 / 60., paid, every_s);
+            day.report(number, paid, every_s);
         }
     }
 }
@@ -157,18 +170,23 @@ impl Payday {
         let operators = Committee::new(14, identities[..20].iter().map(operator).collect());
         let network = Arc::new(Network { operators, ..Network::default() });
         let bounds = Bounds { cores: 8.try_into().ok(), ..Bounds::default() };
-        let mut node = KeyNode::new(&network, 0, bounds, BlockId { number: 0, hash: B256::ZERO }, 0);
+        let mut node = Requests::new(bounds, BlockId { number: 0, hash: B256::ZERO }, 0);
         let streams = PerClass::new(|class| {
-            (0..20).for_each(|operator| node.on_stream(operator, class, true, 0));
             let streams = Vec::from_iter((0..GATEWAYS).map(|at| node.subscribe(Caller::Gateway(at), class)));
             streams.iter().for_each(|&stream| _ = node.next_push(stream, 0));
             streams
+        });
+        let fetchers = PerClass::new(|class| {
+            let mut fetcher = CiphertextFetcher::new(&network, 0, class, bounds);
+            (0..20).for_each(|operator| fetcher.on_stream(operator, true, 0));
+            Timed::new(fetcher)
         });
         let checker = WantChecker::new(network.clone());
         Self {
             network,
             identities,
-            node: Timed { node, totals: BTreeMap::new(), longest: Duration::ZERO },
+            requests: Timed::new(node),
+            fetchers,
             checker,
             streams,
             wants: Vec::new(),
@@ -192,9 +210,9 @@ impl Payday {
         }
         let block = Block { number, hash, parent: hash, timestamp: number, events };
         let commit = ChainUpdate::Commit(block.into());
-        self.node.with("blocks", |node| node.on_chain(&commit));
+        self.requests.with("blocks", |node| node.on_chain(&commit));
         let finalized = BlockId { number: number.saturating_sub(6), hash };
-        self.node.with("blocks", |node| node.on_chain(&ChainUpdate::Finalize(finalized)));
+        self.requests.with("blocks", |node| node.on_chain(&ChainUpdate::Finalize(finalized)));
     }
 
     fn ask(&mut self, class: Class, asked: &[Handle], list: &[Handle], block: u64, values: Vec<ProvedValue>) {
@@ -218,7 +236,7 @@ impl Payday {
             let begun = thread_time();
             let checked = CheckedVotes::check(&self.network, operator, signed).expect("it was just signed");
             self.checking += thread_time() - begun;
-            self.node.with("votes", |node| node.on_votes(class, &checked, self.now_ms));
+            self.fetchers[class].with("votes", |it| it.on_votes(&checked, self.now_ms));
             self.votes += right.len() as u32;
         }
     }
@@ -226,12 +244,12 @@ impl Payday {
     fn poll(&mut self) {
         self.now_ms += 10;
         let (now_ms, mut wants) = (self.now_ms, self.wants.drain(..));
-        let add = |node: &mut KeyNode| wants.try_for_each(|(stream, want)| node.add(stream, want));
-        self.node.with("wants", add).expect("a poll's wants fit the window");
+        let add = |node: &mut Requests| wants.try_for_each(|(stream, want)| node.add(stream, want));
+        self.requests.with("wants", add).expect("a poll's wants fit the window");
 
         // The rest plays the workers, the ledger, the operators and the gateways.
         let mut sealed = Vec::new();
-        for action in self.node.with("poll", |node| node.poll(now_ms)) {
+        for action in self.requests.with("poll", |node| node.poll(now_ms)) {
             match action {
                 Action::Seal(Job { ticket, ciphertexts, .. }) => {
                     let shares = vec![0; 144 + 160 * ciphertexts.len()].into();
@@ -240,44 +258,54 @@ impl Payday {
                 Action::CheckAccess(check) => {
                     let grantors = |it: &Request| vec![firm_of(it.grants[0][0]); it.handles.len()];
                     let verdicts = check.requests().map(|it| Some(grantors(&it.request))).collect();
-                    self.node.with("ledger", |node| node.on_access(&check, Some(verdicts)));
+                    self.requests.with("ledger", |node| node.on_access(&check, Some(verdicts)));
                 }
                 _ => {}
             }
         }
         let streams = || self.streams.iter().flatten().copied();
-        let pushes: Vec<_> = self.node.with("answers", |node| {
+        let pushes: Vec<_> = self.requests.with("answers", |node| {
             sealed.into_iter().for_each(|(ticket, answer)| node.on_sealed(ticket, answer));
             streams().filter_map(|stream| Some((stream, node.next_push(stream, now_ms)?))).collect()
         });
         for (stream, push) in pushes {
             assert!(push.refused.is_empty(), "a request was refused");
             self.answers += push.answers.len() as u64;
-            self.node.with("wants", |node| push.answers.iter().for_each(|&(id, _)| node.cancel(stream, id)));
+            self.requests
+                .with("wants", |node| push.answers.iter().for_each(|&(id, _)| node.cancel(stream, id)));
         }
         for class in Class::ALL {
-            let ask =
-                |node: &mut KeyNode| Vec::from_iter((0..20).map(|at| node.next_message(at, class, now_ms)));
-            for (operator, message) in self.node.with("asks", ask).into_iter().enumerate().take(VOTERS) {
+            let fetcher = &mut self.fetchers[class];
+            if let Some(orders) = self.requests.machine.take_orders(class) {
+                fetcher.with("orders", |it| it.on_orders(orders));
+            }
+            let ask = |it: &mut CiphertextFetcher| {
+                it.poll(now_ms);
+                Vec::from_iter((0..20).map(|operator| it.next_message(operator, now_ms)))
+            };
+            for (operator, message) in fetcher.with("poll", ask).into_iter().enumerate().take(VOTERS) {
                 let fetch = message.unwrap_or_default().fetch;
                 if !fetch.is_empty() {
                     let reply = fetch.into_iter().map(|handle| (handle, ciphertext(handle))).collect();
-                    self.node.with("ciphertexts", |node| node.on_ciphertexts(operator, class, reply, now_ms));
+                    fetcher.with("ciphertexts", |it| it.on_ciphertexts(operator, reply, now_ms));
                 }
+            }
+            if let Some(fetched) = fetcher.machine.take_fetched() {
+                self.requests.with("ciphertexts", |node| node.on_fetched(class, fetched));
             }
         }
     }
 
-    fn report(&mut self, minute: f64, paid: u64, seconds: u64) {
-        let checking = (std::mem::take(&mut self.checking) / std::mem::take(&mut self.votes)).as_nanos();
+    fn report(&mut self, second: u64, paid: u64, seconds: u64) {
+        let checking = std::mem::take(&mut self.checking) / std::mem::take(&mut self.votes);
         let (answers, waiting, mb) =
-            (self.answers, self.node.node.stats().waiting_requests, Usage::own().rss_mb as u64);
-        let longest = std::mem::take(&mut self.node.longest).as_millis();
-        let percent = |time: Duration| time.as_secs_f64() * 100. / seconds as f64;
-        let totals = std::mem::take(&mut self.node.totals);
-        let each = Vec::from_iter(totals.iter().map(|(kind, &time)| format!("{kind} {:.1}", percent(time))));
-        print!("{minute:6.1} {paid:9} {answers:9} {waiting:8} {mb:6} {checking:19} {longest:11}");
-        println!("  {:.0}: {}", percent(totals.values().sum()), each.join(", "));
+            (self.answers, self.requests.machine.stats().waiting_requests, Usage::own().rss_mb as u64);
+        println!(
+            "{second} s: {paid} payments, {answers} answers, {waiting} waiting, {mb} MB, {checking:?} to check a vote"
+        );
+        self.requests.report("requests", seconds);
+        self.fetchers[Class::Covered].report("covered fetcher", seconds);
+        self.fetchers[Class::Awaited].report("payslips' fetcher", seconds);
     }
 }
 

@@ -1,7 +1,8 @@
 //! A key node holds one share of the decryption key. It releases a decryption share only for a request that a
 //! finalized block allows, and only of a ciphertext whose acceptance it has checked itself.
 //!
-//! - [`KeyNode`] makes every such decision. It has no sockets, clock or secrets: events in, [`Action`]s out.
+//! - [`Requests`] and a [`CiphertextFetcher`] for each class make every such decision, and [`KeyNode`] is all of them
+//!   together. They have no sockets, clock or secrets: events in, [`Action`]s out.
 //! - [`Sealer`] holds the secrets, and does the arithmetic that the decisions call for.
 //! - [`keygen`] decides each step of key generation.
 //! - [`run`] is the shell that does their IO.
@@ -12,8 +13,9 @@ mod sealer;
 mod shell;
 
 pub use machine::{
-    AccessCheck, Action, Bounds, Caller, CheckedVotes, CheckedWant, Evidence, Job, KeyNode, Load, NoCredit,
-    RootQuery, Stats, SubscriberId, Ticket, Useful, WantChecker,
+    AccessCheck, Action, Bounds, Caller, CheckedVotes, CheckedWant, CiphertextFetcher, Evidence, Fetched,
+    Job, KeyNode, Load, NoCredit, Orders, Requests, RootQuery, Stats, SubscriberId, Ticket, Useful,
+    WantChecker,
 };
 pub use sealer::Sealer;
 pub use shell::{Status, run};

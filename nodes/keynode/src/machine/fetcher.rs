@@ -4,22 +4,21 @@
 //! pushes its vote when it has one. Where votes fall short of a quorum, a checkpoint proof takes their place.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::num::NonZeroUsize;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use lru::LruCache;
 use veilpay_protocol::checkpoint::{InclusionProof, MAX_PATH};
 use veilpay_protocol::stream::{MAX_FETCH, WantResults};
 use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{B256, BatchId, Digest, Handle, MAX_REQUEST_HANDLES, Network, Vote};
+use veilpay_protocol::{B256, BatchId, Class, Digest, Handle, MAX_REQUEST_HANDLES, Network, Vote};
 use veilpay_reads::{Flow, NodeSet};
 
 use super::digests::DigestTable;
 use super::prover::Prover;
 use super::sources::Sources;
-use super::tally::{Accepted, Backing, Ballot, VoteRecords};
+use super::tally::{Accepted, Backing, Ballot, Useful, VoteRecords};
 use super::votes::CheckedVotes;
+use super::{Action, Bounds, Fetched, Order, Orders, Stats};
 
 /// Each message costs an operator a signature, and this node a check of it. A lone handle goes at once, and those
 /// that follow it within this time share a message.
@@ -91,7 +90,9 @@ impl Link {
     }
 }
 
+/// One class's dealings with operators. It knows nothing of requests or the ledger, so it can have a thread of its own.
 pub struct CiphertextFetcher {
+    class: Class,
     quorum: usize,
     wanted: HashMap<Handle, Wanted>,
     /// The handles that lack a digest, in the order in which they were first wanted.
@@ -107,13 +108,16 @@ pub struct CiphertextFetcher {
     links: Vec<Option<Link>>,
     provers: Vec<Prover>,
     sources: Sources,
-    ciphertexts: LruCache<Handle, Bytes>,
-    pub digests: DigestTable,
-    pub records: VoteRecords,
+    fetched: Vec<(Handle, Bytes)>,
+    /// What the pool was last told.
+    were_operators_behind: bool,
+    digests: DigestTable,
+    records: VoteRecords,
 }
 
 impl CiphertextFetcher {
-    pub fn new(network: &Network, key_node: usize, ciphertexts: usize, digests: usize) -> Self {
+    pub fn new(network: &Network, key_node: usize, class: Class, bounds: Bounds) -> Self {
+        let digests = Bounds::part(class, bounds.digests) as usize;
         let operators = network.operators.len();
         Self {
             quorum: network.operators.threshold,
@@ -128,17 +132,36 @@ impl CiphertextFetcher {
             links: (0..operators).map(|_| None).collect(),
             provers: vec![Prover::default(); operators],
             sources: Sources::new(operators, key_node),
-            ciphertexts: LruCache::new(NonZeroUsize::new(ciphertexts).unwrap_or(NonZeroUsize::MIN)),
+            class,
+            fetched: Vec::new(),
+            were_operators_behind: false,
             digests: DigestTable::new(operators, network.operators.threshold, digests),
             records: VoteRecords::new(operators),
         }
     }
 
-    /// Gives the handle's accepted ciphertext, or else starts looking for it, in this flow's turn.
-    pub fn want(&mut self, handle: Handle, flow: Flow) -> Option<Bytes> {
-        if let Some(ciphertext) = self.ciphertexts.get(&handle) {
-            return Some(ciphertext.clone());
+    pub fn on_orders(&mut self, Orders(orders): Orders) {
+        for order in orders {
+            match order {
+                Order::Want(handle, flow) => self.want(handle, flow),
+                Order::Leave(handle, flow) => self.leave(handle, flow),
+                Order::Forget(handle) => self.take(handle),
+                Order::StandBy(handle) => self.stand_by(handle),
+                Order::StandDown(handle) => self.stand_down(handle),
+            }
         }
+    }
+
+    /// `None` if there is nothing new.
+    pub fn take_fetched(&mut self) -> Option<Fetched> {
+        let are_operators_behind = self.undecided.len() > MAX_OVERDUE;
+        let is_news =
+            std::mem::replace(&mut self.were_operators_behind, are_operators_behind) != are_operators_behind;
+        (is_news || !self.fetched.is_empty())
+            .then(|| Fetched { ciphertexts: std::mem::take(&mut self.fetched), are_operators_behind })
+    }
+
+    fn want(&mut self, handle: Handle, flow: Flow) {
         self.last_serial += 1;
         let serial = self.last_serial;
         let wanted = self.wanted.entry(handle).or_insert_with(|| {
@@ -151,7 +174,7 @@ impl CiphertextFetcher {
             let (places, ballot) = (Vec::with_capacity(1), self.digests.take_ballot(handle));
             Wanted { stage: Stage::Digest { serial, places, ballot, proof_rounds: 0 }, due_ms: None }
         });
-        let Stage::Digest { places, .. } = &mut wanted.stage else { return None };
+        let Stage::Digest { places, .. } = &mut wanted.stage else { return };
         if let Some(place) = places.iter_mut().find(|place| place.flow == flow) {
             place.wants += 1;
         } else {
@@ -159,11 +182,9 @@ impl CiphertextFetcher {
             self.by_flow.insert((flow, serial), handle);
             self.links.iter_mut().flatten().for_each(|link| link.owe(flow, serial));
         }
-        None
     }
 
-    /// Takes back one want of a handle that is still wanted otherwise.
-    pub fn leave(&mut self, handle: Handle, flow: Flow) {
+    fn leave(&mut self, handle: Handle, flow: Flow) {
         let Some(Wanted { stage: Stage::Digest { places, .. }, .. }) = self.wanted.get_mut(&handle) else {
             return;
         };
@@ -178,18 +199,7 @@ impl CiphertextFetcher {
         }
     }
 
-    /// Ends the search for a handle. `ciphertext` must be its accepted one.
-    pub fn keep(&mut self, handle: Handle, ciphertext: Bytes) {
-        self.take(handle);
-        self.ciphertexts.put(handle, ciphertext);
-    }
-
-    pub fn forget(&mut self, handle: Handle) {
-        self.take(handle);
-    }
-
-    /// Keeps the handle wanted at every operator that has not voted, until as many calls of [`Self::stand_down`].
-    pub fn stand_by(&mut self, handle: Handle) {
+    fn stand_by(&mut self, handle: Handle) {
         if !self.standing.contains_key(&handle) && !is_undecided(&self.wanted, handle) {
             let accepted = self.digests.accepted.get(&handle);
             for (operator, link) in open(&mut self.links) {
@@ -199,22 +209,40 @@ impl CiphertextFetcher {
         self.standing.entry(handle).or_default().reasons += 1;
     }
 
-    pub fn stand_down(&mut self, handle: Handle) {
+    fn stand_down(&mut self, handle: Handle) {
         let standing = self.standing.get_mut(&handle).expect("it was stood by");
         standing.reasons -= 1;
         self.lapsed.extend((standing.reasons == 0).then_some(handle));
     }
 
-    pub fn wanted(&self) -> usize {
-        self.wanted.len()
+    /// Whether nothing needs a poll before the next event.
+    pub fn is_idle(&self) -> bool {
+        let is_told =
+            |link: &Link| link.decided.is_empty() && link.cancel.is_empty() && link.fetch.is_empty();
+        self.wanted.is_empty() && self.lapsed.is_empty() && self.links.iter().flatten().all(is_told)
     }
 
-    pub fn undecided(&self) -> usize {
-        self.undecided.len()
+    /// What the operator has been of use with since the last call.
+    pub fn take_useful(&mut self, operator: usize) -> Useful {
+        std::mem::take(self.records.useful(operator))
     }
 
-    pub fn are_operators_behind(&self) -> bool {
-        self.undecided.len() > MAX_OVERDUE
+    /// How many handles wait for each of these.
+    pub fn queues(&self) -> [(&'static str, usize); 2] {
+        [("votes", self.undecided.len()), ("ciphertext", self.wanted.len() - self.undecided.len())]
+    }
+
+    /// Adds its part to the node's figures.
+    pub fn add_to(&self, mut stats: Stats) -> Stats {
+        stats.waiting_handles += self.wanted.len();
+        stats.held_votes += self.records.held_votes();
+        stats.doubtful_votes += self.records.doubtful_votes();
+        stats.unasked_votes += self.digests.doubtful_votes();
+        stats.wrong_votes.resize(self.links.len(), 0);
+        for (operator, count) in stats.wrong_votes.iter_mut().enumerate() {
+            *count += self.records.wrong_votes(operator);
+        }
+        stats
     }
 
     /// A new stream is told of all that is undecided or stands, so an operator that has been repaired votes again.
@@ -233,6 +261,7 @@ impl CiphertextFetcher {
         self.sources.on_reply(operator, |_| true, now_ms);
     }
 
+    /// Ask only when the operator's stream has room.
     pub fn next_message(&mut self, operator: usize, now_ms: u64) -> Option<WantResults> {
         let link = self.links[operator].as_mut()?;
         let mut message = WantResults { fetch: std::mem::take(&mut link.fetch), ..WantResults::default() };
@@ -286,6 +315,7 @@ impl CiphertextFetcher {
         }
     }
 
+    /// `roots` must come from the ledger. A call that failed has no proofs.
     pub fn on_proofs(
         &mut self,
         operator: usize,
@@ -301,13 +331,8 @@ impl CiphertextFetcher {
         }
     }
 
-    /// Returns the ciphertexts that were still wanted and match their accepted digests.
-    pub fn on_ciphertexts(
-        &mut self,
-        operator: usize,
-        mut reply: Vec<(Handle, Bytes)>,
-        now_ms: u64,
-    ) -> Vec<(Handle, Bytes)> {
+    /// Keeps those that are still wanted and match their accepted digests.
+    pub fn on_ciphertexts(&mut self, operator: usize, mut reply: Vec<(Handle, Bytes)>, now_ms: u64) {
         reply.retain(|&(handle, ref bytes)| {
             let Some(Wanted { stage: Stage::Bytes { accepted, .. }, .. }) = self.wanted.get(&handle) else {
                 return false;
@@ -315,17 +340,17 @@ impl CiphertextFetcher {
             let digest = accepted.digest;
             let is_right = Digest::of(bytes) == digest;
             if is_right {
-                self.keep(handle, bytes.clone());
+                self.take(handle);
             }
             is_right
         });
         self.records.useful(operator).ciphertexts += reply.len() as u32;
         self.sources.on_reply(operator, |handle| self.wanted.contains_key(handle), now_ms);
-        reply
+        self.fetched.append(&mut reply);
     }
 
-    /// Hands out the fetches that are due, and returns the proofs to ask of each operator.
-    pub fn poll(&mut self, now_ms: u64) -> Vec<(usize, Vec<Handle>)> {
+    /// What to do now. Call it every few milliseconds, and then send what the streams have room for.
+    pub fn poll(&mut self, now_ms: u64) -> Vec<Action> {
         self.digests.poll(now_ms);
         self.cancel_lapsed();
         self.assign_fetches(now_ms);
@@ -343,8 +368,10 @@ impl CiphertextFetcher {
             self.proofs_due.insert((*due_ms.insert(proof_due_ms(*proof_rounds, now_ms)), handle));
         }
         let handles = |serials: Vec<u64>| serials.iter().map(|serial| self.undecided[serial]).collect();
-        let provers = self.provers.iter_mut().enumerate();
-        provers.filter_map(|(operator, prover)| Some((operator, handles(prover.next_call()?)))).collect()
+        let proofs = self.provers.iter_mut().enumerate().filter_map(|(operator, prover)| {
+            Some(Action::AskProofs { operator, class: self.class, handles: handles(prover.next_call()?) })
+        });
+        proofs.chain(self.records.take_evidence().into_iter().map(Action::Keep)).collect()
     }
 
     fn cancel_lapsed(&mut self) {

@@ -1,4 +1,4 @@
-//! From a want to the block that allows it. Nothing enters a pool but through [`KeyNode::judge`].
+//! From a want to the block that allows it. Nothing enters a pool but through [`Requests::judge`].
 
 use std::ops::RangeInclusive;
 
@@ -9,7 +9,7 @@ use veilpay_reads::Allowed;
 use super::budget::Budget;
 use super::subscriber::{Place, Subscriber, Unproven, Wait};
 use super::want::{Basis, CheckedWant};
-use super::{AccessCheck, Action, Caller, KeyNode, Load, NoCredit, SubscriberId};
+use super::{AccessCheck, Action, Caller, Load, NoCredit, Requests, SubscriberId};
 
 /// An event or operation is charged as this many bytes, if that comes to more than the block's receipts took.
 const BYTES_PER_EVENT: usize = 256;
@@ -22,7 +22,7 @@ impl Caller {
     }
 }
 
-impl KeyNode {
+impl Requests {
     /// Opens a stream. Its wants are served in `class`, or in a less urgent one if that is what they have.
     pub fn subscribe(&mut self, caller: Caller, class: Class) -> SubscriberId {
         self.last_subscriber += 1;
@@ -67,7 +67,7 @@ impl KeyNode {
             None => {
                 let open = self.open_payslips.get_mut(&subscriber.caller);
                 if let Some(handle) = open.and_then(|open| open.pop(&(id, request))) {
-                    self.pools[Class::Awaited].fetcher.stand_down(handle);
+                    self.pools[Class::Awaited].stand_down(handle);
                 }
             }
         }

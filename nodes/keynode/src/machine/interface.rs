@@ -8,11 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use veilpay_protocol::abi::Decryption::Read;
 use veilpay_protocol::stream::MAX_WANTED_HANDLES;
-use veilpay_protocol::{BatchId, BlockId, Class, Handle, RequestId, Requested, SignedRequest};
+use veilpay_protocol::{
+    BatchId, BlockId, Class, Handle, MAX_REQUEST_HANDLES, RequestId, Requested, SignedRequest,
+};
+use veilpay_reads::Flow;
 
 use super::Evidence;
 #[cfg(doc)]
-use super::KeyNode;
+use super::{CiphertextFetcher, Requests};
 
 /// Limits on memory and work, and the `[keynode]` table of `node.toml`. Reaching one costs time, never an answer.
 ///
@@ -51,6 +54,11 @@ impl Default for Bounds {
 }
 
 impl Bounds {
+    /// What a class has of a bound. It is enough for one request, if the whole is.
+    pub(super) fn part(class: Class, whole: u64) -> u64 {
+        class.part_of(whole).max(whole.min(MAX_REQUEST_HANDLES as u64))
+    }
+
     /// Scales a rate that is given for up to four cores. So a peer gets the same part of a larger node.
     pub(crate) fn for_cores(&self, for_four: u64) -> u64 {
         for_four * self.cores.map_or(4, |cores| cores.get().max(4).into()) / 4
@@ -76,21 +84,46 @@ pub struct NoCredit;
 /// What the shell should do. Each but `Keep` must come back, even if it fails.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Reply to [`KeyNode::on_access`].
+    /// Reply to [`Requests::on_access`].
     CheckAccess(AccessCheck),
-    /// Reply to [`KeyNode::on_roots`].
+    /// Reply to [`Requests::on_roots`].
     AskRoots(RootQuery),
-    /// Read this final block, for [`KeyNode::on_loaded`].
+    /// Read this final block, for [`Requests::on_loaded`].
     Load(Load),
-    /// Reply to [`KeyNode::on_proofs`], with the roots that the ledger has for the proofs' batches.
+    /// Reply to [`CiphertextFetcher::on_proofs`], with the roots that the ledger has for the proofs' batches.
     AskProofs {
         operator: usize,
         class: Class,
         handles: Vec<Handle>,
     },
-    /// Seal an answer, for [`KeyNode::on_sealed`] and for nobody else: its request may not be final.
+    /// Seal an answer, for [`Requests::on_sealed`] and for nobody else: its request may not be final.
     Seal(Job),
     Keep(Evidence),
+}
+
+/// What a pool has for its fetcher. These may arrive late, but must arrive in order.
+#[derive(Debug)]
+pub struct Orders(pub(super) Vec<Order>);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Order {
+    /// Look for the handle's ciphertext, in this flow's turn.
+    Want(Handle, Flow),
+    /// Takes back one want of a handle that is still wanted otherwise.
+    Leave(Handle, Flow),
+    /// Takes back all wants of it.
+    Forget(Handle),
+    /// Keep it wanted at every operator that has not voted, until as many of `StandDown`.
+    StandBy(Handle),
+    StandDown(Handle),
+}
+
+/// What a fetcher has for its pool.
+#[derive(Debug)]
+pub struct Fetched {
+    /// Each is its handle's accepted one.
+    pub(super) ciphertexts: Vec<(Handle, Bytes)>,
+    pub(super) are_operators_behind: bool,
 }
 
 /// Batches whose recorded roots are needed, and the wants that wait for them.

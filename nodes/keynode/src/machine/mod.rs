@@ -7,13 +7,15 @@
 //!     at a final one            +--> Seal --> answer, pushed once the block that allows it is final
 //! ```
 //!
-//! Each class has its own pool and fetcher. The classes share only what is known of the ledger.
+//! Each class has its own pool and fetcher. The classes share only what is known of the ledger. [`Requests`] is the
+//! intake and the pools. It and the fetchers share no memory, and only pass each other [`Orders`] and what is [`Fetched`].
 
 mod budget;
 mod digests;
 mod fetcher;
 mod intake;
 mod interface;
+mod key_node;
 mod offers;
 mod pool;
 mod prover;
@@ -26,18 +28,20 @@ mod want;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
-use bytes::Bytes;
 use lru::LruCache;
-use veilpay_protocol::checkpoint::InclusionProof;
-use veilpay_protocol::stream::{Shares, WantResults};
+use veilpay_protocol::stream::Shares;
 use veilpay_protocol::wire::{Answer, ClaimRefusal};
-use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Handle, Network, PerClass, RequestId};
+use veilpay_protocol::{BlockId, ChainUpdate, Class, Handle, PerClass, RequestId};
 use veilpay_reads::{LedgerIndex, Roots};
 
 use budget::Budget;
+pub use fetcher::CiphertextFetcher;
+use interface::Order;
 pub use interface::{
-    AccessCheck, Action, Bounds, Caller, Job, Load, NoCredit, RootQuery, Stats, SubscriberId, Ticket,
+    AccessCheck, Action, Bounds, Caller, Fetched, Job, Load, NoCredit, Orders, RootQuery, Stats,
+    SubscriberId, Ticket,
 };
+pub use key_node::KeyNode;
 use pool::{Outcome, RequestPool};
 use subscriber::{Subscriber, Wait};
 pub use tally::{Evidence, Useful};
@@ -52,10 +56,9 @@ const MAX_LOOKED_UP: u64 = 1 << 18;
 const HEAD_START_MS_PER_S: u64 = 50;
 const MAX_HEAD_START_MS: u64 = 2_500;
 
-/// Times are milliseconds on any clock that never runs backward.
-pub struct KeyNode {
+/// All of a key node but its dealings with operators. Times are milliseconds on any clock that never runs backward.
+pub struct Requests {
     bounds: Bounds,
-    operators: usize,
     head: u64,
     /// Unix seconds, by the newest block. Expiry is held against it, so the node needs no clock while blocks come.
     timestamp: u64,
@@ -82,13 +85,12 @@ pub struct KeyNode {
     proved: u64,
 }
 
-impl KeyNode {
-    /// Starts key node `index` after the block `finalized`, which has this timestamp. It needs nothing older.
-    pub fn new(network: &Network, index: usize, bounds: Bounds, finalized: BlockId, timestamp: u64) -> Self {
+impl Requests {
+    /// Starts after the block `finalized`, which has this timestamp. It needs nothing older.
+    pub fn new(bounds: Bounds, finalized: BlockId, timestamp: u64) -> Self {
         let looked_up = bounds.grants.min(MAX_LOOKED_UP);
         Self {
             bounds,
-            operators: network.operators.len(),
             head: finalized.number,
             timestamp,
             polled_ms: 0,
@@ -101,7 +103,7 @@ impl KeyNode {
             last_subscriber: 0,
             claimants: BTreeMap::new(),
             budgets: BTreeMap::new(),
-            pools: PerClass::new(|class| RequestPool::new(network, index, class, bounds, finalized.number)),
+            pools: PerClass::new(|class| RequestPool::new(class, bounds, finalized.number)),
             open_payslips: BTreeMap::new(),
             asked: 0,
             sealed: 0,
@@ -142,43 +144,13 @@ impl KeyNode {
         }
     }
 
-    /// The stream of this class to an operator has opened or ended.
-    pub fn on_stream(&mut self, operator: usize, class: Class, is_open: bool, now_ms: u64) {
-        self.pools[class].fetcher.on_stream(operator, is_open, now_ms);
+    /// What the fetcher of this class must be told, if anything.
+    pub fn take_orders(&mut self, class: Class) -> Option<Orders> {
+        self.pools[class].take_orders()
     }
 
-    pub fn on_votes(&mut self, class: Class, votes: &CheckedVotes, now_ms: u64) {
-        self.pools[class].fetcher.on_votes(votes, now_ms);
-    }
-
-    /// `roots` must come from the ledger. A call that failed has no proofs.
-    pub fn on_proofs(
-        &mut self,
-        operator: usize,
-        class: Class,
-        proofs: &[(Handle, InclusionProof)],
-        roots: &BTreeMap<BatchId, B256>,
-        now_ms: u64,
-    ) {
-        self.pools[class].fetcher.on_proofs(operator, proofs, roots, now_ms);
-    }
-
-    pub fn on_ciphertexts(
-        &mut self,
-        operator: usize,
-        class: Class,
-        reply: Vec<(Handle, Bytes)>,
-        now_ms: u64,
-    ) {
-        let pool = &mut self.pools[class];
-        for (handle, ciphertext) in pool.fetcher.on_ciphertexts(operator, reply, now_ms) {
-            pool.on_ciphertext(handle, &ciphertext);
-        }
-    }
-
-    /// What the operator has been of use with since the last call.
-    pub fn take_useful(&mut self, operator: usize, class: Class) -> Useful {
-        std::mem::take(self.pools[class].fetcher.records.useful(operator))
+    pub fn on_fetched(&mut self, class: Class, fetched: Fetched) {
+        self.pools[class].on_fetched(fetched);
     }
 
     pub fn on_sealed(&mut self, ticket: Ticket, answer: Answer) {
@@ -193,11 +165,7 @@ impl KeyNode {
         let mut actions = Vec::new();
         self.poll_intake(now_ms, &mut actions);
         self.poll_roots(now_ms, &mut actions);
-        for class in Class::ALL {
-            let pool = &mut self.pools[class];
-            let proofs = pool.fetcher.poll(now_ms).into_iter();
-            actions.extend(proofs.map(|(operator, handles)| Action::AskProofs { operator, class, handles }));
-            actions.extend(pool.fetcher.records.take_evidence().into_iter().map(Action::Keep));
+        for pool in self.pools.iter_mut() {
             actions.extend(std::iter::from_fn(|| pool.next_job()).map(Action::Seal));
         }
         actions
@@ -215,11 +183,6 @@ impl KeyNode {
             }
         }
         self.subscriber(id).next_push(now_ms)
-    }
-
-    /// The next message for an operator. Ask only when its stream has room.
-    pub fn next_message(&mut self, operator: usize, class: Class, now_ms: u64) -> Option<WantResults> {
-        self.pools[class].fetcher.next_message(operator, now_ms)
     }
 
     /// What a claim must be tested against, if its request is on the ledger, final and public. After
@@ -249,40 +212,31 @@ impl KeyNode {
         self.finalized.number
     }
 
+    /// Each fetcher [adds](CiphertextFetcher::add_to) its part.
     pub fn stats(&self) -> Stats {
         let sum = |each: &dyn Fn(&RequestPool) -> usize| self.pools.iter().map(each).sum();
-        let wrong_votes =
-            |operator| self.pools.iter().map(|pool| pool.fetcher.records.wrong_votes(operator)).sum();
         Stats {
             head: self.head,
             finalized: self.finalized(),
             waiting_requests: sum(&RequestPool::held_requests),
-            waiting_handles: sum(&|pool| pool.fetcher.wanted()),
             held_answers: sum(&RequestPool::kept_answers),
-            held_votes: sum(&|pool| pool.fetcher.records.held_votes()),
-            doubtful_votes: sum(&|pool| pool.fetcher.records.doubtful_votes()),
-            unasked_votes: sum(&|pool| pool.fetcher.digests.doubtful_votes()),
             asked: self.asked,
             sealed: self.sealed,
             released: self.released,
             shed: self.pools.iter().map(|pool| pool.shed).sum(),
             loaded: self.loaded,
             proved: self.proved,
-            wrong_votes: (0..self.operators).map(wrong_votes).collect(),
+            ..Stats::default()
         }
     }
 
-    /// How many wait at each step of a read, by what they wait for. Votes and ciphertexts are counted in handles, and
-    /// sealing in limbs.
-    pub fn queues(&self, class: Class) -> [(&'static str, usize); 6] {
-        let pool = &self.pools[class];
+    /// How many requests wait for each of these. Sealing is counted in limbs.
+    pub fn queues(&self, class: Class) -> [(&'static str, usize); 4] {
         let streams = || self.subscribers.values().filter(|it| it.class == class);
         [
             ("ledger", streams().map(Subscriber::unproven).sum()),
             ("credit", self.budgets.values().map(|budgets| budgets[class].debts()).sum()),
-            ("votes", pool.fetcher.undecided()),
-            ("ciphertext", pool.fetcher.wanted() - pool.fetcher.undecided()),
-            ("sealing", pool.unsealed_limbs() as usize),
+            ("sealing", self.pools[class].unsealed_limbs() as usize),
             ("subscriber", streams().map(Subscriber::unsent).sum()),
         ]
     }
@@ -317,11 +271,9 @@ impl KeyNode {
                 {
                     let open =
                         self.open_payslips.entry(caller).or_insert_with(|| LruCache::new(MAX_OPEN_PAYSLIPS));
-                    let fetcher = &mut self.pools[class].fetcher;
-                    fetcher.stand_by(handle);
-                    open.push((id, request.id), handle)
-                        .into_iter()
-                        .for_each(|(_, old)| fetcher.stand_down(old));
+                    let pool = &mut self.pools[class];
+                    pool.stand_by(handle);
+                    open.push((id, request.id), handle).into_iter().for_each(|(_, old)| pool.stand_down(old));
                 }
             }
         }

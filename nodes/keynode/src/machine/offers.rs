@@ -9,12 +9,12 @@ use veilpay_protocol::{B256, BatchId, Class};
 
 use super::subscriber::Wait;
 use super::want::CheckedWant;
-use super::{Action, KeyNode, RootQuery};
+use super::{Action, Requests, RootQuery};
 
 /// One round trip to the ledger.
 const ROOTS_PER_QUERY: usize = 64;
 
-impl KeyNode {
+impl Requests {
     /// `roots` must come from the ledger, and is empty if that gave no answer.
     pub fn on_roots(&mut self, query: &RootQuery, roots: &BTreeMap<BatchId, B256>) {
         self.roots.extend(roots);
@@ -60,8 +60,7 @@ impl KeyNode {
 
     pub(super) fn take_offers(&mut self, want: &CheckedWant, class: Class) {
         for offer in want.offers.iter().filter(|offer| self.roots.get(offer.batch) == Some(offer.root)) {
-            self.pools[class].fetcher.keep(offer.handle, offer.ciphertext.clone());
-            self.pools[class].on_ciphertext(offer.handle, &offer.ciphertext);
+            self.pools[class].on_ciphertext(offer.handle, offer.ciphertext.clone());
             self.proved += 1;
         }
     }

@@ -4,6 +4,7 @@
 //! flow's turn. Every answer leaves through [`RequestPool::release`].
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,13 +13,12 @@ use lru::LruCache;
 use veilpay_fair::FairQueue;
 use veilpay_protocol::stream::{MAX_WANTED_HANDLES, Refused};
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Class, Handle, MAX_REQUEST_HANDLES, Network, RequestId, Requested, cost_of_reading};
+use veilpay_protocol::{Class, Handle, RequestId, Requested, cost_of_reading};
 use veilpay_reads::{Allowed, Flow};
 
 use super::budget::Width;
-use super::fetcher::CiphertextFetcher;
 use super::want::ReadPath;
-use super::{Bounds, Job, SubscriberId, Ticket};
+use super::{Bounds, Fetched, Job, Order, Orders, SubscriberId, Ticket};
 
 /// Keeps four workers busy for a few polls. The rest stays in the queue, where other flows can pass it.
 const SEALING_LIMBS: u64 = 8_192;
@@ -64,7 +64,10 @@ pub struct Released {
 
 pub struct RequestPool {
     class: Class,
-    pub fetcher: CiphertextFetcher,
+    ciphertexts: LruCache<Handle, Bytes>,
+    /// What the fetcher is yet to be told.
+    orders: Vec<Order>,
+    are_operators_behind: bool,
     /// The newest final block's number, and the newest block's time.
     finalized: u64,
     timestamp: u64,
@@ -95,16 +98,14 @@ pub struct RequestPool {
 }
 
 impl RequestPool {
-    pub fn new(network: &Network, key_node: usize, class: Class, bounds: Bounds, finalized: u64) -> Self {
-        let part = |whole: u64| class.part_of(whole).max(whole.min(MAX_REQUEST_HANDLES as u64));
+    pub fn new(class: Class, bounds: Bounds, finalized: u64) -> Self {
+        let part = |whole| Bounds::part(class, whole);
+        let ciphertexts = NonZeroUsize::new(part(bounds.ciphertexts as u64) as usize);
         Self {
             class,
-            fetcher: CiphertextFetcher::new(
-                network,
-                key_node,
-                part(bounds.ciphertexts as u64) as usize,
-                part(bounds.digests) as usize,
-            ),
+            ciphertexts: LruCache::new(ciphertexts.unwrap_or(NonZeroUsize::MIN)),
+            orders: Vec::new(),
+            are_operators_behind: false,
             finalized,
             timestamp: 0,
             entries: HashMap::default(),
@@ -181,7 +182,7 @@ impl RequestPool {
         self.serials.insert(key, serial);
         self.entries.insert(serial, entry);
         self.deferred.insert(serial);
-        if !is_new || !is_busy || self.fetcher.are_operators_behind() {
+        if !is_new || !is_busy || self.are_operators_behind {
             self.fetch(serial);
         }
 
@@ -206,7 +207,7 @@ impl RequestPool {
 
     pub fn on_commit(&mut self, timestamp: u64) {
         (self.timestamp, self.new_requests) = (timestamp, [0, self.new_requests[0]]);
-        self.deferred.clone().into_iter().for_each(|serial| self.fetch(serial));
+        self.fetch_deferred();
     }
 
     /// Drops every request that rests on this block, which was the newest, with its answer.
@@ -225,8 +226,23 @@ impl RequestPool {
         }
     }
 
-    pub fn on_ciphertext(&mut self, handle: Handle, ciphertext: &Bytes) {
+    pub fn take_orders(&mut self) -> Option<Orders> {
+        (!self.orders.is_empty()).then(|| Orders(std::mem::take(&mut self.orders)))
+    }
+
+    pub fn on_fetched(&mut self, Fetched { ciphertexts, are_operators_behind }: Fetched) {
+        self.are_operators_behind = are_operators_behind;
+        ciphertexts.into_iter().for_each(|(handle, ciphertext)| self.on_ciphertext(handle, ciphertext));
+        if are_operators_behind {
+            self.fetch_deferred();
+        }
+    }
+
+    /// `ciphertext` must be the handle's accepted one.
+    pub fn on_ciphertext(&mut self, handle: Handle, ciphertext: Bytes) {
         let parked: Vec<_> = self.parked.extract_if((handle, 0)..=(handle, u64::MAX), |_| true).collect();
+        // Even the fetcher that sent it may have begun anew, on a want that crossed it.
+        self.orders.extend((!parked.is_empty()).then_some(Order::Forget(handle)));
         for (_, serial) in parked {
             let entry = self.entries.get_mut(&serial).expect("parked requests are held");
             let slots = entry.allowed.request.handles.iter().zip(&mut entry.ciphertexts);
@@ -235,6 +251,15 @@ impl RequestPool {
                 .for_each(|(_, slot)| *slot = Some(ciphertext.clone()));
             self.queue_if_complete(serial);
         }
+        self.ciphertexts.put(handle, ciphertext);
+    }
+
+    pub fn stand_by(&mut self, handle: Handle) {
+        self.orders.push(Order::StandBy(handle));
+    }
+
+    pub fn stand_down(&mut self, handle: Handle) {
+        self.orders.push(Order::StandDown(handle));
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
@@ -317,15 +342,20 @@ impl RequestPool {
         newest_first().find(|&serial| !spares_newcomer || serial != newcomer)
     }
 
+    fn fetch_deferred(&mut self) {
+        self.deferred.clone().into_iter().for_each(|serial| self.fetch(serial));
+    }
+
     fn fetch(&mut self, serial: u64) {
         if !self.deferred.remove(&serial) {
             return;
         }
         let entry = self.entries.get_mut(&serial).expect("deferred requests are held");
         for (&handle, slot) in entry.allowed.request.handles.iter().zip(&mut entry.ciphertexts) {
-            *slot = self.fetcher.want(handle, entry.flow);
+            *slot = self.ciphertexts.get(&handle).cloned();
+            self.orders.extend(slot.is_none().then_some(Order::Want(handle, entry.flow)));
             if self.class == Class::Awaited {
-                self.fetcher.stand_by(handle);
+                self.orders.push(Order::StandBy(handle));
             }
         }
         self.parked.extend(entry.missing().map(|handle| (handle, serial)));
@@ -372,13 +402,13 @@ impl RequestPool {
         for handle in entry.missing() {
             self.parked.remove(&(handle, serial));
             if self.parked.range((handle, 0)..=(handle, u64::MAX)).next().is_none() {
-                self.fetcher.forget(handle);
+                self.orders.push(Order::Forget(handle));
             } else {
-                self.fetcher.leave(handle, entry.flow);
+                self.orders.push(Order::Leave(handle, entry.flow));
             }
         }
         if self.class == Class::Awaited {
-            entry.allowed.request.handles.iter().for_each(|&handle| self.fetcher.stand_down(handle));
+            entry.allowed.request.handles.iter().for_each(|&handle| self.stand_down(handle));
         }
         entry
     }

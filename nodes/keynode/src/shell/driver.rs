@@ -1,10 +1,9 @@
-//! The one thread that has the [`KeyNode`]. All others queue their events for it, and none ever blocks on it.
+//! A thread that has one machine to itself. All others queue their events for it, so there is no lock to wait for.
 //!
 //! It sleeps from one poll to the next, since nothing leaves the machine in between. So no event costs a wake-up, and a
 //! thread that loses its core holds up only its own stream.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, TryRecvError};
@@ -13,79 +12,76 @@ use std::time::{Duration, Instant};
 
 use metrics::{counter, histogram};
 use tokio::sync::{Notify, oneshot};
-use veilpay_node::{Deferred, Outbox, thread_cpu_time};
-use veilpay_protocol::Class;
-use veilpay_protocol::stream::{Shares, WantResults};
+use veilpay_node::{Deferred, thread_cpu_time};
 use veilpay_protocol::wire::MAX_ASK;
-
-use crate::{KeyNode, SubscriberId};
 
 /// What comes in between two polls goes out in one message.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Even an idle machine forgets what has grown old.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// However little a message holds, it takes as much of its stream's room as this many items.
 const LEAST_ITEMS: usize = 64;
 
-/// The machine, and the streams that it knows to be open.
-pub struct State {
-    pub node: KeyNode,
-    pub subscribers: BTreeMap<SubscriberId, Outbox<Shares>>,
-    pub operators: BTreeMap<(Class, usize), Outbox<WantResults>>,
-    /// The machine's clock, as of the event in hand.
-    pub now_ms: u64,
+/// What a thread does after a poll.
+pub enum Next {
+    Poll,
+    AwaitEvent,
+    Stop,
 }
 
-impl State {
-    /// The operators to which its stream for payslips is open.
-    pub fn operators_up(&self) -> usize {
-        self.operators.keys().filter(|(class, _)| *class == Class::Awaited).count()
-    }
-}
+/// Is given the machine and its clock in milliseconds, and gives the time that the event has earned its sender.
+type Work<M> = Box<dyn FnOnce(&mut M, u64) -> Duration + Send>;
 
-struct Event {
+struct Event<M> {
     /// Labels the metric of the time that it took.
     kind: &'static str,
     queued_at: Instant,
-    work: Box<dyn FnOnce(&mut State) -> Duration + Send>,
+    work: Work<M>,
     /// The stream that it came on, and the room that it takes there.
     sender: Option<(Arc<Backlog>, usize)>,
 }
 
 /// The way to the machine. Events are taken in the order in which they were queued.
-#[derive(Clone)]
-pub struct Driver(mpsc::Sender<Event>);
+pub struct Driver<M>(mpsc::Sender<Event<M>>);
+
+impl<M> Clone for Driver<M> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
 
 /// The events that wait for [`Events::run`].
-pub struct Events(mpsc::Receiver<Event>);
+pub struct Events<M>(mpsc::Receiver<Event<M>>);
 
-impl Driver {
-    pub fn new() -> (Self, Events) {
+impl<M> Driver<M> {
+    pub fn new() -> (Self, Events<M>) {
         let (sender, receiver) = mpsc::channel();
         (Self(sender), Events(receiver))
     }
 
     /// For events whose number is bounded, such as the replies to the machine's own actions.
-    pub fn tell(&self, kind: &'static str, work: impl FnOnce(&mut State) + Send + 'static) {
-        self.queue(kind, None, |state| {
-            work(state);
+    pub fn tell(&self, kind: &'static str, work: impl FnOnce(&mut M, u64) + Send + 'static) {
+        self.queue(kind, None, |machine, now_ms| {
+            work(machine, now_ms);
             Duration::ZERO
         });
     }
 
-    /// It never returns once the machine has stopped, which ends the node.
+    /// It never returns once the machine has stopped, as it does when the node ends.
     pub async fn ask<T: Send + 'static>(
         &self,
         kind: &'static str,
-        work: impl FnOnce(&mut State) -> T + Send + 'static,
+        work: impl FnOnce(&mut M, u64) -> T + Send + 'static,
     ) -> T {
         let (reply, replied) = oneshot::channel();
-        self.tell(kind, |state| _ = reply.send(work(state)));
+        self.tell(kind, |machine, now_ms| _ = reply.send(work(machine, now_ms)));
         match replied.await {
             Ok(outcome) => outcome,
             Err(_) => std::future::pending().await,
         }
     }
 
-    pub fn stream_queue(&self) -> StreamQueue {
+    pub fn stream_queue(&self) -> StreamQueue<M> {
         StreamQueue { driver: self.clone(), backlog: Arc::default() }
     }
 
@@ -93,7 +89,7 @@ impl Driver {
         &self,
         kind: &'static str,
         sender: Option<(Arc<Backlog>, usize)>,
-        work: impl FnOnce(&mut State) -> Duration + Send + 'static,
+        work: impl FnOnce(&mut M, u64) -> Duration + Send + 'static,
     ) {
         _ = self.0.send(Event { kind, queued_at: Instant::now(), work: Box::new(work), sender });
     }
@@ -101,9 +97,8 @@ impl Driver {
 
 /// One stream's part of the queue. A stream that waits for [room](Self::room) before each message has under two full
 /// messages there, so no peer can fill the queue, or keep the others waiting for long.
-#[derive(Clone)]
-pub struct StreamQueue {
-    driver: Driver,
+pub struct StreamQueue<M> {
+    driver: Driver<M>,
     backlog: Arc<Backlog>,
 }
 
@@ -115,13 +110,13 @@ struct Backlog {
     earned_ns: AtomicU64,
 }
 
-impl StreamQueue {
+impl<M> StreamQueue<M> {
     /// Queues a message of so many wants, votes or the like. `work` gives the time that its sender has earned.
     pub fn push(
         &self,
         kind: &'static str,
         items: usize,
-        work: impl FnOnce(&mut State) -> Duration + Send + 'static,
+        work: impl FnOnce(&mut M, u64) -> Duration + Send + 'static,
     ) {
         let items = items.max(LEAST_ITEMS);
         self.backlog.items.fetch_add(items, Relaxed);
@@ -148,37 +143,40 @@ impl Backlog {
     }
 }
 
-impl Events {
-    /// Feeds them to `node`, and calls `poll` every few milliseconds, until every [`Driver`] is dropped or `poll` says
-    /// to stop.
-    pub fn run(self, node: KeyNode, mut poll: impl FnMut(&mut State) -> ControlFlow<()>) {
-        let mut state = State { node, subscribers: BTreeMap::new(), operators: BTreeMap::new(), now_ms: 0 };
-        let (started, mut watch) = (Instant::now(), Stopwatch::new());
+impl<M> Events<M> {
+    /// Feeds them to `machine`, and calls `poll` every few milliseconds, until every [`Driver`] is dropped or `poll`
+    /// says to stop. `name` labels the metrics.
+    pub fn run(self, name: &'static str, mut machine: M, mut poll: impl FnMut(&mut M, u64) -> Next) {
+        let waits = histogram!("veilpay_keynode_machine_wait_seconds", "machine" => name);
+        let busy_us = counter!("veilpay_keynode_machine_busy_microseconds_total", "machine" => name);
+        let (started, mut watch, mut first) = (Instant::now(), Stopwatch::new(), None);
+        let now_ms = || started.elapsed().as_millis() as u64;
         loop {
             let (woke_at, mut longest_wait) = (Instant::now(), Duration::ZERO);
-            while woke_at.elapsed() < POLL_INTERVAL {
-                let Event { kind, queued_at, work, sender } = match self.0.try_recv() {
-                    Ok(event) => event,
-                    Err(TryRecvError::Empty) => break,
-                    Err(TryRecvError::Disconnected) => return,
-                };
+            while woke_at.elapsed() < POLL_INTERVAL || first.is_some() {
+                let Event { kind, queued_at, work, sender } =
+                    match first.take().map_or_else(|| self.0.try_recv(), Ok) {
+                        Ok(event) => event,
+                        Err(TryRecvError::Empty) => break,
+                        Err(TryRecvError::Disconnected) => return,
+                    };
                 longest_wait = longest_wait.max(queued_at.elapsed());
-                state.now_ms = started.elapsed().as_millis() as u64;
-                let (earned, cost) = (work(&mut state), watch.lap(kind));
+                let (earned, cost) = (work(&mut machine, now_ms()), watch.lap(kind));
                 if let Some((backlog, items)) = sender {
                     backlog.on_done(items, Deferred { cost, earned });
                 }
             }
-            state.now_ms = started.elapsed().as_millis() as u64;
-            if poll(&mut state).is_break() {
-                return;
-            }
+            let next = poll(&mut machine, now_ms());
             watch.lap("poll");
-            watch.publish();
-            histogram!("veilpay_keynode_machine_wait_seconds").record(longest_wait);
-            let busy = woke_at.elapsed();
-            counter!("veilpay_keynode_machine_busy_microseconds_total").increment(busy.as_micros() as u64);
-            thread::sleep(POLL_INTERVAL.saturating_sub(busy));
+            watch.publish(name);
+            waits.record(longest_wait);
+            busy_us.increment(woke_at.elapsed().as_micros() as u64);
+            thread::sleep(POLL_INTERVAL.saturating_sub(woke_at.elapsed()));
+            match next {
+                Next::Poll => {}
+                Next::AwaitEvent => first = self.0.recv_timeout(IDLE_POLL_INTERVAL).ok(),
+                Next::Stop => return,
+            }
         }
     }
 }
@@ -201,9 +199,9 @@ impl Stopwatch {
         took
     }
 
-    fn publish(&self) {
+    fn publish(&self, machine: &'static str) {
         for (&kind, total) in &self.totals {
-            counter!("veilpay_keynode_machine_microseconds_total", "event" => kind)
+            counter!("veilpay_keynode_machine_microseconds_total", "machine" => machine, "event" => kind)
                 .absolute(total.as_micros() as u64);
         }
     }
@@ -212,25 +210,15 @@ impl Stopwatch {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use veilpay_protocol::{B256, BlockId, Network};
 
     use super::*;
-    use crate::Bounds;
 
-    fn start(events: Events, mut on_poll: impl FnMut() + Send + 'static) {
-        let node = KeyNode::new(
-            &Network::default(),
-            0,
-            Bounds::default(),
-            BlockId { number: 0, hash: B256::ZERO },
-            0,
-        );
-        thread::spawn(move || {
-            events.run(node, |_| {
-                on_poll();
-                ControlFlow::Continue(())
-            })
-        });
+    fn start(events: Events<()>, mut on_poll: impl FnMut() + Send + 'static) {
+        let poll = move |(): &mut (), _| {
+            on_poll();
+            Next::AwaitEvent
+        };
+        thread::spawn(move || events.run("test", (), poll));
     }
 
     fn burn(time: Duration) {
@@ -242,15 +230,15 @@ mod tests {
     async fn a_stream_that_is_ahead_of_the_machine_waits_alone_and_is_charged_for_its_time() {
         let (driver, events) = Driver::new();
         let (hog, other, cost) = (driver.stream_queue(), driver.stream_queue(), Duration::from_millis(3));
-        hog.push("test", MAX_ASK, move |_| {
+        hog.push("test", MAX_ASK, move |_, _| {
             burn(cost);
             Duration::from_secs(1)
         });
-        other.push("test", 1, |_| Duration::ZERO);
+        other.push("test", 1, |_, _| Duration::ZERO);
         assert!(hog.room().now_or_never().is_none() && other.room().now_or_never().is_some());
 
         start(events, || {});
-        driver.ask("test", |_| {}).await;
+        driver.ask("test", |_, _| {}).await;
         let (hog, other) = (hog.room().await, other.room().await);
         assert!(hog.cost >= cost && hog.earned == Duration::from_secs(1));
         assert!(other.cost < hog.cost && other.earned.is_zero());
@@ -262,7 +250,7 @@ mod tests {
         let stream = driver.stream_queue();
         start(events, || {});
         for _ in 0..5 {
-            stream.push("test", MAX_ASK, |_| Duration::ZERO);
+            stream.push("test", MAX_ASK, |_, _| Duration::ZERO);
             tokio::time::timeout(Duration::from_secs(60), stream.room()).await.expect("it was never woken");
         }
     }
@@ -270,9 +258,9 @@ mod tests {
     #[tokio::test]
     async fn answers_go_on_leaving_while_events_pile_up() {
         let ((driver, events), polls) = (Driver::new(), Arc::new(AtomicUsize::new(0)));
-        (0..5).for_each(|_| driver.tell("test", |_| thread::sleep(POLL_INTERVAL)));
+        (0..5).for_each(|_| driver.tell("test", |_, _| thread::sleep(POLL_INTERVAL)));
         let counted = polls.clone();
         start(events, move || _ = counted.fetch_add(1, Relaxed));
-        assert!(driver.ask("test", move |_| polls.load(Relaxed)).await >= 5);
+        assert!(driver.ask("test", move |_, _| polls.load(Relaxed)).await >= 5);
     }
 }

@@ -2,6 +2,7 @@
 
 mod disk;
 mod driver;
+mod machines;
 mod routes;
 mod service;
 mod streams;
@@ -13,17 +14,18 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use axum::Router;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use veilpay_chain::{FollowError, Header, Rpc, RpcError, Tag, wait_until_verified};
 use veilpay_node::{BadConfig, Context, cleartext};
 use veilpay_protocol::BlockId;
 
 use crate::{Bounds, Sealer, ceremony};
 use disk::Disk;
-use driver::Driver;
+use machines::Machines;
 use routes::Front;
 pub use routes::Status;
 use service::Service;
+use workers::Workers;
 
 /// Long, so that a slow link still works.
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
@@ -65,12 +67,14 @@ pub async fn run(ctx: Context) -> Result<()> {
 
     let work = async {
         let (keys, share) = key.await?;
-        let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share)?;
+        let sealer = Arc::new(Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share)?);
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
-        let (driver, events) = Driver::new();
-        let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), bounds, sealer, disk, driver));
+        let workers = Workers::start(&sealer, bounds.cores.map_or(1, u16::from));
+        let (calls, to_make) = mpsc::unbounded_channel();
+        let machines = Machines::start(&ctx, index, bounds, &start, workers, &calls);
+        let started = Arc::new(Service::new(ctx.clone(), rpc.clone(), sealer, disk, machines));
         let _streams = streams::follow_operators(&started);
-        service.get_or_init(|| started).clone().run(index, &start, events).await
+        service.get_or_init(|| started).clone().run(start.id(), to_make).await
     };
     tokio::select! {
         served = ctx.serve(front.router(bounds)) => served,

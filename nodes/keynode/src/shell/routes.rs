@@ -15,7 +15,7 @@ use veilpay_protocol::wire::{Claim, ClaimRefusal};
 use veilpay_protocol::{Class, PerClass, Seat};
 
 use super::disk::Disk;
-use super::driver::State;
+use super::machines::Serving;
 use super::service::Service;
 use super::streams::{self, caller_of};
 use crate::{Bounds, Stats};
@@ -95,8 +95,8 @@ impl Front {
         let look = async || {
             // Its turn is what keeps one caller's claims from filling the machine's queue.
             account.run(|| Ok(())).await?;
-            let look = move |state: &mut State| state.node.claimable(id, block, caller, state.now_ms);
-            Ok::<_, Refusal>(service.driver.ask("claims", look).await)
+            let look = move |it: &mut Serving, now_ms| it.requests.claimable(id, block, caller, now_ms);
+            Ok::<_, Refusal>(service.machines.serving.ask("claims", look).await)
         };
         let find = async {
             for pause_ms in CLAIM_PAUSES_MS {
@@ -125,9 +125,7 @@ impl Front {
 
     async fn status(&self) -> Status {
         let (operators_up, stats) = match self.service.get() {
-            Some(service) => {
-                service.driver.ask("status", |state| (state.operators_up(), state.node.stats())).await
-            }
+            Some(service) => (service.operators_up(), service.machines.stats().await),
             None => Default::default(),
         };
         Status {

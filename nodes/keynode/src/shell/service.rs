@@ -1,16 +1,15 @@
-//! Drives the [`KeyNode`]: feeds it the chain, carries out its actions, and sends what it has for each stream.
+//! Feeds the [`Machines`] the chain, and makes the calls that they ask for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::{from_fn, once};
-use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::thread;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result};
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -23,11 +22,10 @@ use veilpay_protocol::wire::AskProofs;
 use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
 
 use super::disk::{Disk, save_newest};
-use super::driver::{Driver, Events, State};
+use super::machines::{Machines, Serving};
 use super::telemetry::publish_metrics;
-use super::workers::Workers;
 use super::{CALL_TIMEOUT, LEDGER_RETRY};
-use crate::{AccessCheck, Action, Bounds, Caller, KeyNode, Load, Sealer, WantChecker};
+use crate::{AccessCheck, Action, Caller, Load, Sealer, WantChecker};
 
 /// The machine takes updates only once in a poll, so a node that catches up gives it several.
 const UPDATES_AT_ONCE: usize = 16;
@@ -43,8 +41,9 @@ const MAX_PROOF_BYTES: usize = 1_200;
 
 pub struct Service {
     pub ctx: Context,
-    bounds: Bounds,
-    pub driver: Driver,
+    pub machines: Machines,
+    /// The streams for payslips that are open to operators.
+    pub open_to_operators: AtomicUsize,
     pub sealer: Arc<Sealer>,
     pub checker: WantChecker,
     pub operators: Vec<Peer>,
@@ -58,21 +57,14 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn new(
-        ctx: Context,
-        rpc: Rpc,
-        bounds: Bounds,
-        sealer: Sealer,
-        disk: Arc<Disk>,
-        driver: Driver,
-    ) -> Self {
+    pub fn new(ctx: Context, rpc: Rpc, sealer: Arc<Sealer>, disk: Arc<Disk>, machines: Machines) -> Self {
         Self {
-            driver,
-            sealer: sealer.into(),
+            machines,
+            open_to_operators: AtomicUsize::new(0),
+            sealer,
             checker: WantChecker::new(ctx.network.clone()),
             operators: ctx.operators(),
             ctx,
-            bounds,
             rpc,
             checkers: Mutex::default(),
             checked_at: Mutex::default(),
@@ -81,20 +73,26 @@ impl Service {
         }
     }
 
+    pub fn operators_up(&self) -> usize {
+        self.open_to_operators.load(Relaxed)
+    }
+
     /// Runs until it is dropped, or the ledger breaks finality.
-    pub async fn run(self: Arc<Self>, index: usize, start: &Header, events: Events) -> Result<()> {
-        let node = KeyNode::new(&self.ctx.network, index, self.bounds, start.id(), start.timestamp);
-        let calls = self.start_machine(node, events)?;
-        self.driver.tell("status", |state| publish_metrics(state));
+    pub async fn run(self: Arc<Self>, start: BlockId, calls: UnboundedReceiver<Action>) -> Result<()> {
+        let (finalized, disk) = (watch::Sender::new(start), self.disk.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().make_calls(calls));
-        let (finalized, disk) = (watch::Sender::new(start.id()), self.disk.clone());
+        tasks.spawn(self.clone().report(finalized.subscribe()));
         tokio::spawn(save_newest(finalized.subscribe(), SAVE_INTERVAL, move |block| {
             disk.set_finalized(block)
         }));
-        tokio::select! {
-            ended = self.follow_chain(start.id(), &finalized) => ended,
-            _ = tasks.join_next() => bail!("the machine's thread stopped"),
+        self.follow_chain(start, &finalized).await
+    }
+
+    async fn report(self: Arc<Self>, mut finalized: watch::Receiver<BlockId>) {
+        finalized.mark_changed();
+        while finalized.changed().await.is_ok() {
+            publish_metrics(&self).await;
         }
     }
 
@@ -113,8 +111,7 @@ impl Service {
                     updated_at = Instant::now();
                 }
                 _ = ticks.tick() => {
-                    let operators_up = self.driver.ask("status", |state| state.operators_up()).await;
-                    let is_cut_off = operators_up < self.ctx.network.operators.threshold;
+                    let is_cut_off = self.operators_up() < self.ctx.network.operators.threshold;
                     self.ctx.set_lacking(is_cut_off.then_some("streams to a quorum of operators"));
                 }
             }
@@ -122,7 +119,7 @@ impl Service {
             // No block may come to say that a request has expired. A clock that is wrong does no harm while they do.
             if self.ctx.is_serving() && updated_at.elapsed() >= READY_FOR {
                 let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                self.driver.tell("blocks", move |state| state.node.pass_time(now));
+                self.machines.serving.tell("blocks", move |it, _| it.requests.pass_time(now));
             }
         }
     }
@@ -132,42 +129,15 @@ impl Service {
             ChainUpdate::Finalize(block) => Some(*block),
             _ => None,
         });
-        let take_in = move |state: &mut State| {
-            updates.iter().for_each(|update| state.node.on_chain(update));
-            publish_metrics(state);
+        let take_in = move |it: &mut Serving, _| {
+            updates.iter().for_each(|update| it.requests.on_chain(update));
             // Freeing a block is slow too, so it is left to the caller.
             updates
         };
-        self.driver.ask("blocks", take_in).await;
+        self.machines.serving.ask("blocks", take_in).await;
         if let Some(block) = newest_final {
             finalized.send_replace(block);
         }
-    }
-
-    /// Gives the calls that the machine wants made. It stops when they are dropped.
-    fn start_machine(&self, node: KeyNode, events: Events) -> Result<UnboundedReceiver<Action>> {
-        let (ctx, (calls, to_make)) = (self.ctx.clone(), unbounded_channel());
-        let workers = Workers::start(&self.sealer, self.bounds.cores.map_or(1, u16::from));
-        let poll = move |State { node, subscribers, operators, now_ms }: &mut State| {
-            workers.take_sealed().for_each(|(ticket, answer)| node.on_sealed(ticket, answer));
-            let mut jobs = PerClass::<Vec<_>>::default();
-            for action in node.poll(*now_ms) {
-                match action {
-                    Action::Seal(job) => jobs[job.ticket.class].push(job),
-                    call => _ = calls.send(call),
-                }
-            }
-            Class::ALL.into_iter().for_each(|class| workers.seal(class, std::mem::take(&mut jobs[class])));
-            if ctx.is_serving() {
-                subscribers.iter().for_each(|(&id, outbox)| outbox.fill(|| node.next_push(id, *now_ms)));
-            }
-            for (&(class, operator), outbox) in operators.iter() {
-                outbox.fill(|| node.next_message(operator, class, *now_ms));
-            }
-            if calls.is_closed() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        };
-        thread::Builder::new().name("machine".into()).spawn(move || events.run(node, poll))?;
-        Ok(to_make)
     }
 
     async fn make_calls(self: Arc<Self>, mut calls: UnboundedReceiver<Action>) {
@@ -184,25 +154,26 @@ impl Service {
                 let asked_at = Instant::now();
                 let verdicts = or_pause(self.check_access(&check).await).await;
                 histogram!("veilpay_keynode_access_check_seconds").record(asked_at.elapsed());
-                self.driver.tell("ledger", move |state| state.node.on_access(&check, verdicts));
+                self.machines.serving.tell("ledger", move |it, _| it.requests.on_access(&check, verdicts));
             }
             Action::AskRoots(query) => {
                 let roots =
                     self.rpc.recorded_roots(self.ctx.network.contracts.checkpoints, &query.batches).await;
-                self.driver
-                    .tell("ledger", move |state| state.node.on_roots(&query, &roots.unwrap_or_default()));
+                self.machines
+                    .serving
+                    .tell("ledger", move |it, _| it.requests.on_roots(&query, &roots.unwrap_or_default()));
             }
             Action::Load(load) => {
                 if or_pause(self.load(load).await).await != Some(true) {
-                    self.driver.tell("ledger", move |state| state.node.on_loaded(load, None));
+                    self.machines.serving.tell("ledger", move |it, _| it.requests.on_loaded(load, None));
                 }
             }
             Action::AskProofs { operator, class, handles } => {
                 let reply = self.fetch_proofs(operator, handles).await;
                 let (proofs, roots) =
                     reply.inspect_err(|error| debug!(operator, %error, "no proofs")).unwrap_or_default();
-                self.driver.tell("proofs", move |state| {
-                    state.node.on_proofs(operator, class, &proofs, &roots, state.now_ms)
+                self.machines.fetching[class].tell("proofs", move |it, now_ms| {
+                    it.fetcher.on_proofs(operator, &proofs, &roots, now_ms)
                 });
             }
             Action::Keep(evidence) => {
@@ -247,16 +218,16 @@ impl Service {
     async fn load(&self, load: Load) -> Result<bool, RpcError> {
         let header = self.rpc.final_header(load.block).await?;
         let _room = self.loads[load.class].admit(&header).await;
-        if !self.driver.ask("ledger", move |state| state.node.needs(load)).await {
+        if !self.machines.serving.ask("ledger", move |it, _| it.requests.needs(load)).await {
             return Ok(false);
         }
         let (block, size_bytes) =
             self.rpc.decode_block(header, self.ctx.network.contracts, Scope::All).await?;
-        let take_in = move |state: &mut State| {
-            state.node.on_loaded(load, Some((&block, size_bytes)));
+        let take_in = move |it: &mut Serving, _| {
+            it.requests.on_loaded(load, Some((&block, size_bytes)));
             block
         };
-        self.driver.ask("ledger", take_in).await;
+        self.machines.serving.ask("ledger", take_in).await;
         Ok(true)
     }
 

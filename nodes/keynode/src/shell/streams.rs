@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use metrics::counter;
@@ -11,9 +12,9 @@ use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Results, WantResults, WantShar
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{Class, Seat};
 
-use super::driver::State;
+use super::machines::Serving;
 use super::service::Service;
-use crate::{Caller, CheckedVotes, CheckedWant, KeyNode, Useful};
+use crate::{Caller, CheckedVotes, CheckedWant, CiphertextFetcher, Useful};
 
 /// The part of a core that one operator's stream may take with what is of no use.
 const OPERATOR_PERCENT: u32 = 6;
@@ -33,13 +34,13 @@ pub fn caller_of(account: &Account) -> Caller {
 pub async fn serve(service: Arc<Service>, account: Account, subscriber: Subscriber<WantShares>) {
     let Subscriber { class, outbox, mut inbox, replaced, .. } = subscriber;
     let caller = caller_of(&account);
-    let subscribe = move |state: &mut State| {
-        let id = state.node.subscribe(caller, class);
-        state.subscribers.insert(id, outbox);
+    let subscribe = move |it: &mut Serving, _| {
+        let id = it.requests.subscribe(caller, class);
+        it.subscribers.insert(id, outbox);
         id
     };
-    let id = service.driver.ask("streams", subscribe).await;
-    let (queue, ended) = (service.driver.stream_queue(), replaced.child_token());
+    let id = service.machines.serving.ask("streams", subscribe).await;
+    let (queue, ended) = (Arc::new(service.machines.serving.stream_queue()), replaced.child_token());
     let take_in = || {
         let (service, queue, ended) = (service.clone(), queue.clone(), ended.clone());
         move |WantShares { cancel, add }| {
@@ -48,9 +49,9 @@ pub async fn serve(service: Arc<Service>, account: Account, subscriber: Subscrib
             queue.push(
                 "wants",
                 cancel.len() + add.len() + size_bytes / BYTES_PER_ITEM,
-                move |State { node, .. }| {
-                    cancel.into_iter().for_each(|request| node.cancel(id, request));
-                    if add.into_iter().try_for_each(|want| node.add(id, want)).is_err() {
+                move |Serving { requests, .. }, _| {
+                    cancel.into_iter().for_each(|request| requests.cancel(id, request));
+                    if add.into_iter().try_for_each(|want| requests.add(id, want)).is_err() {
                         ended.cancel();
                     }
                     Duration::ZERO
@@ -66,9 +67,9 @@ pub async fn serve(service: Arc<Service>, account: Account, subscriber: Subscrib
     };
     ended.run_until_cancelled(read).await;
 
-    service.driver.tell("streams", move |state| {
-        state.subscribers.remove(&id);
-        state.node.unsubscribe(id);
+    service.machines.serving.tell("streams", move |it, _| {
+        it.subscribers.remove(&id);
+        it.requests.unsubscribe(id);
     });
 }
 
@@ -81,24 +82,27 @@ pub fn follow_operators(service: &Arc<Service>) -> JoinSet<Infallible> {
 }
 
 async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -> Infallible {
-    let queue = service.driver.stream_queue();
-    let earned = move |node: &mut KeyNode| {
-        let Useful { votes, ciphertexts } = node.take_useful(operator, class);
+    let queue = service.machines.fetching[class].stream_queue();
+    let earned = move |fetcher: &mut CiphertextFetcher| {
+        let Useful { votes, ciphertexts } = fetcher.take_useful(operator);
         EARNED_BY_A_VOTE * votes + EARNED_BY_A_CIPHERTEXT * ciphertexts
     };
     let on_event = |event: StreamEvent<WantResults>| {
         match event {
-            StreamEvent::Opened(outbox) => queue.push("streams", 1, move |state| {
-                state.operators.insert((class, operator), outbox);
-                state.node.on_stream(operator, class, true, state.now_ms);
-                Duration::ZERO
-            }),
+            StreamEvent::Opened(outbox) => {
+                service.open_to_operators.fetch_add(usize::from(class == Class::Awaited), Relaxed);
+                queue.push("streams", 1, move |it, now_ms| {
+                    it.operators.insert(operator, outbox);
+                    it.fetcher.on_stream(operator, true, now_ms);
+                    Duration::ZERO
+                });
+            }
             StreamEvent::Pushed(Results::Votes(batch)) => {
                 let count = batch.votes.len();
                 match CheckedVotes::check(&service.ctx.network, operator, batch) {
-                    Some(votes) => queue.push("votes", count, move |State { node, now_ms, .. }| {
-                        node.on_votes(class, &votes, *now_ms);
-                        earned(node)
+                    Some(votes) => queue.push("votes", count, move |it, now_ms| {
+                        it.fetcher.on_votes(&votes, now_ms);
+                        earned(&mut it.fetcher)
                     }),
                     None => counter!("veilpay_keynode_bad_batches_total", "operator" => operator.to_string())
                         .increment(1),
@@ -107,16 +111,19 @@ async fn follow_operator(service: Arc<Service>, operator: usize, class: Class) -
             StreamEvent::Pushed(Results::Ciphertexts(reply)) => {
                 counter!("veilpay_keynode_fetched_total").increment(reply.len() as u64);
                 let items = reply.iter().map(|(_, bytes)| 1 + bytes.len() / BYTES_PER_ITEM).sum();
-                queue.push("ciphertexts", items, move |State { node, now_ms, .. }| {
-                    node.on_ciphertexts(operator, class, reply, *now_ms);
-                    earned(node)
+                queue.push("ciphertexts", items, move |it, now_ms| {
+                    it.fetcher.on_ciphertexts(operator, reply, now_ms);
+                    earned(&mut it.fetcher)
                 });
             }
-            StreamEvent::Closed => queue.push("streams", 1, move |state| {
-                state.operators.remove(&(class, operator));
-                state.node.on_stream(operator, class, false, state.now_ms);
-                Duration::ZERO
-            }),
+            StreamEvent::Closed => {
+                service.open_to_operators.fetch_sub(usize::from(class == Class::Awaited), Relaxed);
+                queue.push("streams", 1, move |it, now_ms| {
+                    it.operators.remove(&operator);
+                    it.fetcher.on_stream(operator, false, now_ms);
+                    Duration::ZERO
+                });
+            }
         }
         Duration::ZERO
     };

@@ -347,3 +347,17 @@ fn after_a_spell_of_slow_fetches_one_that_fails_is_tried_elsewhere_within_second
     world.run_ms(2_100);
     assert!(world.is_answered(10));
 }
+
+#[test]
+fn a_want_that_crosses_its_ciphertext_is_answered_and_leaves_no_search_behind() {
+    let mut world = World::new();
+    (0..14).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
+    world.submit_final([request(1, &[10])]);
+    let reply = vec![(handle(10), crate::world::ciphertext(handle(10)))];
+    world.node.on_ciphertexts(0, Class::Covered, reply, world.now_ms);
+    // The pool has not heard of the ciphertext yet, and no operator will send it again.
+    world.submit_final([request(2, &[10])]);
+    world.run_ms(100);
+    assert!(world.is_answered(1) && world.is_answered(2));
+    assert_eq!(world.node.stats().waiting_handles, 0);
+}
