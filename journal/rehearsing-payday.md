@@ -125,3 +125,10 @@ No machine here can give 13 key nodes that rate at once. [The layout](a-benchmar
 - Inclusion took about 2 s until 240 s. It missed only from 250 to 290, while the ledger was not busy and each load machine held some 150,000 reads. So that miss is probably the benchmark's, which names itself a bottleneck.
 
 Before the next try, on one machine: give a key node the peak's blocks with a third of its time taken away, and read values whose checkpoints are 100 s late at 20,000 a second, with hedges.
+
+## The question for a fourth national payday
+
+The third's samples cleared the credit and the operators. They pointed at [the key node's lock and its follower](national-key-nodes.md), and at gateways that let slow key nodes set their pace.
+Each cure was measured alone. The layout now has twelve load machines and twelve gateways, and eight cores for a mirror.
+
+**Do key nodes now keep up at the peak, and what gives way first at 20,000 old values a second?** That flood needs some 150 cores for the reads alone.
