@@ -192,6 +192,7 @@ impl Decrypt {
         })
     }
 
+    /// What calls the ledger is boxed, since it is large and few reads need it.
     pub(crate) async fn run(mut self) -> Result<Decrypted, Error> {
         let deadline = deadline_in(self.timeout);
         let on_progress = self.on_progress.take().map(|report| Arc::new(Mutex::new(report)));
@@ -207,7 +208,7 @@ impl Decrypt {
             let outcome = tokio::select! {
                 biased;
                 outcome = session.run(self.key.clone(), self.expected) => outcome,
-                Some(grants) = Box::pin(self.find_grants_early(&on_denial)), if !self.knows_grants => {
+                Some(grants) = self.find_grants_early(&on_denial), if !self.knows_grants => {
                     self.edit().grants = grants;
                     continue;
                 }
@@ -215,12 +216,14 @@ impl Decrypt {
             match outcome {
                 Ok(values) => return Ok(Decrypted { id, values }),
                 Err(Error::Denied) if !self.knows_grants => {
-                    timeout_at(deadline, self.look_for_grants())
+                    timeout_at(deadline, Box::pin(self.look_for_grants()))
                         .await
                         .map_err(|_| Error::StillSearching)??;
                 }
                 Err(Error::Expired) if unix_now() <= self.request.expiry => {
-                    timeout_at(deadline, self.date_by_the_ledger()).await.map_err(|_| Error::Expired)?;
+                    timeout_at(deadline, Box::pin(self.date_by_the_ledger()))
+                        .await
+                        .map_err(|_| Error::Expired)?;
                 }
                 Err(error) => return Err(error),
             }
@@ -242,7 +245,7 @@ impl Decrypt {
     async fn find_grants_early(&self, on_denial: &Notify) -> Option<Vec<Vec<Handle>>> {
         on_denial.notified().await;
         loop {
-            match self.client.find_grants(&self.query().signed).await {
+            match Box::pin(self.client.find_grants(&self.query().signed)).await {
                 Ok(found) => return found.filter(|grants| *grants != self.request.grants),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }

@@ -87,7 +87,7 @@ impl<'a> DecryptSession<'a> {
         let liars = self.client.lying_key_nodes();
         let collector = Collector::new(self.query.id, &self.query.signed.request, key, liars);
         let opening = timeout_at(self.deadline, async {
-            Box::pin(self.client.shared.sitting.refresh(self.client.rpc())).await;
+            self.client.shared.sitting.refresh(self.client.rpc()).await;
             let verified = self.collect(collector).await?;
             Ok(off_thread(&*self.client.verifiers, move || verified.decode(expected)).await?)
         })
@@ -150,7 +150,7 @@ impl<'a> DecryptSession<'a> {
                     // A gateway that makes an epoch up holds up only its own call.
                     let shares = update.answers.iter().flat_map(|group| &group.shares);
                     let epoch = shares.map(|share| share.epoch).max().unwrap_or(0);
-                    Box::pin(client.shared.sitting.reach(epoch, client.rpc())).await;
+                    client.shared.sitting.reach(epoch, client.rpc()).await;
                     return Some((Event::Update(update), Some((updates, query))));
                 }
                 Ok(None) => Event::Ended(None),

@@ -87,12 +87,19 @@ impl Sitting {
 
     async fn look_unless_within(&self, age: Duration, patience: Duration, rpc: &Rpc) {
         // The lock passes from one task to the next. If every read took it, a queue there would never clear.
-        let is_recent = || self.looked_at.lock().elapsed() < age;
-        if is_recent() {
-            return;
+        if !self.has_looked_within(age) {
+            // Boxed, or every read would carry room for calls to the ledger.
+            Box::pin(self.look_in_turn(age, patience, rpc)).await;
         }
+    }
+
+    fn has_looked_within(&self, age: Duration) -> bool {
+        self.looked_at.lock().elapsed() < age
+    }
+
+    async fn look_in_turn(&self, age: Duration, patience: Duration, rpc: &Rpc) {
         let Ok(_looking) = timeout(patience, self.looking.lock()).await else { return };
-        if is_recent() {
+        if self.has_looked_within(age) {
             return;
         }
         let known = self.newest();

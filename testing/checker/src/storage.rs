@@ -10,8 +10,8 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::thread;
+use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant, SystemTime};
 
 use alloy_primitives::B256;
@@ -22,6 +22,8 @@ const EXTENSION: &str = "history";
 const VERSION: &[u8; 18] = b"veilpay history 3\n";
 const FRAME_BYTES: usize = 4 << 20;
 const FRAME_AGE: Duration = Duration::from_secs(1);
+/// An idle writer looks for entries this often. To wake it for each would cost more than writing it.
+const IDLE_PAUSE: Duration = Duration::from_millis(20);
 /// A full queue holds its writers up: a history with holes would raise false alarms.
 const QUEUE_ENTRIES: usize = 1 << 16;
 /// One thread decodes frames of about so many bytes together, and so many such runs are decoded ahead of the reader.
@@ -52,6 +54,7 @@ enum Command {
 #[derive(Clone, Debug)]
 pub struct Recorder {
     commands: SyncSender<Command>,
+    writer: Thread,
     sample: Sample,
 }
 
@@ -62,8 +65,8 @@ impl Recorder {
         let mut file = File::create_new(dir.join(format!("{name}.{EXTENSION}")))?;
         file.write_all(VERSION)?;
         let (sender, commands) = mpsc::sync_channel(QUEUE_ENTRIES);
-        thread::Builder::new().name("history".into()).spawn(move || write(file, &commands))?;
-        Ok(Self { commands: sender, sample: Sample::default() })
+        let writer = thread::Builder::new().name("history".into()).spawn(move || write(file, &commands))?;
+        Ok(Self { commands: sender, writer: writer.thread().clone(), sample: Sample::default() })
     }
 
     /// A recorder for the same file that keeps only a sample of the votes and shares, and says so there.
@@ -100,6 +103,7 @@ impl Recorder {
     pub fn catch_up(&self) -> io::Result<()> {
         let (done, result) = mpsc::sync_channel(1);
         let _ = self.commands.send(Command::Flush(done));
+        self.writer.unpark();
         result.recv().map_err(io::Error::other)?
     }
 }
@@ -109,12 +113,20 @@ fn write(mut file: File, commands: &Receiver<Command>) {
     let mut failure = None;
     let mut written_at = Instant::now();
     loop {
-        let command = commands.recv_timeout(FRAME_AGE);
-        if let Ok(Command::Append(entry)) = &command {
-            batch = postcard::to_extend(entry, batch).expect("records always serialize");
-            if batch.len() < FRAME_BYTES && written_at.elapsed() < FRAME_AGE {
-                continue;
+        let command = commands.try_recv();
+        let may_wait = match &command {
+            Ok(Command::Append(entry)) => {
+                batch = postcard::to_extend(entry, batch).expect("records always serialize");
+                true
             }
+            Err(TryRecvError::Empty) => {
+                thread::park_timeout(IDLE_PAUSE);
+                true
+            }
+            Ok(Command::Flush(_)) | Err(TryRecvError::Disconnected) => false,
+        };
+        if may_wait && batch.len() < FRAME_BYTES && written_at.elapsed() < FRAME_AGE {
+            continue;
         }
         if !batch.is_empty() && failure.is_none() {
             failure = write_frame(&mut file, &batch).err();
@@ -125,7 +137,7 @@ fn write(mut file: File, commands: &Receiver<Command>) {
             Ok(Command::Flush(done)) => {
                 let _ = done.send(failure.as_ref().map_or(Ok(()), |e| Err(io::Error::other(e.to_string()))));
             }
-            Err(RecvTimeoutError::Disconnected) => return,
+            Err(TryRecvError::Disconnected) => return,
             _ => {}
         }
     }
