@@ -46,3 +46,23 @@ The busy cores of one machine, with its tunnel, in that second run. An old value
 
 The same samples give [each role's distance from its roofline](../docs/capacity.md#distance-from-the-roofline), from its process's time. The rooflines are those of [reads](lists-and-paths.md) and [operators](operator-tasks.md).
 The ledger's is rougher: a payment's 24,000 instructions at four cycles each, and the 64 us that its hashes took in the first release.
+
+## Why it was a bottleneck in the third run
+
+[That run](rehearsing-payday.md#the-question-for-a-third-national-payday) blamed the 150,000 reads that each load machine held. **That guess was wrong:** several held as many, with queues of under 0.05 s. It was the retries.
+From 220 s the gateways were full, and a refused reader comes back to each of its three at least every 45 s. The busiest load machine went from sending 10 MB a second to 29, and a task there waited up to 1.8 s to run.
+Employers shared those threads, and a transaction takes many such waits from its nonce to its receipt. So inclusion took 10 s, where until 220 s it had taken 2.03 at p99 in the lead's shard.
+
+| Change | By itself |
+|---|---|
+| **The flood has its own threads and sockets.** Its queue is timed like the others, so it can still be named a bottleneck. | Not timed in a collapse. The network is offered the same calls, from the same addresses. But a payslip no longer shares a connection with the flood, which real ones never did. |
+| **A process's two followers share each download.** Gateways and load machines had read every block once for its events, and again for their receipts. | Worked out: a quarter of what mirrors send at the peak. |
+| Readers hedge or retry less | Not built, for [the same reasons as before](late-readers.md#what-stays-a-persons-late-read-goes-to-three-gateways). |
+| **Twelve load machines and gateways, and mirrors of eight cores** | Sized for twice the load in the flood, from four times the cost of that run's 5,000 a second. Key nodes and operators cannot have that slack on eight cores, nor the leader's link, which sent 92 MB a second. |
+
+Fronts took at most 0.23 cores, and stand only before the six bad operators. No read reaches the ledger's replicas.
+
+**The p99 of payslips is about the median of the cold readers,** since they are one in fifty. They ask only at finality, 6.8 to 7.1 s after the median payment, and so cannot hide a queue in those six seconds.
+At 200 to 240 s the quickest took 1.5 s more, while other readers took 0.1. I blamed the operators' backlog, wrongly: small firms' net pays were long computed, and the delay ended when five slow key nodes recovered. Samples now have `cold_arrival_s`, the part that is spent at the ledger.
+
+The flood reads what the scenario says. That includes values that are not computed yet, which are in `flood` but not in `old_value`. A chain's sum has a revocable grant, so its rare read goes by the ledger, and is an old value of 7 s.

@@ -69,3 +69,21 @@ So the cryptography alone takes 475, and no function takes over 7%. Three ways t
 | On top of that, short scalars side by side (the same commit) | 275 to 272 | 657 to 646 |
 
 Verifying several people's reads together would fill the lanes and save wake-ups, but only in the benchmark. Decoding in the job that verifies would save two wake-ups, but the reader must hang up before it decodes.
+
+### The rest of a read
+
+Three shards of one run each had another program, and 1,000 old values a second on the same six cores. The figures are microseconds for a read, in three windows of 8 s.
+
+| Each on top of the last | | Switches of thread |
+|---|---|---|
+| Before | 906, 952, 975 | 9.6 |
+| The flood on half as many threads | 884, 929, 964 | 9.6 |
+| The history's writer is not woken for each record, and a read allocates no room for calls to the ledger (not timed apart) | 875, 915, 931 | 7.1 |
+
+So that gained 4%, and **650 stays missed.** Run in turn at 2,000 a second, the three gave 895, 610 and 879, and I nearly believed the 610. But the lanes' unchanged code took 292, 214 and 307 in those runs: the host's speed varies by more than the gap.
+Verifying and decoding are 55% of a read, HTTP/2 with signing and the benchmark's own work 28%, and the kernel 17%.
+
+## `payday-local`'s old values
+
+They took 0.77 s at p99 in [one run](../results/567860a9/payday-local.json), against 0.5. Its processes together used up to 28 of the 32 cores, as a mean over 6 s, and most readers waited in just those steps, at 84 and 144 s.
+A block's statements all open in one moment, so the machine was probably full then. The benchmark's own tasks waited up to 0.29 s. That is read from the report, and no run has tested it.
