@@ -81,6 +81,7 @@ async fn measure(args: &Args) -> Result<()> {
         "reads": reads,
         "gateway_cpu_s": usage()?.cpu_s - before.cpu_s,
         "gateway_peak_rss_mb": usage()?.peak_rss_mb,
+        "gateway_counters": site.counters().await?,
         "wants": site.peers.wants(),
         "own_cpu_s": Usage::own().cpu_s - own_before.cpu_s,
     });

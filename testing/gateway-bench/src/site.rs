@@ -1,6 +1,6 @@
 //! A real ledger and one real gateway, in a network of the full size.
 
-use std::{net::SocketAddr, process::Command, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, process::Command, sync::Arc, time::Duration};
 
 use alloy_primitives::U256;
 use anyhow::{Context, Result};
@@ -80,6 +80,16 @@ impl Site {
             .await
             .with_context(|| std::fs::read_to_string(file("node.log")).unwrap_or_default())?;
         Ok(Self { network, chain, peers, gateway, address, _kept: (ledger, group, ports, dir) })
+    }
+
+    /// The gateway's counters that have no labels. They say where calls were lost, and how busy its pool was.
+    pub async fn counters(&self) -> Result<BTreeMap<String, u64>> {
+        let text = http::client().get(url(self.address) + "/metrics").send().await?.text().await?;
+        let counter = |line: &str| {
+            let (name, count) = line.strip_prefix("veilpay_")?.split_once("_total ")?;
+            Some((name.to_owned(), count.parse().ok()?))
+        };
+        Ok(text.lines().filter_map(counter).collect())
     }
 }
 
