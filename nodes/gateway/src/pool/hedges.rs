@@ -103,15 +103,15 @@ impl RequestPool {
 
     /// Sends an allowed request on, unless it is hedged and must wait for first calls that came `by_ms` before it.
     pub(super) fn subscribe_in_turn(&mut self, serial: Serial, by_ms: u64, now_ms: u64) {
-        let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
+        let entry = &self.entries[&serial];
         let route = entry.route.expect("only an admitted entry subscribes");
-        let age = || if self.fetcher.is_worth_fetching(route) { Age::Old } else { Age::New };
-        if entry.hedge == 0 || !self.hedges.has_later_than(route, age(), entry.since_ms.saturating_sub(by_ms))
-        {
+        let (before_ms, overdue_ms) =
+            (entry.since_ms.saturating_sub(by_ms), queued_ms(entry.since_ms, entry.hedge));
+        if entry.hedge == 0 || !self.must_hold(route, before_ms, now_ms >= overdue_ms) {
             return self.subscribe(serial);
         }
+        let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
         entry.phase = Phase::Hedging;
-        let overdue_ms = queued_ms(entry.since_ms, entry.hedge);
         let mut next_ms = now_ms + HEDGE_STEP_MS.max((now_ms - entry.since_ms) / RECHECK_DIVISOR);
         if now_ms < overdue_ms {
             next_ms = next_ms.min(overdue_ms);
@@ -119,6 +119,13 @@ impl RequestPool {
             self.hedges.overdue[route.lane()].push(route.flow, serial, entry.cost);
         }
         self.timers.insert((next_ms, serial, Timer::MayBeItsTurn));
+    }
+
+    fn must_hold(&self, route: Route, before_ms: u64, is_overdue: bool) -> bool {
+        let age = if self.fetcher.is_worth_fetching(route) { Age::Old } else { Age::New };
+        // The late ones may be waiting for operators, which this one need not be. So it may use key nodes' spare time.
+        let may_pass = || age == Age::New && route.lane() != Lane::Awaited && self.are_quick(route.lane());
+        self.hedges.has_later_than(route, age, before_ms) && !(is_overdue && may_pass())
     }
 
     pub(super) fn poll_overdue(&mut self) {

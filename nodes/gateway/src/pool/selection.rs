@@ -142,6 +142,11 @@ impl RequestPool {
         }
     }
 
+    /// Whether a threshold of key nodes have time to spare.
+    pub(super) fn are_quick(&self, lane: Lane) -> bool {
+        self.links[lane].iter().filter(|link| link.delay_ms() <= QUICK_MS).count() >= self.threshold
+    }
+
     fn needs_some_that_are_behind(&self, lane: Lane) -> bool {
         let [keeping_up, behind] = [Link::keeps_up, Link::is_behind]
             .map(|is| self.links[lane].iter().filter(|link| is(link)).count());

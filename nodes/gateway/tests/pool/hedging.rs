@@ -1,10 +1,12 @@
 //! A gateway that was not asked first.
 
-use veilpay_gateway::pool::{Lane, POLL_MS};
-use veilpay_protocol::RequestId;
-use veilpay_protocol::gateway::{DecryptCall, HEDGE_STEP_MS};
+use std::collections::HashSet;
 
-use crate::world::{FIRM, World, handle, permanent, revocable};
+use veilpay_gateway::pool::{Lane, POLL_MS};
+use veilpay_protocol::gateway::{DecryptCall, HEDGE_STEP_MS};
+use veilpay_protocol::{Address, Event, Grantor, PermanentGrant, RequestId};
+
+use crate::world::{FIRM, World, handle, permanent, reader, revocable};
 
 fn on_the_ledger_way(world: &mut World, hedge: u8) -> (DecryptCall, RequestId) {
     let call = DecryptCall { hedge, ..world.request() };
@@ -66,6 +68,40 @@ fn it_fetches_no_old_value_that_slow_key_nodes_give_the_first_gateway_meanwhile(
     (0..13).for_each(|key_node| world.give_credit(key_node, Lane::Narrow, 16));
     world.pass(60_000);
     assert_eq!(world.told, 8 * 13);
+}
+
+#[test]
+fn values_that_many_tenants_await_from_operators_hold_up_its_calls_for_five_seconds_unless_key_nodes_are_busy()
+ {
+    for (credit, expected) in [(u64::MAX, 1_000..=1_000), (0, 1..=30)] {
+        let (mut world, reader) = (World::new(), reader());
+        (0..13).for_each(|key_node| world.connect(key_node, credit));
+        let grant = |firm| {
+            let grantor = Grantor { account: Address::repeat_byte(firm), has_quota: true };
+            Event::GrantedForever(PermanentGrant {
+                reader: reader.address(),
+                grantor,
+                handles: vec![handle(firm)],
+            })
+        };
+        world.commit((0..=50).map(grant).collect());
+        world.finalize(1);
+        for firm in 1..=50 {
+            let call = world.request_of(&reader, &[handle(firm)]);
+            world.call(&call);
+        }
+        world.pass(1_000);
+        let call = |_| {
+            let call = DecryptCall { hedge: 1, ..world.request_of(&reader, &[handle(0)]) };
+            world.call(&call)
+        };
+        let ids: HashSet<_> = (0..1_000).map(call).collect();
+        world.pass(5_050);
+        (0..13).for_each(|key_node| world.give_credit(key_node, Lane::Narrow, u64::MAX));
+        world.pass(2 * POLL_MS);
+        let asked: HashSet<_> = (0..13).flat_map(|key_node| world.asked_of(key_node)).collect();
+        assert!(expected.contains(&asked.intersection(&ids).count()));
+    }
 }
 
 #[test]
