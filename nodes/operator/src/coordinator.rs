@@ -10,7 +10,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use veilpay_chain::follow;
-use veilpay_protocol::{ChainUpdate, Tier, wire::HandleReport};
+use veilpay_protocol::{Block, ChainUpdate, Tier, wire::HandleReport};
 use veilpay_scheduler::{CatchUp, Computed, Engine, Plan, Policy, Recording, SETTLED};
 
 use crate::{
@@ -26,6 +26,8 @@ const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// A standby may get a block later than the leader. What it misses beyond this it copies once that is recorded.
 const KEEP_EARLY_RESULTS: Duration = Duration::from_secs(8);
 const EVENTS_AT_ONCE: usize = 32;
+/// To take in so many takes about 5 ms.
+const OPERATIONS_AT_ONCE: usize = 4096;
 /// To wake a thread costs more than to hash a job's results.
 const VOTE_EVERY: Duration = Duration::from_millis(5);
 const QUEUED_RESULTS: usize = 4096;
@@ -55,7 +57,8 @@ pub struct Coordinator {
     committed: u64,
     /// Blocks reverted since the last commit.
     reverted: u64,
-    last_block_took: Duration,
+    /// Since when it has been too busy to hand out jobs.
+    busy_since: Instant,
     /// The time that it has not spent waiting for something to do.
     busy: Duration,
     started: Instant,
@@ -93,7 +96,7 @@ impl Coordinator {
             early: VecDeque::new(),
             committed: 0,
             reverted: 0,
-            last_block_took: Duration::ZERO,
+            busy_since: Instant::now(),
             busy: Duration::ZERO,
             started: Instant::now(),
             operator,
@@ -115,25 +118,22 @@ impl Coordinator {
                 Some(command) = self.commands.recv() => Event::Command(command),
                 _ = reports.tick() => Event::Tick,
             };
-            let woke = Instant::now();
+            self.busy_since = Instant::now();
             match event {
                 Event::Ledger((update, plan)) => {
-                    self.take_in(&update, plan)?;
+                    self.on_update(&update, plan)?;
                     ctx.note_update(self.intake.is_progressing());
                 }
-                Event::Worker(event) => self.on_workers(event)?,
+                Event::Worker(event) => self.on_workers(Some(event), EVENTS_AT_ONCE)?,
                 Event::Command(command) => self.on_command(command)?,
                 Event::Tick => self.report()?,
             }
             self.catch_up()?;
             self.serve_subscribers();
-            self.dispatch(Duration::ZERO)?;
+            self.dispatch()?;
             for batch in self.engine.take_complete()? {
                 self.operator.recording.lock().completed(batch);
             }
-            let pause = woke.elapsed();
-            self.reserve.note_pause(pause);
-            self.busy += pause;
         }
     }
 
@@ -174,13 +174,15 @@ impl Coordinator {
         !self.engine.is_full() && !self.operator.store.is_congested()
     }
 
-    /// No job is handed out while a block is taken in. So workers first get work for as long as the last one took.
-    fn take_in(&mut self, update: &ChainUpdate, plan: Option<Plan>) -> Result<()> {
-        let ChainUpdate::Commit(_) = update else { return self.on_update(update, None) };
-        self.dispatch(self.last_block_took)?;
-        let started = Instant::now();
-        self.on_update(update, plan)?;
-        self.last_block_took = started.elapsed();
+    /// A block of the rush takes a third of a second, so results, demand and jobs go on between its slices.
+    fn commit(&mut self, block: &Arc<Block>, plan: Plan) -> Result<()> {
+        let mut admission = self.engine.commit(block, plan)?;
+        while let Some(rest) = self.engine.admit_slice(admission, OPERATIONS_AT_ONCE)? {
+            admission = rest;
+            self.on_workers(None, self.engine.running_jobs())?;
+            self.serve_subscribers();
+            self.dispatch()?;
+        }
         std::mem::take(&mut self.early)
             .into_iter()
             .for_each(|(came, results)| self.take_or_keep(came, results));
@@ -194,7 +196,7 @@ impl Coordinator {
 
     fn on_update(&mut self, update: &ChainUpdate, plan: Option<Plan>) -> Result<()> {
         match (update, plan) {
-            (ChainUpdate::Commit(block), Some(plan)) => self.engine.commit(block, plan)?,
+            (ChainUpdate::Commit(block), Some(plan)) => self.commit(block, plan)?,
             _ => self.engine.apply(update)?,
         }
         self.operator.recording.lock().apply(update);
@@ -202,9 +204,7 @@ impl Coordinator {
             self.committed += 1;
             let handles = || block.batch(Tier::Covered).map(|computation| computation.result);
             for subscriptions in self.operator.subscriptions.iter() {
-                let mut subscriptions = subscriptions.lock();
-                subscriptions.expect(block);
-                subscriptions.on_block(handles());
+                subscriptions.lock().on_block(handles());
             }
         }
         let mut status = self.operator.status.lock();
@@ -220,10 +220,9 @@ impl Coordinator {
         Ok(())
     }
 
-    fn on_workers(&mut self, first: WorkerEvent) -> Result<()> {
-        let waiting: Vec<_> =
-            std::iter::from_fn(|| self.workers.try_next_event()).take(EVENTS_AT_ONCE).collect();
-        [first].into_iter().chain(waiting).try_for_each(|event| self.on_worker(event))
+    fn on_workers(&mut self, first: Option<WorkerEvent>, more: usize) -> Result<()> {
+        let waiting: Vec<_> = std::iter::from_fn(|| self.workers.try_next_event()).take(more).collect();
+        first.into_iter().chain(waiting).try_for_each(|event| self.on_worker(event))
     }
 
     fn on_worker(&mut self, event: WorkerEvent) -> Result<()> {
@@ -274,9 +273,9 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Hands out jobs for every slot and the reserve, and for a `foreseen` pause on top.
-    fn dispatch(&mut self, foreseen: Duration) -> Result<()> {
-        while self.reserve.wants_job(&self.crew, self.engine.running_jobs(), foreseen)
+    /// Hands out jobs for every slot and the reserve.
+    fn dispatch(&mut self) -> Result<()> {
+        while self.reserve.wants_job(&self.crew, self.engine.running_jobs())
             && !self.crew.is_led_by_another
             && self.catch_up.may_work(&self.engine)
             && !self.operator.store.is_congested()
@@ -285,6 +284,9 @@ impl Coordinator {
             self.reserve.note_job(job.work_us());
             self.workers.send(job, self.settings.mode);
         }
+        let pause = std::mem::replace(&mut self.busy_since, Instant::now()).elapsed();
+        self.reserve.note_pause(pause);
+        self.busy += pause;
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tokio::task::{JoinHandle, spawn_blocking};
 use veilpay_chain::Updates;
 use veilpay_protocol::{Block, ChainUpdate, Tier};
-use veilpay_scheduler::{Costs, Plan, Policy};
+use veilpay_scheduler::{Costs, Listed, Plan, Policy};
 
 use crate::Operator;
 
@@ -23,7 +23,11 @@ impl Intake {
     }
 
     /// A commit comes with a plan if it has covered work. Safe to cancel, as in `select!`.
-    pub async fn next(&mut self, operator: &Operator, costs: Costs) -> Result<(ChainUpdate, Option<Plan>)> {
+    pub async fn next(
+        &mut self,
+        operator: &Arc<Operator>,
+        costs: Costs,
+    ) -> Result<(ChainUpdate, Option<Plan>)> {
         loop {
             if let Some((block, planner)) = &mut self.planning {
                 let (plan, update) = (planner.await, ChainUpdate::Commit(block.clone()));
@@ -34,11 +38,9 @@ impl Intake {
             let Some(update) = self.updates.recv().await else { return std::future::pending().await };
             match update.map_err(|fatal| operator.ctx.halt(fatal))? {
                 ChainUpdate::Commit(block) if block.batch(Tier::Covered).next().is_some() => {
-                    let store = operator.store.clone();
-                    self.planning = Some((
-                        block.clone(),
-                        spawn_blocking(move || Plan::new(&block, costs, &Policy::default(), &store)),
-                    ));
+                    let operator = operator.clone();
+                    self.planning =
+                        Some((block.clone(), spawn_blocking(move || prepare(&operator, &block, costs))));
                 }
                 other => return Ok((other, None)),
             }
@@ -53,4 +55,11 @@ impl Intake {
     pub fn is_progressing(&self) -> bool {
         self.updates.is_progressing()
     }
+}
+
+/// Does all that a block needs and that needs no engine.
+fn prepare(operator: &Operator, block: &Block, costs: Costs) -> io::Result<Plan> {
+    let listed = Listed::of(block);
+    operator.subscriptions.iter().for_each(|subscriptions| subscriptions.lock().expect(&listed));
+    Plan::new(block, costs, &Policy::default(), &operator.store)
 }

@@ -29,7 +29,7 @@ pub use archive::{Archive, CompleteBatch, Computed, Gap, Home, Listing, Place, R
 pub use catch_up::{
     Accepted, CatchUp, CheckedOperands, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,
 };
-pub use engine::{Counters, Engine};
+pub use engine::{Admission, Counters, Engine};
 pub use history::OldBlock;
 pub use job::{Assignment, Job, JobId, Step};
 #[cfg(feature = "testing")]
@@ -37,4 +37,4 @@ pub use memory::MemoryArchive;
 pub use plan::{LARGE_JOB_US, Plan};
 pub use policy::{Capacity, CostClass, Costs, LanePolicy, Policy};
 pub use recording::Recording;
-pub use subscriptions::{MustClose, SubscriptionId, Subscriptions};
+pub use subscriptions::{Listed, MustClose, SubscriptionId, Subscriptions};

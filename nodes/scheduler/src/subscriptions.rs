@@ -24,6 +24,26 @@ const MAX_UNLISTED: usize = 16 * MAX_ASK;
 /// operator's vote on each, though most are never read. It goes by the block, so that all operators list the same.
 const MAX_GRANTED: usize = 1 << 14;
 
+/// Those of a block's covered results that may go into lists.
+pub struct Listed {
+    marked: Vec<Handle>,
+    granted: Vec<Handle>,
+}
+
+impl Listed {
+    /// It reads the whole block, so hold no lock meanwhile.
+    pub fn of(block: &Block) -> Self {
+        let results_in = |readable: HashSet<&Handle>| -> Vec<Handle> {
+            let results = block.batch(Tier::Covered).map(|computation| computation.result);
+            results.filter(|result| readable.contains(result)).collect()
+        };
+        Self {
+            marked: results_in(block.programs().flat_map(|program| &program.awaited).collect()),
+            granted: results_in(block.permanent_grants().flat_map(|grant| &grant.handles).collect()),
+        }
+    }
+}
+
 /// Names one stream. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SubscriptionId {
@@ -147,20 +167,14 @@ impl Subscriptions {
         Ok(unknown)
     }
 
-    /// Notes which of a new block's covered results belong in this class's lists: the marked ones, or the granted ones.
-    pub fn expect(&mut self, block: &Block) {
-        let results_in = |readable: HashSet<&Handle>| -> Vec<Handle> {
-            let results = block.batch(Tier::Covered).map(|computation| computation.result);
-            results.filter(|result| readable.contains(result)).collect()
-        };
-        let marked = || results_in(block.programs().flat_map(|program| &program.awaited).collect());
-        let granted = || results_in(block.permanent_grants().flat_map(|grant| &grant.handles).collect());
+    /// Notes which results will belong in this class's lists. It must come before they are computed.
+    pub fn expect(&mut self, Listed { marked, granted }: &Listed) {
         let listed = match self.class {
-            Class::Awaited => marked(),
-            Class::Covered => Some(granted()).filter(|it| it.len() <= MAX_GRANTED).unwrap_or_else(marked),
+            Class::Covered if granted.len() <= MAX_GRANTED => granted,
+            Class::Awaited | Class::Covered => marked,
             Class::BestEffort => return,
         };
-        listed.into_iter().for_each(|result| _ = self.expected.insert(result, ()));
+        listed.iter().for_each(|&result| _ = self.expected.insert(result, ()));
     }
 
     /// The next list to sign. Every open stream of a key node must get it, or else be closed.

@@ -30,6 +30,9 @@ use crate::{
 
 const PAYSLIP_SHARE: f64 = 0.68;
 const STATEMENT_SHARE: f64 = 0.25;
+/// One worker in so many asks only once its payment is final, so that nothing hides the wait.
+const LATE_EVERY: usize = 50;
+const FINALITY_BLOCKS: usize = 6;
 const OLD_VALUES_PER_S: f64 = 20_000.0;
 /// A key node asks for the votes on an old value that its gateway could not prove.
 const UNPROVED_SHARE: f64 = 0.25;
@@ -87,7 +90,13 @@ pub async fn play(
             readers.iter().for_each(|reader| _ = reader.send(Read { kind, handle, due }));
         };
         if net.rpc().header(Tag::Latest).await?.number >= unread.start {
-            for payment in &round.payments[(unread.start - round.blocks.start) as usize] {
+            let (before, newest) = round.payments.split_at((unread.start - round.blocks.start) as usize);
+            for payment in
+                before.iter().nth_back(FINALITY_BLOCKS - 1).into_iter().flatten().step_by(LATE_EVERY)
+            {
+                ask(&awaited, "payslip_once_final", payment.net);
+            }
+            for payment in newest[0].chunks(LATE_EVERY).flat_map(|it| &it[1..]) {
                 if rng.gen_bool(PAYSLIP_SHARE) {
                     ask(&awaited, "payslip", payment.net);
                     if rng.gen_bool(STATEMENT_SHARE) {

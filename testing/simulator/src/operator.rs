@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_protocol::{B256, BatchId, ChainUpdate, Event, Handle, PerClass, Tier, checkpoint::Endorsement};
-use veilpay_scheduler::{Stage, Subscriptions, plain};
+use veilpay_scheduler::{Listed, Stage, Subscriptions, plain};
 
 use crate::{
     counts::Counted,
@@ -65,7 +65,7 @@ impl World {
         self.operators[index].recording.apply(update);
         if let ChainUpdate::Commit(block) = update {
             for subscriptions in self.operators[index].subscriptions.iter_mut() {
-                subscriptions.expect(block);
+                subscriptions.expect(&Listed::of(block));
                 subscriptions.on_block(block.batch(Tier::Covered).map(|computation| computation.result));
             }
         }

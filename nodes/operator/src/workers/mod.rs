@@ -32,8 +32,8 @@ use crate::{PadMode, Settings, store::Store};
 
 /// A spare job for this many threads keeps them busy while the next is loaded.
 const SLOTS_PER_SPARE: usize = 8;
-/// Enough to last through a block of the rush.
-const RESERVE_PER_SLOT: usize = 7;
+/// Enough for the longest [`Reserve`] of small jobs.
+const RESERVE_PER_SLOT: usize = 3;
 
 /// What an input's proof is checked against, beside what the input itself names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use veilpay_scheduler::LARGE_JOB_US;
 
 use super::Crew;
 
-/// The most that a job waits behind the standing reserve.
+/// The most that a job waits behind the reserve.
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const HALF_LIFE: Duration = Duration::from_secs(20);
 
@@ -31,11 +31,11 @@ impl Reserve {
         self.pause = self.pause.mul_f64(0.5_f64.powf(elapsed.div_duration_f64(HALF_LIFE)));
     }
 
-    /// Whether to add to the jobs that are `out`, if the coordinator is about to be away for `foreseen`.
-    pub fn wants_job(&mut self, crew: &Crew, out: usize, foreseen: Duration) -> bool {
+    /// Whether to add to the jobs that are `out`.
+    pub fn wants_job(&mut self, crew: &Crew, out: usize) -> bool {
         let started = self.waiting_us.len().saturating_sub(out.saturating_sub(crew.room));
         self.total_us -= self.waiting_us.drain(..started).sum::<u64>();
-        let wanted_us = (self.pause + foreseen).as_micros() as u64 * crew.slots as u64;
+        let wanted_us = self.pause.as_micros() as u64 * crew.slots as u64;
         out < crew.room || out < crew.room + crew.reserve && self.total_us + LARGE_JOB_US <= wanted_us
     }
 
@@ -50,9 +50,9 @@ mod tests {
     use super::*;
 
     /// Returns how many jobs of 100 ms are then out.
-    fn fill(reserve: &mut Reserve, slots: usize, mut out: usize, foreseen_ms: u64) -> usize {
+    fn fill(reserve: &mut Reserve, slots: usize, mut out: usize) -> usize {
         let crew = Crew { slots, room: slots, reserve: 4 * slots, ..Crew::default() };
-        while reserve.wants_job(&crew, out, Duration::from_millis(foreseen_ms)) {
+        while reserve.wants_job(&crew, out) {
             reserve.note_job(100_000);
             out += 1;
         }
@@ -62,16 +62,15 @@ mod tests {
     #[test]
     fn the_reserve_follows_the_pauses_up_to_its_bounds() {
         let mut reserve = Reserve::default();
-        assert_eq!(fill(&mut reserve, 1000, 0, 0), 1000);
+        assert_eq!(fill(&mut reserve, 1000, 0), 1000);
         reserve.note_pause(Duration::from_millis(50));
-        assert_eq!(fill(&mut reserve, 1000, 1000, 0), 1498);
-        assert_eq!(fill(&mut reserve, 1000, 1200, 0), 1498, "what has been used is replaced");
+        assert_eq!(fill(&mut reserve, 1000, 1000), 1498);
+        assert_eq!(fill(&mut reserve, 1000, 1200), 1498, "what has been used is replaced");
         reserve.note_pause(Duration::from_secs(60));
-        assert_eq!(fill(&mut reserve, 1000, 0, 0), 1998);
-        assert_eq!(fill(&mut reserve, 1000, 1998, 100), 2998);
-        assert_eq!(fill(&mut reserve, 1000, 2998, 60_000), 5000);
-        assert_eq!(fill(&mut reserve, 1, 0, 0), 1, "nothing stands between a lone slot and a payslip");
+        assert_eq!(fill(&mut reserve, 1000, 0), 1998);
+        assert!(!reserve.wants_job(&Crew { slots: 1000, room: 1000, reserve: 5, ..Crew::default() }, 1005));
+        assert_eq!(fill(&mut reserve, 1, 0), 1, "nothing stands between a lone slot and a payslip");
         reserve.fade(10 * HALF_LIFE);
-        assert_eq!(fill(&mut reserve, 1000, 0, 0), 1000);
+        assert_eq!(fill(&mut reserve, 1000, 0), 1000);
     }
 }

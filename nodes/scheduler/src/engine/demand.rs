@@ -1,6 +1,6 @@
 //! What people wait for, and the priority that each covered operation has because of it.
 
-use alloy_primitives::map::HashSet;
+use alloy_primitives::map::{HashMap, HashSet};
 use veilpay_protocol::{Address, Block, Handle};
 
 use super::Engine;
@@ -14,11 +14,23 @@ use crate::{
 /// Beyond this many of one sponsor, its further long chains are left serial.
 const MAX_LONG_CHAINS: usize = 256;
 
+/// A walk of [`Engine::path_to`] cannot wait for a later block, so each sponsor has a share that no other can spend.
+pub(super) fn walk_shares(block: &Block) -> HashMap<Address, usize> {
+    let sponsors: HashSet<_> = covered(block).map(|program| program.sponsor).collect();
+    sponsors.iter().map(|&it| (it, MAX_CHAIN_LINKS / sponsors.len())).collect()
+}
+
 impl<A: Archive> Engine<A> {
     /// Says that people wait for these handles. Those that are covered and not computed yet go ahead. Any other is passed
     /// over, so its demand must be given again with its block, or when it is [promoted](Self::take_promoted).
     pub fn demand(&mut self, handles: &[Handle]) {
         for &handle in handles {
+            if let Some(early) = &mut self.early_demand
+                && self.graph.maker(handle).is_some_and(|(_, node)| node.home.number == self.head)
+            {
+                early.push(handle);
+                continue;
+            }
             let Some(id) = self.expose(handle, None) else { continue };
             let Some(node) = self.graph.get_mut(id).filter(|node| node.priority > Priority::BestEffort)
             else {
@@ -85,13 +97,6 @@ impl<A: Archive> Engine<A> {
             stack.extend(self.graph.behind(&node.needs));
         }
         left_us as u32
-    }
-
-    /// A walk of [`Self::path_to`] cannot wait for a later block, so each sponsor has a share that no other can spend.
-    /// Call it just before the block's covered work is admitted, so that no best-effort work spends it either.
-    pub(super) fn share_walks(&mut self, block: &Block) {
-        let sponsors: HashSet<_> = covered(block).map(|program| program.sponsor).collect();
-        self.walk_shares = sponsors.iter().map(|&it| (it, MAX_CHAIN_LINKS / sponsors.len())).collect();
     }
 
     pub(super) fn take_demand(&mut self, block: &Block) {

@@ -2,10 +2,10 @@
 
 use std::{io, sync::Arc};
 
-use alloy_primitives::map::HashSet;
-use veilpay_protocol::{BatchId, Block, ChainUpdate, Event, Tier};
+use alloy_primitives::map::{HashMap, HashSet};
+use veilpay_protocol::{Address, BatchId, Block, ChainUpdate, Event, Tier};
 
-use super::{Engine, admit::Origin};
+use super::{Engine, admit::Origin, demand::walk_shares};
 use crate::{
     Archive, Home, Plan, Record,
     blocks::OpenBatch,
@@ -16,10 +16,22 @@ use crate::{
 /// What a dropped transaction computed is kept this many blocks past finality, in case it is sent again.
 const KEEP_ABANDONED_BLOCKS: u64 = 8;
 
+/// What is left to take in of a block.
+#[must_use]
+pub struct Admission<'a> {
+    block: &'a Block,
+    items: std::vec::IntoIter<Item>,
+    /// Kept here between slices, so that no best-effort work spends them.
+    walk_shares: HashMap<Address, usize>,
+}
+
 impl<A: Archive> Engine<A> {
     pub fn apply(&mut self, update: &ChainUpdate) -> io::Result<()> {
         match update {
-            ChainUpdate::Commit(block) => self.commit(block, self.plan(block)?),
+            ChainUpdate::Commit(block) => {
+                let all = self.commit(block, self.plan(block)?)?;
+                self.admit_slice(all, usize::MAX).map(drop)
+            }
             ChainUpdate::Revert(block) => {
                 self.revert(block);
                 Ok(())
@@ -28,10 +40,10 @@ impl<A: Archive> Engine<A> {
         }
     }
 
-    /// The same as applying a commit, for a caller that has planned the block on another thread.
+    /// Begins a commit, for a caller that has planned the block on another thread. [`Self::admit_slice`] does the rest.
     ///
     /// Best-effort programs cost nothing here. They stay in their block until it is final.
-    pub fn commit(&mut self, block: &Arc<Block>, plan: Plan) -> io::Result<()> {
+    pub fn commit<'a>(&mut self, block: &'a Arc<Block>, plan: Plan) -> io::Result<Admission<'a>> {
         self.head = block.number;
         self.blocks.commit(block);
         self.queue.advance(&self.graph, block.number);
@@ -49,7 +61,32 @@ impl<A: Archive> Engine<A> {
                 history.records.extend(skipped.map(|(of, record)| (BatchId::new(of, tier), record)));
             }
         }
-        self.take_covered(block, plan)
+        self.begin_covered(block, plan)
+    }
+
+    /// Takes in about this many more operations, and returns what is left. Until nothing is, the engine may only be
+    /// resized, be told of demand, and hand out and end jobs. So a large block need not stop the slots.
+    pub fn admit_slice<'a>(
+        &mut self,
+        mut rest: Admission<'a>,
+        mut operations: usize,
+    ) -> io::Result<Option<Admission<'a>>> {
+        self.walk_shares = rest.walk_shares;
+        while operations > 0
+            && let Some(item) = rest.items.next()
+        {
+            let steps = if let Item::Task { task, .. } = &item { task.steps.len() } else { 1 };
+            operations = operations.saturating_sub(steps);
+            self.admit_item(rest.block, item, true)?;
+        }
+        if rest.items.len() > 0 {
+            return Ok(Some(Admission { walk_shares: std::mem::take(&mut self.walk_shares), ..rest }));
+        }
+        let early_demand = self.early_demand.take().unwrap_or_default();
+        covered(rest.block).for_each(|program| self.take_marks(&program.awaited));
+        self.take_demand(rest.block);
+        self.demand(&early_demand);
+        Ok(None)
     }
 
     pub(super) fn plan(&self, block: &Block) -> io::Result<Plan> {
@@ -57,40 +94,47 @@ impl<A: Archive> Engine<A> {
     }
 
     pub(super) fn take_covered(&mut self, block: &Block, plan: Plan) -> io::Result<()> {
-        self.share_walks(block);
-        self.open_batch(block, plan, true)?;
-        covered(block).for_each(|program| self.take_marks(&program.awaited));
-        self.take_demand(block);
-        Ok(())
+        let all = self.begin_covered(block, plan)?;
+        self.admit_slice(all, usize::MAX).map(drop)
+    }
+
+    fn begin_covered<'a>(&mut self, block: &'a Block, plan: Plan) -> io::Result<Admission<'a>> {
+        self.early_demand = Some(Vec::new());
+        Ok(Admission { block, items: self.open(block, plan)?.into_iter(), walk_shares: walk_shares(block) })
     }
 
     /// Admits a block's covered operations. Unless it `may_compute` any, it has no use for what they build on.
-    pub(super) fn open_batch(
-        &mut self,
-        block: &Block,
-        Plan { items, handles }: Plan,
-        may_compute: bool,
-    ) -> io::Result<()> {
+    pub(super) fn open_batch(&mut self, block: &Block, plan: Plan, may_compute: bool) -> io::Result<()> {
+        self.open(block, plan)?.into_iter().try_for_each(|item| self.admit_item(block, item, may_compute))
+    }
+
+    /// Opens the block's covered batch, and returns what is to be admitted for it.
+    fn open(&mut self, block: &Block, Plan { items, handles }: Plan) -> io::Result<Vec<Item>> {
         if handles.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let (home, entry, mut missing) = (block.id().into(), Some(Entry::Covered(block.number)), 0);
-        let is_packed = self.archive.is_packed(block.id(), Tier::Covered)?;
-        for item in items.into_iter().filter(|_| !is_packed) {
-            match item {
-                Item::PayFor { programs, sponsor } if may_compute => self.promote(&programs, sponsor)?,
-                Item::PayFor { .. } => {}
-                Item::Task { task, sponsor, is_beside_mark } => {
-                    missing += self.admit_task(
-                        task,
-                        Origin { home, sponsor, tier: Tier::Covered, is_beside_mark, entry },
-                    )?;
-                }
+        let open = OpenBatch {
+            block: block.id(),
+            handles,
+            missing: 0,
+            partial_sums: Vec::new(),
+            was_recorded: false,
+        };
+        self.blocks.open.insert(block.number, open);
+        Ok(if self.archive.is_packed(block.id(), Tier::Covered)? { Vec::new() } else { items })
+    }
+
+    fn admit_item(&mut self, block: &Block, item: Item, may_compute: bool) -> io::Result<()> {
+        match item {
+            Item::PayFor { programs, sponsor } if may_compute => self.promote(&programs, sponsor)?,
+            Item::PayFor { .. } => {}
+            Item::Task { task, sponsor, is_beside_mark } => {
+                let (home, entry) = (block.id().into(), Some(Entry::Covered(block.number)));
+                let origin = Origin { home, sponsor, tier: Tier::Covered, is_beside_mark, entry };
+                let missing = self.admit_task(task, origin)?;
+                self.blocks.open.get_mut(&block.number).expect("its batch was opened").missing += missing;
             }
         }
-        let open =
-            OpenBatch { block: block.id(), handles, missing, partial_sums: Vec::new(), was_recorded: false };
-        self.blocks.open.insert(block.number, open);
         Ok(())
     }
 

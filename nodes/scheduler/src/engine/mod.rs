@@ -19,6 +19,7 @@ use alloy_primitives::map::HashMap;
 use bytes::Bytes;
 use veilpay_protocol::{Address, B256, BatchId, Digest, Handle, ProgramId, Tier, wire::HandleState};
 
+pub use self::follow::Admission;
 use crate::{
     Archive, Capacity, CompleteBatch, Computed, Gap, Home, JobId, Listing, Place, Policy,
     backlog::Backlog,
@@ -79,6 +80,8 @@ pub struct Engine<A> {
     walk_limit: u64,
     /// The links that each sponsor of this block may still walk besides, to see how much of its chains is left.
     walk_shares: HashMap<Address, usize>,
+    /// While a block is being taken in, the demand for its handles, which must come after its marks.
+    early_demand: Option<Vec<Handle>>,
     is_catching_up: bool,
     head: u64,
     next_position: u64,
@@ -109,6 +112,7 @@ impl<A: Archive> Engine<A> {
             long_chains: BTreeMap::new(),
             walk_limit: 0,
             walk_shares: HashMap::default(),
+            early_demand: None,
             is_catching_up: false,
             head: 0,
             next_position: 0,

@@ -57,6 +57,16 @@ fn the_same_when_packed_values_are_computed_again_and_power_cuts_lose_loose_ones
     });
 }
 
+#[test]
+fn the_same_when_jobs_and_demand_come_between_the_slices_of_a_block() {
+    play_each(|seed| {
+        let forgets = seed % 5 == 0;
+        let policy = Policy { look_ups_per_block: if forgets { 0 } else { 256 }, ..Policy::default() };
+        let history = History::new(seed, seed % 3 > 0, policy);
+        History { slices: true, forgets, marks: seed % 2 == 0, hurries: seed % 3 == 2, ..history }
+    });
+}
+
 fn play_all(skips: bool, hurries: bool, policy: Policy) {
     play_each(|seed| History { hurries, ..History::new(seed, skips, policy) });
 }
@@ -77,6 +87,7 @@ struct History {
     /// Programs mark results, readers ask for them between blocks too, and jobs fail.
     marks: bool,
     forgets: bool,
+    slices: bool,
     /// The skipped blocks that the engine has not read in order yet.
     unread: Range<u64>,
     now_ms: u64,
@@ -95,6 +106,7 @@ impl History {
             hurries: false,
             marks: false,
             forgets: false,
+            slices: false,
             unread: 0..0,
             now_ms: 0,
         }
@@ -164,7 +176,16 @@ impl History {
             }
             earlier.push(program);
         }
-        self.rig.commit();
+        if !self.slices {
+            return self.rig.commit();
+        }
+        let block = self.rig.seal();
+        let mut admission = self.rig.begin_commit(&block);
+        while let Some(rest) = self.rig.engine.admit_slice(admission, 1).unwrap() {
+            admission = rest;
+            self.ask_late();
+            (0..self.rng.gen_range(0..3)).for_each(|_| self.work());
+        }
     }
 
     /// A constant, a repeat of an earlier program, or a chain of additions on the results of two.

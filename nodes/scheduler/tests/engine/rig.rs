@@ -12,8 +12,8 @@ use veilpay_protocol::{
     Program, ProgramId, Requested, Tier,
 };
 use veilpay_scheduler::{
-    Archive, Capacity, CatchUp, CompleteBatch, Computed, Costs, Engine, Job, MemoryArchive, OldBlock, Policy,
-    Round, plain,
+    Admission, Archive, Capacity, CatchUp, CompleteBatch, Computed, Costs, Engine, Job, MemoryArchive,
+    OldBlock, Plan, Policy, Round, plain,
 };
 
 pub const PEERS: usize = 4;
@@ -157,12 +157,24 @@ impl Rig {
     }
 
     pub fn commit(&mut self) {
+        let block = self.seal();
+        self.apply(ChainUpdate::Commit(block));
+    }
+
+    /// The caller must admit the block's slices.
+    pub fn begin_commit<'a>(&mut self, block: &'a Arc<Block>) -> Admission<'a> {
+        let plan = Plan::new(block, COSTS, &self.policy, self.engine.archive()).unwrap();
+        self.engine.commit(block, plan).unwrap()
+    }
+
+    /// Makes the next block, and does not tell the engine.
+    pub fn seal(&mut self) -> Arc<Block> {
         self.nonce += 1;
         let (number, hash) = (self.chain.len() as u64 + 1, keccak256(self.nonce.to_be_bytes()));
         let events = std::mem::take(&mut self.events);
         self.next_best_effort = 0;
         self.chain.push(Arc::new(Block { number, hash, parent: B256::ZERO, timestamp: number, events }));
-        self.apply(ChainUpdate::Commit(self.chain[self.chain.len() - 1].clone()));
+        self.chain[self.chain.len() - 1].clone()
     }
 
     pub fn revert(&mut self) {

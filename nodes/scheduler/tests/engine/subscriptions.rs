@@ -5,7 +5,7 @@ use veilpay_protocol::{
     Address, B256, Block, Class, Committee, Computation, Digest, Event, Grantor, Handle, KeyNodeInfo,
     Network, Operation, PermanentGrant, Program, Vote,
 };
-use veilpay_scheduler::{MustClose, SubscriptionId, Subscriptions};
+use veilpay_scheduler::{Listed, MustClose, SubscriptionId, Subscriptions};
 
 use crate::rig::Rig;
 
@@ -151,13 +151,13 @@ fn of_a_block_with_very_many_grants_only_payslips_are_listed_and_other_votes_go_
         let grant =
             PermanentGrant { reader: Address::ZERO, grantor, handles: (0..granted).map(handle).collect() };
         let events = vec![Event::Program(program), Event::GrantedForever(grant)];
-        subscriptions.expect(&Block {
+        subscriptions.expect(&Listed::of(&Block {
             number: 1,
             hash: B256::ZERO,
             parent: B256::ZERO,
             timestamp: 1,
             events,
-        });
+        }));
         want(&mut subscriptions, &streams[..1], &[handle(7)]);
         subscriptions.on_computed(&Vec::from_iter((0..granted).map(vote)));
 

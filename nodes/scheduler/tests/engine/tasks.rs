@@ -222,3 +222,23 @@ fn only_many_slots_take_larger_jobs_and_only_of_work_that_nobody_waits_for() {
     };
     assert_eq!([job_ms(96, false), job_ms(1000, true), job_ms(1000, false)], [40, 40, 200]);
 }
+
+#[test]
+fn an_earlier_payslip_is_computed_while_a_block_is_taken_in_and_no_demand_is_lost() {
+    let mut rig = Rig::new(1);
+    let old = rig.products(1, 20)[19];
+    rig.mark(old);
+    rig.commit();
+    let new = rig.products(2, 100)[10];
+    rig.mark(new);
+    let block = rig.seal();
+    let all = rig.begin_commit(&block);
+    let rest = rig.engine.admit_slice(all, 100).unwrap().expect("half is left");
+    rig.engine.demand(&[old, new]);
+    assert!(rig.work_until(|rig| rig.has(old)) < 0.1);
+    assert!(rig.engine.admit_slice(rest, 100).unwrap().is_none());
+    assert!(rig.work_until(|rig| rig.has(new)) < 0.1);
+    rig.finalize();
+    rig.drain();
+    assert_eq!(rig.take_complete().len(), 2);
+}
