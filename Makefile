@@ -12,13 +12,14 @@ export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 build: pages
 	$(MAKE) programs
 
-# An archive that needs no checkout: the program, the pages as static files, the SDK, the Solidity library, the manual and deploy/.
+# An archive that needs no checkout: the program, the pages as static files, the SDK, the Solidity library, deploy/,
+# and the manual with the records that it links to.
 DIST := veilpay-$(shell uname -m)-linux
 dist: build
 	rm -rf dist && mkdir -p dist/$(DIST)/bin
 	cp bin/veilpay dist/$(DIST)/bin/
 	cp -r apps/web/dist dist/$(DIST)/pages
-	cp -r README.md CHANGELOG.md LICENSE docs deploy dist/$(DIST)/
+	cp -r --parents *.md LICENSE docs sdk/README.md journal results scenarios vectors deploy dist/$(DIST)/
 	npm pack -w sdk --silent --pack-destination dist/$(DIST)
 	npm pack ./contracts --silent --pack-destination dist/$(DIST)
 	tar -C dist -czf dist/$(DIST).tar.gz --remove-files $(DIST)
