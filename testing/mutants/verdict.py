@@ -16,7 +16,8 @@ class Row(NamedTuple):
 
 def judge_test(test: str, without_bug: Path, with_bug: Path) -> Row:
     # A test that is missing, or does not compile, says nothing.
-    said = re.findall(rf"test {test} \.\.\. (\w+)", without_bug.read_text() + with_bug.read_text())
+    output = "".join(file.read_text() for file in (without_bug, with_bug) if file.exists())
+    said = re.findall(rf"test {test} \.\.\. (\w+)", output)
     outcomes = ", then ".join(said)
     verdict = {"ok, then FAILED": "caught", "ok, then ok": "MISSED"}.get(outcomes, f"NO VERDICT: see {with_bug}")
     return Row(f"`{test}` fails", outcomes or "nothing", verdict)
