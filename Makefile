@@ -101,9 +101,10 @@ test:
 	$(MAKE) -k $(SIDE_BY_SIDE) -o check-web -o test-programs test-rust test-web
 	$(MAKE) test-harness test-nginx
 
+# Clippy links nothing, so naming a libFuzzer that is not there spares it the C++ compiler.
 lint:
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	CUSTOM_LIBFUZZER_PATH=target/libnone.a cargo clippy --locked --workspace --all-targets --features veilpay-fuzz/libfuzzer -- -D warnings
 	testing/mutants/run.sh --check
 	tools/lint-python.sh
 	tools/check_links.py

@@ -10,4 +10,6 @@ fn write_seeds() {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| _ = veilpay_fuzz::run(data));
+libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
+    veilpay_fuzz::run(data);
+});
