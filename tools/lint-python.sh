@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Lints every Python file and checks its types, but for the older ones in tools/unchecked-python.txt.
+# Lints every Python file and checks its types. The older ones in tools/unchecked-python.txt are only searched for errors.
 set -euo pipefail
 
 RUFF=0.17.9
@@ -10,6 +10,7 @@ linters=.tools/ruff-$RUFF-mypy-$MYPY
 [[ -x $linters/bin/ruff ]] ||
     python3 -m pip install --quiet --upgrade --disable-pip-version-check --target "$linters" ruff==$RUFF mypy==$MYPY
 
+xargs "$linters/bin/ruff" check --quiet --no-cache --select E9,F <tools/unchecked-python.txt
 files=$(find . \( -name '.?*' -o -name target -o -name node_modules \) -prune -o -name '*.py' -printf '%P\n' |
     { grep -vxFf tools/unchecked-python.txt || true; })
 for file in $files; do

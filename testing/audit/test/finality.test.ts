@@ -20,7 +20,15 @@ function recordOf(surveys: string[]) {
   return record
 }
 
-const ANSWER: Release = { request: '0x', keyNode: 1, way: 'either', block: 8, digests: [], ms: 100 }
+const ANSWER: Release = {
+  request: '0x',
+  keyNode: 1,
+  epoch: 0,
+  way: 'either',
+  block: 8,
+  digests: [],
+  ms: 100,
+}
 
 test.each([
   ['its replica leads, and seat 0 lags', ['7/7 7/7 7/7', '7/8 8/8 7/8', '7/8 8/8 8/8'], 0],
