@@ -109,7 +109,8 @@ async fn approve(
         let firm = &ctx.population.firms[firm];
         apps::approve(&ctx.network, &firm.employer, app, firm.workers.len(), &steps)
     };
-    Ok(spawn_blocking(sign).await?.into_iter().map(Tx::once).collect())
+    // A firm's batches can be due less than a round trip apart, and none may wait for the answer to the last.
+    Ok(spawn_blocking(sign).await?.into_iter().map(|tx| tx.once().pipelined()).collect())
 }
 
 pub async fn play_employers(
