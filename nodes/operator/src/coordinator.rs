@@ -28,6 +28,9 @@ const KEEP_EARLY_RESULTS: Duration = Duration::from_secs(8);
 const EVENTS_AT_ONCE: usize = 32;
 /// To take in so many takes about 5 ms.
 const OPERATIONS_AT_ONCE: usize = 4096;
+/// A block gets this many times as long as the breaks between its slices take. Otherwise a coordinator that is short of
+/// time would keep the slots busy with unrequested work, while payslips waited in blocks that it had not taken in.
+const BLOCK_TIME_PER_BREAK: u32 = 2;
 /// To wake a thread costs more than to hash a job's results.
 const VOTE_EVERY: Duration = Duration::from_millis(5);
 const QUEUED_RESULTS: usize = 4096;
@@ -176,12 +179,16 @@ impl Coordinator {
 
     /// A block of the rush takes a third of a second, so results, demand and jobs go on between its slices.
     fn commit(&mut self, block: &Arc<Block>, plan: Plan) -> Result<()> {
-        let mut admission = self.engine.commit(block, plan)?;
+        let (mut admission, mut next_break) = (self.engine.commit(block, plan)?, Instant::now());
         while let Some(rest) = self.engine.admit_slice(admission, OPERATIONS_AT_ONCE)? {
             admission = rest;
-            self.on_workers(None, self.engine.running_jobs())?;
-            self.serve_subscribers();
-            self.dispatch()?;
+            let began = Instant::now();
+            if began >= next_break {
+                self.on_workers(None, self.engine.running_jobs())?;
+                self.serve_subscribers();
+                self.dispatch()?;
+                next_break = Instant::now() + BLOCK_TIME_PER_BREAK * began.elapsed();
+            }
         }
         std::mem::take(&mut self.early)
             .into_iter()

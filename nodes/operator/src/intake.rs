@@ -1,8 +1,9 @@
 //! Brings the coordinator the ledger's updates, with each block planned on another thread.
 
-use std::{io, sync::Arc};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use anyhow::Result;
+use futures::{FutureExt, future::OptionFuture};
 use tokio::task::{JoinHandle, spawn_blocking};
 use veilpay_chain::Updates;
 use veilpay_protocol::{Block, ChainUpdate, Tier};
@@ -10,16 +11,22 @@ use veilpay_scheduler::{Costs, Listed, Plan, Policy};
 
 use crate::Operator;
 
+/// Enough for the next block, and for what became final before it.
+const UPDATES_AHEAD: usize = 2;
+
+type Planner = JoinHandle<io::Result<Plan>>;
+
 pub struct Intake {
     updates: Updates,
-    planning: Option<(Arc<Block>, JoinHandle<io::Result<Plan>>)>,
-    /// Before the block that is being planned.
+    /// Received, and not given yet.
+    held: VecDeque<(ChainUpdate, Option<Planner>)>,
+    /// Before the first of those.
     was_caught_up: bool,
 }
 
 impl Intake {
     pub fn new(updates: Updates) -> Self {
-        Self { updates, planning: None, was_caught_up: false }
+        Self { updates, held: VecDeque::new(), was_caught_up: false }
     }
 
     /// A commit comes with a plan if it has covered work. Safe to cancel, as in `select!`.
@@ -28,28 +35,39 @@ impl Intake {
         operator: &Arc<Operator>,
         costs: Costs,
     ) -> Result<(ChainUpdate, Option<Plan>)> {
-        loop {
-            if let Some((block, planner)) = &mut self.planning {
-                let (plan, update) = (planner.await, ChainUpdate::Commit(block.clone()));
-                self.planning = None;
-                return Ok((update, Some(plan??)));
-            }
+        if self.held.is_empty() {
             self.was_caught_up = self.updates.caught_up();
-            let Some(update) = self.updates.recv().await else { return std::future::pending().await };
-            match update.map_err(|fatal| operator.ctx.halt(fatal))? {
-                ChainUpdate::Commit(block) if block.batch(Tier::Covered).next().is_some() => {
-                    let operator = operator.clone();
-                    self.planning =
-                        Some((block.clone(), spawn_blocking(move || prepare(&operator, &block, costs))));
-                }
-                other => return Ok((other, None)),
-            }
+            self.receive(operator, costs).await?;
         }
+        let plan = OptionFuture::from(self.held[0].1.as_mut()).await;
+        let (update, _) = self.held.pop_front().expect("it was just there");
+        // An operator that is behind plans the next block while it takes this one in.
+        while plan.is_some()
+            && self.held.len() < UPDATES_AHEAD
+            && let Some(received) = self.receive(operator, costs).now_or_never()
+        {
+            received?;
+        }
+        Ok((update, plan.transpose()?.transpose()?))
+    }
+
+    async fn receive(&mut self, operator: &Arc<Operator>, costs: Costs) -> Result<()> {
+        let Some(update) = self.updates.recv().await else { return std::future::pending().await };
+        let update = update.map_err(|fatal| operator.ctx.halt(fatal))?;
+        let planner = match &update {
+            ChainUpdate::Commit(block) if block.batch(Tier::Covered).next().is_some() => {
+                let (operator, block) = (operator.clone(), block.clone());
+                Some(spawn_blocking(move || prepare(&operator, &block, costs)))
+            }
+            _ => None,
+        };
+        self.held.push_back((update, planner));
+        Ok(())
     }
 
     /// Whether the updates that it has given reach the ledger's head.
     pub fn caught_up(&self) -> bool {
-        self.updates.caught_up() && (self.planning.is_none() || self.was_caught_up)
+        self.updates.caught_up() && (self.held.is_empty() || self.was_caught_up)
     }
 
     pub fn is_progressing(&self) -> bool {
