@@ -132,3 +132,18 @@ The third's samples cleared the credit and the operators. They pointed at [the k
 Each cure was measured alone. The layout now has twelve load machines and twelve gateways, and eight cores for a mirror.
 
 **Do key nodes now keep up at the peak, and what gives way first at 20,000 old values a second?** That flood needs some 150 cores for the reads alone.
+
+**They do, and nothing gives way in the flood.** [The run](../results/rehearsals/national-0a805410.json) had the programs of `0a805410`, though its report names a later commit. Other tenants again took up to half of single machines. It had no violation, and missed two limits.
+
+| Payslip | After finality | Small firms | Statement | Totals, median and slowest | Old value | Inclusion | Drain |
+|---|---|---|---|---|---|---|---|
+| **11.6** | 0.25 | 7.5 | 14.3 | 6.9 and 111 | 0.19 | **4.1** | 15 |
+
+Both misses are one: from 129 to 150 s, the largest firms' batches were included up to 9 s late, while others' in the same blocks took under 2.
+I suspected the leader, whose producer was in a wave 96% of the time. But its pool never held much over a second of transactions, so the backlog was not there.
+An account sent its next transaction only when the last was answered. A large firm owes ten a second, and behind 14 MB blocks a round trip through a mirror and a replica took over 100 ms.
+
+## The question for a fifth
+
+The benchmark's employers now send each batch when it is due (`6cdccb46`). The shipped clerk still waits for each answer: a batch that a kill leaves behind a gap in the nonces could land after a later reversal.
+Operators now take a large block in by slices. **Was the round trip the whole cause, or is the leader's producer next?**
