@@ -63,9 +63,10 @@ audit: tools node_modules/.package-lock.json
 	npm run build -w sdk -w testing/audit
 	failed=0; for seed in $(SEED); do node testing/audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
-# Firms and workers on the command line while nodes fail: five runs of about seven minutes for each seed in SEED.
+# Firms and workers on the command line while nodes fail: eight runs of about seven minutes for each seed in SEED.
 payroll-under-faults: programs tools
-	failed=0; for seed in $(SEED); do for run in "" --further "--further --first-release" --token "--token --gasless"; do \
+	failed=0; for seed in $(SEED); do for run in "" --further "--further --first-release" --token "--token --gasless" \
+		--keys "--keys --token" "--move --seconds 420"; do \
 		VEILPAY_BIN=$(CURDIR)/bin/veilpay testing/payroll-under-faults/main.py $$seed $$run || failed=1; done; done; exit $$failed
 
 # Takes from the ledger's disks whatever was not synced, with one node and with three, and during snapshots and backups.

@@ -22,8 +22,8 @@ DOUBTS = {
     "an address that lacks a digit": lambda rows: [rows[1][0][:-1], "5", "Ann"],
 }
 LINE_ENDS = ["\n", "\r\n", "\r"]
-# An employer who repeats these calls really asks for them again. Any other call has its effect only once.
-REPEATABLE = {"Dismissed", "DebtClosed", "AccessRevoked", "AuditorGranted", "TaxAuthorityGranted"}
+# Whoever repeats these calls really asks for them again. Any other call has its effect only once.
+REPEATABLE = {"Dismissed", "DebtClosed", "AccessRevoked", "AuditorGranted", "TaxAuthorityGranted", "RecoveryNamed", "ApprovalCancelled"}
 
 
 class RashOffice(Office):
@@ -47,6 +47,8 @@ class RashOffice(Office):
             return dice.choice([it, f" {it} ", f'"${int(whole):,}.{cents}"'])
 
         names = ["Ann", '"Lee, Ann"', '"Doe, ""J"""', ""]
+        # A second approver's own file must hire under the same names.
+        names = names[1:2] if self.record["play"] == "keys" else names
         lines = [",".join([dice.choice(names), row[0], *map(amount, row[1:])]) for row in rows]
         return self.write(dice, [f"Name,{header}", *lines])
 
@@ -124,6 +126,8 @@ def replay_call(dice, office, firm, leader):
         # The relayer sent it.
         if who not in office.keys:
             who = dice.choice(outsiders)
+        if kind in REPEATABLE and who == call["from"].lower():
+            who = firm.stranger
     except (*ledger.FAILURES, IndexError, TypeError):
         return None
     sent = raw.send(leader.url, office.keys[who].read_text().strip(), firm.address, call["input"], int(call["gas"], 16))

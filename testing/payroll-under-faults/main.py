@@ -17,11 +17,12 @@ from pathlib import Path
 import checks
 import ledger
 import links
-import period_ledger
 import token_ledger
 from doctor import SPOILERS
 from fronts import Front
 from hazards import FURTHER, OF_OPEN_BUGS, USUAL, Hazards
+from key_people import KeyFirm, KeyTokenFirm
+from move_people import MovingFirm
 from network import Network, until
 from people import Firm
 from period_people import PeriodFirm
@@ -70,6 +71,8 @@ def play(options, root, record):
         witness = ledger.Witness(network.of("ledger"), record["polls"], now)
         office = hazards.office(network, witness, record, root, now, calm)
         kind = Firm if options.first_release else TokenFirm if options.token else PeriodFirm
+        kind = {"move": MovingFirm, "keys": KeyTokenFirm if options.token else KeyFirm}.get(options.play, kind)
+        has_token = issubclass(kind, TokenFirm)
         office.firms = [kind(office, index) for index in range(options.firms)]
         office.network_file = root / "through-links.toml"
         relays = links.put_before(network.of("ledger", "gateway"), network.file, office.network_file, Front)
@@ -78,8 +81,8 @@ def play(options, root, record):
         funder = ["--network", office.network_file, "--key", network.dir / "funder.key"]
         gasless = {it for firm in office.firms for it in firm.workers} if options.gasless else set()
         network.run("fund", *(it for it in office.keys if it not in gasless), *funder)
-        if options.token:
-            office.token = network.run("fund", *(it.employer for it in office.firms), "--dollars", 10**9, *funder)["token"].lower()
+        if has_token:
+            office.token = network.run("fund", *(it for firm in office.firms for it in firm.employers), "--dollars", 10**9, *funder)["token"].lower()
 
         say(f"Playing for {options.seconds} s")
         if not options.no_faults:
@@ -87,6 +90,7 @@ def play(options, root, record):
             strands = start_all([*faults.strands(relays), *hazards.strands(office, relays)], mishaps)
         people = start_all([life for firm in office.firms for life in firm.lives()], mishaps)
         time.sleep(options.seconds)
+        record["calm_at"] = now()
         calm.set()
         office.closing.set()
         for strand in strands:
@@ -120,14 +124,9 @@ def play(options, root, record):
             receipt = ledger.call(url, "eth_getTransactionReceipt", call["transaction"], timeout=30)
             call["outcome"] = ["reverted", "ran"][int(receipt["status"], 16)] if receipt else "dropped"
         for firm in office.firms:
-            events = (period_ledger if firm.is_new else ledger).final_events(url, firm.address, last)
-            if firm.is_new:
-                period_ledger.add_runs_and_shares(url, firm.address, events)
-            if options.token:
-                events += token_ledger.final_events(url, office.token, firm.address, firm.holders, last)
-                events.sort(key=lambda it: (it["block"], it["position"]))
-            record["firms"].append({"address": firm.address, "employer": firm.employer, "events": events, "is_new": firm.is_new})
-        if options.token:
+            entry = {"address": firm.address, "founded_as": firm.moved_from or firm.address, "employer": firm.employers[0]}
+            record["firms"].append({**entry, "events": firm.final_events(url, last), "is_new": firm.is_new})
+        if has_token:
             record["arrivals"] = token_ledger.arrivals(url, office.token, last)
     finally:
         calm.set()
@@ -183,6 +182,8 @@ def main():
     kinds = parser.add_mutually_exclusive_group()
     kinds.add_argument("--first-release", action="store_true", help="play firms of the first release")
     kinds.add_argument("--token", action="store_true", help="play firms that pay in a token")
+    kinds.add_argument("--move", dest="play", action="store_const", const="move", help="play old firms that move, and then get a token")
+    parser.add_argument("--keys", action="store_true", help="play second approvers, changes of key and recoveries")
     parser.add_argument("--gasless", action="store_true", help="give workers no gas, so that the relayer sends for them")
     parser.add_argument("--firms", type=int, default=4)
     parser.add_argument("--operators", type=int, default=7)
@@ -194,12 +195,15 @@ def main():
     options = parser.parse_args()
     if not options.seed.isdigit():
         return judge(json.loads(Path(options.seed).read_text()))
+    if options.keys and (options.play or options.first_release):
+        parser.error("firms of the first release have no --keys")
+    options.play = "keys" if options.keys else options.play
     if "VEILPAY_BIN" not in os.environ:
         parser.error("set VEILPAY_BIN to the veilpay program")
 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     root = Path(tempfile.mkdtemp(prefix=f"payroll-under-faults-{options.seed}-"))
-    record = {"seed": int(options.seed), "closing_at": 0, "doubtful_files": [], "raw_calls": [], "peak_bytes": {}}
+    record = {"seed": int(options.seed), "play": options.play, "closing_at": 0, "doubtful_files": [], "raw_calls": [], "peak_bytes": {}}
     record.update({name: [] for name in ("errands", "faults", "firms", "hashes", "mishaps", "polls")})
     try:
         play(options, root, record)

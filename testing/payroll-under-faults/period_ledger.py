@@ -22,6 +22,11 @@ EVENTS = {
     "AuditorGranted(address,uint24,uint32,bytes32[])": ["reader", "part"],
     "TaxAuthorityGranted(address,address,uint16,bytes32[])": ["reader", "worker"],
     "AccessRevoked(address,uint256)": ["reader"],
+    "OfficersChanged((address,address,address))": [],
+    "ApprovalCancelled(bytes32)": [],
+    "KeysChanged(address,address,address,address)": ["worker"],
+    "Moved(address,uint16)": [],
+    "TokenAdopted(address)": [],
 }
 TOPICS = {keccak(signature.encode()): (signature.partition("(")[0], names) for signature, names in EVENTS.items()}
 RUN_OF, ENTRIES_OF = (keccak(it)[:10] for it in (b"runOf(uint24)", b"entriesOf(address,uint16)"))
@@ -29,6 +34,10 @@ RUN_OF, ENTRIES_OF = (keccak(it)[:10] for it in (b"runOf(uint24)", b"entriesOf(a
 
 def words_of(data: str) -> list[str]:
     return [data[at : at + 64] for at in range(2, len(data), 64)]
+
+
+def address_in(word: str) -> str | None:
+    return "0x" + word[-40:] if int(word, 16) else None
 
 
 def event_of(kind: str, log: Any) -> Event:
@@ -39,6 +48,7 @@ def event_of(kind: str, log: Any) -> Event:
 def final_events(url: str, firm: str, last: int, timeout: int = 120) -> list[Event]:
     events: list[Event] = []
     salaries: dict[str, str] = {}
+    owners: dict[str, str | None] = {}
     for log in call(url, "eth_getLogs", {"address": firm, "fromBlock": "0x0", "toBlock": hex(last)}, timeout=timeout):
         if log["topics"][0] not in TOPICS:
             continue
@@ -61,6 +71,12 @@ def final_events(url: str, firm: str, last: int, timeout: int = 120) -> list[Eve
             event["kind"] = "Released"
         elif kind in ("Paid", "Reversed"):
             event["index"] = int(words[0], 16)
+        elif kind == "OfficersChanged":
+            event["employer"], event["approver"], _ = map(address_in, words)
+        elif kind == "KeysChanged":
+            event["owner"], _, event["spare"] = map(address_in, words)
+            event["kind"] = "RecoveryNamed" if event["owner"] == owners.get(event["worker"], event["worker"]) else "Recovered"
+            owners[event["worker"]] = event["owner"]
         events.append(event)
     return events
 

@@ -201,6 +201,15 @@ class PeriodBooks(Books):
         if verb == "register" and is_employer and any(it.run == run for it in self.parts.values()):
             paid = {address: it for (number, address), it in self.payments.items() if number == run}
             return [{"rows": {address: for_employer(before_repayment(it.amounts)) for address, it in paid.items()}}]
+        if verb == "sums" and (year := self.workers.get(who, Worker()).years.get(args["year"])):
+            return [{"amounts": lines(year)}]
+        if verb == "staff" and is_employer:
+            terms = {address: (it.salary, it.limit) for address, it in self.workers.items() if it.is_employed}
+            cells = {address: [text(cents * WHOLE) for cents in it] for address, it in terms.items()}
+            return [{"rows": {it: dict(zip(("salary", "limit"), cells.get(it, [None] * 2), strict=True)) for it in self.workers}}]
+        if verb == "statements" and is_employer:
+            paid_in_year = [address for address, it in self.workers.items() if args["year"] in it.years]
+            return [{"rows": {it: for_employer(before_repayment(self.workers[it].years[args["year"]])) for it in paid_in_year}}]
         if verb == "show":
             return [{"year": self.year}, {"latest_run": run, "paid_in_latest_run": sum(number == run for number, _ in self.payments)}]
         return super().answer(errand)

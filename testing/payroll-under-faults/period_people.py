@@ -5,10 +5,15 @@ import random
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+import period_ledger
 from model import WHOLE
 from people import ACTIVE, Firm
 
 File = dict[str, Any]
+
+
+def day_of(run: int) -> str:
+    return str(datetime.date(2026, 1, 1) + datetime.timedelta(run))
 
 
 class PeriodFirm(Firm):
@@ -41,7 +46,7 @@ class PeriodFirm(Firm):
 
     def new_run(self, workers: Iterable[str], is_off_cycle: bool = False) -> File:
         self.run += 1
-        day = datetime.date(2026, 1, 1) + datetime.timedelta(self.run)
+        day = day_of(self.run)
         self.periods[self.run] = {"period": f"{day}..{day}", **({"off-cycle": f"extra-{self.run}"} if is_off_cycle else {})}
         self.files[self.run] = self.new_file(workers, self.choices.random() < 0.3)
         return self.files[self.run]
@@ -124,9 +129,8 @@ class PeriodFirm(Firm):
     def further_steps(self) -> dict[Callable[[], Any], float]:
         return {}
 
-    def employ(self) -> None:
-        dice, do = self.choices, self.do
-        founding = self.founding()
+    def begin(self) -> None:
+        do, founding = self.do, self.founding()
         while not self.address and not self.office.closed.is_set():
             self.address = (do("create", **founding) or {}).get("payroll")
         do("create", **founding)
@@ -134,6 +138,10 @@ class PeriodFirm(Firm):
         while not self.terms and not self.office.closed.is_set():
             self.hire(self.workers[1:])
         self.is_open.set()
+
+    def employ(self) -> None:
+        dice, do = self.choices, self.do
+        self.begin()
         steps: dict[Callable[[], Any], float] = {
             self.pay_all: 5,
             self.pay_off_cycle: 2,
@@ -158,6 +166,11 @@ class PeriodFirm(Firm):
         self.pay_all()
         for _ in self.turns(dice, 0.3):
             dice.choices(list(steps), list(steps.values()))[0]()
+
+    def final_events(self, url: str, last: int) -> list[dict[str, Any]]:
+        events = period_ledger.final_events(url, self.address, last)
+        period_ledger.add_runs_and_shares(url, self.address, events)
+        return events
 
     def read_the_books(self, runs: Iterable[int]) -> Iterator[Any]:
         yield from super().read_the_books(runs)

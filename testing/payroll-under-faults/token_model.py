@@ -29,6 +29,10 @@ class TokenBooks(PeriodBooks):
     def uncollected(self, address: str) -> int:
         return self.funded[address] - self.collected[address]
 
+    def holder_for(self, address: str) -> str:
+        """The key that gets a worker's money."""
+        return address
+
     def withdrawn(self) -> int:
         return int(self.withdrawal["args"]["cents"]) * WHOLE if self.withdrawal else 0
 
@@ -78,7 +82,7 @@ class TokenBooks(PeriodBooks):
         if event["kind"] == "DepositsTaken":
             self.treasury, self.arrived = self.treasury + self.arrived, 0
         elif event["kind"] == "Collected":
-            self.tokens[event["worker"]] += self.uncollected(event["worker"])
+            self.tokens[self.holder_for(event["worker"])] += self.uncollected(event["worker"])
             self.collected[event["worker"]] = self.funded[event["worker"]]
         elif event["kind"] == "Released" and len(self.parts) == self.released and self.free() >= 0:
             self.pay_out()
@@ -103,9 +107,9 @@ class TokenBooks(PeriodBooks):
             self.unfunded.add(address)
         elif kind == "Dismissed":
             self.set_aside(address, 0)
-            self.tokens[address] += worker.drawn * (WHOLE - worker.owed_share)
+            self.tokens[self.holder_for(address)] += worker.drawn * (WHOLE - worker.owed_share)
         elif kind == "AdvanceSettled":
-            self.tokens[address] += args["cents"] * WHOLE
+            self.tokens[self.holder_for(address)] += args["cents"] * WHOLE
 
     def set_aside(self, address: str, cents: int) -> None:
         self.reserves[address] = cents * WHOLE

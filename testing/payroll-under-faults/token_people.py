@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any
 
+import token_ledger
 from people import ACTIVE
 from period_people import PeriodFirm
 
@@ -19,7 +20,10 @@ class TokenFirm(PeriodFirm):
         self.holders = [self.employer, self.revenue, self.court, *self.workers]
 
     def founding(self) -> dict[str, Any]:
-        return {**super().founding(), "token": self.office.token, "federal-to": self.revenue, "garnishment-to": self.court}
+        return {**super().founding(), **self.backing()}
+
+    def backing(self) -> dict[str, Any]:
+        return {"token": self.office.token, "federal-to": self.revenue, "garnishment-to": self.court}
 
     def lives(self) -> list[Callable[[], None]]:
         return [*super().lives(), *(partial(self.spend, it) for it in [self.revenue, *self.workers[1:ACTIVE:2]])]
@@ -43,6 +47,10 @@ class TokenFirm(PeriodFirm):
                 args.update({"to": dice.choice(self.holders)} if verb == "send" else {})
                 orders.append((verb, args))
             self.office.do(dice, self, who, verb, **args)
+
+    def final_events(self, url: str, last: int) -> list[dict[str, Any]]:
+        events = [*super().final_events(url, last), *token_ledger.final_events(url, self.office.token, self.address, self.holders, last)]
+        return sorted(events, key=lambda it: (it["block"], it["position"]))
 
     def read_the_books(self, runs: Iterable[int]) -> Iterator[Any]:
         yield from super().read_the_books(runs)

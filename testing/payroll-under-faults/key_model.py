@@ -1,0 +1,147 @@
+"""Who may act for a firm and for each worker, as those keys change."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from model import account_of
+from period_model import Json, PeriodBooks
+from token_model import TokenBooks
+
+OF_WORKERS = {"payslip", "sums", "headroom", "advance", "collect", "name-recovery"}
+OF_ANYONE = {"create", "consent", "recover", "send", "cash"}
+OF_EITHER_OFFICER = {"release", "revoke", "cancel"}
+# Either officer alone may cause these.
+UNAPPROVED_EVENTS = {"Released", "AccessRevoked", "ApprovalCancelled"}
+
+
+@dataclass
+class KeyBooks(PeriodBooks):
+    approver: str | None = None
+    owners: dict[str, str] = field(default_factory=dict)  # Of the workers who have recovered.
+    spares: dict[str, str | None] = field(default_factory=dict)
+    paid_by_former_key: set[tuple[int, str]] = field(default_factory=set)
+    itemised_to: dict[tuple[str, int], str] = field(default_factory=dict)  # The key that got a year's last itemised payslip.
+
+    def holder_for(self, address: str) -> str:
+        return self.owners.get(address, address)
+
+    def as_hired(self, errand: Json) -> Json:
+        """A worker's present key stands for the address that was hired, and any other key for nobody."""
+        if errand["verb"] not in OF_WORKERS or "key" in errand:
+            return errand
+        account = account_of(errand)
+        return {**errand, "key": errand["who"], "who": account if errand["who"] == self.holder_for(account) else "nobody"}
+
+    def takes_approval(self, verb: str) -> bool:
+        return verb not in OF_WORKERS | OF_ANYONE | OF_EITHER_OFFICER | {"approve"}
+
+    def reference(self, errand: Json) -> tuple[object, ...]:  # type: ignore[override]
+        """The firm's references outlast its key. A worker's start anew."""
+        owner = "firm" if self.takes_approval(errand["verb"]) else errand.get("key", errand["who"])
+        return tuple(super().reference({**errand, "who": owner}))
+
+    def forbids(self, errand: Json) -> str | None:
+        errand = self.as_hired(errand)
+        verb, args, who = errand["verb"], errand["args"], errand["who"]
+        if verb in OF_WORKERS and who not in self.workers:
+            return "the key acts for no worker"
+        if verb == "recover":
+            return None if who in (self.spares.get(args["worker"]), self.holder_for(args["worker"])) else "the worker did not name it"
+        if verb == "approve":
+            return "the proposal is for other amounts" if args["is_other"] else None
+        if verb == "officers" and self.shows_done(errand):
+            return None
+        if verb in OF_EITHER_OFFICER and who not in (self.employer, self.approver):
+            return "the key is no officer's"
+        if self.takes_approval(verb) and who != self.employer:
+            return "the key is not the employer's"
+        if self.takes_approval(verb) and ("proposal" in args) != bool(self.approver):
+            return "a proposal is for a firm with a second approver, which needs one"
+        return super().forbids(errand)
+
+    def may_refuse(self, errand: Json) -> bool:
+        verb, args = errand["verb"], errand["args"]
+        # The earlier proposal may have landed since the later one was made.
+        is_overtaken = verb == "approve" and args["is_repeat"]
+        is_unreadable = verb == "pay" and any((args["run"], it) in self.paid_by_former_key for it in args["bonuses"])
+        return bool(errand.get("is_cancelled") or is_overtaken or is_unreadable or super().may_refuse(errand))
+
+    def shows_done(self, errand: Json) -> bool:
+        args = errand["args"]
+        match errand["verb"]:
+            case "consent" | "cancel" | "approve":
+                return not self.forbids(errand)
+            case "officers":
+                return (self.employer, self.approver) == (args["employer"], args["approver"])
+            case "name-recovery":
+                return bool(self.spares.get(account_of(errand)) == args["spare"])
+            case "recover":
+                return bool(self.holder_for(args["worker"]) == errand["who"])
+        return super().shows_done(self.as_hired(errand))
+
+    def apply(self, event: Json, errand: Json) -> Iterator[str]:
+        if self.approver and self.takes_approval(errand["verb"]) and event["kind"] not in UNAPPROVED_EVENTS:
+            if not any(it["who"] == self.approver and it["floor"] < event["block"] for it in errand.get("approvals", [])):
+                yield "the second approver had not approved it"
+            if errand.get("is_cancelled"):
+                yield "its approval was cancelled"
+        match event["kind"]:
+            case "OfficersChanged":
+                if event["employer"] != self.employer:
+                    self.paid_by_former_key = set(self.payments)
+                self.employer, self.approver = event["employer"], event["approver"]
+            case "RecoveryNamed":
+                self.spares[event["worker"]] = event["spare"]
+            case "Recovered":
+                if event["owner"] != errand["who"]:
+                    yield "another key took over"
+                self.owners[event["worker"]], self.spares[event["worker"]] = errand["who"], None
+                for _, slip in self.workers[event["worker"]].payslips.values():
+                    slip.update(year_to_date=None, bonus_to_date=None, balance=None)
+            case _:
+                yield from super().apply(event, self.as_hired(errand))
+
+    def post(self, event: Json, args: Json) -> Iterator[str]:
+        yield from super().post(event, args)
+        self.address_payslip(event, args["bonuses"][event["worker"]])
+
+    def reverse(self, event: Json) -> None:
+        line = self.payments[event["run"], event["worker"]].line
+        super().reverse(event)
+        self.paid_by_former_key.discard((event["run"], event["worker"]))
+        self.address_payslip(event, line)
+
+    def address_payslip(self, event: Json, line: object) -> None:
+        """A regular payslip takes a part of its year to date from the last itemised one."""
+        address, key = event["worker"], self.holder_for(event["worker"])
+        if isinstance(line, list):
+            self.itemised_to[address, self.year] = key
+        if self.itemised_to.get((address, self.year), key) != key:
+            self.workers[address].payslips[0][1]["year_to_date"] = None
+
+    def answer(self, errand: Json) -> list[Json] | None:
+        return super().answer(self.as_hired(errand))
+
+
+@dataclass
+class KeyTokenBooks(KeyBooks, TokenBooks):
+    def takes_approval(self, verb: str) -> bool:
+        """A deposit is the employer's own money."""
+        return verb != "fund" and super().takes_approval(verb)
+
+    def forbids(self, errand: Json) -> str | None:
+        if errand["verb"] == "fund" and errand["who"] not in (self.employer, self.approver):
+            return "the key is no officer's"
+        return super().forbids(errand)
+
+    def apply(self, event: Json, errand: Json) -> Iterator[str]:
+        if event["kind"] == "OfficersChanged":
+            self.payees = [event["employer"] if it == self.employer else it for it in self.payees]
+        yield from super().apply(event, errand)
+
+    def answer(self, errand: Json) -> list[Json] | None:
+        answer = super().answer(errand)
+        if answer and errand["verb"] == "balance" and errand["who"] not in self.workers.keys() - self.owners.keys():
+            # Any key of an employer's has test dollars, and a former key's payslips may hide what is uncollected.
+            return [{"balance": answer[0]["balance"]}]
+        return answer

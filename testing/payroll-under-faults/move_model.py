@@ -1,0 +1,186 @@
+"""The books of a firm before its move, after it, and once it has a token.
+
+What a move copies is not taken from the ledger. The new firm must have the old one's staff, terms, rates, year and treasury.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from model import WHOLE, Books, Worker, text
+from period_model import LINES, Json, PeriodBooks
+from token_model import PAYEES, TokenBooks
+
+
+@dataclass
+class LeavingBooks(Books):
+    limits: dict[str, int] = field(default_factory=dict)  # As the employer last set them, and not the move.
+    leavers: set[str] = field(default_factory=set)  # Those whom the move has dismissed.
+    copies: dict[str, dict[str, str]] = field(default_factory=dict)  # The handles of each worker's terms in the new firm.
+    last_day: str = ""
+
+    def claims(self) -> int:
+        return 0
+
+    def forbids(self, errand: Json) -> str | None:
+        if errand["verb"] != "move":
+            return super().forbids(errand)
+        if any(it.is_unfinished() for it in self.runs.values()):
+            return "a run is unfinished"
+        return "a later day was paid" if self.last_day > errand["args"]["paid-until"] else None
+
+    def may_refuse(self, errand: Json) -> bool:
+        has_debtors = any(it.is_employed and it.drawn for it in self.workers.values())
+        return bool(super().may_refuse(errand)) or (errand["verb"] == "move" and has_debtors)
+
+    def shows_done(self, errand: Json) -> bool:
+        return errand["verb"] != "move" and bool(super().shows_done(errand))
+
+    def apply(self, event: Json, errand: Json) -> Iterator[str]:
+        is_move, address = errand["verb"] == "move", event.get("worker", "")
+        if event["kind"] == "Copied":
+            names = {"Hired": ["salary", "limit"], "SalaryChanged": ["salary"], "LimitChanged": ["limit"]}.get(event["as"], [])
+            self.copies.setdefault(address, {}).update(zip(names, event.get("terms", []), strict=True))
+            return
+        if not event.get("is_old"):
+            yield "the new firm had not opened"
+            return
+        if is_move and event["kind"] == "Dismissed":
+            self.leavers.add(address)
+            if self.workers[address].drawn:
+                yield "that shows the employer an advance"
+        yield from super().apply(event, {**errand, "args": {"cents": 0}} if is_move else errand)
+        if event["kind"] in ("Hired", "LimitChanged") and not is_move:
+            self.limits[address] = self.workers[address].limit
+        if event["kind"] == "Paid":
+            self.last_day = max(self.last_day, errand["args"]["period"].partition("..")[2])
+
+    def turned_by(self, event: Json) -> Books:
+        return MovedBooks(self.employer, self.rates, self.year, max(self.treasury, 0), old=self) if event["kind"] == "Moved" else self
+
+
+@dataclass
+class MovedBooks(PeriodBooks):
+    old: LeavingBooks = field(default_factory=lambda: LeavingBooks(""))
+    old_address: str = ""
+    paid_until: str = ""
+    paid_here: set[tuple[str, int]] = field(default_factory=set)  # Each worker with each year.
+
+    def claims(self) -> int:
+        return 0
+
+    def is_for_old(self, errand: Json) -> bool:
+        return errand.get("at") == self.old_address and errand["verb"] != "move"
+
+    def was_paid_before(self, address: str, year: int) -> bool:
+        return year in self.old.workers.get(address, Worker()).years
+
+    @staticmethod
+    def one_by_one(errand: Json) -> dict[str, Json]:
+        limits = errand["args"]["limits"].items()
+        return {it: {**errand, "verb": "limit", "args": {"worker": it, "cents": cents}} for it, cents in limits}
+
+    def forbids(self, errand: Json) -> str | None:
+        verb, args = errand["verb"], errand["args"]
+        if self.is_for_old(errand):
+            return self.old.forbids(errand)
+        if verb == "move":
+            return None if self.shows_done(errand) else "the firm has moved with another day"
+        if verb == "terms":
+            return next(filter(None, map(self.forbids, self.one_by_one(errand).values())), None)
+        if verb == "pay" and not args.get("off-cycle") and args["period"].partition("..")[0] <= self.paid_until:
+            return "the old firm paid for that day"
+        if verb == "close-debt" and args["worker"] not in self.workers:
+            return "the worker had left before the move"
+        if verb == "use-token" and not self.shows_done(errand):
+            if len(self.parts) > self.released:
+                return "payments are due"
+            return "one of the staff owes an advance" if any(it.is_employed and it.drawn for it in self.workers.values()) else None
+        return super().forbids(errand)
+
+    def shows_done(self, errand: Json) -> bool:
+        verb, args = errand["verb"], errand["args"]
+        if self.is_for_old(errand):
+            return self.old.shows_done(errand)
+        if verb == "move":
+            return bool(args["paid-until"] == self.paid_until)
+        if verb == "terms":
+            return all(map(self.shows_done, self.one_by_one(errand).values()))
+        if verb == "use-token":
+            return isinstance(self, TokenBooks)
+        if verb == "grant-tax":
+            grants = [(args["reader"], it, args["year"]) for it in args["workers"]]
+            in_old = all(it in self.old.disclosed for it in grants if self.was_paid_before(*it[1:]))
+            return in_old and all(it in self.disclosed for it in grants if it[1:] in self.paid_here or not self.was_paid_before(*it[1:]))
+        return super().shows_done(errand) and (verb != "revoke" or self.old.shows_done(errand))
+
+    def apply_chore(self, event: Json) -> bool:
+        return bool(self.old.apply_chore(event) if event.get("is_old") else super().apply_chore(event))
+
+    def apply(self, event: Json, errand: Json) -> Iterator[str]:
+        if event["kind"] == "Moved":
+            yield from self.take_over(errand)
+        elif event.get("is_old"):
+            if event["kind"] not in ("TaxAuthorityGranted", "AccessRevoked"):
+                yield "the old firm was closed"
+            yield from self.old.apply(event, errand)
+        elif errand["verb"] == "move":
+            yield "the move had ended"
+        else:
+            if event["kind"] == "Hired":
+                self.enrol(event["worker"])
+            yield from super().apply(event, self.one_by_one(errand)[event["worker"]] if errand["verb"] == "terms" else errand)
+            if event["kind"] == "Paid":
+                self.paid_here.add((event["worker"], self.year))
+
+    def take_over(self, errand: Json) -> Iterator[str]:
+        self.old_address, self.paid_until = errand["at"], errand["args"]["paid-until"]
+        staying = {address for address, it in self.old.workers.items() if it.is_employed}
+        if staying:
+            yield "the old firm could still pay"
+        for address in self.old.leavers | staying:
+            worker = self.enrol(address)
+            worker.salary, worker.limit, worker.is_employed = self.old.workers[address].salary, self.old.limits[address], True
+
+    def enrol(self, address: str) -> Worker:
+        """A year to date has both firms' pay. The first release has no garnishment, deduction or reimbursement."""
+        years = {year: [*it[:5], 0, 0, 0, *it[5:]] for year, it in self.old.workers.get(address, Worker()).years.items()}
+        return self.workers.setdefault(address, Worker(handles=dict(self.old.copies.get(address, {})), years=years))
+
+    def turned_by(self, event: Json) -> Books:
+        return AdoptedBooks(**vars(self)) if event["kind"] == "TokenAdopted" else self
+
+    def answer(self, errand: Json) -> list[Json] | None:
+        verb, args, who = errand["verb"], errand["args"], errand["who"]
+        old: list[Json] | None = self.old.answer(errand)
+        if self.is_for_old(errand):
+            return old
+        own = super().answer(errand)
+        if verb == "payslip" and who in self.workers:
+            return own or old
+        if verb == "taxes" and self.was_paid_before(args["worker"], args["year"]):
+            return old and (own or old)
+        if verb == "statements" and own:
+            # Of the old firm's pay, its employer may read only the gross and the taxes.
+            for address in filter(lambda it: self.was_paid_before(it, args["year"]), self.old.workers):
+                sums = self.workers.get(address, self.old.workers[address]).years.get(args["year"], [])
+                taxes = {name: text(it) for name, it in zip(LINES[:4], sums, strict=False)}
+                own[0]["rows"][address] = {name: taxes.get(name) for name in LINES if name != "repaid"}
+        return own
+
+
+@dataclass
+class AdoptedBooks(MovedBooks, TokenBooks):
+    def claims(self) -> int:
+        return TokenBooks.claims(self)
+
+    def apply(self, event: Json, errand: Json) -> Iterator[str]:
+        """Nothing that was taken on trust becomes money."""
+        if event["kind"] != "TokenAdopted":
+            yield from super().apply(event, errand)
+            return
+        self.treasury, self.payees = 0, [errand["args"].get(name, self.employer) for name in PAYEES]
+        self.reserves = Counter({address: it.limit * WHOLE for address, it in self.workers.items() if it.is_employed})
+        self.unfunded = set(self.reserves)
+        self.funded = Counter({address: it.balance for address, it in self.workers.items()})
+        self.collected = self.funded.copy()
