@@ -27,6 +27,7 @@ export {
   shortfallOf,
   type Work,
 } from './actions/quotas.ts'
+export { isKeyless } from './actions/recipient.ts'
 export type { MoveTokensParameters, Token, TokenBalanceParameters } from './actions/token.ts'
 export {
   type BlockId,

@@ -42,6 +42,9 @@ test('money is wrapped, sent and unwrapped, once for each reference', async () =
     { reference: 'more', amount: 750_000_000n },
   ])
     await expect(ann.moveTokens({ ...rent, ...wrong })).rejects.toThrow(TokenRefusedError)
+  for (const kind of ['wrap', 'transfer', 'unwrap'] as const)
+    for (const to of [net.sample.payroll, token.asset, `0x${'dead'.padStart(40, '0')}`] as const)
+      await expect(ann.moveTokens({ ...rent, kind, to })).rejects.toThrow('would be lost')
   const mistyped = '0x7E5F4552091A69125d5DfCb7b8C2659029395Bde'
   await expect(ann.moveTokens({ ...rent, to: mistyped, reference: 'slip' })).rejects.toThrow(
     /checksum/,

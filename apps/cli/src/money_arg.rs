@@ -29,6 +29,7 @@ pub fn recipient(text: &str) -> Result<Address> {
             .any(|spelling| spelling == digits),
         "it fails its checksum, so it was probably mistyped"
     );
+    ensure!(!veilpay_token::is_keyless(address), "nobody has its key");
     Ok(address)
 }
 

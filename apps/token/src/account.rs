@@ -80,9 +80,6 @@ impl Account {
         amount: u64,
         reference: &str,
     ) -> Result<Outcome, Error> {
-        if to.is_zero() || to == self.token.address() {
-            return Err(Error::InvalidRecipient(to));
-        }
         let key = keccak256(reference);
         let mut attempt = Attempt { account: self, movement, key, to, amount, is_open: false };
         match tokio::time::timeout(self.token.timeout, attempt.run()).await {
@@ -127,6 +124,9 @@ impl Attempt<'_> {
             let block = token.client.rpc().header(Tag::Finalized).await?.tag();
             if self.is_done(block).await? {
                 return Ok(if self.is_open { Outcome::Done } else { Outcome::DoneBefore });
+            }
+            if !self.is_open && !token.can_reach(self.movement, self.to).await? {
+                return Err(Error::InvalidRecipient(self.to));
             }
             let step = match self.movement {
                 Movement::Wrap => self.wrap(block).await,

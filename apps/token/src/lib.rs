@@ -4,12 +4,14 @@
 
 mod account;
 mod error;
+mod recipient;
 mod relayed;
 mod test_dollars;
 mod token;
 
 pub use account::{Account, Movement, Outcome};
 pub use error::Error;
+pub use recipient::is_keyless;
 pub use relayed::Relayer;
 pub use test_dollars::TestDollars;
 pub use token::{Balance, Token};

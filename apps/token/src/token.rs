@@ -76,7 +76,7 @@ impl Token {
         let contracts = &client.network().contracts;
         let found: Bytes = client.rpc().read_state("eth_getCode", json!(address), Tag::Head).await?;
         // One from the first release's registry would take the word of founders who have left.
-        if app.registry() != contracts.app_registry || hex::encode(found) != proxy_of_token(contracts) {
+        if app.registry() != contracts.app_registry || hex::encode(found) != proxy_code(contracts, NAME) {
             return Err(Error::NoToken(address));
         }
         let asset = client.rpc().call(address, &assetCall, Tag::Head).await?;
@@ -140,8 +140,8 @@ impl Token {
 }
 
 /// In hex. It names the `Releases` whose code it runs.
-fn proxy_of_token(contracts: &Contracts) -> String {
+pub(crate) fn proxy_code(contracts: &Contracts, name: &str) -> String {
     include_str!("../../../contracts/artifacts/Proxy.runtime")
         .replace("{_releases}", &hex::encode(contracts.releases.into_word()))
-        .replace("{_name}", &hex::encode(code_name(NAME)))
+        .replace("{_name}", &hex::encode(code_name(name)))
 }

@@ -1,5 +1,6 @@
 /** Amounts and addresses, as people write and read them. No amount is ever a floating-point number. */
 
+import { isKeyless } from '@veilpay/sdk'
 import { type Address, getAddress, isAddress, parseUnits } from 'viem'
 
 export const MICROS_PER_CENT = 10_000n
@@ -50,6 +51,13 @@ export function parseAddress(text: string, what: string): Address {
       `The capitals of this address do not fit it, so it was probably mistyped. Copy ${what} again.`,
     )
   return getAddress(text)
+}
+
+/** An address that is to get money, or to take over. */
+export function parseRecipient(text: string, what: string): Address {
+  const address = parseAddress(text, what)
+  if (isKeyless(address)) throw new Error(`Nobody has the key of ${address}.`)
+  return address
 }
 
 export const microsOf = (dollars: string): bigint => parseUnits(dollars, 6)

@@ -46,6 +46,11 @@ impl Client {
         }
     }
 
+    /// Whether any of the network's registries created `address`.
+    pub async fn is_app(&self, address: Address) -> Result<bool, Error> {
+        Ok(self.origin_of(address).await?.is_some())
+    }
+
     /// With the hash of its code. The last one is kept, so that trying several codes takes no more calls.
     async fn origin_of(&self, address: Address) -> Result<Option<(App, B256)>, Error> {
         if let Some(known) = self.shared.last_origin.lock().filter(|(app, _)| app.address == address) {

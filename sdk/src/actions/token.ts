@@ -19,7 +19,6 @@ import {
   parseEventLogs,
   stringToHex,
   UserRejectedRequestError,
-  zeroAddress,
   zeroHash,
 } from 'viem'
 import {
@@ -53,6 +52,7 @@ import { decrypt } from './decrypt.ts'
 import { decryptPublic } from './decryptPublic.ts'
 import { encryptWitness } from './encryptCarries.ts'
 import { encryptInput } from './encryptInput.ts'
+import { canReach } from './recipient.ts'
 import { type Relay, signCall } from './relayed.ts'
 
 const NAME = codeName('token')
@@ -141,7 +141,7 @@ export async function moveTokens(
   wait: Wait,
 ): Promise<{ wasDoneBefore: boolean }> {
   if (amount <= 0n || amount >> 64n !== 0n) throw new ValueOutOfRangeError(MAX_LIMBS)
-  if (isAddressEqual(to, zeroAddress) || isAddressEqual(to, token.address))
+  if (!(await wait.forLedger(() => canReach(context, token, { to, isAsset: kind === 'unwrap' }))))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
   const order = { token, kind, amount, to, relay, key: keccak256(stringToHex(reference)) }
   await untilItIsFinal(context, token, wait)

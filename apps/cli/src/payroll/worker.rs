@@ -17,7 +17,7 @@ use super::{
     results::{Collected, Credit, Done, name_employer},
     statements::{Payslip, Year},
 };
-use crate::{exit::Exit, output::Output};
+use crate::{exit::Exit, money_arg::recipient, output::Output};
 
 /// Long enough for a script's retries, and shorter than the time between any two of its regular turns.
 const REPEAT_WINDOW_S: u64 = 3_600;
@@ -49,6 +49,7 @@ pub enum RecoveryCommand {
     /// Name the address that may take over your history, year to date and debts. Whoever has its key can, at any time
     Set {
         /// Without it, nobody may
+        #[arg(value_parser = recipient)]
         address: Option<Address>,
         #[command(flatten)]
         who: WorkerArgs,

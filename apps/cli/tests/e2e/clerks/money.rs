@@ -129,7 +129,14 @@ async fn no_command_pays_or_lends_money_that_a_firm_does_not_hold() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_firm_that_kept_books_takes_a_token_and_only_later_pay_is_money() {
     let (desk, _) = Desk::staffed().await;
-    let adopt = format!("use-token --token {}", desk.give_dollars().await);
+    let token = desk.give_dollars().await;
+    let adopt = format!("use-token --token {token}");
+    // Until then, the firm could not get it out again.
+    for verb in ["deposit", "send", "withdraw"] {
+        let line = format!("token {verb} 1 --token {token} --to {} --reference lost", desk.payroll);
+        desk.run("boss", &line).await.failed(3, "would be lost");
+    }
+    desk.boss(&format!("{adopt} --yes --state-to {:#042x}", 0xdead)).await.failed(2, "nobody has its key");
     desk.run("ann", "advance 300 --payer boss").await.succeeded();
     desk.boss(&format!("{adopt} --yes")).await.failed(4, "1 of the staff owe");
     desk.boss("pay pay.csv --period 2027-01").await.succeeded();

@@ -3,7 +3,7 @@
 import { readNewest } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { type Address, parseAbi } from 'viem'
-import { parseAddress } from '../../format.ts'
+import { parseRecipient } from '../../format.ts'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
@@ -14,7 +14,7 @@ import { carryOut, JobState, useJob } from './job.tsx'
 const abi = parseAbi(['function payees() view returns (address[6])'])
 
 export const payeesOf = (typed: readonly string[], employer: Address): Address[] =>
-  WITHHELD.map((_, i) => parseAddress(typed[i]?.trim() || employer, "the payee's address"))
+  WITHHELD.map((_, i) => parseRecipient(typed[i]?.trim() || employer, "the payee's address"))
 
 export function PayeeFields({
   payees,

@@ -1,7 +1,7 @@
 import type { ComponentChildren } from 'preact'
 import { useState } from 'preact/hooks'
 import { type Address, getAddress, isAddressEqual } from 'viem'
-import { parseAddress } from '../../format.ts'
+import { parseRecipient } from '../../format.ts'
 import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
@@ -20,7 +20,7 @@ function AddressCard({ title, label, action, act, children }: Props) {
   const [typed, setTyped] = useState('')
   const task = useTask<string>()
   const send = () =>
-    task.start(async (_, signal) => act(parseAddress(typed.trim(), 'the address'), signal))
+    task.start(async (_, signal) => act(parseRecipient(typed.trim(), 'the address'), signal))
   return (
     <Card title={title}>
       <p class="muted">{children}</p>

@@ -1,0 +1,44 @@
+//! Who could ever get money out again. The token takes any recipient, so its clients must ask.
+
+use alloy_primitives::{Address, Bytes, hex};
+use serde_json::json;
+use veilpay_chain::Tag;
+
+use crate::token::proxy_code;
+use crate::{Error, Movement, Token};
+
+/// Begins the code of an account that delegates by EIP-7702, and so has a key too.
+const DELEGATION: [u8; 3] = [0xef, 0x01, 0x00];
+
+alloy_sol_types::sol! {
+    /// A firm's `Views.Summary`, as far as its token.
+    function summary() returns (bytes32[17] before, address token);
+}
+
+/// Whether nobody has the key of this address: zero, a precompile, `0x…dEaD` or `0xff…ff`.
+pub fn is_keyless(address: Address) -> bool {
+    address[..18] == [0; 18] || address == Address::repeat_byte(0xff)
+}
+
+impl Token {
+    /// Tokens are spent with a key, or by a firm that pays in them. The asset may also go to a contract wallet.
+    pub(crate) async fn can_reach(&self, movement: Movement, to: Address) -> Result<bool, Error> {
+        let (rpc, at) = (self.client.rpc(), &self.client.network().contracts);
+        let ours = [at.factory, at.releases, at.committees, at.checkpoints, at.executor, at.decryption];
+        if is_keyless(to)
+            || ours.contains(&to)
+            || [at.app_registry, self.address(), self.asset()].contains(&to)
+        {
+            return Ok(false);
+        }
+        let code: Bytes = rpc.read_state("eth_getCode", json!(to), Tag::Head).await?;
+        if code.is_empty() || code.starts_with(&DELEGATION) {
+            return Ok(true);
+        }
+        if movement == Movement::Unwrap {
+            return Ok(!self.client.is_app(to).await?);
+        }
+        Ok(hex::encode(code) == proxy_code(at, "payroll")
+            && rpc.call(to, &summaryCall, Tag::Head).await?.token == self.address())
+    }
+}

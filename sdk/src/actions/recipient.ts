@@ -1,0 +1,45 @@
+/** Who could ever get money out again. The token takes any recipient, so its clients must ask. */
+
+import { type Address, isAddressEqual, keccak256, parseAbi, zeroHash } from 'viem'
+import { getCode, readContract } from 'viem/actions'
+import { appRegistryAbi } from '../artifacts.ts'
+import { readNewest } from '../blocks.ts'
+import type { Context } from '../context.ts'
+import { codeHashOf, codeName } from '../platform.ts'
+
+/** Begins the code of an account that delegates by EIP-7702, and so has a key too. */
+const DELEGATION = '0xef0100'
+/** A firm's `Views.Summary`, as far as its token. */
+const firmAbi = parseAbi(['function summary() view returns (bytes32[17] before, address token)'])
+
+/** Whether nobody has the key of this address: zero, a precompile, `0x…dEaD` or `0xff…ff`. */
+export const isKeyless = (address: Address): boolean => /^0x(0{36}|f{40})/i.test(address)
+
+/** Tokens are spent with a key, or by a firm that pays in them. The asset may also go to a contract wallet. */
+export async function canReach(
+  { ledger, network: { contracts, founding } }: Context,
+  token: { address: Address; asset: Address },
+  { to, isAsset }: { to: Address; isAsset: boolean },
+): Promise<boolean> {
+  const ours = [token.address, token.asset, ...Object.values(contracts)]
+  if (isKeyless(to) || ours.some((it) => `${it}`.toLowerCase() === to.toLowerCase())) return false
+  return readNewest(ledger, 'latest', async (block) => {
+    const code = await getCode(ledger, { address: to, ...block })
+    if (!code || code.startsWith(DELEGATION)) return true
+    if (isAsset) {
+      const origin = { abi: appRegistryAbi, functionName: 'originOf', args: [to] } as const
+      const registries = [contracts.appRegistry, founding?.appRegistry ?? []].flat()
+      const origins = registries.map((address) =>
+        readContract(ledger, { address, ...origin, ...block }),
+      )
+      return (await Promise.all(origins)).every(([, codeHash]) => codeHash === zeroHash)
+    }
+    const ofFirm = codeHashOf('Proxy', {
+      _releases: contracts.releases,
+      _name: codeName('payroll'),
+    })
+    if (keccak256(code) !== ofFirm) return false
+    const summary = { address: to, abi: firmAbi, functionName: 'summary' } as const
+    return isAddressEqual((await readContract(ledger, { ...summary, ...block }))[1], token.address)
+  })
+}
