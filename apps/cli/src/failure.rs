@@ -10,7 +10,7 @@ use veilpay_node::{Alarm, BadConfig};
 
 use crate::{exit::Exit, output::Output};
 
-fn exit_of(error: &anyhow::Error) -> Exit {
+pub fn exit_of(error: &anyhow::Error) -> Exit {
     Exit::stated_in(error)
         .or_else(|| error.is::<Alarm>().then_some(Exit::Alarm))
         .or_else(|| error.is::<BadConfig>().then_some(Exit::BadInput))

@@ -8,8 +8,8 @@ use veilpay_payroll::Native;
 use veilpay_payroll_client::{Employer, Error, Firm, Host, Job};
 use veilpay_protocol::Address;
 
-use super::{command::OfficerArgs, office::Office, party::AtFirm};
-use crate::{exit::Exit, output::Output};
+use super::{command::OfficerArgs, office::Office, party::AtFirm, results::Done};
+use crate::{exit::Exit, failure::exit_of, output::Output};
 
 /// Prints this party's address, the key that would read for it, and its signature.
 pub async fn consent(firm: Firm<Native>, at: &AtFirm, next: &OfficerArgs, output: Output) -> Result<()> {
@@ -25,10 +25,39 @@ pub async fn consent(firm: Firm<Native>, at: &AtFirm, next: &OfficerArgs, output
     output.result(&Bytes::from([host.actor().as_slice(), host.reader().as_slice(), &signature].concat()))
 }
 
+/// The change ends the very terms on which it was asked for, so a repeat would be refused although it is done.
+pub async fn set(
+    firm: Firm<Native>,
+    at: &AtFirm,
+    next: &OfficerArgs,
+    consents: &[Bytes],
+    output: Output,
+) -> Result<()> {
+    let is_done = async || {
+        let now = firm.summary().await?.officers;
+        anyhow::Ok((now.employer, now.approver) == (next.employer, next.approver.unwrap_or_default()))
+    };
+    at.party.host().await?.wait_for_earlier().await?;
+    // An employer who is alone sends it anyway, which voids a handover that is held up on its way.
+    if next.approver.is_none() || !is_done().await? {
+        match async { Office::open(firm.clone(), at, output).await?.set_officers(next, consents).await }.await
+        {
+            Err(error) if matches!(exit_of(&error), Exit::BadInput | Exit::Refused) && is_done().await? => {}
+            outcome => return outcome,
+        }
+    }
+    output.result(&Done::new(describe(next)))
+}
+
+fn describe(OfficerArgs { employer, approver }: &OfficerArgs) -> String {
+    let second = approver.map_or("no second approver".into(), |it| format!("{it} must approve each change"));
+    format!("The employer is now {employer}, and {second}.")
+}
+
 impl Office<'_> {
-    pub async fn set_officers(
+    async fn set_officers(
         &self,
-        &OfficerArgs { employer, approver }: &OfficerArgs,
+        next @ &OfficerArgs { employer, approver }: &OfficerArgs,
         given: &[Bytes],
     ) -> Result<()> {
         let now = &self.summary.officers;
@@ -49,15 +78,12 @@ impl Office<'_> {
                  with the same addresses. Give what that prints as --consent",
             ));
         };
-        let second =
-            approver.map_or("no second approver".into(), |it| format!("{it} must approve each change"));
         if employer != now.employer {
             self.output.warn(format!(
                 "the present key keeps all that it could read, and its quota pays until `veilpay payroll sponsor` names \
                  another. {reader} reads from now on, but not the registers of earlier runs, so save those first"
             ));
         }
-        let done = format!("The employer is now {employer}, and {second}.");
-        self.change(&Job::Officers { employer, approver, reader, consents }, done).await
+        self.change(&Job::Officers { employer, approver, reader, consents }, describe(next)).await
     }
 }

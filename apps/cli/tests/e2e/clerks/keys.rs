@@ -38,7 +38,9 @@ async fn a_second_approver_signs_only_what_its_own_file_says() {
     let [boss, cfo, heir, auditor] = ["boss", "cfo", "heir", "auditor"].map(|name| desk.party(name));
     let officers = format!("--employer {boss} --approver {cfo}");
     desk.boss(&format!("officers {officers}")).await.failed(3, "payroll consent");
-    desk.boss(&format!("officers {officers} {}", desk.consent("cfo", &officers).await)).await.succeeded();
+    let appoint = format!("officers {officers} {}", desk.consent("cfo", &officers).await);
+    desk.boss(&appoint).await.succeeded();
+    desk.boss(&appoint).await.succeeded();
 
     desk.boss("pay pay.csv --period 2027-01").await.failed(3, "--proposal");
     desk.boss("pay pay.csv --period 2027-01 --proposal staff.csv").await.failed(3, "is no proposal");
@@ -70,9 +72,12 @@ async fn a_second_approver_signs_only_what_its_own_file_says() {
 
     // The firm goes to another key, which finds its names, terms and books.
     let officers = format!("--employer {heir}");
-    desk.both(&format!("officers {officers} {}", desk.consent("heir", &officers).await)).await;
+    let hand_over = format!("officers {officers} {}", desk.consent("heir", &officers).await);
+    desk.both(&hand_over).await;
+    desk.boss(&format!("{hand_over} --proposal job.json")).await.succeeded();
     desk.boss("pay pay.csv --period 2027-02").await.failed(4, "the employer is");
     desk.net.fund(&[heir]).await.unwrap();
+    desk.run("heir", &format!("payroll officers {officers} --proposal job.json")).await.succeeded();
     assert_eq!(desk.run("heir", "payroll totals").await.json()["amounts"]["gross"], "8100.00");
     desk.run("heir", "payroll pay pay.csv --period 2027-02").await.succeeded();
     assert_shows(
