@@ -11,6 +11,10 @@ sol!(
 
 pub use Contract::{Claim, Cover, Entry, Officers, Period, Rates, Run, Worker};
 
+pub(crate) mod first_release {
+    alloy_sol_types::sol!(Payroll, "../../contracts/artifacts/Payroll.abi.json");
+}
+
 pub(crate) mod network {
     alloy_sol_types::sol! {
         struct Grantor {

@@ -46,6 +46,9 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// How long one should last, since a second approver may be away for a long weekend.
+    pub const VALID_S: u64 = 4 * 86_400;
+
     pub(crate) fn approval(&self) -> PayrollApproval {
         PayrollApproval { steps: self.root, termsVersion: self.terms_version, expiresAt: self.expires_at }
     }

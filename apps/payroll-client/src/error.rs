@@ -1,5 +1,6 @@
 use alloy_primitives::Address;
 use alloy_sol_types::SolInterface;
+use jiff::civil::Date;
 use veilpay_payroll_rules::{AmountError, Cents, Micros, sheet::SheetError};
 
 use crate::{Funds, HostError, Progress, abi::Contract::ContractErrors as Refusal};
@@ -64,6 +65,17 @@ pub enum Error {
     ProofRejected,
     #[error("the ledger names a headroom that this firm does not hold, so it was not opened")]
     ForeignHeadroom,
+    #[error(
+        "the old firm has paid for days up to {last}, which the new one would pay again after {paid_until}"
+    )]
+    PaidBeyond { last: Date, paid_until: Date },
+    #[error("this firm has moved already, and was then paid up to another day")]
+    MovedWithOtherDay,
+    #[error(
+        "the move is not finished, because {0} of the staff owe advances. The old firm now lends no more. Pay its next \
+         run, which repays them unseen, and then move again, with that run's last day"
+    )]
+    DebtsBeforeMove(usize),
 }
 
 impl From<HostError> for Error {

@@ -26,7 +26,7 @@ pub(crate) const VALIDITY_S: u64 = 3_600;
 #[derive(Clone)]
 pub struct Firm<H> {
     pub(crate) host: H,
-    address: Address,
+    pub(crate) address: Address,
 }
 
 /// The firm that an employer wants to have. Its address follows from these and the employer's.

@@ -13,8 +13,6 @@ use wasm_bindgen::prelude::*;
 use crate::{Json, host::Page, json};
 
 const APPROVAL_VALID_S: u64 = 3_600;
-/// A second approver may be away for a weekend.
-const PROPOSAL_VALID_S: u64 = 4 * 86_400;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -95,7 +93,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             let (job, is_alone) =
                 (order.job()?, employer.firm().summary().await?.officers.approver.is_zero());
             let prepared =
-                employer.prepare(&job, if is_alone { APPROVAL_VALID_S } else { PROPOSAL_VALID_S }).await?;
+                employer.prepare(&job, if is_alone { APPROVAL_VALID_S } else { Proposal::VALID_S }).await?;
             // Read afterwards, so that the approval is for no later version than this one.
             let version = employer.firm().summary().await?.termsVersion;
             if reviewed.is_some_and(|it| it != version) {
@@ -130,19 +128,21 @@ async fn send(page: &Page, employer: &Employer<Page>, job: &Job, prepared: &Prep
 }
 
 #[derive(Deserialize)]
-struct NewFirm {
-    name: String,
-    year: u16,
-    rates: Percents,
-    reader: Address,
-    backing: Option<Backing>,
+#[serde(untagged)]
+enum NewFirm {
+    Fresh { name: String, reader: Address, year: u16, rates: Box<Percents>, backing: Option<Backing> },
+    Successor { name: String, reader: Address, predecessor: Address },
 }
 
 fn founding(firm: &str) -> Result<(Founding, String), JsError> {
-    let NewFirm { name, year, rates, reader, backing } = from_str(firm)?;
-    // Or two firms of one employer that differ only in their names would be one.
-    let reference = name.clone();
-    Ok((Founding { rates: rates.rates()?, year, reader, predecessor: None, reference, backing }, name))
+    Ok(match from_str(firm)? {
+        NewFirm::Fresh { name, reader, year, rates, backing } => {
+            // Or two firms of one employer that differ only in their names would be one.
+            let reference = name.clone();
+            (Founding { rates: rates.rates()?, year, reader, predecessor: None, reference, backing }, name)
+        }
+        NewFirm::Successor { name, reader, predecessor } => (Founding::succeeding(predecessor, reader), name),
+    })
 }
 
 /// The address that [`create`] gives a firm.

@@ -31,13 +31,13 @@ enum Reply<T> {
 }
 
 impl Page {
-    fn at_once<T: DeserializeOwned>(&self, method: &str, arguments: impl Serialize) -> T {
+    pub(crate) fn at_once<T: DeserializeOwned>(&self, method: &str, arguments: impl Serialize) -> T {
         serde_json::to_string(&arguments)
             .and_then(|arguments| serde_json::from_str(&self.tell(method, &arguments)))
             .expect("the page is built with this module")
     }
 
-    async fn later<T: DeserializeOwned>(
+    pub(crate) async fn later<T: DeserializeOwned>(
         &self,
         method: &str,
         arguments: impl Serialize,
@@ -70,7 +70,7 @@ fn other(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> HostErro
     HostError::Other(error.into())
 }
 
-const NONE: [(); 0] = [];
+pub(crate) const NONE: [(); 0] = [];
 
 impl Host for Page {
     fn network(&self) -> Network {
@@ -143,7 +143,7 @@ impl Host for Page {
 }
 
 /// An integer as text, since JavaScript would round a large one.
-struct Decimal<T>(T);
+pub(crate) struct Decimal<T>(pub T);
 
 fn numbers<T>(list: Vec<Decimal<T>>) -> Vec<T> {
     list.into_iter().map(|Decimal(number)| number).collect()

@@ -6,6 +6,7 @@
 mod employer;
 mod firm;
 mod host;
+mod moving;
 mod plan;
 mod worker;
 

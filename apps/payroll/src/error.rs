@@ -1,7 +1,6 @@
 mod rejection;
 
 use alloy_primitives::Address;
-use jiff::civil::Date;
 use veilpay_chain::{Revert, RpcError, SendError};
 use veilpay_payroll_rules::PeriodError;
 
@@ -138,17 +137,6 @@ pub enum Error {
     OverLimit { asked: Cents, headroom: Micros },
     #[error("this needs the key of {0}")]
     NoKey(Address),
-    #[error(
-        "the old firm has paid for days up to {last}, which the new one would pay again after {paid_until}"
-    )]
-    PaidBeyond { last: Date, paid_until: Date },
-    #[error("this firm has moved already, and was then paid up to another day")]
-    MovedWithOtherDay,
-    #[error(
-        "the move is not finished, because {0} of the staff owe advances. The old firm now lends no more. Pay its next \
-         run, which repays them unseen, and then move again, with that run's last day"
-    )]
-    DebtsBeforeMove(usize),
     #[error(transparent)]
     Firm(#[from] veilpay_payroll_client::Error),
     #[error("this account cannot pay for gas; on a local network, `veilpay fund` gives it some")]

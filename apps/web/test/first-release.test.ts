@@ -125,9 +125,11 @@ test('totals of a part of a run say so, also in a copy that an auditor keeps', a
   await see(auditor, 'has paid 1 more since this copy was granted')
 })
 
-test('the page offers no change but a revocation, and says how to move', async () => {
+test('the page takes no file, and leaves the sample firm where its accounts can reach it', async () => {
   const page = await asEmployer()
   await see(page, 'veilpay payroll move')
   await card(page, 'Auditors').waitFor()
   expect(await page.locator('input[type=file]').count()).toBe(0)
+  await press(card(page, 'Move this firm'), 'Move')
+  await see(page, 'the sample firm stays here')
 })

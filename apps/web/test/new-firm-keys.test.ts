@@ -202,7 +202,8 @@ test("after a move the year to date includes the old firm's, and a revocation re
   const february = ['address,gross,net', `${ada.address},1000,1000`]
   expect(await pay(page, '2027-02', february)).toContain('final and due')
   await turnTo(page, 'Reports')
-  await see(page, "The year's sums begin on 2027-02-01")
+  await press(page, 'Open the statements')
+  await see(card(page, 'Year-end statements'), formatMicros(microsOf(before) + microsOf('1000')))
   await page.getByLabel("outsider's address").fill(approver.address)
   const outsiders = 'Auditors and tax authorities'
   expect(await act(page, outsiders, 'Take back all')).toContain('may no longer read')

@@ -22,9 +22,19 @@ export function as_employer(page: any, firm: string, request: string): Promise<s
 export function as_worker(page: any, firm: string, request: string): Promise<string>;
 
 /**
+ * See [`Move::check`].
+ */
+export function check_move(page: any, old: string, paid_until: string): Promise<string>;
+
+/**
  * Creates a firm for the page's sender.
  */
 export function create(page: any, firm: string): Promise<string>;
+
+/**
+ * See [`Move::finish`].
+ */
+export function finish_move(page: any, old: string, paid_until: string, successor: string): Promise<string>;
 
 /**
  * See [`rules::is_contract`].
@@ -59,7 +69,9 @@ export interface InitOutput {
     readonly as_anyone: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly as_employer: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly as_worker: (a: any, b: number, c: number, d: number, e: number) => any;
+    readonly check_move: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly create: (a: any, b: number, c: number) => any;
+    readonly finish_move: (a: any, b: number, c: number, d: number, e: number, f: number, g: number) => any;
     readonly is_contract: (a: number, b: number) => number;
     readonly max_bytes: () => number;
     readonly outline: (a: number, b: number, c: number, d: number) => [number, number, number, number];

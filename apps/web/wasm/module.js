@@ -97,6 +97,29 @@ export function as_worker(page, firm, request) {
 }
 
 /**
+ * See [`Move::check`].
+ * @param {any} page
+ * @param {string} old
+ * @param {string} paid_until
+ * @returns {Promise<string>}
+ */
+export function check_move(page, old, paid_until) {
+    let ptr0, len0, ptr1, len1;
+    try {
+        ptr0 = passStringToWasm0(old, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passStringToWasm0(paid_until, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len1 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.check_move(page, ptr0, len0, ptr1, len1);
+    return ret;
+}
+
+/**
  * Creates a firm for the page's sender.
  * @param {any} page
  * @param {string} firm
@@ -106,6 +129,33 @@ export function create(page, firm) {
     const ptr0 = passStringToWasm0(firm, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
     const len0 = WASM_VECTOR_LEN;
     const ret = wasm.create(page, ptr0, len0);
+    return ret;
+}
+
+/**
+ * See [`Move::finish`].
+ * @param {any} page
+ * @param {string} old
+ * @param {string} paid_until
+ * @param {string} successor
+ * @returns {Promise<string>}
+ */
+export function finish_move(page, old, paid_until, successor) {
+    let ptr0, len0, ptr1, len1, ptr2, len2;
+    try {
+        ptr0 = passStringToWasm0(old, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passStringToWasm0(paid_until, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len1 = WASM_VECTOR_LEN;
+        ptr2 = passStringToWasm0(successor, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len2 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr2) { wasm.__wbindgen_free(ptr2, len2 * 1, 1); }
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.finish_move(page, ptr0, len0, ptr1, len1, ptr2, len2);
     return ret;
 }
 

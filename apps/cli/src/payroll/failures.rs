@@ -24,6 +24,8 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         Lines(_) | Amount(_) | LimitsAbovePay(_) | NotAFirm(_) | PeriodOutOfRange | TextTooLong(_) => {
             Exit::BadInput
         }
+        PaidBeyond { .. } | MovedWithOtherDay => Exit::BadInput,
+        DebtsBeforeMove(_) => Exit::Refused,
         NeedsApprover(_) | OtherProposal | NeedsReference { .. } => Exit::BadInput,
         Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {
             Exit::Refused
@@ -54,8 +56,7 @@ fn exit_of(error: &Error) -> Exit {
         Error::Stopped(error) => exit_of(error),
         Error::Unknown(_) => Exit::Unknown,
         Error::Firm(error) => exit_of_firm(error),
-        Error::PaidBeyond { .. } | Error::MovedWithOtherDay => Exit::BadInput,
-        Error::NoKey(_) | Error::DebtsBeforeMove(_) => Exit::Refused,
+        Error::NoKey(_) => Exit::Refused,
         Error::Refused(revert) if revert.data.is_empty() => Exit::Delayed,
         Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
             Exit::Refused

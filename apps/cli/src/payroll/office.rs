@@ -20,8 +20,6 @@ use crate::{exit::Exit, output::Output};
 
 /// For a job that is sent at once.
 const VALID_S: u64 = 3_600;
-/// A second approver has a weekend.
-const PROPOSAL_VALID_S: u64 = 3 * 86_400;
 
 /// A firm, for one of its two officers.
 pub struct Office<'a> {
@@ -160,7 +158,7 @@ impl<'a> Office<'a> {
             }
         }
         if earlier.is_none() {
-            let prepared = self.employer.prepare(job, PROPOSAL_VALID_S).await?;
+            let prepared = self.employer.prepare(job, Proposal::VALID_S).await?;
             if prepared.steps() == 0 {
                 return Ok(prepared);
             }

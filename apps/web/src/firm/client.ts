@@ -7,7 +7,7 @@ import * as wasm from '../../wasm/module.js'
 import { pausesWhileMoving } from '../payroll/contract.ts'
 import { type Layout, loadRules, problemsOf, sentence } from '../payroll/rules.ts'
 import type { Session, Visitor } from '../session.ts'
-import { hostOf, type Keys, type Watch } from './host.ts'
+import { hostOf, type Keys, type Predecessor, type Watch } from './host.ts'
 import { Opener } from './opener.ts'
 import { callAt } from './refusals.ts'
 import { needsRelayer } from './relayer.ts'
@@ -118,22 +118,52 @@ export function officeOf(session: Session, reader: LocalAccount) {
   }
 }
 
+type NewFirm = { name: string } & (
+  | { year: number; rates: string[]; backing?: Backing }
+  | { predecessor: Address }
+)
+
 /** The rates are in percent. Asking twice for the same firm gives the same address. */
-export async function createFirm(
-  visitor: Visitor,
-  terms: { name: string; year: number; rates: string[]; backing?: Backing },
-): Promise<Address> {
-  const host = hostOf(keysOf(visitor))
+export async function createFirm(visitor: Visitor, terms: NewFirm, watch?: Watch) {
+  const host = hostOf(keysOf(visitor), watch)
   const firmWith = (reader: Address) => JSON.stringify({ ...terms, reader })
-  if (terms.backing) await visitor.wallet.verifyToken({ address: terms.backing.token })
+  if ('backing' in terms && terms.backing)
+    await visitor.wallet.verifyToken({ address: terms.backing.token })
   // A mistyped rate is refused before the wallet is asked anything.
   await answer(() => wasm.address_of(host, firmWith(visitor.address)))
-  const firm = firmWith((await deriveReaderTwice(visitor)).address)
+  const reader = await deriveReaderTwice(visitor)
+  const firm = firmWith(reader.address)
   const address = await answer<Address>(() => wasm.address_of(host, firm))
   if (await visitor.wallet.getQuota({ address: visitor.address })) {
     // Without a quota the firm still works, and its page says whom to ask.
     await visitor.wallet.requestQuota({ address: visitor.address }).catch(() => {})
     await visitor.wallet.sponsorApp({ address })
   }
-  return answer(() => wasm.create(host, firm))
+  return { address: await answer<Address>(() => wasm.create(host, firm)), reader }
+}
+
+/** Moves the session's firm, which is of the first release. Everyone is paid up to and including `paidUntil`. */
+export function moveOf(
+  session: Session,
+  predecessor: Predecessor,
+  paidUntil: string,
+  watch: Watch,
+) {
+  const host = (more?: Partial<Keys>) => hostOf({ ...keysOf(session), predecessor, ...more }, watch)
+  return {
+    /** Asks nothing of the wallet. Gives the last day that the firm is known to have paid. */
+    check: () => answer<string | null>(() => wasm.check_move(host(), session.firm, paidUntil)),
+    /** Does what is left to do, and gives the firm that takes over. */
+    async finish(name: string): Promise<Address> {
+      watch.onStage?.('Creating the new firm')
+      const { address, reader } = await createFirm(
+        session,
+        { name, predecessor: session.firm },
+        watch,
+      )
+      const office = host({ reader, sender: new Sender(session, reader) })
+      await answer(() => wasm.finish_move(office, session.firm, paidUntil, address))
+      return address
+    },
+  }
 }

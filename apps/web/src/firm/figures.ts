@@ -1,7 +1,7 @@
 import { getAddress } from 'viem'
 import { microsOf } from '../format.ts'
 import type { Line } from '../payroll/statement.ts'
-import { LINE_LABELS, type Lines, type PayPeriod, type Summary, type WorkerLines } from './types.ts'
+import { LINE_LABELS, type Lines, type PayPeriod, type Summary, type YearLine } from './types.ts'
 
 const ADDED = ['gross', 'reimbursement', 'net']
 const RARE = ['garnishment', 'deductions', 'reimbursement', 'repaid']
@@ -29,7 +29,7 @@ export function columnsOf(...columns: Partial<Lines>[]): Line[][] {
 export const EXPORTED = NAMES.filter((name) => name !== 'repaid')
 
 /** A table with a line for each worker, which has the columns of `more` before its figures. */
-export const tableOf = <Each extends WorkerLines>(
+export const tableOf = <Each extends YearLine>(
   lines: Each[],
   more: Record<string, (each: Each) => string | number>,
 ): (string | number)[][] => [
@@ -38,7 +38,7 @@ export const tableOf = <Each extends WorkerLines>(
     each.name,
     getAddress(each.worker),
     ...Object.values(more).map((cellOf) => cellOf(each)),
-    ...EXPORTED.map((name) => each.lines[name]),
+    ...EXPORTED.map((name) => each.lines[name] ?? ''),
   ]),
 ]
 

@@ -43,6 +43,8 @@ export type Watch = OpenWatch & {
   /** Called with each call that has succeeded, once it is final. */
   onSent?: (data: Hex) => void
   onSteps?: (steps: Steps) => void
+  /** Called with what a move begins to do next. */
+  onStage?: (stage: string) => void
 }
 
 /** Without a `sender` the wallet sends, unless `isRelayed`, and without a `reader` it reads. */
@@ -52,6 +54,14 @@ export type Keys = {
   reader?: LocalAccount
   sender?: Sender
   isRelayed?: boolean
+  predecessor?: Predecessor
+}
+
+/** As in `apps/payroll-client/src/moving.rs`. */
+export type Predecessor = {
+  periods: () => Promise<{ run: number; name: string | null; is_of_this_year: boolean }[]>
+  openTreasury: () => Promise<bigint | undefined>
+  sendInOrder: (calls: Hex[]) => Promise<void>
 }
 
 const CODES_AT_ONCE = 500
@@ -65,7 +75,8 @@ function replyTo(error: unknown) {
 const toJson = (value: unknown) =>
   JSON.stringify(value ?? null, (_, it) => (typeof it === 'bigint' ? `${it}` : it))
 
-export function hostOf({ visitor, opener, reader, sender, isRelayed }: Keys, watch: Watch = {}) {
+export function hostOf(keys: Keys, watch: Watch = {}) {
+  const { visitor, opener, reader, sender, isRelayed } = keys
   const { stop, signal, onProgress } = watch
   const { ledger, wallet, network } = visitor
   const { executor, decryption, appRegistry, releases } = network.contracts
@@ -125,8 +136,10 @@ export function hostOf({ visitor, opener, reader, sender, isRelayed }: Keys, wat
       errand.stepsLeft = steps.total - steps.done
       watch.onSteps?.(steps)
     },
+    stage: (stage: string) => watch.onStage?.(stage),
   }
   const later = {
+    ...keys.predecessor,
     isFirm: (address: Address) => isFirm(visitor, address),
     async codesOf(accounts: Address[]) {
       const codes: Hex[] = []
@@ -212,7 +225,7 @@ export function hostOf({ visitor, opener, reader, sender, isRelayed }: Keys, wat
       toJson((atOnce[method] as Method)(...JSON.parse(args))),
     async ask(method: keyof typeof later, args: string) {
       try {
-        return toJson({ value: await (later[method] as Method)(...JSON.parse(args)) })
+        return toJson({ value: (await (later[method] as Method)(...JSON.parse(args))) ?? null })
       } catch (error) {
         const isHistory = method === 'logs' || method === 'receipt'
         return toJson(isHistory && isLost(error) ? { pruned: null } : replyTo(error))

@@ -65,8 +65,11 @@ export type Totals = {
   treasury: string
 }
 export type WorkerLines = { worker: Address; name: string; lines: Lines }
+/** Somebody who was paid before a move has only the gross and the taxes. */
+export type YearLine = Omit<WorkerLines, 'lines'> & { lines: Partial<Lines> & TaxLines }
 export type RegisterLine = WorkerLines & { run: number }
-export type Taxes = Pick<Lines, 'gross' | 'federal' | 'state' | 'social'> & { is_outdated: boolean }
+export type TaxLines = Pick<Lines, 'gross' | 'federal' | 'state' | 'social'>
+export type Taxes = TaxLines & { is_outdated: boolean }
 
 export type WorkerRecord = {
   /** The address that was hired. */

@@ -11,6 +11,7 @@ import { useVault } from '../ui/vault.ts'
 import { AuditorsCard } from './AuditorsCard.tsx'
 import { DebtsCard } from './DebtsCard.tsx'
 import { followFirm } from './firm.ts'
+import { MoveCard } from './MoveCard.tsx'
 import { StaffList } from './StaffList.tsx'
 import { TotalsCard } from './TotalsCard.tsx'
 import { TreasuryCard } from './TreasuryCard.tsx'
@@ -40,12 +41,14 @@ export function OldOfficePage({ session }: { session: Session }) {
     <>
       <Failure error={error} />
       <Notice tone="info">
-        This is a firm of the first release, which this page can only read. To pay here again, move
-        it with <code>veilpay payroll move</code>. Until then, the command line can go on running
-        it.
+        This is a firm of the first release. To pay on this page again, move it, here or with{' '}
+        <code>veilpay payroll move</code>. Until then, the command line can go on running it.
       </Notice>
       <div class="columns">
-        <div class="stack">{totals}</div>
+        <div class="stack">
+          <MoveCard session={session} workers={firm.salaries.size} />
+          {totals}
+        </div>
         <div class="stack">
           <TreasuryCard session={session} firm={firm} vault={vault} />
           <Card

@@ -35,7 +35,7 @@ export type Firm = {
 
 const MEMBERS_PER_CALL = 1000n
 /** Ten years of weekly pay, in one call. `veilpay payroll totals` opens any run. */
-const RUNS_LISTED = 520n
+export const RUNS_LISTED = 520n
 
 const auditEvents = [
   getAbiItem({ abi: payrollAbi, name: 'AuditorGranted' }),

@@ -24,7 +24,7 @@ const PAY = getAbiItem({ abi: payrollAbi, name: 'payFromFile' })
 type RunRecord = { run: number; period: number; paidAt: number; totals: Amounts }
 
 /** A period goes by the number of its first run. */
-const periodOf = ({ run, period }: RunRecord) => period || run
+export const periodOf = ({ run, period }: RunRecord) => period || run
 
 /** The first run of the period with this name, or 0. */
 const periodNamed = (session: Session, name: Hex): Promise<number> =>

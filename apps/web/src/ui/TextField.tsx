@@ -3,13 +3,15 @@ type Props = {
   value: string
   onInput: (value: string) => void
   placeholder?: string
+  type?: 'date'
 }
 
-export function TextField({ label, value, onInput, placeholder }: Props) {
+export function TextField({ label, value, onInput, placeholder, type }: Props) {
   return (
     <label class="stack tight muted">
       {label}
       <input
+        type={type}
         autocomplete="off"
         placeholder={placeholder}
         value={value}

@@ -46,12 +46,18 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Move { paid_until, name, at } => {
             let host = at.party.host().await?;
-            let moved =
-                at.employer().await?.move_on(host, &name, paid_until, |step| output.progress(step)).await?;
-            output.result(&Summary::of(moved.firm()).await?)?;
-            output.progress("It only keeps books, until `veilpay payroll use-token`.");
-            introduce(host.client(), moved.firm().address(), output).await;
-            Ok(())
+            let moving = async {
+                let moved = at
+                    .employer()
+                    .await?
+                    .move_on(host, &name, paid_until, |step| output.progress(step))
+                    .await?;
+                output.result(&Summary::of(moved.firm()).await?)?;
+                output.progress("It only keeps books, until `veilpay payroll use-token`.");
+                introduce(host.client(), moved.firm().address(), output).await;
+                Ok(())
+            };
+            at.party.conclude(moving.await)
         }
         Command::New(_) => Err(needs_move()),
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),

@@ -35,7 +35,7 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
             payees: payeesOf(payees, visitor.address),
           }
         : undefined
-      onCreated(getAddress(await createFirm(visitor, { ...firm, backing })), wallet)
+      onCreated(getAddress((await createFirm(visitor, { ...firm, backing })).address), wallet)
     })
   if (wallets.length === 0) return null
   return (

@@ -10,7 +10,8 @@ import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { Statement } from '../../ui/Statement.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import { beforeTheMove, columnsOf } from '../figures.ts'
+import { columnsOf } from '../figures.ts'
+import { withTaxesBeforeMove } from '../predecessor.ts'
 import type { Taxes, Totals } from '../types.ts'
 import { CountersignCard } from './ApprovalCards.tsx'
 import type { Visit } from './books.ts'
@@ -78,15 +79,17 @@ function Audit({ ask, run }: Pick<Visit, 'ask'> & { run: number }) {
   )
 }
 
-function TaxCard({ ask, summary }: Visit) {
+function TaxCard({ session, ask, summary }: Visit) {
   const [worker, setWorker] = useState('')
   const [year, setYear] = useState(`${summary.year}`)
   const task = useTask<Taxes & { heading: string; gap?: string }, Progress>()
   const open = () =>
     task.start(async (onProgress, signal) => {
       const [whose, when] = [parseAddress(worker.trim(), "the worker's address"), parseYear(year)]
-      const taxes = await ask('taxes', [whose, when], { onProgress, signal })
-      return { ...taxes, heading: `${whose} in ${when}`, gap: beforeTheMove(summary, when) }
+      const own = () => ask('taxes', [whose, when], { onProgress, signal })
+      const which = { worker: whose, year: when, signal }
+      const taxes = await withTaxesBeforeMove(session, summary, which, own)
+      return { ...taxes, heading: `${whose} in ${when}` }
     })
   const { result } = task
   return (

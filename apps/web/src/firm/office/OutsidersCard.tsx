@@ -6,7 +6,7 @@ import { Account } from '../../ui/Account.tsx'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import { revokeBeforeMove } from '../predecessor.ts'
+import { grantBeforeMove, revokeBeforeMove } from '../predecessor.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { RunChooser } from './RunFigures.tsx'
@@ -38,8 +38,11 @@ export function OutsidersCard(books: Books) {
     job.start(async (watch) => {
       const authority = grantee()
       const workers = (await office.ask('years', year, watch)).map((it) => it.worker)
-      if (workers.length === 0) throw new Error(`Nobody was paid in ${year}.`)
-      const done = `${authority} may read the taxes of ${plural(workers.length, 'worker')} for ${year}.`
+      const earlier = await grantBeforeMove(office.session, summary, { authority, year }, watch)
+      const { size } = new Set([...workers, ...earlier].map((it) => getAddress(it)))
+      if (size === 0) throw new Error(`Nobody was paid in ${year}.`)
+      const done = `${authority} may read the taxes of ${plural(size, 'worker')} for ${year}.`
+      if (workers.length === 0) return done
       return carryOut(office, { job: { grant_taxes: { authority, year, workers } } }, watch, done)
     })
   const revoke = (whom: () => Address) =>

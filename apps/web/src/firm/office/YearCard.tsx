@@ -5,8 +5,9 @@ import { Amount } from '../../ui/Amount.tsx'
 import { downloadCsv } from '../../ui/download.ts'
 import { Printable } from '../../ui/Printable.tsx'
 import { Card, Notice } from '../../ui/parts.tsx'
-import { beforeTheMove, columnsOf, tableOf } from '../figures.ts'
-import type { WorkerLines } from '../types.ts'
+import { columnsOf, tableOf } from '../figures.ts'
+import { withYearsBeforeMove } from '../predecessor.ts'
+import type { YearLine } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { Action, People } from './People.tsx'
@@ -35,8 +36,8 @@ export function YearCard(books: Books) {
   const { office, summary } = books
   const [year, setYear] = useState(summary.year)
   // Any change of the treasury may be a payment that they lack.
-  const [opened, setOpened] = useState<{ of: string; lines: WorkerLines[] }>()
-  const [shown, setShown] = useState<WorkerLines>()
+  const [opened, setOpened] = useState<{ of: string; lines: YearLine[]; gap?: string }>()
+  const [shown, setShown] = useState<YearLine>()
   const job = useJob()
   const isRunning = year === summary.year
   const of = `${year} ${isRunning && summary.treasury}`
@@ -44,7 +45,7 @@ export function YearCard(books: Books) {
   const next = summary.year + 1
   const isDue = isRunning && summary.funded_runs < summary.runs
   const gap = [
-    beforeTheMove(summary, year),
+    lines && opened?.gap,
     isDue && 'The sums include payments that are due, and not yet paid.',
   ]
     .filter(Boolean)
@@ -53,8 +54,11 @@ export function YearCard(books: Books) {
   const open = () =>
     job.start(async (watch) => {
       setShown(undefined)
-      const lines = await office.ask('years', year, watch)
-      setOpened({ of, lines })
+      const own = { year, lines: await office.ask('years', year, watch) }
+      const { lines, gap } = await withYearsBeforeMove(office.session, summary, own, watch)
+      const names = new Map(books.staff?.map((it) => [getAddress(it.worker), it.name]))
+      const named = lines.map((it) => ({ ...it, name: it.name || (names.get(it.worker) ?? '') }))
+      setOpened({ of, lines: named, gap })
       return { tone: 'idle', words: `${plural(lines.length, 'worker')} had pay in ${year}.` }
     })
   const startYear = () =>

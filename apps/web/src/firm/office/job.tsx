@@ -102,7 +102,8 @@ export async function carryOut(
   }
 }
 
-export function JobState({ job }: { job: JobTask }) {
+/** A job of several parts names the present one as its `stage`. */
+export function JobState({ job, stage }: { job: JobTask; stage?: string }) {
   const { busy, status = { phase: 'checking' }, result, error, isStopped } = job
   if (!busy) {
     const outcome = typeof result === 'string' ? { tone: 'good' as const, words: result } : result
@@ -121,7 +122,7 @@ export function JobState({ job }: { job: JobTask }) {
   return (
     <div class="stack tight" role="status">
       <div class="row apart">
-        <span>{isStopped ? 'Waiting for what was already sent…' : doing}</span>
+        <span>{isStopped ? 'Waiting for what was already sent…' : (stage ?? doing)}</span>
         <button type="button" class="quiet" disabled={isStopped} onClick={job.stop}>
           Stop
         </button>
