@@ -39,9 +39,10 @@ impl Office<'_> {
         }
         self.employer.take_deposits().await?;
         let Some(asked) = total else { return Ok(()) };
-        self.employer.check_funds(asked).await.map_err(|short| {
-            Exit::Refused
-                .because(format!("no payment was sent: {short}. Deposit more with `veilpay payroll fund`"))
+        self.employer.check_funds(asked).await.map_err(|error| match error {
+            Error::OverTreasury { .. } => Exit::Refused
+                .because(format!("no payment was sent: {error}. Deposit more with `veilpay payroll fund`")),
+            other => other.into(),
         })
     }
 
