@@ -355,6 +355,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [A confidential token](token.md) | 2027-01-08 | |
 | [Backing payroll with the token](backing-payroll.md) | 2027-01-08 | |
 | [Money by default](money-by-default.md) | 2027-01-08 | |
+| [Moving on the page, and keys under faults](moving-and-keys.md) | 2027-01-08 | |
 | [Committees that change](changing-committees.md) | 2027-01-08 | |
 | [The contracts](contracts.md) | 2027-01-04 | Its gas and access list are superseded by [programs-and-grants](programs-and-grants.md) |
 | [Programs, kept lists, permanent grants and quotas](programs-and-grants.md) | 2027-01-04 | |
