@@ -44,3 +44,24 @@ They were played in pieces on a busy machine, and never by one `make mutants`. A
 In the pieces, six storms shared 16 cores, and the reports name the benchmark as a bottleneck. Storms that lack cores prove nothing: on cores that builds shared, the unpatched copy left 488 reads unanswered.
 Five storms beside a full build got 0.9 cores each, where they need 2.5, and two of them were missed. All five were caught when played again.
 The verdict cannot tell such a storm from a catch of `unanswered` or `unresolved`.
+
+**Building side by side.** One copy built the 35 programs in turn, at 60 to 100 s each after a cold build, and waited whenever all storms were playing. That is over 40 minutes on any number of cores.
+Now one copy builds for the tests, and several for the storms, at a low priority and without waiting. Each starts from the checkout's compiled dependencies, and undoes a contract's bug by copying the artifacts back instead of compiling them again.
+A copy for storms takes 2.4 to 4 GB. None of these changes was timed by itself. Shorter storms and smaller committees would save more, and were not tried, since they would loosen the test.
+
+## Before the release
+
+A second independent review read the whole manual against the code, and ran what had not been run on it.
+
+| Check | Result |
+|---|---|
+| `make demo` and `make dist` in a fresh clone, with only make, Rust, a C compiler, Node.js, Python and the basic Unix tools on the path | Both work. The dependencies were compiled beforehand. The demo took 128 s on 16 cores. |
+| The archive's program, outside the checkout | The README's commands pass, and Chromium opens a payslip. The manual's links to the journal, the reports and the SDK's guide were dead, so the archive now has those. Links to source still need the repository. |
+| `npm pack` in a fresh clone, and `cargo install --git` | Both work. The program has 60 MB. |
+| `make fuzz` | **It did not compile.** Its `main.rs` is behind a feature that no check turned on. `make lint` now does. After the fix, 39,938 cases in three minutes found nothing. |
+| Versions | Both releases called themselves 0.1.0, so `veilpay status` could not show who had upgraded. This one is 0.2.0. |
+| The changelog | Seven upgrade steps stood under other headings, and four changed promises had no line. |
+| Type checks | The audit's tests had none, and one had an error. |
+| One payment and one read, from the architecture page | The payment skipped three calls, and `apps/payroll` did not say that most of it is for firms of the first release. |
+
+`room.rs` is split by job, and the last circle of imports is gone. Of the places that share six lines, the largest are generated code, the frozen contracts of the first release, the audit's deliberate second cipher, and tests' set-up. Those were left as they are.
