@@ -317,6 +317,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 |---|---|---|
 | [What lanes cost, and who waits after a standstill](what-lanes-cost.md) | 2027-01-08 | |
 | [Long totals wait behind statements](long-totals.md) | 2027-01-08 | They pass much newer ones since [what-lanes-cost](what-lanes-cost.md) |
+| [Operators on shared machines, and why checkpoints lag](operators-on-shared-machines.md) | 2027-01-08 | |
 | [Tasks, their order, and a standby](operator-tasks.md) | 2027-01-08 | |
 | [The store: loose values and packs](operator-store.md) | 2027-01-08 | |
 | [An operator returns in seconds](catching-up.md) | 2027-01-05 | |
