@@ -410,3 +410,4 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [Checking standbys, the prover, the read path and money](checking-standbys-and-money.md) | 2027-01-08 | |
 | [The checks of the second release](checks-of-the-second-release.md) | 2027-01-08 | |
 | [What held a key node at a national payday](national-key-nodes.md) | 2027-01-08 | |
+| [Key nodes without a lock](key-nodes-without-a-lock.md) | 2027-01-08 | |
