@@ -5,7 +5,7 @@ use std::{fmt, path::PathBuf};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use veilpay_chain::verify_network;
+use veilpay_chain::{RpcError, VerifyError, verify_network};
 use veilpay_localnet::{deployment::default_change_delay_s, release, upgrade};
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, Contracts};
@@ -120,12 +120,11 @@ async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> 
 
     let network = match begun {
         Some(network) => {
-            verify_network(payer.rpc(), &network).await.map_err(|error| Exit::Refused.because(error))?;
+            verify_network(payer.rpc(), &network).await.map_err(|error| refusal_or_outage(error.into()))?;
             network
         }
         None => {
-            let running =
-                upgrade::check(payer.rpc(), &old).await.map_err(|error| Exit::Refused.because(error))?;
+            let running = upgrade::check(payer.rpc(), &old).await.map_err(refusal_or_outage)?;
             if !running.is_empty() {
                 output.progress(format!(
                     "Operators {running:?} still run, so they may have to copy their stores again"
@@ -143,4 +142,30 @@ async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> 
     output.progress("Nodes can start now. Carrying the old checkpoints over");
     send_within(args.timeout, "Run the same command again", upgrade::carry(&payer, &network)).await?;
     output.result(&Upgraded { network_file: args.out, contracts: network.contracts })
+}
+
+/// A ledger that gave no verdict has refused nothing.
+fn refusal_or_outage(error: anyhow::Error) -> anyhow::Error {
+    let of_ledger = match error.downcast_ref() {
+        Some(VerifyError::Ledger(error)) => Some(error),
+        _ => error.downcast_ref(),
+    };
+    let exit = if of_ledger.is_some_and(RpcError::is_transient) { Exit::Down } else { Exit::Refused };
+    exit.because(error)
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::anyhow;
+
+    use super::*;
+
+    #[test]
+    fn a_ledger_that_fails_during_the_checks_is_down_and_has_refused_nothing() {
+        let code = |error| Exit::stated_in(&refusal_or_outage(error)).map(|exit| exit as u8);
+        assert_eq!(code(anyhow!(RpcError::TimedOut).context("cannot read the network's key")), Some(6));
+        assert_eq!(code(VerifyError::Ledger(RpcError::TimedOut).into()), Some(6));
+        assert_eq!(code(VerifyError::WrongUpgrade.into()), Some(4));
+        assert_eq!(code(anyhow!("operators still run")), Some(4));
+    }
 }
