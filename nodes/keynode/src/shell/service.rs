@@ -92,7 +92,7 @@ impl Service {
     async fn report(self: Arc<Self>, mut finalized: watch::Receiver<BlockId>) {
         finalized.mark_changed();
         while finalized.changed().await.is_ok() {
-            publish_metrics(&self).await;
+            publish_metrics(&self.machines, self.operators_up()).await;
         }
     }
 

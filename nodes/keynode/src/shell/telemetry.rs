@@ -3,12 +3,12 @@
 use metrics::{counter, gauge};
 use veilpay_protocol::Class;
 
-use super::service::Service;
+use super::machines::Machines;
 
-pub async fn publish_metrics(service: &Service) {
-    let stats = service.machines.stats().await;
+pub async fn publish_metrics(machines: &Machines, operators_up: usize) {
+    let stats = machines.stats().await;
     gauge!("veilpay_keynode_finalized").set(stats.finalized as f64);
-    gauge!("veilpay_keynode_operators_up").set(service.operators_up() as f64);
+    gauge!("veilpay_keynode_operators_up").set(operators_up as f64);
     gauge!("veilpay_keynode_parked_requests").set(stats.waiting_requests as f64);
     gauge!("veilpay_keynode_waiting_handles").set(stats.waiting_handles as f64);
     gauge!("veilpay_keynode_held_answers").set(stats.held_answers as f64);
@@ -22,8 +22,8 @@ pub async fn publish_metrics(service: &Service) {
         counter!("veilpay_keynode_wrong_votes_total", "operator" => operator.to_string()).absolute(count);
     }
     for class in Class::ALL {
-        let requests = service.machines.serving.ask("status", move |it, _| it.requests.queues(class));
-        let handles = service.machines.fetching[class].ask("status", |it, _| it.fetcher.queues());
+        let requests = machines.serving.ask("status", move |it, _| it.requests.queues(class));
+        let handles = machines.fetching[class].ask("status", |it, _| it.fetcher.queues());
         let (requests, handles) = tokio::join!(requests, handles);
         for (waits_for, count) in requests.into_iter().chain(handles) {
             gauge!("veilpay_keynode_queued", "class" => class.name(), "for" => waits_for).set(count as f64);
