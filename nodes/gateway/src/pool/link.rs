@@ -6,9 +6,9 @@ use veilpay_reads::Flow;
 
 use super::Serial;
 
-/// A key node's pace is the credit that it has given, or the limbs that it has answered, in about this long.
+/// A key node's pace is the credit that it has given in about this long.
 const PACE_MS: u64 = 500;
-/// It is taken to have done this much more, so that one which had nothing to do is soon tried in earnest.
+/// It is taken to have given this much more, so that one which had nothing to do is soon tried in earnest.
 const BENEFIT_LIMBS: u64 = 2_048;
 
 /// A node is behind once it has taken longer than this for a whole block's time, which no one burst explains.
@@ -18,8 +18,9 @@ const BEHIND_AFTER_MS: u64 = 1_000;
 const BEHIND_FOR_MS: u64 = 5_000;
 
 /// A slow node's credit is seconds of its work, by the end of which others would have been asked in its place. So it is
-/// full with this much, once a quarter of its credit is in use, or it owes answers for a sixteenth.
+/// full with this much, once this part of its credit is in use.
 const FULL_MS: u64 = 750;
+const FULL_DIVISOR: i64 = 4;
 
 /// Its queue outlives the stream.
 #[derive(Debug, Default)]
@@ -29,11 +30,8 @@ pub struct Link {
     pub credit: i64,
     /// The most credit that the stream has had. What is missing from that is for wants that the node has yet to take in.
     window: i64,
-    /// For wants that it could answer at once. A node whose workers are the limit returns credit long before that.
-    pub owed_limbs: u64,
-    /// These two fade over [`PACE_MS`].
+    /// It fades over [`PACE_MS`].
     recent_credit: u64,
-    pub recent_answers: u64,
     slow_for_ms: u64,
     behind_for_ms: u64,
     pub late_until_ms: u64,
@@ -44,7 +42,7 @@ pub struct Link {
 impl Link {
     pub fn on_stream(&mut self, is_open: bool) {
         (self.is_open, self.credit, self.window, self.recent_credit) = (is_open, 0, 0, 0);
-        (self.owed_limbs, self.slow_for_ms, self.behind_for_ms) = (0, 0, 0);
+        (self.slow_for_ms, self.behind_for_ms) = (0, 0);
         self.cancel.clear();
     }
 
@@ -55,9 +53,7 @@ impl Link {
     }
 
     pub fn pass(&mut self, ms: u64) {
-        for recent in [&mut self.recent_credit, &mut self.recent_answers] {
-            *recent -= *recent / (PACE_MS + ms) * ms;
-        }
+        self.recent_credit -= self.recent_credit / (PACE_MS + ms) * ms;
         self.slow_for_ms =
             if self.window > 0 && self.delay_ms() > SLOW_MS { self.slow_for_ms + ms } else { 0 };
         self.behind_for_ms = if self.slow_for_ms > BEHIND_AFTER_MS {
@@ -68,8 +64,7 @@ impl Link {
     }
 
     pub fn is_full(&self) -> bool {
-        self.window.abs_diff(self.credit).max(4 * self.owed_limbs) > self.window.unsigned_abs() / 4
-            && self.delay_ms() > FULL_MS
+        self.credit < self.window - self.window / FULL_DIVISOR && self.delay_ms() > FULL_MS
     }
 
     pub fn keeps_up(&self) -> bool {
@@ -86,12 +81,7 @@ impl Link {
         if self.window == 0 {
             return u64::MAX;
         }
-        let delay_ms = |ahead: u64, recent: u64| {
-            ahead.saturating_add(self.queue.total()).saturating_mul(PACE_MS)
-                / recent.saturating_add(BENEFIT_LIMBS)
-        };
-        let for_answers =
-            if self.owed_limbs > 0 { delay_ms(self.owed_limbs, self.recent_answers) } else { 0 };
-        delay_ms(self.window.abs_diff(self.credit), self.recent_credit).max(for_answers)
+        let ahead = self.window.abs_diff(self.credit).saturating_add(self.queue.total());
+        ahead.saturating_mul(PACE_MS) / self.recent_credit.saturating_add(BENEFIT_LIMBS)
     }
 }

@@ -115,7 +115,7 @@ impl RequestPool {
         // If the spares are as slow as the stragglers, asking them would only make both slower.
         let delay_ms = spares.iter().map(|at| self.links[lane][at].delay_ms()).max().unwrap_or(0);
         let patience_ms = delay_ms.saturating_mul(2).min(GRACE_MS);
-        if delay_ms > STRAGGLERS_MS && now_ms < entry.asked.straggling_from_ms + patience_ms {
+        if now_ms < entry.asked.straggling_from_ms + patience_ms {
             self.timers.insert((now_ms + STRAGGLERS_MS.max(patience_ms / 4), serial, Timer::Stragglers));
             return;
         }

@@ -29,8 +29,6 @@ pub struct Asked {
     pub sent: NodeSet,
     pub answered: NodeSet,
     refused: NodeSet,
-    /// Those at whose links it counts as owed.
-    timed: NodeSet,
     /// Those of `refused` that say that the request is not allowed.
     doubting: NodeSet,
     /// Those that are to send the ciphertexts, on any stream. They are more than may be bad, so any threshold of right
@@ -50,8 +48,7 @@ impl Asked {
     }
 
     fn forget(&mut self, key_nodes: NodeSet) {
-        let sets =
-            [&mut self.timed, &mut self.sent, &mut self.answered, &mut self.refused, &mut self.doubting];
+        let sets = [&mut self.sent, &mut self.answered, &mut self.refused, &mut self.doubting];
         sets.into_iter().for_each(|set| *set = set.except(key_nodes));
     }
 }
@@ -96,10 +93,6 @@ impl RequestPool {
             }
             let want = entry.want(key_node, self.stats.finalized);
             entry.asked.sent = entry.asked.sent.with(key_node);
-            if !entry.values.is_empty() && entry.block().is_none_or(|block| block <= self.stats.finalized) {
-                entry.asked.timed = entry.asked.timed.with(key_node);
-                link.owed_limbs += cost;
-            }
             (link.credit, link.has_sent) = (link.credit.saturating_sub_unsigned(want.credit()), true);
             limbs += cost
                 + entry.values.iter().map(|value| value.size_bytes() as u64 / BYTES_PER_LIMB).sum::<u64>();
@@ -122,11 +115,7 @@ impl RequestPool {
             {
                 continue;
             }
-            let (heard_before, link) = (entry.answers.heard(), &mut self.links[lane][key_node]);
-            if entry.asked.timed.contains(key_node) {
-                entry.asked.timed = entry.asked.timed.without(key_node);
-                link.owed_limbs -= entry.cost;
-            }
+            let heard_before = entry.answers.heard();
             let (asked, answers_before) = (&mut entry.asked, entry.answers.len());
             // Readers look up any epoch that is new to them, so no key node may make them wait for a false one.
             let outcome =
@@ -136,7 +125,6 @@ impl RequestPool {
                 Ok(()) => {
                     new_limbs += if entry.answers.heard() > heard_before { entry.cost } else { 0 };
                     asked.answered = asked.answered.with(key_node);
-                    link.recent_answers += entry.cost;
                     (asked.refused, asked.doubting) =
                         (asked.refused.without(key_node), asked.doubting.without(key_node));
                 }
@@ -189,7 +177,6 @@ impl RequestPool {
         // A key node that has answered a payslip stands by those that have not, until it hears that the reader has gone.
         let wanting = if route.lane() == Lane::Awaited { entry.asked.sent } else { entry.asked.owing() };
         for (key_node, link) in self.links[route.lane()].iter_mut().enumerate() {
-            link.owed_limbs -= if entry.asked.timed.contains(key_node) { entry.cost } else { 0 };
             if wanting.contains(key_node) {
                 link.cancel.push(entry.id);
             } else if entry.asked.chosen.except(entry.asked.sent).contains(key_node) {

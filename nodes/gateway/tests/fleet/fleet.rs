@@ -268,7 +268,7 @@ impl Fleet {
             _ => unreachable!("all reads are direct"),
         };
         for (&(gateway, lane), stream) in node.streams.range_mut((self.silent_gateways, Lane::Awaited)..) {
-            self.pools[gateway].on_push(at, lane, stream.take_push(health), self.now_ms);
+            self.pools[gateway].on_push(at, lane, std::mem::take(&mut stream.push), self.now_ms);
             // An outbox holds two.
             for message in std::iter::from_fn(|| self.pools[gateway].next_message(at, lane)).take(2) {
                 self.asks += message.add.len();

@@ -8,7 +8,7 @@ mod key_node;
 use fleet::{Fleet, Kind};
 use key_node::Health;
 
-const WELL: Health = Health { per_s: 24_000, blocks_behind: 0, stall_ms: 0, is_generous: false };
+const WELL: Health = Health { per_s: 24_000, blocks_behind: 0, stall_ms: 0 };
 /// As on a machine of which other tenants take a third.
 const SLOW: Health = Health { per_s: 7_000, stall_ms: 200, ..WELL };
 const DEAD: Health = Health { per_s: 0, ..WELL };
@@ -49,15 +49,6 @@ fn five_slow_key_nodes_share_a_flood_and_uncomputed_values_do_not_triple_it() {
     fleet.health[..5].fill(SLOW);
     let figures = measure(&mut fleet, 12, FLOOD);
     assert!(figures.old_value_p99_ms < 1_000 && figures.asks_per_s < 11 * 21_570);
-}
-
-#[test]
-fn five_slow_key_nodes_share_old_values_even_if_their_credit_does_not_show_that_they_are_slow() {
-    let mut fleet = Fleet::new(WELL);
-    for (health, per_s) in fleet.health.iter_mut().zip([1_000, 2_000, 2_000, 3_000, 4_000]) {
-        *health = Health { per_s, is_generous: true, ..SLOW };
-    }
-    assert!(measure(&mut fleet, 15, [0, 0, 8_000, 0, 0]).old_value_p99_ms < 2_000);
 }
 
 #[test]
