@@ -292,6 +292,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 |---|---|---|
 | [A benchmark for a national payday](a-benchmark-for-a-national-payday.md) | 2027-01-08 | |
 | [Rehearsing payday](rehearsing-payday.md) | 2027-01-08 | |
+| [Five slow key nodes](slow-key-nodes.md) | 2027-01-08 | |
 | [One gateway at a national payday's rates](one-gateway-at-national-rates.md) | 2027-01-08 | |
 | [What a late reader costs](late-readers.md) | 2027-01-08 | |
 | [Cheaper gateways](cheaper-gateways.md) | 2027-01-08 | |
