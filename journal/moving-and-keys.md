@@ -25,9 +25,10 @@ The judge does not read what a move copies. It gives the new firm what the old o
 | 46102 `--keys`: 3,442 commands, 7 changes of officers, 12 recoveries | `founded` | **The program.** A repeat of `officers` exited 3 although it was done, since the change ends the terms on which it is asked for. A first cure had missed the errors that state their own exit code. |
 | The same | `founded` | The rig. It drew new names for the approver's copy of a hire file, and the approver rightly refused. |
 | 46102 after both cures: 1,289 commands, 2 changes of officers, 2 recoveries | Nothing | The machine was so crowded that it did not meet that repeat again. `clerks/keys.rs` holds it. |
+| 46103 `--keys --token`: 2,392 commands, 6 changes of officers, 5 recoveries | Nothing | |
 | An independent review's 96101 `--token` | `founded_in_reorganizations` | **The program.** `pay` took any failure to open the treasury for a shortfall, exited 4, and asked for a deposit. |
 
-That review also lost money as a user: `token send` to a firm without that token, to the ERC-20 or to `0x…dEaD` exited 0, and so did naming `0x…dEaD` as a payee. Both clients now refuse those.
+That review found the changed judge as strict. It also lost money as a user: `token send` to a firm without that token, to the ERC-20 or to `0x…dEaD` exited 0, and so did naming `0x…dEaD` as a payee. Both clients now refuse those.
 
 ## Files
 
@@ -36,3 +37,4 @@ A script wrote a regular and an itemised pay file in 121 other ways. Of those, 1
 ## Left as it is
 
 Papers for 4,000 workers still take 24 to 50 s, and hiring 2,000 on the page 45 s, for [the same reasons](money-by-default.md#small-and-large-firms).
+Both clerks still send one batch for each round trip to the ledger. Sending ahead would be quicker, but a kill could then leave batches behind a gap in the nonces, and no fault test has played that.
