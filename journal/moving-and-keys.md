@@ -38,3 +38,8 @@ A script wrote a regular and an itemised pay file in 121 other ways. Of those, 1
 
 Papers for 4,000 workers still take 24 to 50 s, and hiring 2,000 on the page 45 s, for [the same reasons](money-by-default.md#small-and-large-firms).
 Both clerks still send one batch for each round trip to the ledger. Sending ahead would be quicker, but a kill could then leave batches behind a gap in the nonces, and no fault test has played that.
+
+## 20,000 payments on the page
+
+One run each of the test behind `make bench-pages`, with the release programs from before these changes. Four operators and four key nodes shared the browser's eight cores.
+2,000 payments took 21.0 s, and every payslip was checked. 20,000 took 127.5 s until the last batch was final. That run was stopped for lack of time before it had checked its payslips.
