@@ -351,13 +351,15 @@ impl Pool {
                 self.bids.charge(tx, cost.share_of_block());
             }
         }
+        let ran_long = was_last_try && cost.time > first_try_time(tx.gas_limit());
+        let had_run_well = self.turns.note_try(sender, matches!(outcome, Outcome::Included) && !ran_long);
         self.turns.set_slow(
             sender,
             match outcome {
-                Outcome::Included | Outcome::Invalid => {
-                    was_last_try && cost.time > first_try_time(tx.gas_limit())
-                }
-                Outcome::OutOfTime | Outcome::TooManyLogs => true,
+                Outcome::Included | Outcome::Invalid => ran_long,
+                // On a virtual machine, a thread's time includes pauses by the host. So one overrun proves little.
+                Outcome::OutOfTime => was_last_try || !had_run_well,
+                Outcome::TooManyLogs => true,
             },
         );
         match outcome {

@@ -333,3 +333,29 @@ fn a_sender_whose_runs_are_long_is_in_few_of_the_waves_of_a_quick_one_even_if_th
         assert!(rig.nonces[1] > 490 && (4..8).contains(&rig.nonces[2]), "{:?}", &rig.nonces[1..3]);
     }
 }
+
+#[test]
+fn a_steady_sender_is_slow_only_after_two_overruns_in_a_row() {
+    let mut rig = Rig::new(100);
+    (0..3).for_each(|nonce| rig.add(tx(1, nonce, 100)).unwrap());
+    let tries = [QUICK, Duration::MAX, QUICK, Duration::MAX, Duration::MAX, QUICK];
+    let had_turns = tries.map(|needs| rig.step(false, |_| needs).is_some());
+    assert_eq!((had_turns, rig.nonces[1]), ([true, true, true, true, true, false], 2));
+}
+
+#[test]
+fn a_firm_on_a_busy_machine_has_a_batch_in_every_wave() {
+    let mut rig = Rig::new(10_000);
+    for wave in 0..100 {
+        [1, 2].into_iter().for_each(|sender| rig.add(tx(sender, wave, 100)).unwrap());
+        let nonce_of = |_| Ok::<_, Infallible>(wave);
+        let first = rig.pool.take(false, |_| true, nonce_of).unwrap().unwrap();
+        let second = rig.pool.take_beside(&first, |_| true, nonce_of).unwrap();
+        assert!(second.is_some(), "in wave {wave}");
+        for attempt in [first].into_iter().chain(second) {
+            let batch_ms = if wave % 10 == 9 { 80 } else { 22 };
+            let time = if attempt.tx.sender[19] == 1 { QUICK } else { Duration::from_millis(batch_ms) };
+            rig.pool.settle(&attempt, Outcome::Included, Cost { time, ..Cost::default() });
+        }
+    }
+}

@@ -17,16 +17,18 @@ const SLOW_FOR_BLOCKS: u32 = 64;
 /// prevent. That is at least twice while a sender is slow, so it cannot take those turns either.
 const SLOW_TURN_EVERY_BLOCKS: u32 = SLOW_FOR_BLOCKS / 3;
 const MAX_CREDIT: Duration = Duration::from_millis(250);
-/// All of a wave wait for its longest transaction. A pay run of the default size takes half of this.
-const LONG_RUN: Duration = Duration::from_millis(20);
+/// All of a wave wait for its longest transaction. A batch of 50 payments can take half of this on a busy machine.
+const LONG_RUN: Duration = Duration::from_millis(40);
 const NEGLIGIBLE_DEBT: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 struct Usage {
     /// When, on the virtual clock, it would have had all that it has used, had everyone run side by side.
     served_until: Duration,
-    /// Of its recent transactions, in processor time. It halves with each block.
-    longest_run: Duration,
+    /// A moving average of its transactions' processor time. It halves with each block.
+    usual_run: Option<Duration>,
+    /// Its last try was included, and in time.
+    has_run_well: bool,
     slow_for_blocks: u32,
     has_turn: bool,
 }
@@ -63,6 +65,11 @@ impl Turns {
 
     pub fn set_slow(&mut self, sender: Address, is_slow: bool) {
         self.usage.entry(sender).or_default().slow_for_blocks = if is_slow { SLOW_FOR_BLOCKS } else { 0 };
+    }
+
+    /// Notes whether this try was included in time, and returns whether the one before was.
+    pub fn note_try(&mut self, sender: Address, ran_well: bool) -> bool {
+        std::mem::replace(&mut self.usage.entry(sender).or_default().has_run_well, ran_well)
     }
 
     /// Gives the sender a turn, unless it has one.
@@ -110,7 +117,8 @@ impl Turns {
     /// A further turn in the wave that `first` began. A sender whose transactions run long gets none beside one whose
     /// do not. It would otherwise be in every wave whatever it owes, and others would get one transaction for each of its.
     pub fn next_beside(&mut self, first: Address) -> Option<Turn> {
-        let runs_long = |sender| self.usage.get(&sender).is_some_and(|usage| usage.longest_run > LONG_RUN);
+        let runs_long =
+            |sender| self.usage.get(&sender).is_some_and(|usage| usage.usual_run > Some(LONG_RUN));
         while let Some((place, sender)) = self.waiting.pop_first() {
             if runs_long(first) || !runs_long(sender) {
                 return Some(Turn { sender, place: Some(place.0) });
@@ -148,7 +156,7 @@ impl Turns {
     pub fn charge(&mut self, sender: Address, cost: Cost) {
         let usage = self.usage.entry(sender).or_default();
         usage.served_until += cost.dominant();
-        usage.longest_run = usage.longest_run.max(cost.time);
+        usage.usual_run = Some(usage.usual_run.map_or(cost.time, |usual| (usual * 3 + cost.time) / 4));
         self.clock += cost.dominant() / ((self.waiting.len() + self.set_aside.len()) as u32 + 1);
     }
 
@@ -159,7 +167,7 @@ impl Turns {
         self.usage.retain(|_, usage| {
             let debt = usage.served_until.saturating_sub(clock);
             usage.served_until -= debt / 2;
-            usage.longest_run /= 2;
+            usage.usual_run = usage.usual_run.map(|usual| usual / 2);
             usage.slow_for_blocks = usage.slow_for_blocks.saturating_sub(1);
             usage.has_turn || usage.slow_for_blocks > 0 || debt > NEGLIGIBLE_DEBT
         });
