@@ -67,16 +67,14 @@ At 200 to 240 s the quickest took 1.5 s more, while other readers took 0.1. I bl
 
 The flood reads what the scenario says. That includes values that are not computed yet, which are in `flood` but not in `old_value`. A chain's sum has a revocable grant, so its rare read goes by the ledger, and is an old value of 7 s.
 
-## The fourth run: a large firm's batches queued in their sender
+## The fourth and fifth runs: large firms' batches are late
 
-The benchmark's queues stayed under 0.01 s at p99. In the flood its machines were at most 0.38 busy, and the mirrors 0.32. Yet inclusion took 4.06 s, and payslips 11.6.
+In the fourth, the benchmark's queues stayed under 0.01 s at p99. In the flood its machines were at most 0.38 busy, and the mirrors 0.32. Yet inclusion took 4.06 s, and payslips 11.6.
 
-In the same blocks, one series of transactions 0.1 s apart fell over 5 s behind, while nearly all others took under 2. An account sent its next transaction only once the last broadcast was answered.
-A large firm owes ten a second, and at the peak as few as five got through, so a round trip by way of a mirror took up to 200 ms.
+In the same blocks, one series of transactions 0.1 s apart fell over 5 s behind, while nearly all others took under 2. I blamed the sender: it broadcast a transaction only once the last was answered, and a large firm owes ten a second.
+No round trip was measured. The benchmark now broadcasts each batch when it is due (`6cdccb46`). The shipped clerks do not, since one that is killed could leave batches behind a gap in its nonces.
 
-| Option | Verdict |
-|---|---|
-| **The benchmark broadcasts each batch when it is due,** as its registrar already did | Chosen, since its load must be open loop. |
-| The shipped clerks do so too | Not built. One that is killed could leave batches behind a gap in its nonces, to land after a later command, and there was no time to test that under faults. **So at that peak one real firm pays about 250 workers a second, where the scenario pays 500.** |
+**That cured nothing.** With it, the fifth run's inclusion took 13.2 s, and payslips 23.9. The late series got as little as one transaction into each block. So the limit is probably the ledger's share for one sender.
+By reading, the suspects are its one transaction in each wave, and the rule that sets a sender aside once a run has taken over 20 ms. Neither is proved, and other hosts and other changes lie between the two runs.
 
 One mirror lost all its followers during set-up, and the next one sent 104 MB a second at the peak, where most sent 58. A follower that has left its `#first` endpoint does not go back by itself. That is unchanged.
