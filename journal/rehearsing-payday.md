@@ -109,7 +109,7 @@ No machine here can give 13 key nodes that rate at once. [The layout](a-benchmar
 
 **Do the cures hold together, at the peak and in the flood of 20,000 a second?**
 
-**No. It now finishes with every answer right, and misses five of its eight limits.** [The figures](../docs/figures.md#a-national-payday) have the run. Its report names `369a1561`, whose Rust is that of `6a619008`. Other tenants took up to half of single machines.
+**No. It now finishes with every answer right, and misses five of its eight limits.** Payslips and statements took 80 s, and old values 204. [Its report](../results/rehearsals/national-6a619008.json) names `369a1561`, whose Rust is that of `6a619008`. Other tenants took up to half of single machines.
 
 | The clock, for one shard's readers | Payslip, p50 and p99 | Old values opened a second, times eight | The slowest key node, in blocks behind | What happened |
 |---|---|---|---|---|
@@ -140,8 +140,8 @@ Each cure was measured alone. The layout now has twelve load machines and twelve
 | **11.6** | 0.25 | 7.5 | 14.3 | 6.9 and 111 | 0.19 | **4.1** | 15 |
 
 Both misses are one: from 129 to 150 s, the largest firms' batches were included up to 9 s late, while others' in the same blocks took under 2.
-I suspected the leader, whose producer was in a wave 96% of the time. But its pool never held much over a second of transactions, so the backlog was not there.
-An account sent its next transaction only when the last was answered. A large firm owes ten a second, and behind 14 MB blocks a round trip through a mirror and a replica took over 100 ms.
+I suspected the leader, whose producer was in a wave 96% of the time. But its pool never held much over a second of transactions, so I ruled it out, wrongly.
+An account sent its next transaction only when the last was answered. A large firm owes ten a second, and we guessed, without measuring it, that a round trip behind 14 MB blocks took over 100 ms.
 
 ## The question for a fifth
 

@@ -34,3 +34,17 @@ while the pay was behind. So memory no longer grows with history, but a flood of
 The pace of set-up only avoids that. The pool holds each transaction twice, as bytes and decoded, and the newest blocks are held both plain and compressed. Those are next, if it matters.
 
 The paced set-up has not been run at full size.
+
+## At a national peak
+
+`make bench-ledger` peaked at 6,234 MB while it hired 1.8 million workers, against a limit of 6,000. `e4225187` holds a transaction's input once, and at most 24 of Raft's entries in place of 32.
+Timed in turn, three times each, with `--flat-out --seconds 70`:
+
+| | Peak MB | While paying | Payments a second |
+|---|---|---|---|
+| Before | 4,244 to 4,355 | 4,130 to 4,257 | 10,326 to 10,640 |
+| After | 4,188 to 4,341 | 3,958 to 4,175 | 10,105 to 10,421 |
+
+So the peak shows no gain, and the miss stands. The other 2 GB come only with long hiring. The suspect is the 32 blocks by which the index may lag, which have no bound in bytes.
+
+Beside ethrex, with `--flat-out --followers 0 --seconds 10` on 16 shared cores, one bundled node made 8,687 payments a second. ethrex was still paying when I stopped it after 340 s, set-up included, so it has no figure.
