@@ -148,7 +148,7 @@ An account sent its next transaction only when the last was answered. A large fi
 The benchmark's employers now send each batch when it is due (`6cdccb46`). The shipped clerk still waits for each answer: a batch that a kill leaves behind a gap in the nonces could land after a later reversal.
 Operators now take a large block in by slices. **Was the round trip the whole cause, or is the leader's producer next?**
 
-**The producer.** [This run](../results/rehearsals/national-4ace229e.json) had the programs of `4ace229e`, and some slower Zen 4 hosts. Payslips took 23.9 s, statements 26.9 and inclusion 13.2. The rest held, with no violation.
+**The producer.** [This run](../results/national.json) had the programs of `4ace229e`, and some slower Zen 4 hosts. Payslips took 23.9 s, statements 26.9 and inclusion 13.2. The rest held, with no violation.
 The leader lost up to 42% of its machine, and the backlog now stood in its pool. One firm got nothing for about ten seconds, and then five to nine batches a second where it owed ten. Two rules against hostile senders fit that:
 
 - One overrun made a sender slow, and a slow sender runs only when nobody waits. The leader counted five overruns at the peak, and two in the fourth run, which I had overlooked. A thread's time here seems to include the host's pauses.
@@ -158,3 +158,8 @@ The leader lost up to 42% of its machine, and the backlog now stood in its pool.
 
 A steady sender is now slow only after two overruns in a row. It leaves others' waves only if its runs average over 40 ms. The price is that a hostile sender can get one more free try after each transaction that it pays for, and can stretch each wave to 40 ms.
 Running several of a sender's transactions in one wave would lift the limit further, but changes execution itself, and was not tried. **Do large firms now keep up?**
+
+**Unknown, since reads collapsed.** This run had the programs of `9e6c53dc`, and again some older hosts. One load machine's waiting reads rose from 136 s, soon after two key nodes were killed, and reached 68,000 in the flood.
+They then opened at tens a second, and 65,000 still waited at 526 s. Checkpoints stood still behind 12.4 million operations until 386 s.
+I ended the run for lack of time, before its check, and kept only its progress log. So it has no figures, its answers are unchecked, and the cause is not known.
+It resembles [the collapse with key nodes that lack cores](slow-key-nodes.md), whose cure (`918c35cb`) I had left out as too little tested. A slow operator, or the change to the ledger, is not ruled out.
