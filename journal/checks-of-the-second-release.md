@@ -5,7 +5,32 @@ The earlier ones are of [the stores](checking-the-new-stores.md), and of [standb
 
 ## The latest check
 
-This is the newest verdict of each kind of run. [The promises](../docs/promises.md) rest on it.
+A further independent review read the changes from `369a1561` to `9e6c53dc`, and played release builds. [The promises](../docs/promises.md) rest on these runs, and on [the check before](#the-check-before) for each kind that is missing here.
+
+| Run | Build | Seed | Result |
+|---|---|---|---|
+| Payroll under faults, `--token` | `0a805410` | 96101 | **Failed** `founded_in_reorganizations`, by the second finding below. The other 14 checks were kept. |
+<!--runs-->
+
+`make mutants` was **not run** on the final code, for want of time.
+
+| Finding | State |
+|---|---|
+| `token send` and `withdraw` lost money for good, with exit 0, to a firm that could not pay it out, the ERC-20 or `0x…dEaD`. A payee could be such an address too. | Fixed in `c603370d` |
+| `pay` called an outage of key nodes a short treasury, and exited 4 (C5). | Fixed in `e1428650`, which has no test of its own |
+| By reading, `network upgrade` exited 4 when the ledger failed (C5). | Fixed in `9926a97c` |
+| By reading, a backlog at operators limited hedged reads of computed values to 200 a second. | Fixed in `d951ec64` |
+| By reading, a key node does not charge a subscriber for the time that its wants and cancels take on the thread of requests (R23). Their queue is bounded. | Open, and not measured |
+| Five key nodes that lack cores still slow old values (B19), as the gateway's author had found. | [A known issue](bugs/starved-key-nodes.md) |
+| By reading, `9e6c53dc` forgives a sender that alternates cheap and overrunning transactions, or averages just under 40 ms (L16). It changes only the order of inclusion. | Not played with such a sender |
+
+These changes to tests are as strict: the operator's reserve, the gateway's old grant, two replanted mutants, the mutants' runner, the blame for a late batch in payroll under faults, and those to the audit, the fronts and `powercut` since `567860a9`.
+The gateway's new test of a draining backlog is weaker than its first draft. That failed over 8 s, and was lengthened to 14 s before it landed. It then still failed, until the gateway was changed. This review did not try 8 s on the final code.
+Since `6cdccb46`, the benchmark's employers send the same bytes at the same due times, but in a way that no shipped client does.
+
+All tests that the manual and the bugs' entries link to by name are in their files. The commands of the first release's README, from `fund` to `advance`, gave the right figures on `369a1561`.
+
+## The check before
 
 | Run | Build | Seed | Result |
 |---|---|---|---|
