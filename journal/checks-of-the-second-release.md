@@ -10,7 +10,12 @@ A further independent review read the changes from `369a1561` to `9e6c53dc`, and
 | Run | Build | Seed | Result |
 |---|---|---|---|
 | Payroll under faults, `--token` | `0a805410` | 96101 | **Failed** `founded_in_reorganizations`, by the second finding below. The other 14 checks were kept. |
-<!--runs-->
+| The audit, with three ledger nodes and with one | `9e6c53dc` | 96001, 96002 | Passed |
+| Payroll under faults, plain and `--token` | `9e6c53dc` | 96004, and 96101 again | Passed. Its six other plays were not run. |
+| All five plays of `make powercut` | `9e6c53dc` | 96005 | Passed |
+| The simulator | `9e6c53dc` | 10,000 seeds | Passed |
+| `storm` | `9e6c53dc` | 96006 | **Failed:** the benchmark was a bottleneck, on an overfull machine. No violation. |
+| `succession` | `9e6c53dc` | 96007 | **Failed** likewise, and payslips took 17 s against 8.5. No violation. |
 
 `make mutants` was **not run** on the final code, for want of time.
 
@@ -21,7 +26,7 @@ A further independent review read the changes from `369a1561` to `9e6c53dc`, and
 | By reading, `network upgrade` exited 4 when the ledger failed (C5). | Fixed in `9926a97c` |
 | By reading, a backlog at operators limited hedged reads of computed values to 200 a second. | Fixed in `d951ec64` |
 | By reading, a key node does not charge a subscriber for the time that its wants and cancels take on the thread of requests (R23). Their queue is bounded. | Open, and not measured |
-| Five key nodes that lack cores still slow old values (B19), as the gateway's author had found. | [A known issue](bugs/starved-key-nodes.md) |
+| Five key nodes that lack cores still slow old values (B19), as the gateway's author had found. | [Open](slow-key-nodes.md), with no test that is expected to fail |
 | By reading, `9e6c53dc` forgives a sender that alternates cheap and overrunning transactions, or averages just under 40 ms (L16). It changes only the order of inclusion. | Not played with such a sender |
 
 These changes to tests are as strict: the operator's reserve, the gateway's old grant, two replanted mutants, the mutants' runner, the blame for a late batch in payroll under faults, and those to the audit, the fronts and `powercut` since `567860a9`.
