@@ -7,7 +7,7 @@ import { Printable } from '../../ui/Printable.tsx'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { columnsOf, tableOf } from '../figures.ts'
 import { withYearsBeforeMove } from '../predecessor.ts'
-import type { YearLine } from '../types.ts'
+import type { Summary, YearLine } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { Action, People } from './People.tsx'
@@ -32,35 +32,56 @@ export function YearChooser({ summary, runs = [], year, onChoose }: ChooserProps
   )
 }
 
+type Opened = {
+  year: number
+  lines: YearLine[]
+  gap?: string
+  isDue: boolean
+  /** Every payment and reversal changes the treasury. The lines are no older than these. A year that had ended has none. */
+  treasuries?: Summary['treasury'][]
+}
+
+function notesOn({ gap, isDue }: Opened, mayBeOutdated: boolean) {
+  const notes = [
+    gap,
+    isDue && 'The sums include payments that are due, and not yet paid.',
+    mayBeOutdated && 'The books have changed since these were opened, so they may be out of date.',
+  ]
+  return notes.filter(Boolean).join(' ')
+}
+
 export function YearCard(books: Books) {
   const { office, summary } = books
   const [year, setYear] = useState(summary.year)
-  // Any change of the treasury may be a payment that they lack.
-  const [opened, setOpened] = useState<{ of: string; lines: YearLine[]; gap?: string }>()
+  const [opened, setOpened] = useState<Opened>()
   const [shown, setShown] = useState<YearLine>()
   const job = useJob()
   const isRunning = year === summary.year
-  const of = `${year} ${isRunning && summary.treasury}`
-  const lines = opened?.of === of ? opened.lines : undefined
+  const statements = opened?.year === year ? opened : undefined
+  const lines = statements?.lines
+  const mayBeOutdated = statements?.treasuries?.includes(summary.treasury) === false
+  const gap = statements && notesOn(statements, mayBeOutdated)
   const next = summary.year + 1
-  const isDue = isRunning && summary.funded_runs < summary.runs
-  const gap = [
-    lines && opened?.gap,
-    isDue && 'The sums include payments that are due, and not yet paid.',
-  ]
-    .filter(Boolean)
-    .join(' ')
 
   const open = () =>
     job.start(async (watch) => {
       setShown(undefined)
+      // The polled summary may not have the pay that was just made.
+      const now = await books.ask('summary', null)
       const own = { year, lines: await office.ask('years', year, watch) }
       const { lines, gap } = await withYearsBeforeMove(office.session, summary, own, watch)
       const names = new Map(books.staff?.map((it) => [getAddress(it.worker), it.name]))
       const named = lines.map((it) => ({ ...it, name: it.name || (names.get(it.worker) ?? '') }))
-      setOpened({ of, lines: named, gap })
+      const isDue = year === now.year && now.funded_runs < now.runs
+      const treasuries = year === now.year ? [summary.treasury, now.treasury] : undefined
+      setOpened({ year, lines: named, gap, isDue, treasuries })
       return { tone: 'idle', words: `${plural(lines.length, 'worker')} had pay in ${year}.` }
     })
+  const choose = (chosen: number) => {
+    if (!job.busy) job.reset()
+    setShown(undefined)
+    setYear(chosen)
+  }
   const startYear = () =>
     confirm(`Book all further pay in ${next}? There is no way back to ${summary.year}.`) &&
     job.start((watch) => carryOut(office, { year: next }, watch, `The tax year is ${next}.`))
@@ -73,7 +94,7 @@ export function YearCard(books: Books) {
   return (
     <Card
       title="Year-end statements"
-      aside={<YearChooser {...books} year={year} onChoose={setYear} />}
+      aside={<YearChooser {...books} year={year} onChoose={choose} />}
     >
       {gap && <Notice tone="warn">{gap}</Notice>}
       <JobState job={job} />
@@ -105,6 +126,11 @@ export function YearCard(books: Books) {
         <button type="button" disabled={job.busy} onClick={lines ? save : open}>
           {lines ? 'Export the statements' : 'Open the statements'}
         </button>
+        {mayBeOutdated && (
+          <button type="button" disabled={job.busy} onClick={open}>
+            Open them again
+          </button>
+        )}
         <button type="button" class="quiet" disabled={job.busy} onClick={startYear}>
           Start tax year {next}
         </button>
