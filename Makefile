@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator bench-gateway fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx openapi programs pages tools
+.PHONY: build dist demo bench bench-pages bench-ledger conformance bench-operator bench-gateway fuzz fuzz-lanes time-lanes mutants audit payroll-under-faults powercut test test-programs check-web lint test-rust test-contracts test-alerts test-record test-web test-harness test-nginx test-open-bugs openapi programs pages tools
 
 # bin/veilpay with the pages in it, and bin/veilpay-lab.
 build: pages
@@ -100,7 +100,7 @@ SIDE_BY_SIDE := $(shell [ $(CORES) -ge 24 ] && echo -j)
 test:
 	$(MAKE) -j -Otarget lint test-contracts test-alerts test-record check-web test-programs
 	$(MAKE) -k $(SIDE_BY_SIDE) -o check-web -o test-programs test-rust test-web
-	$(MAKE) test-harness test-nginx
+	$(MAKE) -o check-web test-harness test-nginx test-open-bugs
 
 # Clippy links nothing, so naming a libFuzzer that is not there spares it the C++ compiler.
 lint:
@@ -150,6 +150,12 @@ test-harness: test-programs
 
 test-nginx: tools test-programs
 	deploy/nginx/test.sh target/debug/veilpay
+
+# Each script must still show its bug. See testing/open-bugs.
+test-open-bugs: tools check-web test-programs
+	tools/needs.sh '/usr/lib/*/faketime/libfaketimeMT.so.1' libfaketime
+	tools/needs.sh /usr/sbin/haproxy haproxy
+	old=$$(tools/released.sh b170554) && VEILPAY_OLD=$$old testing/open-bugs/run.py $(BUGS)
 
 # Writes nodes/gateway/openapi.json from the code.
 openapi:

@@ -11,7 +11,9 @@ linters=.tools/ruff-$RUFF-mypy-$MYPY
     python3 -m pip install --quiet --upgrade --disable-pip-version-check --target "$linters" ruff==$RUFF mypy==$MYPY
 
 xargs "$linters/bin/ruff" check --quiet --no-cache --select E9,F <tools/unchecked-python.txt
-files=$(find . \( -name '.?*' -o -name target -o -name node_modules \) -prune -o -name '*.py' -printf '%P\n' |
+# The open bugs' scripts are tests, so they need no annotations. Each takes all its names from its rig.
+"$linters/bin/ruff" check --quiet --no-cache --select E9,F --ignore F401,F403,F405 testing/open-bugs
+files=$(find . \( -name '.?*' -o -name target -o -name node_modules -o -path './testing/open-bugs/*/*' \) -prune -o -name '*.py' -printf '%P\n' |
     { grep -vxFf tools/unchecked-python.txt || true; })
 for file in $files; do
     "$linters/bin/ruff" check --quiet --no-cache --select E4,E7,E9,F,B "$file"
