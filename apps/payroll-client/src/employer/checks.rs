@@ -3,8 +3,8 @@
 use alloy_primitives::Address;
 use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::{
-    Cents, HireFacts, Micros, Review, review_hire, review_raises,
-    sheet::{NewTerms, Newcomer, Row, Sheet, Terms},
+    Cents, Micros,
+    sheet::{Row, Terms},
 };
 
 use super::{Employer, refuse};
@@ -14,36 +14,13 @@ use crate::{
 };
 
 /// A worker's record, with its salary and limit opened.
-struct Present {
-    worker: abi::Worker,
-    salary: Cents,
-    limit: Cents,
+pub(super) struct Present {
+    pub worker: abi::Worker,
+    pub salary: Cents,
+    pub limit: Cents,
 }
 
 impl<H: Host> Employer<H> {
-    /// What hiring from a file would do, and what may be wrong with that. A contract wallet can be hired.
-    pub async fn review_hire(&self, sheet: &Sheet<Newcomer>) -> Result<Review, Error> {
-        let records = self.firm.workers(&self.accounts(&sheet.rows).await?).await?;
-        let employed =
-            sheet.rows.iter().zip(records).filter(|(_, it)| it.worker.isEmployed).map(|(row, _)| row.worker);
-        let on = self.firm.host.network();
-        let mut contracts =
-            vec![self.firm.address(), on.executor, on.decryption, on.app_registry, on.releases];
-        // Ledgers keep their precompiles at the lowest addresses.
-        let lowest = sheet.rows.iter().map(|row| row.worker).filter(|it| it.starts_with(&[0; 18]));
-        contracts.extend(lowest.filter(|it| !it.is_zero()));
-        let terms = sheet.with_values(sheet.rows.iter().map(|row| row.value.terms));
-        Ok(review_hire(&terms, &HireFacts { employed: employed.collect(), contracts }))
-    }
-
-    /// What changing terms from a file would do, and what may be wrong with that.
-    pub async fn review_terms(&self, sheet: &Sheet<NewTerms>) -> Result<Review, Error> {
-        let rows = sheet.rows.iter().zip(self.present(&sheet.rows).await?);
-        Ok(review_raises(
-            &sheet.with_values(rows.map(|(row, now)| (now.salary, row.value.salary.unwrap_or(now.salary)))),
-        ))
-    }
-
     /// Each worker's salary, and its limit if it has credit. Both are nothing for somebody who does not work here.
     pub async fn terms(&self, workers: &[Address]) -> Result<Vec<(Cents, Option<Cents>)>, Error> {
         let rows: Vec<_> = workers.iter().map(|&worker| Row { line: 0, worker, value: () }).collect();
@@ -108,7 +85,7 @@ impl<H: Host> Employer<H> {
         if reasons.is_empty() { Ok(()) } else { Err(Error::LimitsAbovePay(reasons)) }
     }
 
-    async fn present<T>(&self, rows: &[Row<T>]) -> Result<Vec<Present>, Error> {
+    pub(super) async fn present<T>(&self, rows: &[Row<T>]) -> Result<Vec<Present>, Error> {
         let accounts = self.accounts(rows).await?;
         let records = self.firm.workers(&accounts).await?;
         let staff = accounts.iter().zip(&records).filter(|(_, it)| it.worker.isEmployed);

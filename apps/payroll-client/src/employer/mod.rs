@@ -11,6 +11,7 @@ mod money;
 mod outsiders;
 mod paying;
 mod register;
+mod reviews;
 mod steps;
 mod years;
 

@@ -1,26 +1,22 @@
-//! What comes before and after the steps of a payday: its review, the proofs for its repayments, and confirming it.
+//! What comes before and after the steps of a payday: its checks, the proofs for its repayments, and confirming it.
 //!
 //! The contract skips whoever has pay for the period, whatever that pay was. So it is checked here that each such
 //! worker got just what its row says, before anything is sent and again afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::{Address, Bytes};
 use alloy_sol_types::SolCall;
 use serde::Serialize;
-use veilpay_payroll_rules::{
-    ChosenPeriod, EarlierPeriod, Employee, PayFacts, Rate, Review, review_pay,
-    sheet::{Column, Row, Sheet, SheetError},
-};
+use veilpay_payroll_rules::{Rate, sheet::SheetError};
 
 use super::{Employer, refuse};
 use crate::{
-    Amounts, Error, Host, Job, PayPeriod, Payday, Prepared, Progress,
+    Amounts, Error, Host, Job, Payday, Prepared, Progress,
     abi::{Contract, Contract::ContractErrors as Refusal, Views::Standing},
     bindings::{self, Digest},
     cover::Claim,
     firm::{VALIDITY_S, in_parallel},
-    job::Inputs,
 };
 
 /// How many of a file's workers were still to be paid, and how many had been before.
@@ -45,86 +41,6 @@ impl<H: Host> Employer<H> {
         let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
         let rows = payday.rows.iter().zip(standings);
         Ok(rows.filter(|(_, it)| it.daysPaid == 0).map(|(row, _)| row.value.amounts).collect())
-    }
-
-    /// What a payday would do, and what may be wrong with that. `unused` and `skipped` are those of its file.
-    pub async fn review(
-        &self,
-        payday: &Payday,
-        unused: Vec<Column>,
-        skipped: Vec<u64>,
-    ) -> Result<Review, Error> {
-        self.check_payday(payday).await?;
-        let (summary, accounts) = (self.firm.summary().await?, self.accounts(&payday.rows).await?);
-        let mut members = self.firm.members().await?;
-        let everyone: Vec<_> = members.iter().map(|member| member.account).collect();
-        let standings = self.firm.standings(&payday.period, &everyone).await?;
-        let has_begun = standings.iter().any(|it| !it.entry.run.is_zero());
-
-        let (is_ordinary, in_file) =
-            (payday.period.off_cycle.is_none(), BTreeMap::from_iter(accounts.iter().zip(&payday.rows)));
-        // Nobody is missed in off-cycle pay.
-        let is_served = |(it, account): &(Standing, Address)| {
-            it.daysPaid != 0 || !(is_ordinary || in_file.contains_key(account))
-        };
-        let served: BTreeSet<_> =
-            standings.into_iter().zip(everyone).filter(is_served).map(|(_, it)| it).collect();
-        members.retain(|member| !member.salary.is_zero());
-        for member in &mut members {
-            let is_regular = in_file.get(&member.account).is_some_and(|row| !row.value.amounts.is_itemised());
-            if !(is_regular && is_ordinary) || served.contains(&member.account) {
-                member.salary = B256::ZERO;
-            }
-        }
-        let salaries = self.open_terms(members.iter().map(|it| (it.account, it.salary))).await?;
-
-        let PayPeriod { dates, off_cycle } = payday.period;
-        let facts = PayFacts {
-            period: Some(ChosenPeriod {
-                name: off_cycle.unwrap_or(dates.name()),
-                dates: Some(dates),
-                has_begun,
-            }),
-            year: summary.year,
-            treasury: self.funds().await?.free(),
-            staff: members
-                .iter()
-                .map(|it| Employee { worker: it.account, salary: Some(salaries[&it.salary]) })
-                .collect(),
-            already_paid: served.iter().copied().collect(),
-            earlier: if is_ordinary { self.last_period(summary.runs.to()).await? } else { Vec::new() },
-            contracts: Vec::new(),
-        };
-        let rows = payday.rows.iter().zip(&accounts).map(|(row, &worker)| Row {
-            line: row.line,
-            worker,
-            value: row.value.amounts.beyond_salary(),
-        });
-        let mut sheet = Sheet { rows: rows.collect(), unused, skipped };
-        let mut review = review_pay(&sheet, &facts);
-        if sheet.unused.iter().any(|column| column.names.is_some()) {
-            sheet.rows.retain(|row| !served.contains(&row.worker));
-            review.doubt_names(
-                &sheet,
-                &self.staff().await?.into_iter().map(|it| (it.worker, it.name)).collect(),
-            );
-        }
-        Ok(review)
-    }
-
-    /// Only its length matters to a review, since the contract itself knows who has which days.
-    async fn last_period(&self, runs: u32) -> Result<Vec<EarlierPeriod>, Error> {
-        for run in (1..=runs).rev() {
-            if let PayPeriod { dates, off_cycle: None } = PayPeriod::of(&self.firm.run(run).await?) {
-                return Ok(vec![EarlierPeriod {
-                    run,
-                    name: Some(dates.name()),
-                    is_of_this_year: true,
-                    paid: Vec::new(),
-                }]);
-            }
-        }
-        Ok(Vec::new())
     }
 
     pub(super) async fn check_payday(&self, payday: &Payday) -> Result<(), Error> {
