@@ -33,19 +33,25 @@ const platform = [
 exports.push(`export const platform = {\n${platform.join('')}}\n`)
 
 // Code that runs behind a proxy has no arguments and no immutables, so its hashes are enough.
-const hashes = ['Committees', 'Checkpoints', 'Token'].map((name) => {
-  const [creation, runtime] = ['bin', 'runtime'].map((kind) =>
-    keccak256(codeOf(`artifacts/${name}.${kind}`)),
+function hashesIn(folder, modules) {
+  const plain = ['Committees', 'Checkpoints', 'Token'].map((name) => {
+    const [creation, runtime] = ['bin', 'runtime'].map((kind) =>
+      keccak256(codeOf(`${folder}/${name}.${kind}`)),
+    )
+    return { name: name.toLowerCase(), creation, runtime }
+  })
+  // Each module of a firm's code is created with the hash of the next, so the first one's covers them all.
+  const payroll = modules.reduce(
+    (next, module) => keccak256(concat([codeOf(`${folder}/Firm${module}.bin`), next])),
+    zeroHash,
   )
-  return [name.toLowerCase(), { creation, runtime }]
-})
-// Each module of a firm's code is created with the hash of the next, so the first one's covers them all.
-const payroll = ['Readers', 'Staff', 'Views', 'Payments', 'Office'].reduce(
-  (next, module) => keccak256(concat([codeOf(`artifacts/Firm${module}.bin`), next])),
-  zeroHash,
-)
-exports.push(`export const firstPayrollCode: Hex = '${payroll}'\n`)
-exports.push(`export const firstCode = ${JSON.stringify(Object.fromEntries(hashes))} as const\n`)
+  return { plain, payroll }
+}
+const firstCodes = [
+  hashesIn('artifacts', ['Readers', 'Staff', 'Views', 'Payments', 'Office']),
+  hashesIn('released/4cd33282', ['Readers', 'Staff', 'Views', 'Payments', 'Office']),
+]
+exports.push(`export const firstCodes = ${JSON.stringify(firstCodes)} as const\n`)
 
 const header = "// Written by scripts/embed-artifacts.mjs.\n\nimport type { Hex } from 'viem'\n\n"
 writeFileSync(path('../src/artifacts.ts'), header + exports.join(''))

@@ -21,9 +21,10 @@ import {
   zeroHash,
 } from 'viem'
 import { call, readContract } from 'viem/actions'
-import { checkpointsAbi, firstCode, firstPayrollCode, NetworkProbe, platform } from './artifacts.ts'
+import { checkpointsAbi, firstCodes, NetworkProbe, platform } from './artifacts.ts'
 import { readLasting, readNewest } from './blocks.ts'
 import { UnverifiedNetworkError } from './errors.ts'
+import { at } from './lists.ts'
 import type { Founding, Member, Network } from './network.ts'
 
 type Artifact = keyof typeof platform
@@ -61,21 +62,6 @@ export function checkAddresses(network: Network): Creation[] {
   const creations = founding ? checkFounding(network, founding) : []
   const create = factory(contracts.factory, creations)
 
-  const codes = Object.entries(firstCode).map(([name, { creation, runtime }]) => {
-    const address = getCreate2Address({
-      from: contracts.factory,
-      salt: zeroHash,
-      bytecodeHash: creation,
-    })
-    creations.push({ name: `${name}' code`, address, codeHash: () => runtime })
-    return address
-  })
-  // Only its address is checked, which spares every page the 75 KB of its code.
-  const payroll = getCreate2Address({
-    from: contracts.factory,
-    salt: zeroHash,
-    bytecodeHash: firstPayrollCode,
-  })
   const founders = encode('(address[], uint8, address[], bytes32[], uint8, uint32, address)', [
     addressesOf(network.operators),
     network.operatorQuorum,
@@ -85,13 +71,11 @@ export function checkAddresses(network: Network): Creation[] {
     network.changeDelayS,
     founding?.keyGeneration ?? zeroAddress,
   ])
-  const table = encode(
-    'bytes32[], address[], bytes',
-    [...Object.keys(firstCode), 'payroll'].map(codeName),
-    [...codes, payroll],
-    founders,
-  )
-  const releases = create('releases', 'Releases', { committees: contracts.committees }, table)
+  // The addresses follow from the code that a network began with, whatever it runs now.
+  const candidates = firstCodes.map((code) => beginWith(code, network, founders))
+  const { releases, made } =
+    candidates.find((it) => isAddressEqual(it.releases, contracts.releases)) ?? at(candidates, 0)
+  creations.push(...made)
   const proxies = [
     ['committees', founders],
     ['checkpoints', encode('address', founding?.checkpoints ?? zeroAddress)],
@@ -114,6 +98,32 @@ export function checkAddresses(network: Network): Creation[] {
   if (!founding) checkExecutor(network, contracts, creations)
   checkAppContracts(network, contracts, creations)
   return creations
+}
+
+function beginWith(
+  { plain, payroll }: (typeof firstCodes)[number],
+  { contracts }: Network,
+  founders: Hex,
+) {
+  const addressOf = (bytecodeHash: Hex) =>
+    getCreate2Address({ from: contracts.factory, salt: zeroHash, bytecodeHash })
+  const made: Creation[] = plain.map(({ name, creation, runtime }) => ({
+    name: `${name}' code`,
+    address: addressOf(creation),
+    codeHash: () => runtime,
+  }))
+  // Of payroll only the address is checked, which spares every page the 100 KB of its code.
+  const table = encode(
+    'bytes32[], address[], bytes',
+    [...plain.map(({ name }) => name), 'payroll'].map(codeName),
+    [...made.map(({ address }) => address), addressOf(payroll)],
+    founders,
+  )
+  const create = factory(contracts.factory, made)
+  return {
+    releases: create('releases', 'Releases', { committees: contracts.committees }, table),
+    made,
+  }
 }
 
 function checkFounding(network: Network, founding: Founding): Creation[] {

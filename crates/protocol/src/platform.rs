@@ -69,12 +69,67 @@ macro_rules! create {
     }};
 }
 
+/// Gives the addresses of one release's code, in the order of `PROXIED`. A firm's modules (`Firm.sol`) are listed from
+/// the last to the first, which leads to the others.
+macro_rules! code_of {
+    ($committees:literal, $checkpoints:literal, $token:literal, [$($module:literal),*]) => {
+        |by: Factory| {
+            let committees = create!(by, "committees' code" = $committees());
+            let checkpoints = create!(by, "checkpoints' code" = $checkpoints());
+            let token = create!(by, "token's code" = $token());
+            let (mut next, mut hash) = (Address::ZERO, B256::ZERO);
+            $(
+                if let Some(later) = by.creations.last().filter(|later| later.address == next) {
+                    hash = keccak256(later.init_code());
+                }
+                next = create!(by, "payroll's code" = $module(hash), _next: next);
+            )*
+            [committees, checkpoints, token, next]
+        }
+    };
+}
+
+type Code = fn(Factory) -> [Address; 4];
+
+const PROXIED: [&str; 4] = ["committees", "checkpoints", "token", "payroll"];
+
+const PRESENT_CODE: Code = code_of!(
+    "artifacts/Committees",
+    "artifacts/Checkpoints",
+    "artifacts/Token",
+    [
+        "artifacts/FirmReaders",
+        "artifacts/FirmStaff",
+        "artifacts/FirmViews",
+        "artifacts/FirmPayments",
+        "artifacts/FirmOffice"
+    ]
+);
+
+/// A network's addresses follow from the code that it began with, whatever it runs now.
+const EARLIER_CODE: [Code; 1] = [code_of!(
+    "released/4cd33282/Committees",
+    "released/4cd33282/Checkpoints",
+    "released/4cd33282/Token",
+    [
+        "released/4cd33282/FirmReaders",
+        "released/4cd33282/FirmStaff",
+        "released/4cd33282/FirmViews",
+        "released/4cd33282/FirmPayments",
+        "released/4cd33282/FirmOffice"
+    ]
+)];
+
 impl Platform {
     /// What `factory` must create for the first committees of `network`, after what the founding one did.
     /// `sdk/src/platform.ts` has the same list.
     ///
     /// A constructor in it may give `msg.sender` no power, and its immutables may not depend on the block.
     pub fn derive(network: &Network, factory: Address) -> Self {
+        Self::begun_with(PRESENT_CODE, network, factory)
+    }
+
+    fn begun_with(code: Code, network: &Network, factory: Address) -> Self {
         let (network, mut creations) = (network.as_deployed(), Vec::new());
         let founded = network.contracts.founding.map(|named| derive_founding(network, named, &mut creations));
         let (founding, change_delay_s) =
@@ -82,14 +137,8 @@ impl Platform {
         let (old, by) =
             (founding.unwrap_or_default(), Factory { address: factory, creations: &mut creations });
 
-        let (names, codes): (Vec<_>, Vec<_>) = [
-            (code_name("committees"), create!(by, "committees' code" = "artifacts/Committees"())),
-            (code_name("checkpoints"), create!(by, "checkpoints' code" = "artifacts/Checkpoints"())),
-            (code_name("token"), create!(by, "token's code" = "artifacts/Token"())),
-            (code_name("payroll"), derive_payroll(Factory { address: factory, creations: by.creations })),
-        ]
-        .into_iter()
-        .unzip();
+        let names = PROXIED.map(code_name).to_vec();
+        let codes = code(Factory { address: factory, creations: by.creations }).to_vec();
         let founders = Founders { foundingKey: old.key_generation, ..founders(network) };
         let founders = Bytes::from(founders.abi_encode());
         let releases = create!(by, "releases" = "artifacts/Releases"(names, codes, founders.clone()));
@@ -128,7 +177,10 @@ impl Platform {
 
     /// The contracts that `network` names, if each is where the genuine one must be. It takes no ledger.
     pub fn check(network: &Network) -> Result<Self, NetworkError> {
-        let platform = Self::derive(network, network.contracts.factory);
+        let begun_with = |code| Self::begun_with(code, network, network.contracts.factory);
+        let platform = ([PRESENT_CODE].into_iter().chain(EARLIER_CODE).map(begun_with))
+            .find(|it| it.contracts.releases == network.contracts.releases)
+            .unwrap_or_else(|| begun_with(PRESENT_CODE));
         let listed = |contracts: &Contracts| {
             let old = contracts.founding.unwrap_or_default();
             let new = if network.needs_upgrade() { Contracts::default() } else { *contracts };
@@ -151,27 +203,6 @@ impl Platform {
             None => Ok(platform),
         }
     }
-}
-
-/// The modules of a firm's code (`Firm.sol`), from the last to the first, whose address this gives.
-fn derive_payroll(by: Factory) -> Address {
-    let (mut next, mut hash) = (Address::ZERO, B256::ZERO);
-    macro_rules! modules {
-        ($($artifact:literal),*) => {$(
-            if let Some(later) = by.creations.last().filter(|later| later.address == next) {
-                hash = keccak256(later.init_code());
-            }
-            next = create!(by, "payroll's code" = $artifact(hash), _next: next);
-        )*};
-    }
-    modules!(
-        "artifacts/FirmReaders",
-        "artifacts/FirmStaff",
-        "artifacts/FirmViews",
-        "artifacts/FirmPayments",
-        "artifacts/FirmOffice"
-    );
-    next
 }
 
 /// A name in `Releases`, as the contracts take it.
