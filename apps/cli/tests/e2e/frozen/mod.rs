@@ -1,6 +1,7 @@
-//! What the first release stored opens whole, and goes on working. See testing/frozen.
+//! What a release stored opens whole, and goes on working. See testing/frozen.
 
 mod anvil;
+mod second_release;
 mod stores;
 
 use std::{fs, path::Path, process::Command, sync::Arc};
@@ -8,7 +9,7 @@ use std::{fs, path::Path, process::Command, sync::Arc};
 use alloy_primitives::I256;
 use alloy_sol_types::sol;
 use futures::{StreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 use veilpay_chain::{Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
@@ -34,8 +35,9 @@ sol! {
     }
 }
 
+/// Of the first release's networks.
 #[derive(Deserialize)]
-struct Expected {
+pub struct Expected {
     firms: Firms,
     apps: Apps,
     reads: Vec<Read>,
@@ -70,15 +72,15 @@ struct Read {
 }
 
 /// A frozen network in a new folder, where it gets new ports. It is stopped when this is dropped.
-pub struct Thawed {
+pub struct Thawed<E = Expected> {
     dir: tempfile::TempDir,
-    expected: Expected,
+    expected: E,
 }
 
-impl Thawed {
-    pub fn unpack(name: &str) -> Self {
+impl<E: DeserializeOwned> Thawed<E> {
+    fn of_release(release: &str, name: &str) -> Self {
         let (frozen, dir) =
-            (checkout().join("testing/frozen/b170554").join(name), tempfile::tempdir().unwrap());
+            (checkout().join("testing/frozen").join(release).join(name), tempfile::tempdir().unwrap());
         let tar =
             Command::new("tar").arg("-xf").arg(frozen.with_extension("tar.xz")).current_dir(&dir).status();
         assert!(tar.unwrap().success());
@@ -106,15 +108,22 @@ impl Thawed {
         Client::connect(network_file::read(&self.dir().join(".veilpay/network.toml")).unwrap()).await.unwrap()
     }
 
+    async fn run(&self, Read { command, exit, figures }: &Read) {
+        let ran = veilpay(self.dir(), &format!("{command} --json")).await;
+        assert_eq!(ran.code, *exit, "{command}: {ran:#?}");
+        let shown: Value = serde_json::from_str(&ran.stdout).unwrap_or_default();
+        figures.iter().for_each(|(name, figure)| assert_eq!(shown[name], *figure, "{name} of {command}"));
+    }
+
     async fn compare(&self, reads: &[Read]) {
         assert!(!reads.is_empty());
-        let compare = async |Read { command, exit, figures }: &Read| {
-            let ran = veilpay(self.dir(), &format!("{command} --json")).await;
-            assert_eq!(ran.code, *exit, "{command}: {ran:#?}");
-            let shown: Value = serde_json::from_str(&ran.stdout).unwrap_or_default();
-            figures.iter().for_each(|(name, figure)| assert_eq!(shown[name], *figure, "{name} of {command}"));
-        };
-        stream::iter(reads).for_each_concurrent(READS_AT_ONCE, compare).await;
+        stream::iter(reads).for_each_concurrent(READS_AT_ONCE, |read| self.run(read)).await;
+    }
+}
+
+impl Thawed {
+    pub fn unpack(name: &str) -> Self {
+        Self::of_release("b170554", name)
     }
 
     async fn savings(&self, client: &Client) -> i128 {
@@ -200,12 +209,12 @@ impl Thawed {
     }
 }
 
-impl Drop for Thawed {
+impl<E> Drop for Thawed<E> {
     fn drop(&mut self) {
-        _ = command(self.dir(), "down").output();
+        _ = command(self.dir.path(), "down").output();
         if std::thread::panicking() {
             self.dir.disable_cleanup(true);
-            eprintln!("the nodes' logs are in {}", self.dir().display());
+            eprintln!("the nodes' logs are in {}", self.dir.path().display());
         }
     }
 }

@@ -1,52 +1,34 @@
 #!/usr/bin/env python3
-"""Usage: freeze.py CHECKOUT NAME
+"""Usage: first_release.py CHECKOUT NAME
 
-Makes NAME.tar.xz and NAME.json beside this file. CHECKOUT is one of b170554, after `make build tools`.
+Makes NAME.tar.xz and NAME.json in ../b170554. CHECKOUT is one of b170554, after `make build tools`.
 """
 
 import json
-import os
 import re
 import shutil
 import socket
-import struct
 import subprocess
 import sys
-import tarfile
 import tempfile
 import time
-import tomllib
 import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
-from story import Site, play
+from first_story import play
+from freezer import FROZEN_AT, HERE, Site, check, environment, store, wait_for_checkpoints
 
-HERE = Path(__file__).resolve().parent
 SHAPES = {
     "one-ledger": "--operators 20 --key-nodes 13 --block-ms 300",
     "three-ledgers": "--operators 4 --key-nodes 4 --gateways 2 --block-ms 200 --ledger-nodes 3",
     "anvil": "--operators 4 --key-nodes 4 --gateways 1 --no-registrar",
 }
-# 1 March 2025. Every program's clock is set back to it, so that each later opening is after a long pause.
-FROZEN_AT = 1_740_787_200
 ANVILS_FIRST_KEY = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80"
 DEPOSITS = [("ann", 1200), ("ann", 34)]
 PLEDGES = [("ann", 2**32 - 1), ("bo", 70_001), ("di", 5)]
-
-
-def environment(checkout: Path, scratch: Path) -> dict[str, str]:
-    source = HERE / "../../payroll-under-faults/clock.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", scratch / "clock.so", source], check=True)
-    (scratch / "offset").write_bytes(struct.pack("qq", FROZEN_AT - int(time.time()), 0))
-    return {
-        **os.environ,
-        "PATH": f"{checkout}/target/release:{checkout}/.tools/bin:{os.environ['PATH']}",
-        "LD_PRELOAD": str(scratch / "clock.so"),
-        "CLOCK_OFFSET": str(scratch / "offset"),
-    }
 
 
 @contextmanager
@@ -85,33 +67,6 @@ def play_apps(site: Site, checkout: Path, project: Path, pages: str) -> dict[str
     return {app: {"address": at[app], "sum": sum(amount for _, amount in parts)} for app, parts in sums.items()}
 
 
-def check(site: Site, reads: list[dict[str, Any]]) -> None:
-    """The release itself must agree with the books."""
-    for read in reads:
-        try:
-            shown, code = site.veilpay(read["command"]), 0
-        except subprocess.CalledProcessError as failure:
-            shown, code = {}, failure.returncode
-        if code != read["exit"] or {name: shown[name] for name in read["figures"]} != read["figures"]:
-            sys.exit(f"expected {read}, but it ended with {code} and showed {shown}")
-
-
-def wait_for_checkpoints(site: Site) -> None:
-    def status(operator: dict[str, str]) -> Any:
-        with urllib.request.urlopen(f"{operator['url']}/v1/status") as reply:
-            return json.load(reply)
-
-    operators = tomllib.loads((site.folder / ".veilpay/network.toml").read_text())["operators"]
-    head = status(operators[0])["head"]
-    while any(status(operator)["recorded_through"] < head for operator in operators):
-        time.sleep(0.5)
-
-
-def without_logs_or_owners(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
-    entry.uid, entry.gid, entry.uname, entry.gname, entry.mtime = 0, 0, "", "", FROZEN_AT
-    return None if Path(entry.name).name in ("node.log", "up.log") else entry
-
-
 def freeze(checkout: Path, name: str, scratch: Path) -> None:
     site = Site(scratch / "site", environment(checkout, scratch))
     site.folder.mkdir()
@@ -123,9 +78,7 @@ def freeze(checkout: Path, name: str, scratch: Path) -> None:
         expected["apps"] = play_apps(site, checkout, scratch / "project", pages)
         check(site, expected["reads"])
         wait_for_checkpoints(site)
-    with tarfile.open(HERE / f"{name}.tar.xz", "w:xz") as archive:
-        archive.add(site.folder, ".", filter=without_logs_or_owners)
-    (HERE / f"{name}.json").write_text(json.dumps(expected).replace('{"command"', '\n{"command"').replace(" \n", "\n") + "\n")
+    store(site, expected, HERE / "../b170554" / name)
 
 
 if __name__ == "__main__":

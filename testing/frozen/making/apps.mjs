@@ -1,5 +1,5 @@
 // Puts the guide's jar and two tallies on a network, with the released SDK, and prints their addresses.
-// freeze.py runs it in a folder that has the keys, network.json and the compiled contracts.
+// first_release.py runs it in a folder that has the keys, network.json and the compiled contracts.
 
 import { readFileSync } from 'node:fs'
 import { ledgerChain, ledgerTransport, parseNetwork, veilActions } from '@veilpay/sdk'

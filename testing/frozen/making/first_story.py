@@ -1,57 +1,16 @@
 """What happens on each frozen network. Every step is both given to the program and entered in the books."""
 
-import json
 import subprocess
 import threading
-import tomllib
-import urllib.request
-from dataclasses import dataclass, field
 from decimal import Decimal
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from pathlib import Path
 from typing import Any
 
 from books import WITHHELD, Books, Worker, micros, show, show_all
+from freezer import Site, detour
 
 PARTIES = ("boss", "baker", "ann", "bo", "cy", "di", "ed", "auditor", "former-auditor", "taxman")
 REFUSED = 4
 UNFINISHED = {"ed": "12.34", "ann": "56.78", "di": "0"}
-
-
-@dataclass
-class Site:
-    """A folder with a running network and every party's key."""
-
-    folder: Path
-    env: dict[str, str]
-    addresses: dict[str, str] = field(default_factory=dict)
-    reads: list[dict[str, object]] = field(default_factory=list)
-
-    def run(self, *command: str) -> str:
-        return subprocess.run(command, cwd=self.folder, env=self.env, check=True, text=True, stdout=subprocess.PIPE).stdout
-
-    def veilpay(self, command: str) -> Any:
-        return json.loads(self.run("veilpay", "--json", *command.split()))
-
-
-def link_for_one_transaction(ledger: str) -> ThreadingHTTPServer:
-    """A way to the ledger that hangs up on every transaction but the first."""
-    ticket = threading.Semaphore(1)
-
-    class Link(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            """No WebSocket, so the client polls."""
-
-        def do_POST(self) -> None:
-            call = self.rfile.read(int(self.headers["Content-Length"]))
-            if b"eth_sendRawTransaction" in call and not ticket.acquire(blocking=False):
-                return
-            with urllib.request.urlopen(urllib.request.Request(ledger, call, {"Content-Type": "application/json"})) as reply:
-                self.send_response_only(200)
-                self.end_headers()
-                self.wfile.write(reply.read())
-
-    return ThreadingHTTPServer(("127.0.0.1", 0), Link)
 
 
 class Firm:
@@ -98,19 +57,13 @@ class Firm:
 
     def pay_only_one(self, run: int, **bonuses: str) -> None:
         """Pays through a link that lets one transaction by. It may be any worker's."""
-        network = (self.site.folder / ".veilpay/network.toml").read_text()
-        ledger = tomllib.loads(network)["ledger"]
-        with link_for_one_transaction(ledger.split(",")[0]) as link:
-            threading.Thread(target=link.serve_forever, daemon=True).start()
-            detour = self.site.folder / "detour.toml"
-            detour.write_text(network.replace(ledger, f"http://127.0.0.1:{link.server_port}"))
+        ticket = threading.Semaphore(1)
+        with detour(self.site, lambda call: b"eth_sendRawTransaction" not in call or ticket.acquire(blocking=False)) as options:
             try:
-                self.pay(run, "--batch 1 --timeout 15 --network detour.toml", **bonuses)
+                self.pay(run, f"--batch 1 {options}", **bonuses)
             except subprocess.CalledProcessError:
                 [name] = (name for name in bonuses if self.has_payslip(run, name))
                 self.books.pay(run, name, micros(bonuses[name]))
-            detour.unlink()
-            link.shutdown()
 
     def has_payslip(self, run: int, name: str) -> bool:
         try:

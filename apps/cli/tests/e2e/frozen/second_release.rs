@@ -1,0 +1,36 @@
+//! The second release's firms keep their figures, their money and their references.
+
+use serde::Deserialize;
+
+use super::{Read, Thawed, stores};
+
+#[derive(Deserialize)]
+struct Expected {
+    reads: Vec<Read>,
+    /// For each firm, commands to run in order.
+    sequels: Vec<Vec<Read>>,
+}
+
+async fn assert_opens_whole(name: &str) {
+    let thawed = Thawed::<Expected>::of_release("4cd33282", name);
+    let client = thawed.up("").await;
+    assert_eq!(stores::operators_that_worked(&client).await, [0usize; 0]);
+    thawed.compare(&thawed.expected.reads).await;
+    assert_eq!(thawed.expected.sequels.len(), 4);
+    let play = async |sequel: &Vec<Read>| {
+        for step in sequel {
+            thawed.run(step).await;
+        }
+    };
+    futures::future::join_all(thawed.expected.sequels.iter().map(play)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_that_it_founded_opens_whole_and_all_its_money_can_be_spent() {
+    assert_opens_whole("founded").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_that_it_upgraded_opens_whole_and_all_its_money_can_be_spent() {
+    assert_opens_whole("upgraded").await;
+}
