@@ -9,6 +9,15 @@ import {Releases} from "../src/upgrades/Releases.sol";
 import {Network} from "../test/support/Network.sol";
 import {vm} from "../test/support/Test.sol";
 
+/// @dev Tells whether two calls are in one transaction.
+contract TransactionProbe {
+    bool private transient _wasCalled;
+
+    function wasCalled() external returns (bool was) {
+        (was, _wasCalled) = (_wasCalled, true);
+    }
+}
+
 /// @title A network for `forge test`
 /// @notice The contracts are the real ones, so access and bounds are checked as on a ledger. But values
 /// are plaintext, no proof is checked, and there is nothing to wait for. Give your contract's
@@ -16,7 +25,12 @@ import {vm} from "../test/support/Test.sol";
 /// @dev It learns of operations from `vm.getRecordedLogs`, so a test must not take those itself.
 abstract contract VeilTest is Network {
     /// @notice Call it first in `setUp`.
+    /// @dev Without `--isolate`, forge runs a whole test as one transaction. A right that ends with its
+    /// transaction would then last from call to call, and hide a forgotten `allowThis`.
     function startVeil() internal {
+        TransactionProbe probe = new TransactionProbe();
+        probe.wasCalled();
+        require(!probe.wasCalled(), "VeilTest needs `forge test --isolate`");
         vm.recordLogs();
     }
 

@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {VeilTest} from "../mock/VeilTest.sol";
 import {Committees} from "../src/Committees.sol";
 import {Veil, eint} from "../src/Veil.sol";
+import {AccessList} from "../src/executor/AccessList.sol";
 import {vm} from "./support/Test.sol";
 
 /// @dev The example of docs/porting.md.
@@ -38,6 +39,19 @@ contract Budget {
     }
 }
 
+contract Forgetful {
+    eint private _sum;
+
+    constructor(address decryption) {
+        Veil.connect(decryption);
+    }
+
+    function add(bytes calldata amount) external {
+        _sum = _sum.add(Veil.fromExternal(amount, 8));
+    }
+}
+
+/// forge-config: default.isolate = true
 contract MockTest is VeilTest {
     function setUp() public {
         startVeil();
@@ -63,6 +77,20 @@ contract MockTest is VeilTest {
         budget.settle(signatures);
         vm.assertEq(decrypt(budget.left(), address(this)), int256(uint256(limit - amount)));
         vm.assertFalse(canDecrypt(budget.left(), address(1)));
+    }
+
+    function test_aContractThatForgetsAllowThisLosesItsValueAsOnALedger() public {
+        Forgetful app = new Forgetful(address(decryption));
+        app.add(encrypt(1200, 8, address(app), address(this)));
+        bytes memory second = encrypt(34, 8, address(app), address(this));
+        vm.expectPartialRevert(AccessList.NotAllowed.selector);
+        app.add(second);
+    }
+
+    /// forge-config: default.isolate = false
+    function test_theMockRefusesATestThatIsOneTransaction() public {
+        vm.expectPartialRevert(bytes4(keccak256("Error(string)")));
+        this.setUp();
     }
 
     function test_aWitnessWithoutCarriesIsRefused() public {

@@ -3,6 +3,7 @@
 import { type Client, createClient, custom, hexToBytes } from 'viem'
 import { readContract } from 'viem/actions'
 import { committeesAbi } from './abi.ts'
+import { onAbort } from './abort.ts'
 import { type NewestTag, readLasting } from './blocks.ts'
 import { type Engine, inlineEngine } from './engine.ts'
 import { Epochs } from './epochs.ts'
@@ -97,8 +98,8 @@ function untilSuccess<T>(attempt: () => Promise<T>) {
     const forget = () => {
       if (latest === ours) latest = undefined
     }
-    signal?.addEventListener('abort', forget)
-    await ours.finally(forget)
+    const stopListening = onAbort(signal, forget)
+    await ours.finally(forget).finally(stopListening)
     succeeded = ours
     return ours
   }

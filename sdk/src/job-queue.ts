@@ -1,5 +1,6 @@
 /** The jobs that wait for a thread, in an order that keeps opening reads when there are too many. */
 
+import { onAbort } from './abort.ts'
 import { Line } from './line.ts'
 
 /** An urgent job goes ahead of those that have not begun. */
@@ -69,7 +70,7 @@ export class JobQueue<Thread> {
     if (known) return known
     const action = { hasBegun: false, waiting: new Set<Entry<Thread>>() }
     if (signal) this.#actions.set(signal, action)
-    signal?.addEventListener('abort', () => this.#dropAll(action, signal.reason))
+    onAbort(signal, () => this.#dropAll(action, signal?.reason))
     return action
   }
 

@@ -1,5 +1,6 @@
 /** Bounds how many tasks run at once. */
 
+import { onAbort } from './abort.ts'
 import type { JobOptions } from './job-queue.ts'
 
 export class Limiter {
@@ -20,10 +21,10 @@ export class Limiter {
         reject(signal?.reason)
       }
       const start = () => {
-        signal?.removeEventListener('abort', leave)
+        stopListening()
         resolve()
       }
-      signal?.addEventListener('abort', leave)
+      const stopListening = onAbort(signal, leave)
       queue.add(start)
       this.#admit()
     })

@@ -24,6 +24,8 @@ type Options = {
   onDenial?: () => void
   priority?: Priority
   expected?: bigint
+  /** The block of the grant, and the brief wait until it is final. */
+  grantedIn?: bigint
   finality?: Promise<void>
 }
 
@@ -112,12 +114,16 @@ export class DecryptSession {
   }
 
   /**
-   * A gateway's refusal ends a request only if the ledger bears it out. Gives null if it first does and then does not.
+   * A gateway's refusal ends a request only if the ledger bears it out. Gives null if it cannot tell yet.
    * A backend that stopped on an abandoned fork can pass for the head. But it makes no higher block, so
    * a denial must hold in one of those too.
    */
   async #confirmRefusal() {
     const { context, request, wait } = this
+    const { grantedIn } = this.options
+    // An endpoint that lags has yet to get the grant, or is still on a fork without it.
+    if (grantedIn && (await getNewestBlock(context.ledger, 'finalized')).number < grantedIn)
+      return null
     const first = await getNewestBlock(context.ledger, 'latest')
     const refusal = await refusalAt(first, context, request)
     if (!(refusal instanceof AccessDeniedError)) return refusal

@@ -51,25 +51,27 @@ type Request = (...call: Parameters<EIP1193RequestFn>) => Promise<unknown>
 /** The calls of one method. Those that wait give up with one that has timed out, unless another was answered meanwhile. */
 class CallQueue {
   readonly #limiter = new Limiter(MAX_CALLS_PER_METHOD)
-  #outage = new AbortController()
+  /** One for each call, since Node 20 never forgets a signal that was derived from a lasting one. */
+  readonly #outages = new Set<AbortController>()
   #replies = 0
 
   run(call: () => Promise<unknown>, caller?: AbortSignal): Promise<unknown> {
-    const signal = AbortSignal.any([this.#outage.signal, ...(caller ? [caller] : [])])
-    return this.#limiter.run({ priority: 'urgent', signal }, async () => {
+    const outage = new AbortController()
+    this.#outages.add(outage)
+    const signal = AbortSignal.any([outage.signal, ...(caller ? [caller] : [])])
+    const outcome = this.#limiter.run({ priority: 'urgent', signal }, async () => {
       const before = this.#replies
       try {
         const result = await call()
         this.#replies++
         return result
       } catch (error) {
-        if ((error instanceof TimeoutError || isStale(error)) && this.#replies === before) {
-          this.#outage.abort(error)
-          this.#outage = new AbortController()
-        }
+        if ((error instanceof TimeoutError || isStale(error)) && this.#replies === before)
+          for (const each of this.#outages) each.abort(error)
         throw error
       }
     })
+    return outcome.finally(() => this.#outages.delete(outage))
   }
 }
 

@@ -47,8 +47,7 @@ pub struct Decrypt {
     expected: u64,
     key: SealingKey,
     on_progress: Option<Progress>,
-    /// The lock is only there so that threads may share the request.
-    finality: Mutex<Option<Finality>>,
+    finality: Option<Finality>,
 }
 
 impl Client {
@@ -69,7 +68,7 @@ impl Client {
             expected: MAX_BOUND,
             key,
             on_progress: None,
-            finality: Mutex::default(),
+            finality: None,
         }
     }
 
@@ -164,9 +163,9 @@ impl Decrypt {
     // application knows the block. Turn on: whenever a value may be asked for before its grant is final. See
     // journal/lists-and-paths.md.
     /// `finality` ends when the grant is final, as [`Client::until_final`] does. No answer can exist before that, so
-    /// only one gateway is troubled until then.
+    /// only one gateway is troubled until then, and no denial is believed.
     pub fn final_after(self, finality: impl Future<Output = ()> + Send + 'static) -> Self {
-        Self { finality: Mutex::new(Some(Box::pin(finality))), ..self }
+        Self { finality: Some(finality.boxed().shared()), ..self }
     }
 
     /// How long to keep trying; two minutes unless set. The error then says what was still awaited.
@@ -203,8 +202,9 @@ impl Decrypt {
             let report =
                 on_progress.clone().map(|report| Box::new(move |waiting| report.lock()(waiting)) as Progress);
             let on_denial = Notify::new();
+            let early = self.finality.clone().filter(|finality| finality.peek().is_none());
             let session = DecryptSession::new(&self.client, query, report, &on_denial, deadline)
-                .awaiting(self.finality.get_mut().take());
+                .awaiting(self.finality.clone());
             let outcome = tokio::select! {
                 biased;
                 outcome = session.run(self.key.clone(), self.expected) => outcome,
@@ -215,6 +215,10 @@ impl Decrypt {
             };
             match outcome {
                 Ok(values) => return Ok(Decrypted { id, values }),
+                // An endpoint that lags has yet to get the grant, or is still on a fork without it.
+                Err(Error::Denied) if let Some(finality) = early => {
+                    timeout_at(deadline, finality).await.map_err(|_| Waiting::Finality)?;
+                }
                 Err(Error::Denied) if !self.knows_grants => {
                     timeout_at(deadline, Box::pin(self.look_for_grants()))
                         .await

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture, join};
+use futures::future::{BoxFuture, OptionFuture, Shared, join};
 use futures::stream::{self, BoxStream, SelectAll, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -24,7 +24,7 @@ const HEAD_POLL: Duration = Duration::from_millis(200);
 const MAX_HOLD: Duration = Duration::from_secs(8);
 
 /// Ends when the block that allows a request is final.
-pub(crate) type Finality = BoxFuture<'static, ()>;
+pub(crate) type Finality = Shared<BoxFuture<'static, ()>>;
 pub(crate) type Progress = Box<dyn FnMut(Waiting) + Send + Sync>;
 
 /// A signed request with its id.
@@ -98,7 +98,7 @@ impl<'a> DecryptSession<'a> {
     /// Returning drops the calls that are still open, which tells their gateways that they are not needed.
     async fn collect(&mut self, mut collector: Collector) -> Result<Verified, Error> {
         let (started, mut calls) = (Instant::now(), SelectAll::new());
-        let (finality, gateways) = (OptionFuture::from(self.finality.take()), &self.client.shared.gateways);
+        let (finality, gateways) = (OptionFuture::from(self.finality.clone()), &self.client.shared.gateways);
         let values = self.query.signed.request.handles.len();
         let mut hold = pin!(timeout(MAX_HOLD, join(finality, gateways.turn_to_hedge(values))));
         let mut turn = None;

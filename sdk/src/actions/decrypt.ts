@@ -150,6 +150,7 @@ export async function decryptLimbs(
           void searchEarly()
         },
         expected,
+        grantedIn,
         finality,
       })
       return await session.run().finally(() => over.abort(LEFT_OVER))

@@ -1,5 +1,6 @@
 /** Asks through gateways, any of which may die, stall or lie, at the times that a {@link Hedge} gives. */
 
+import { onAbort } from '../abort.ts'
 import type { Context } from '../context.ts'
 import { RequestRejectedError } from '../errors.ts'
 import type { JobOptions } from '../job-queue.ts'
@@ -41,7 +42,7 @@ export async function raceGateways<T>(context: Gateways, race: Race<T>): Promise
   signal.throwIfAborted()
   try {
     return await new Promise<T>((resolve, reject) => {
-      signal.addEventListener('abort', () => reject(signal.reason))
+      onAbort(signal, () => reject(signal.reason))
       new Caller(context, { ...race, signal }, resolve, reject).callDue()
     })
   } finally {
@@ -66,7 +67,7 @@ class Caller<T> {
   ) {
     this.#ranked = context.gateways.ranked()
     this.#hedge = new Hedge(this.#ranked.length)
-    race.signal.addEventListener('abort', () => clearTimeout(this.#timer))
+    onAbort(race.signal, () => clearTimeout(this.#timer))
     this.#hedge.hold()
     const turn = race.asRead && context.gateways.turnToHedge(race.signal, race.asRead.priority)
     void Promise.all([race.finality, turn]).then(() => {

@@ -1,5 +1,6 @@
 /** The order in which one client calls the gateways. None is ever ruled out. */
 
+import { onAbort } from '../abort.ts'
 import type { JobOptions } from '../job-queue.ts'
 import { Limiter } from '../limiter.ts'
 import { at } from '../lists.ts'
@@ -38,7 +39,7 @@ export class GatewayRanking {
 
   /** Resolves when a read may call further gateways. Its turn lasts until `signal` aborts. */
   turnToHedge(signal: AbortSignal, priority?: JobOptions['priority']): Promise<void> {
-    const ended = new Promise((end) => signal.addEventListener('abort', end))
+    const ended = new Promise<void>((end) => onAbort(signal, end))
     return new Promise((begin) => {
       const hold = () => {
         begin()

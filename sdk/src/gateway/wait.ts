@@ -1,5 +1,6 @@
 /** One action's deadline, and what it is waiting for. */
 
+import { onAbort } from '../abort.ts'
 import { WaitTimeoutError } from '../errors.ts'
 import { LEFT_OVER } from '../job-queue.ts'
 import type { Progress } from '../progress.ts'
@@ -58,10 +59,8 @@ export class Wait {
   /** For work that cannot be aborted, such as a call to the ledger. It is left behind when the wait ends. */
   until<T>(work: Promise<T>): Promise<T> {
     return new Promise((resolve, reject) => {
-      const leave = () => reject(this.signal.reason)
-      if (this.signal.aborted) leave()
-      this.signal.addEventListener('abort', leave)
-      work.then(resolve, reject).finally(() => this.signal.removeEventListener('abort', leave))
+      const stopListening = onAbort(this.signal, () => reject(this.signal.reason))
+      work.then(resolve, reject).finally(stopListening)
     })
   }
 
@@ -123,11 +122,11 @@ export async function sleep(ms: number, signal: AbortSignal) {
   await new Promise<void>((resolve) => {
     const wake = () => {
       clearTimeout(timer)
-      signal.removeEventListener('abort', wake)
+      stopListening()
       resolve()
     }
     const timer = setTimeout(wake, ms)
-    signal.addEventListener('abort', wake)
+    const stopListening = onAbort(signal, wake)
   })
   signal.throwIfAborted()
 }

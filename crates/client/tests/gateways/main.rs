@@ -280,6 +280,17 @@ async fn a_head_on_an_abandoned_fork_confirms_no_denial() {
 }
 
 #[tokio::test]
+async fn a_denial_counts_only_once_the_block_of_the_grant_is_final() {
+    let world = World::new();
+    let denier = world.gateway(|_, _| Err(ProblemKind::Denied));
+    let client = world.client(Ledger { denies: true, ..Ledger::default() }, [denier]).await;
+    let read = || client.decrypt(&reader(), &[world.handle]).grants([]);
+    let error = read().final_after(std::future::pending()).timeout(BRIEFLY).await.unwrap_err();
+    assert!(error.is_delay(), "{error}");
+    assert!(matches!(read().final_after(async {}).await, Err(Error::Denied)));
+}
+
+#[tokio::test]
 async fn a_list_is_found_while_the_ledger_makes_no_block() {
     let world = World::new();
     for block in [HEAD, 1] {
