@@ -109,8 +109,7 @@ async fn approve(
         let firm = &ctx.population.firms[firm];
         apps::approve(&ctx.network, &firm.employer, app, firm.workers.len(), &steps)
     };
-    // A firm's batches can be due less than a round trip apart, and none may wait for the answer to the last.
-    Ok(spawn_blocking(sign).await?.into_iter().map(|tx| tx.once().pipelined()).collect())
+    Ok(spawn_blocking(sign).await?.into_iter().map(Tx::once).collect())
 }
 
 pub async fn play_employers(
