@@ -9,6 +9,7 @@ import {Proxy} from "../src/upgrades/Proxy.sol";
 import {Releases} from "../src/upgrades/Releases.sol";
 import {Network} from "./support/Network.sol";
 import {Vm, vm} from "./support/Test.sol";
+import {Tokens} from "./support/Tokens.sol";
 
 /// @dev It keeps a fee of each transfer, makes a call during one, or refuses them all.
 contract OddDollar is TestDollar {
@@ -31,6 +32,29 @@ contract OddDollar is TestDollar {
         _callee = address(0);
         (bool succeeded,) = callee.call(_call);
         require(succeeded);
+    }
+}
+
+/// @dev Its `transfer` says false, whether it pays or not.
+contract SourDollar {
+    uint8 public constant decimals = 6;
+    mapping(address account => uint256) public balanceOf;
+    bool private _pays;
+
+    function pay() external {
+        _pays = true;
+    }
+
+    function transferFrom(address, address to, uint256 amount) external returns (bool) {
+        balanceOf[to] += amount;
+        return true;
+    }
+
+    function transfer(address to, uint256 amount) external returns (bool) {
+        if (_pays) {
+            (balanceOf[msg.sender], balanceOf[to]) = (balanceOf[msg.sender] - amount, amount);
+        }
+        return false;
     }
 }
 
@@ -69,8 +93,7 @@ contract TokenTest is Network {
         vm.assertTrue(_canRead(sent, ANN) && _canRead(sent, BOB) && !_canRead(sent, EVE));
         vm.assertFalse(_canRead(token.confidentialBalanceOf(ANN), BOB));
 
-        vm.prank(BOB);
-        token.applyPending();
+        Tokens.applyAll(token, BOB);
         _finalize(BOB, _attest(_unwrap(BOB, "cash", EVE, 300, 0)));
         vm.assertEq(dollar.balanceOf(EVE), 300);
         _assertBacked();
@@ -79,13 +102,18 @@ contract TokenTest is Network {
     function test_aRelayedCallIsItsSignersOwnOnceAndUntilItExpires() public {
         (address owner, uint64 until) = (vm.addr(5), uint64(block.timestamp + 60));
         token.wrap("pay", owner, 50);
-        bytes memory call = abi.encodeCall(Token.applyPending, ());
+        bytes memory call = abi.encodeCall(Token.applyPending, (new uint256[](0), new eint[](0)));
         token.relay(owner, call, until, _signCall(5, owner, call, until));
 
         call = _encrypt(20, 8, address(token), owner);
         call = abi.encodeCall(Token.confidentialTransfer, ("a", BOB, call, _proof(owner, 20, 30)));
         _assertNotRelayed(owner, call, until, _signCall(6, owner, call, until));
-        _assertNotRelayed(address(0), abi.encodeCall(Token.applyPending, ()), until, "");
+        _assertNotRelayed(
+            address(0),
+            abi.encodeCall(Token.applyPending, (new uint256[](0), new eint[](0))),
+            until,
+            ""
+        );
         bytes memory signature = _signCall(5, owner, call, until);
         _assertNotRelayed(owner, bytes.concat(call, hex"00"), until, signature);
         _assertNotRelayed(owner, call, until + 1, signature);
@@ -209,6 +237,42 @@ contract TokenTest is Network {
         vm.assertEq(_holdings(ANN), 1_000);
     }
 
+    function test_anAssetThatReturnsFalseIsJudgedByWhatItPays() public {
+        SourDollar sour = new SourDollar();
+        token = _create(address(sour));
+        _give(ANN, 1_000);
+        bytes memory signatures = _attest(_unwrap(ANN, "a", BOB, 300, 700));
+        vm.expectPartialRevert(Token.AssetRefused.selector);
+        _finalize(ANN, signatures);
+        sour.pay();
+        _finalize(ANN, signatures);
+        vm.assertTrue(sour.balanceOf(BOB) == 300 && _holdings(ANN) == 700);
+    }
+
+    function test_aDepositCountsOnceWhoeverMakesIt() public {
+        vm.prank(EVE);
+        token.deposit("january", BOB, 0);
+        token.deposit("january", BOB, 50);
+        vm.expectPartialRevert(Token.KeyUsed.selector);
+        vm.prank(ANN);
+        token.deposit("january", BOB, 50);
+        vm.assertEq(_holdings(BOB), 50);
+    }
+
+    function test_aRestoreOfTheLedgerVoidsSignedCallsAndOpenSpends() public {
+        (address owner, uint64 until) = (vm.addr(5), uint64(block.timestamp + 60));
+        _give(owner, 50);
+        bytes memory call = abi.encodeCall(Token.unwrap, ("a", BOB, 20, _proof(owner, 20, 30)));
+        bytes memory signature = _signCall(5, owner, call, until);
+        bytes memory signatures = _attest(_transfer(ANN, "a", BOB, 300, 700));
+        _markRestored();
+        _assertNotRelayed(owner, call, until, signature);
+        vm.expectPartialRevert(Token.NoSpend.selector);
+        _finalize(ANN, signatures);
+        token.relay(owner, call, until, _signCall(5, owner, call, until));
+        _finalize(ANN, _attest(_transfer(ANN, "a", BOB, 300, 700)));
+    }
+
     function test_whatWouldBeLostOrWouldNotFitIsRefused() public {
         vm.expectPartialRevert(Token.InvalidRecipient.selector);
         token.wrap("a", address(0), 1);
@@ -220,11 +284,16 @@ contract TokenTest is Network {
         _create(EVE);
     }
 
+    function test_aTokenIsNoAsset() public {
+        vm.expectPartialRevert(Token.UnfitAsset.selector);
+        _create(address(token));
+    }
+
     /// @dev Four million credits would take too long, so full sums are planted.
     function test_anAccountThatStrangersFilledStillTakesCreditsAndCanSpendThem() public {
-        token.wrap("first", BOB, 255);
+        _give(EVE, 255);
         vm.startPrank(address(token));
-        bytes32 full = eint.unwrap(token.pendingOf(BOB)[0]);
+        bytes32 full = eint.unwrap(token.confidentialBalanceOf(EVE));
         for (uint256 i; i < 22; ++i) {
             full = executor.add(full, full);
         }
@@ -239,9 +308,14 @@ contract TokenTest is Network {
         for (uint256 i; i < 3; ++i) {
             token.wrap(bytes32(++_keys), BOB, 255);
         }
+        for (uint256 i; i < 4; ++i) {
+            Tokens.applyAll(token, BOB);
+            vm.assertLe(vm.lastCallGas().used, 1_500_000);
+        }
+        vm.assertEq(Tokens.credits(token, BOB).length, 72);
+        vm.expectPartialRevert(Token.TooManyCredits.selector);
         vm.prank(BOB);
-        token.applyPending();
-        vm.assertEq(token.pendingOf(BOB).length, 72);
+        token.applyPending(new uint256[](1), eint.wrap(full).listOf());
         vm.assertLe(token.confidentialBalanceOf(BOB).bound(), 2 ** 37);
         bytes[] memory carries = new bytes[](4);
         for (uint256 i; i < 4; ++i) {
@@ -273,8 +347,7 @@ contract TokenTest is Network {
         if (kind == 1) _transfer(from, bytes32(++_keys), to, amount, rest);
         if (kind == 2) _unwrap(from, bytes32(++_keys), to, amount, rest);
         if (kind == 3) {
-            vm.prank(from);
-            token.applyPending();
+            Tokens.applyAll(token, from);
         }
         if (kind < 4 || _checks[from].length == 0) return;
         // The latest, or any that was ever asked for.
@@ -323,8 +396,7 @@ contract TokenTest is Network {
 
     function _give(address to, uint64 amount) private {
         token.wrap(bytes32(++_keys), to, amount);
-        vm.prank(to);
-        token.applyPending();
+        Tokens.applyAll(token, to);
     }
 
     function _transfer(address from, bytes32 key, address to, uint64 amount, uint256 rest)
@@ -371,7 +443,8 @@ contract TokenTest is Network {
         eint balance = token.confidentialBalanceOf(owner);
         if (balance.isInitialized()) sum = _open(balance, owner);
         vm.assertTrue(sum >= 0);
-        eint[] memory pending = token.pendingOf(owner);
+        sum += Tokens.deposited(token, owner);
+        eint[] memory pending = Tokens.credits(token, owner);
         for (uint256 i; i < pending.length; ++i) {
             sum += _open(pending[i], owner);
         }

@@ -48,7 +48,7 @@ function hashesIn(folder, modules) {
   return { plain, payroll }
 }
 const firstCodes = [
-  hashesIn('artifacts', ['Readers', 'Staff', 'Views', 'Payments', 'Office']),
+  hashesIn('artifacts', ['Readers', 'Staff', 'Money', 'Views', 'Payments', 'Office']),
   hashesIn('released/4cd33282', ['Readers', 'Staff', 'Views', 'Payments', 'Office']),
 ]
 exports.push(`export const firstCodes = ${JSON.stringify(firstCodes)} as const\n`)

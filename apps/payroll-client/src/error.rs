@@ -153,6 +153,18 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::TooManyRunsDue(_) => "32 runs are due, which must be released first".into(),
         Refusal::BalanceFull(it) => format!("{} can get no more payments from this firm", it.account),
         Refusal::NoKeyToSpendWith(it) => format!("{} must first name a key that reads for it", it.wallet),
+        Refusal::RunHeld(it) => format!("run {} is held, and an officer must release it", it.run),
+        Refusal::StaleDues(_) => "what is due has changed since it was shown; look at it again".into(),
+        Refusal::WithdrawalWaiting(_) => "another withdrawal is waiting, and must be called off first".into(),
+        Refusal::NoSuchWithdrawal(_) => "that withdrawal is not waiting any more".into(),
+        Refusal::LastsTooLong(_) => "an approval may last only four days".into(),
+        Refusal::FirstDayTooLate(_) => "that day is more than a month past the old firm's tax year".into(),
+        Refusal::NotMoved(_) => "this firm has not taken over from another".into(),
+        Refusal::UnknownFunction(_) => {
+            "this network still runs the contracts of 0.2.0. Its key nodes must first release \
+            this program's code, with `veilpay network deploy-code` and `veilpay committee release`"
+                .into()
+        }
         // Only a faulty client meets the others.
         other => format!("{other:?}"),
     }

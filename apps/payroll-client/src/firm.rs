@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::{Address, B256, Bytes, Log, aliases::U24, hex, keccak256};
+use alloy_primitives::{Address, B256, Bytes, Log, U256, aliases::U24, hex, keccak256};
 use alloy_sol_types::{SolCall, SolEvent, SolValue};
 use futures::{StreamExt, TryStreamExt, stream};
-use veilpay_payroll_rules::Cents;
+use veilpay_payroll_rules::{Cents, Micros};
 
 use crate::{
     Error, Host, HostError, Message, Names, Network, Opening, PayPeriod,
-    abi::{Contract, Rates, Run, Views, network},
+    abi::{Contract, Contract::ContractErrors as Refusal, Holds, Rates, Run, Views, network, token},
     bindings,
     secret::Secret,
 };
@@ -88,6 +88,27 @@ impl<H: Host> Firm<H> {
     /// What is public about the firm.
     pub async fn summary(&self) -> Result<Views::Summary, Error> {
         self.view(Contract::summaryCall {}).await
+    }
+
+    /// The holds, and the version that a release names. `None` while the network still runs the code of 0.2.0.
+    pub async fn dues(&self) -> Result<Option<Holds::Dues>, Error> {
+        match self.view(Contract::duesCall {}).await {
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(None),
+            dues => dues.map(Some),
+        }
+    }
+
+    /// What waits for `account` at a token: the sum that was wrapped for it, and how many secret credits.
+    pub async fn credits_of(&self, token: Address, account: Address) -> Result<(Micros, usize), Error> {
+        match self
+            .view_at(token, &[token::creditsOfCall { account, first: U256::ZERO, count: U256::ZERO }])
+            .await
+        {
+            Err(Error::Host(HostError::Reverted(_))) => {
+                Ok((Micros(0), self.view_at(token, &[token::pendingOfCall { account }]).await?[0].len()))
+            }
+            found => found.map(|it| (Micros(it[0].deposited.into()), it[0].total.saturating_to())),
+        }
     }
 
     /// Everyone who was ever hired.

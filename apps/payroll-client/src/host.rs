@@ -14,6 +14,11 @@ pub trait Host: Clone {
     /// The account that sends transactions and pays for their gas.
     fn sender(&self) -> Address;
 
+    /// For whom the host signs: the sender, or a contract wallet, or a key whose gas the sender pays.
+    fn actor(&self) -> Address {
+        self.sender()
+    }
+
     /// Unix seconds.
     fn now(&self) -> u64;
 

@@ -22,7 +22,9 @@ sol! {
     #[derive(Serialize)]
     struct PayrollCall { address signer; bytes call; uint256 nonce; uint64 expiresAt; }
     #[derive(Serialize)]
-    struct PayrollOffice { address employer; address approver; uint64 termsVersion; }
+    struct PayrollOffice { address employer; address approver; address reader; uint64 termsVersion; }
+    #[derive(Serialize)]
+    struct PayrollReader { address account; address owner; }
     #[derive(Serialize)]
     struct PayrollKey { string purpose; }
 }

@@ -89,7 +89,16 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
 
         report("Closing the old firm");
         if !summary.isStaffCopied {
-            successor.apply(&Job::call(Contract::markStaffCopiedCall {}), |_| ()).await?;
+            // Ending each limit has raised the version by one.
+            let ended = terms.iter().filter(|(_, it)| it.limit.is_some()).count() as u64;
+            successor
+                .apply(
+                    &Job::call(Contract::markStaffCopiedCall {
+                        oldTermsVersion: version.to::<u64>() + ended,
+                    }),
+                    |_| (),
+                )
+                .await?;
         }
         self.send(staff.into_iter().map(|account| Payroll::dismissCall { account })).await?;
         // Only now can no other clerk pay in the old firm.

@@ -1,6 +1,6 @@
 //! A worker's payslips, credit and keys.
 
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use veilpay_payroll_rules::{Cents, Micros, Rate};
 
 use crate::{
@@ -10,25 +10,32 @@ use crate::{
     cover::Claim,
     firm::events,
     job::amount,
-    message::PayrollKey,
+    message::{PayrollKey, PayrollReader},
     reader_secret,
     secret::Secret,
 };
 
 /// The length of a regular payslip. An itemised one goes on with three extras, and their sums.
 const REGULAR: usize = 15;
+/// As in `Sums.sol` and `Collecting.sol`.
+const MOST_UNSUMMED: u16 = 32;
+const SUMMED_PER_CALL: u16 = 48;
+/// As in `Token.sol`.
+const CREDITS_PER_HANDOVER: usize = 12;
 
 /// One worker of a firm. If the host sends from another account than the worker's, the worker needs no gas.
 #[derive(Clone)]
 pub struct Worker<H> {
     firm: Firm<H>,
     account: Address,
+    /// The address that it was looked up by, which may be a key that it has lost.
+    opened_as: Address,
 }
 
 impl<H: Host> Worker<H> {
     /// The worker that `address` was hired as, or has recovered.
     pub async fn open(firm: Firm<H>, address: Address) -> Result<Self, Error> {
-        Ok(Self { account: firm.account_of(address).await?, firm })
+        Ok(Self { account: firm.account_of(address).await?, opened_as: address, firm })
     }
 
     /// The latest `count` payments and reversals, newest first.
@@ -136,6 +143,7 @@ impl<H: Host> Worker<H> {
     /// Moves all of that into the token, where it can be spent. Gives what this call moved.
     pub async fn collect(&self) -> Result<Micros, Error> {
         let (firm, account) = (&self.firm, self.account);
+        self.sum_up().await?;
         let it = firm.view(Contract::uncollectedOfCall { account }).await?;
         if it.funded == it.collected {
             return Ok(Micros(0));
@@ -146,6 +154,24 @@ impl<H: Host> Worker<H> {
             return Ok(Micros(0));
         };
         Ok(Micros(firm.open_list(moved.to, &[moved.amount]).await?[0]))
+    }
+
+    /// The code of 0.2.0 let an employer leave more payments unsummed than a call can replay.
+    async fn sum_up(&self) -> Result<(), Error> {
+        let (firm, account) = (&self.firm, self.account);
+        let unsummed = match firm.view(Contract::unsummedOfCall { account }).await {
+            Ok(0..=MOST_UNSUMMED) | Err(Error::Refused(Refusal::UnknownFunction(_))) => return Ok(()),
+            unsummed => unsummed?,
+        };
+        let (latest, calls) = match self.postings(1).await {
+            Err(Error::Host(HostError::Pruned)) => (Vec::new(), unsummed.div_ceil(SUMMED_PER_CALL)),
+            last => (last?.iter().flat_map(Posting::sums).copied().collect(), 1),
+        };
+        for _ in 0..calls {
+            firm.send_as(self.record().await?.owner, Contract::sumUpCall { account, latest: latest.clone() })
+                .await?;
+        }
+        Ok(())
     }
 
     /// The limit less what was drawn. It is negative if the limit was lowered under a debt.
@@ -216,19 +242,53 @@ impl<H: Host> Worker<H> {
 
     /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
     pub async fn set_keys(&self, reader: Address, recovery: Option<Address>) -> Result<(), Error> {
-        let call =
-            Contract::setKeysCall { account: self.account, reader, recovery: recovery.unwrap_or_default() };
-        self.firm.send_as(self.record().await?.owner, call).await.map(drop)
+        let (owner, recovery) = (self.record().await?.owner, recovery.unwrap_or_default());
+        let consent = self.consent_of(reader, owner).await?;
+        self.firm
+            .send_as(owner, Contract::setKeysCall { account: self.account, reader, recovery, consent })
+            .await
+            .map(drop)
     }
 
-    /// Moves this worker to the address that it named for that, whose key the host has.
+    /// Moves this worker and its tokens to the address that it named for that, whose key the host has. A repeat fetches
+    /// whatever tokens the lost key has got since.
     pub async fn recover(&self, recovery: Address) -> Result<(), Error> {
-        if self.record().await?.owner != recovery {
+        let (account, former) = (self.account, self.record().await?.owner);
+        if former != recovery {
             self.firm
-                .send_as(recovery, Contract::recoverCall { account: self.account, reader: recovery })
+                .send_as(recovery, Contract::recoverCall { account, reader: recovery, consent: Bytes::new() })
                 .await?;
         }
+        for former in std::collections::BTreeSet::from([account, former, self.opened_as]) {
+            self.recover_tokens(former, recovery).await?;
+        }
         Ok(())
+    }
+
+    async fn recover_tokens(&self, former: Address, owner: Address) -> Result<(), Error> {
+        let (firm, account, token) = (&self.firm, self.account, self.firm.summary().await?.token);
+        if token.is_zero() || former == owner || firm.account_of(former).await? != account {
+            return Ok(());
+        }
+        let balance =
+            firm.view_at(token, &[abi::token::confidentialBalanceOfCall { account: former }]).await?[0];
+        let (deposited, credits) = firm.credits_of(token, former).await?;
+        let has_more = !balance.is_zero() || deposited != Micros(0);
+        for round in 1..=credits.div_ceil(CREDITS_PER_HANDOVER).max(has_more.into()) {
+            // The oldest first, since a stranger can only add to the end.
+            let end = U256::from(round * CREDITS_PER_HANDOVER);
+            firm.send_as(owner, Contract::recoverTokensCall { account, former, end }).await?;
+        }
+        Ok(())
+    }
+
+    /// A new reader agrees by its signature, unless it is the owner itself.
+    async fn consent_of(&self, reader: Address, owner: Address) -> Result<Bytes, Error> {
+        if [owner, self.record().await?.reader].contains(&reader) {
+            return Ok(Bytes::new());
+        }
+        let (host, consent) = (&self.firm.host, PayrollReader { account: self.account, owner });
+        Ok(host.sign(reader, &Message::new(&host.network(), self.firm.address(), &consent)).await?)
     }
 
     /// The address that it was hired as.

@@ -36,7 +36,7 @@ enum Request {
     /// Sends a proposal that has its second approval.
     Finish(Order, Proposal),
     /// The sender's agreement to this employer and this second approver.
-    Consent(Address, Option<Address>),
+    Consent(Address, Option<Address>, Address),
 }
 
 /// A job, or what a second approver could not read in one: its bare calls.
@@ -114,8 +114,9 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             let job = order.job()?;
             send(&page, &employer, &job, &employer.resume(&job, proposal).await?).await
         }
-        Request::Consent(next, approver) => {
-            json(page.sign(page.sender(), &employer.consent(next, approver).await?).await?)
+        Request::Consent(next, approver, reader) => {
+            let reader = (next == page.sender()).then_some(reader);
+            json(page.sign(page.sender(), &employer.consent(next, approver, reader).await?).await?)
         }
     }
 }

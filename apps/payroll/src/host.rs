@@ -288,6 +288,10 @@ impl Host for Native {
         network_of(self.client().network())
     }
 
+    fn actor(&self) -> Address {
+        Native::actor(self)
+    }
+
     fn sender(&self) -> Address {
         if self.0.relayer.get().is_some() { Address::ZERO } else { self.sending_key().address() }
     }

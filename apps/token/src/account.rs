@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
-use futures::future::OptionFuture;
 use veilpay_chain::{Pending, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_client::{Error as ClientError, Opened};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
 use crate::abi::Token::{
-    AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, applyPendingCall,
-    confidentialTransferCall, finalizeCall, movementOfCall, unwrapCall, wrapCall,
+    AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, confidentialTransferCall,
+    depositCall, finalizeCall, isDepositedCall, movementOfCall, unwrapCall, wrapCall,
 };
 use crate::{Error, Relayer, Token, relayed};
 
@@ -57,6 +56,10 @@ struct Attempt<'a> {
     key: B256,
     to: Address,
     amount: u64,
+    /// For a firm's deposit: the other keys that may have made it.
+    colleagues: Option<&'a [Address]>,
+    /// It has taken pending credits in.
+    has_applied: bool,
     /// Something was sent that may yet move the money.
     is_open: bool,
 }
@@ -80,8 +83,35 @@ impl Account {
         amount: u64,
         reference: &str,
     ) -> Result<Outcome, Error> {
-        let key = keccak256(reference);
-        let mut attempt = Attempt { account: self, movement, key, to, amount, is_open: false };
+        self.finish(self.attempt(movement, keccak256(reference), to, amount)).await
+    }
+
+    /// A wrap for a firm, which happens once for each `reference` whether the owner or one of its `colleagues` makes it.
+    pub async fn deposit(
+        &self,
+        firm: Address,
+        amount: u64,
+        reference: &str,
+        colleagues: &[Address],
+    ) -> Result<Outcome, Error> {
+        let wrap = self.attempt(Movement::Wrap, keccak256(reference), firm, amount);
+        self.finish(Attempt { colleagues: Some(colleagues), ..wrap }).await
+    }
+
+    fn attempt(&self, movement: Movement, key: B256, to: Address, amount: u64) -> Attempt<'_> {
+        Attempt {
+            account: self,
+            movement,
+            key,
+            to,
+            amount,
+            colleagues: None,
+            has_applied: false,
+            is_open: false,
+        }
+    }
+
+    async fn finish(&self, mut attempt: Attempt<'_>) -> Result<Outcome, Error> {
         match tokio::time::timeout(self.token.timeout, attempt.run()).await {
             Ok(Err(error)) if attempt.is_open => Err(Error::Unknown(error.to_string())),
             Ok(outcome) => outcome,
@@ -140,11 +170,29 @@ impl Attempt<'_> {
     }
 
     async fn is_done(&mut self, block: Tag) -> Result<bool, Error> {
+        let Self { account, key, to, amount, colleagues, .. } = *self;
+        for &sender in [account.owner.address()].iter().chain(colleagues.unwrap_or_default()) {
+            if self.is_done_by(sender, block).await? {
+                return Ok(true);
+            }
+        }
+        if colleagues.is_none() {
+            return Ok(false);
+        }
+        if account.token.holdings(account.owner.address(), block).await?.needs_release {
+            return Err(Error::NeedsRelease);
+        }
+        account.token.read(&isDepositedCall { to, key, amount }, block).await
+    }
+
+    async fn is_done_by(&mut self, sender: Address, block: Tag) -> Result<bool, Error> {
         let Account { token, owner, .. } = self.account;
-        let done = token.read(&movementOfCall { account: owner.address(), key: self.key }, block).await?;
+        let done = token.read(&movementOfCall { account: sender, key: self.key }, block).await?;
         let amount = match done.kind {
             0 => return Ok(false),
-            kind if kind == Movement::Transfer as u8 => token.sum(owner, [Handle(done.amount)]).await?,
+            kind if kind == Movement::Transfer as u8 && sender == owner.address() => {
+                token.open_each(owner, &[Handle(done.amount)]).await?[0]
+            }
             _ => done.shown,
         };
         if (done.kind, done.to, amount) == (self.movement as u8, self.to, self.amount) {
@@ -175,7 +223,11 @@ impl Attempt<'_> {
                 })?;
             }
         }
-        let pending = account.send(spender, data(wrapCall { key, to, amount })).await?;
+        let call = match self.colleagues {
+            Some(_) => data(depositCall { key, to, amount }),
+            None => data(wrapCall { key, to, amount }),
+        };
+        let pending = account.send(spender, call).await?;
         self.is_open = true;
         let outcome = pending.finalized().await;
         // Another process may have made the same deposit, and only one of the two has done it now.
@@ -183,22 +235,45 @@ impl Attempt<'_> {
         Ok(outcome.map(drop)?)
     }
 
-    /// Takes the pending credits in if they are needed, and otherwise spends.
+    /// First takes in what is pending, needed or not, so that the ledger shows nothing of the amount.
     async fn spend(&mut self, block: Tag) -> Result<(), Error> {
         let Self { account, amount, .. } = *self;
         let Account { token, owner, .. } = account;
-        let (available, pending) = token.holdings(owner.address(), block).await?;
-        let balance = OptionFuture::from(available.map(|it| token.decrypt(owner, it))).await.transpose()?;
-        let at_hand = balance.as_ref().map_or(0, |it| u64::try_from(it.value).expect("the supply bounds it"));
-        let Some(balance) = balance.filter(|_| at_hand >= amount) else {
-            let has = at_hand + token.sum(owner, pending).await?;
-            if has < amount.max(1) {
-                return Err(Error::TooLittle { has });
-            }
-            return account.transact(account.own(data(applyPendingCall)).await?).await;
+        let held = token.holdings(owner.address(), block).await?;
+        let open_balance = async {
+            let Some(handle) = held.available else { return Ok(None) };
+            Ok(token.decrypt(owner, &[handle]).await?.pop())
         };
+        let (balance, credits) = tokio::try_join!(open_balance, token.open_each(owner, &held.credits))?;
+        let at_hand = balance.as_ref().map_or(0, |it| u64::try_from(it.value).expect("the supply bounds it"));
+        let has = at_hand + held.deposited + credits.iter().sum::<u64>();
+        if has < amount {
+            return Err(Error::TooLittle { has });
+        }
+        let is_short = at_hand < amount;
+        if held.needs_release && is_short {
+            return Err(Error::NeedsRelease);
+        }
+        if let Some(call) = held.application(&credits)
+            && (is_short || !self.has_applied && !held.needs_release)
+        {
+            account.transact(account.own(data(call)).await?).await?;
+            self.has_applied = true;
+            return Ok(());
+        }
+        let balance = balance.ok_or(Error::TooLittle { has })?;
+        if is_short {
+            // The balance is too wide for another credit, and a spend of nothing leaves a fresh one.
+            let key = keccak256([self.key, balance.handle.0].concat());
+            return account.attempt(Movement::Unwrap, key, owner.address(), 0).prove(&balance).await;
+        }
+        self.prove(&balance).await
+    }
 
-        let request = account.own(self.request(&balance).await?).await?;
+    /// Asks for the spend, and finalizes it.
+    async fn prove(&mut self, balance: &Opened) -> Result<(), Error> {
+        let account @ Account { token, owner, .. } = self.account;
+        let request = account.own(self.request(balance).await?).await?;
         let logs = if let Some(relay) = &account.relayer {
             // A relayer that turns it down could still send it.
             self.is_open = true;

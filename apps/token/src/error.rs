@@ -17,6 +17,11 @@ pub enum Error {
     TooLittle { has: u64 },
     #[error("this reference was used for another amount, recipient or command; give a new one")]
     ReferenceUsed,
+    #[error(
+        "this network still runs the contracts of 0.2.0. Its key nodes must first release this program's code, with \
+         `veilpay network deploy-code` and `veilpay committee release`"
+    )]
+    NeedsRelease,
     #[error("this account has no gas, and the relayer cannot be reached")]
     NoRelayer,
     #[error("the outcome is unknown ({0}); do the same again, with the same reference")]

@@ -3,6 +3,7 @@
 #![warn(missing_docs)]
 
 mod account;
+mod credits;
 mod error;
 mod recipient;
 mod relayed;

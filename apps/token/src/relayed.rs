@@ -1,7 +1,5 @@
 //! Signing a call, so that somebody else can pay for its gas.
 
-use std::time::SystemTime;
-
 use alloy_primitives::{Bytes, Log};
 use alloy_sol_types::{SolCall, SolStruct, eip712_domain, sol};
 use futures::future::BoxFuture;
@@ -24,7 +22,7 @@ pub type Relayer = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Vec<Log>, Erro
 pub(crate) async fn signed(token: &Token, owner: &Identity, call: Bytes) -> Result<Bytes, Error> {
     let (signer, chain_id) = (owner.address(), token.client.network().chain_id);
     let nonce = token.read(&nonceOfCall { signer }, Tag::Head).await?;
-    let until = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + VALID_S;
+    let until = token.client.rpc().header(Tag::Head).await?.timestamp + VALID_S;
     let domain = eip712_domain! { name: "Veilpay", version: "1", chain_id: chain_id, verifying_contract: token.address(), };
     let message = TokenCall { signer, call, nonce, expiresAt: until };
     let signature = owner.sign(message.eip712_signing_hash(&domain)).0.into();

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes, U256, hex};
 use alloy_sol_types::{SolCall, SolValue};
-use futures::future::try_join_all;
 use serde_json::json;
 use veilpay_chain::{SendError, Sender, Tag, Tx};
 use veilpay_client::{App, AppCode, Client, Opened};
@@ -13,7 +12,7 @@ use veilpay_protocol::{Contracts, Handle, Identity, code_name};
 
 use crate::Error;
 use crate::abi::TestDollar::balanceOfCall;
-use crate::abi::Token::{UnfitAsset, assetCall, confidentialBalanceOfCall, pendingOfCall};
+use crate::abi::Token::{UnfitAsset, assetCall};
 
 /// Its name in `Releases`.
 const NAME: &str = "token";
@@ -102,36 +101,15 @@ impl Token {
     pub async fn balance(&self, owner: &Identity) -> Result<Balance, Error> {
         let (account, block) = (owner.address(), self.client.rpc().header(Tag::Finalized).await?.tag());
         let plain = self.client.rpc().call(self.asset, &balanceOfCall { account }, block).await?;
-        let (available, pending) = self.holdings(account, block).await?;
-        let confidential = self.sum(owner, available.into_iter().chain(pending)).await?;
-        Ok(Balance { confidential, plain })
-    }
-
-    /// The available balance, if there ever was one, and the sums of pending credits.
-    pub(crate) async fn holdings(
-        &self,
-        account: Address,
-        block: Tag,
-    ) -> Result<(Option<Handle>, Vec<Handle>), Error> {
-        let (available, pending) = (confidentialBalanceOfCall { account }, pendingOfCall { account });
-        let (available, pending) =
-            tokio::try_join!(self.read(&available, block), self.read(&pending, block))?;
-        Ok(((!available.is_zero()).then_some(Handle(available)), pending.into_iter().map(Handle).collect()))
-    }
-
-    pub(crate) async fn sum(
-        &self,
-        owner: &Identity,
-        handles: impl IntoIterator<Item = Handle>,
-    ) -> Result<u64, Error> {
-        let opened = try_join_all(handles.into_iter().map(|handle| self.decrypt(owner, handle))).await?;
-        Ok(u64::try_from(opened.iter().map(|it| it.value).sum::<i128>()).expect("the supply bounds it"))
+        let held = self.holdings(account, block).await?;
+        let values = self.open_each(owner, &[held.available.as_slice(), &held.credits].concat()).await?;
+        Ok(Balance { confidential: held.deposited + values.iter().sum::<u64>(), plain })
     }
 
     /// The token grants each value by itself.
-    pub(crate) async fn decrypt(&self, owner: &Identity, handle: Handle) -> Result<Opened, Error> {
-        let read = self.client.decrypt(owner, &[handle]).grants([vec![handle]]).unfolded();
-        Ok(read.timeout(self.timeout).await?.values.remove(0))
+    pub(crate) async fn decrypt(&self, owner: &Identity, handles: &[Handle]) -> Result<Vec<Opened>, Error> {
+        let read = self.client.decrypt(owner, handles).grants([]).unfolded();
+        Ok(read.timeout(self.timeout).await?.values)
     }
 
     pub(crate) async fn read<C: SolCall>(&self, call: &C, block: Tag) -> Result<C::Return, Error> {

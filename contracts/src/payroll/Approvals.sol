@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Veil} from "../Veil.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
 import {Backing} from "./Backing.sol";
 import {Officers} from "./Types.sol";
@@ -37,8 +38,11 @@ abstract contract Approvals is Backing {
         keccak256("PayrollApproval(bytes32 steps,uint64 termsVersion,uint64 expiresAt)");
     bytes32 private constant CALL_TYPE =
         keccak256("PayrollCall(address signer,bytes call,uint256 nonce,uint64 expiresAt)");
-    bytes32 private constant OFFICE_TYPE =
-        keccak256("PayrollOffice(address employer,address approver,uint64 termsVersion)");
+    bytes32 private constant OFFICE_TYPE = keccak256(
+        "PayrollOffice(address employer,address approver,address reader,uint64 termsVersion)"
+    );
+    /// @dev A proposal lasts four days. The fifth allows for clocks that differ.
+    uint256 private constant MAX_LIFETIME = 5 days;
 
     event StepDone(bytes32 indexed approval, uint32 index);
     event ApprovalCancelled(bytes32 indexed approval);
@@ -46,6 +50,7 @@ abstract contract Approvals is Backing {
 
     error NotSignedBy(address signer);
     error Expired();
+    error LastsTooLong();
     error Cancelled();
     error UnknownStep();
     error InvalidOfficers();
@@ -58,25 +63,33 @@ abstract contract Approvals is Backing {
         bytes32 id = Signatures.digest(keccak256(abi.encode(APPROVAL_TYPE, approval)));
         require(_rootOf(step) == approval.steps, UnknownStep());
         if (isDone(id, step.index)) return;
-        _checkBoth(_officers, id, signatures);
+        _checkBoth(id, id, signatures);
 
         Progress storage progress = _progress[id];
         require(!progress.isCancelled, Cancelled());
         require(block.timestamp <= approval.expiresAt, Expired());
-        require(_termsVersion == approval.termsVersion + progress.changes, StaleTerms());
+        require(approval.expiresAt <= block.timestamp + MAX_LIFETIME, LastsTooLong());
+        require(_signedVersion() == approval.termsVersion + progress.changes, StaleTerms());
         progress.done[step.index / 256] |= 1 << step.index % 256;
+        _approval = id;
         for (uint256 i; i < step.calls.length; ++i) {
             _callAs(address(this), step.calls[i]);
         }
-        progress.changes = _termsVersion - approval.termsVersion;
+        progress.changes = _signedVersion() - approval.termsVersion;
         emit StepDone(id, step.index);
     }
 
-    /// @notice Voids the steps of an approval that are not taken yet. Any one officer may.
+    /// @notice Voids the steps of an approval that are not taken yet, and calls off its withdrawal.
     /// @param id The hash that was signed.
-    function cancel(bytes32 id) external clerical {
+    function cancel(bytes32 id) external only(OFFICERS) {
         _progress[id].isCancelled = true;
+        if (id == _withdrawalApproval) _callOffWithdrawal();
         emit ApprovalCancelled(id);
+    }
+
+    /// @notice Voids every approval and consent that is on its way.
+    function voidApprovals() external only(OFFICERS) {
+        ++_termsVersion;
     }
 
     /// @notice Makes a call to this firm for whoever signed it, who so needs no gas.
@@ -85,7 +98,8 @@ abstract contract Approvals is Backing {
     {
         require(block.timestamp <= expiresAt, Expired());
         bytes32 message =
-            keccak256(abi.encode(CALL_TYPE, signer, keccak256(call), _nonces[signer]++, expiresAt));
+            keccak256(abi.encode(CALL_TYPE, signer, keccak256(call), nonceOf(signer), expiresAt));
+        ++_nonces[signer];
         _checkSignature(signer, Signatures.digest(message), signature);
         _callAs(signer, call);
     }
@@ -93,16 +107,17 @@ abstract contract Approvals is Backing {
     /// @notice Changes the firm's keys. The new reader is granted the treasury and the firm's secret,
     /// and can ask for the rest. An old one keeps what it was granted.
     /// @param consents Signatures of the new employer and approver. Without them a mistyped address
-    /// would end the firm, and a stranger's firm could pose as anybody's.
+    /// would end the firm, and a stranger's firm could pose as anybody's. The employer's names the
+    /// reader, and the approver's has zero in its place.
     function setOfficers(Officers calldata next, bytes[2] calldata consents) external approved {
         require(next.employer != next.approver && next.reader != address(0), InvalidOfficers());
-        bytes32 message =
-            keccak256(abi.encode(OFFICE_TYPE, next.employer, next.approver, _termsVersion++));
         _handOver(next);
         _officers = next;
-        _checkBoth(_officers, Signatures.digest(message), consents);
+        _checkBoth(_consentTo(next, next.reader), _consentTo(next, address(0)), consents);
+        ++_termsVersion;
         _show(_treasury, next.reader);
         _show(_reserved, next.reader);
+        _show(_withdrawal.amount, next.reader);
         _show(_profiles[address(this)].secret[0], next.reader);
         _show(_profiles[address(this)].secret[1], next.reader);
         emit OfficersChanged(next);
@@ -110,6 +125,7 @@ abstract contract Approvals is Backing {
 
     /// @notice Has another account's quota pay for the firm's work, once that account agrees.
     function setSponsor(address sponsor) external approved {
+        ++_termsVersion;
         Veil.nameSponsor(sponsor);
     }
 
@@ -117,9 +133,14 @@ abstract contract Approvals is Backing {
         return _progress[id].done[index / 256] >> index % 256 & 1 == 1;
     }
 
+    /// @notice `changes` is how often the approval's own steps have raised the version of the terms.
+    function progressOf(bytes32 id) external view returns (uint64 changes, bool isCancelled) {
+        return (_progress[id].changes, _progress[id].isCancelled);
+    }
+
     /// @notice What the next call that is relayed for `signer` must be signed with.
-    function nonceOf(address signer) external view returns (uint256) {
-        return _nonces[signer];
+    function nonceOf(address signer) public view returns (uint256) {
+        return _nonces[signer] + Restores.mark();
     }
 
     function _callAs(address actor, bytes calldata call) private {
@@ -145,13 +166,21 @@ abstract contract Approvals is Backing {
         }
     }
 
-    function _checkBoth(Officers storage officers, bytes32 digest, bytes[2] calldata signatures)
+    function _consentTo(Officers calldata next, address reader) private view returns (bytes32) {
+        return Signatures.digest(
+            keccak256(
+                abi.encode(OFFICE_TYPE, next.employer, next.approver, reader, _signedVersion())
+            )
+        );
+    }
+
+    function _checkBoth(bytes32 employers, bytes32 approvers, bytes[2] calldata signatures)
         private
         view
     {
-        _checkSignature(officers.employer, digest, signatures[0]);
-        address approver = officers.approver;
-        if (approver != address(0)) _checkSignature(approver, digest, signatures[1]);
+        _checkSignature(_officers.employer, employers, signatures[0]);
+        address approver = _officers.approver;
+        if (approver != address(0)) _checkSignature(approver, approvers, signatures[1]);
     }
 
     /// @dev The key comes first, since an account that delegates by EIP-7702 has both a key and code.

@@ -17,6 +17,7 @@ abstract contract Backing is State {
     uint256 private constant DELEGATION_SIZE = 23;
 
     event PayeesChanged(address[PAYEES] payees);
+    event WithdrawalCalledOff(bytes32 idempotencyKey, eint treasury);
 
     error NoToken();
     error InvalidPayee(address payee);
@@ -44,16 +45,30 @@ abstract contract Backing is State {
     }
 
     /// @dev What would go to the employer follows it to its next key, since the old one may be lost.
+    /// A withdrawal that waits was not asked for by the new key, so it is called off.
     function _handOver(Officers calldata next) internal {
-        address old = _hasKey(_officers.employer) ? _officers.employer : _officers.reader;
-        address heir = _hasKey(next.employer) ? next.employer : next.reader;
+        (address old, address heir) = (_purseOf(_officers), _purseOf(next));
         if (!_isBacked() || heir == old) return;
         address[PAYEES] memory payees = _payees;
         for (uint256 i; i < PAYEES; ++i) {
             if (payees[i] == old) payees[i] = heir;
         }
         _setPayees(payees);
-        if (_withdrawal.to == old) _withdrawal.to = heir;
+        _callOffWithdrawal();
+    }
+
+    /// @dev The key that gets the employer's tokens.
+    function _purseOf(Officers memory officers) internal view returns (address) {
+        return _hasKey(officers.employer) ? officers.employer : officers.reader;
+    }
+
+    /// @dev Returns the withdrawal that waits to the treasury, if there is one.
+    function _callOffWithdrawal() internal {
+        if (_withdrawal.to == address(0)) return;
+        _setTreasury(_treasury.add(_withdrawal.amount));
+        ++_duesVersion;
+        emit WithdrawalCalledOff(_withdrawal.idempotencyKey, _treasury);
+        delete _withdrawal;
     }
 
     function _checkPayee(address payee) internal view {
@@ -71,7 +86,7 @@ abstract contract Backing is State {
         require(_hasKey(recipient), NoKeyToSpendWith(recipient));
     }
 
-    function _hasKey(address account) private view returns (bool) {
+    function _hasKey(address account) internal view returns (bool) {
         return account.code.length == 0 || account.code.length == DELEGATION_SIZE;
     }
 

@@ -1,14 +1,17 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {eint} from "../Veil.sol";
+import {Veil, eint} from "../Veil.sol";
 import {Sums} from "./Sums.sol";
-import {BALANCE, Holding} from "./Types.sol";
+import {BALANCE, Holding, Worker, Year} from "./Types.sol";
 
 /// @title Moving a worker's pay into the token
 /// @notice A payment only adds to the worker's balance here. So payday takes no operation for the
 /// token, and one `collect` serves any number of payments.
 abstract contract Collecting is Sums {
+    /// @dev Within what a relayer pays for.
+    uint16 private constant ENTRIES_PER_CALL = 48;
+
     /// @param amount The token lets `to` read it.
     event Collected(address indexed account, address indexed to, eint amount);
 
@@ -27,6 +30,31 @@ abstract contract Collecting is Sums {
         eint amount = collected.isInitialized() ? funded.sub(collected) : funded;
         _payOut(to, amount);
         emit Collected(account, to, amount);
+    }
+
+    /// @notice Stores a worker's sums. It changes no figure, so anyone may. Only payments that earlier
+    /// code made can leave so many unsummed that the views run out of gas.
+    /// @param latest The sums on the worker's last payslip. Without them it gets 48 payments further.
+    function sumUp(address account, eint[] memory latest) external {
+        (uint16 count, uint16 year) = (unsummedOf(account), _workers[account].year);
+        if (count == 0) return;
+        Year storage record = _years[account][year];
+        if (latest.length != 0) {
+            Veil.recall(_listName("sums", account, year), latest);
+        } else {
+            if (count > ENTRIES_PER_CALL) count = ENTRIES_PER_CALL;
+            latest = _sumsAfter(account, year, record.summed + count);
+        }
+        for (uint256 i; i < latest.length; ++i) {
+            record.sums[i] = latest[i];
+        }
+        record.summed += count;
+    }
+
+    /// @notice How many of a worker's latest payments must be replayed to find its sums.
+    function unsummedOf(address account) public view returns (uint16) {
+        Worker storage worker = _workers[account];
+        return worker.entries - _years[account][worker.year].summed;
     }
 
     /// @notice `collect` would credit `to` the difference of these two balances. Each is on a

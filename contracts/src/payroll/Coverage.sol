@@ -42,7 +42,7 @@ abstract contract Coverage is Debts {
     error UnknownClaim();
 
     /// @notice Has a claim about a worker's terms checked. A false one publishes something of them, so
-    /// only the firm may make one, or the worker about its present salary.
+    /// only the employer or its reader may make one, or the worker about its present salary.
     /// @param claim Its limit is the worker's, or the one that the debt was drawn under. It names
     /// both handles, since a proof that met other terms would publish a difference of secrets.
     function claimCover(address account, Claim calldata claim, CoverProof calldata proof)
@@ -51,7 +51,7 @@ abstract contract Coverage is Debts {
     {
         Worker storage worker = _employed(account);
         bool isWorkers = _sender() == _ownerOf(account) && proof.pay.length == 0;
-        if (!isWorkers) _checkClerk();
+        if (!isWorkers) _checkRole(WITNESSES);
         require(claim.cover.netRate != 0 && proof.carries.length == 2, UnknownClaim());
         bool isOwn = _isSame(claim.limit, worker.limit) || _isSame(claim.limit, worker.drawnUnder);
         require(isOwn, StaleTerms());
@@ -63,6 +63,7 @@ abstract contract Coverage is Debts {
 
         check = p.valueOf(left).makePubliclyDecryptable();
         _claims[check] = claim;
+        if (isWorkers) _claimants[check] = account;
         emit CoverClaimed(account, check);
     }
 
@@ -72,6 +73,7 @@ abstract contract Coverage is Debts {
         Cover memory cover = claim.cover;
         require(cover.netRate != 0, UnknownClaim());
         check.checkSignatures(0, signatures);
+        delete _claimants[check];
         Cover storage known = _covers[claim.pay][claim.limit];
         if (uint256(cover.share) * known.netRate >= uint256(known.share) * cover.netRate) {
             (known.share, known.netRate) = (cover.share, cover.netRate);

@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Program, Term, eint} from "../Veil.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Bindings} from "./Bindings.sol";
 import {Coverage} from "./Coverage.sol";
 import {Idempotency} from "./Idempotency.sol";
@@ -61,7 +62,7 @@ abstract contract Credit is Coverage, Idempotency {
         advance.isSponsored = _sponsorRequests(worker, 1);
         _takeSplit(advance, request, _readerOf(request.account));
         check = _publishCheck(advance, headroom);
-        _requests[check] = advance;
+        _requests[_idOfRequest(check)] = advance;
         emit AdvanceRequested(request.account, check, version);
     }
 
@@ -69,14 +70,14 @@ abstract contract Credit is Coverage, Idempotency {
     /// @dev The treasury is charged by the pay that repays the advance, or by a dismissal. Were it
     /// charged here, the employer could read each advance from it.
     function settleAdvance(eint check, bytes calldata signatures) external {
-        Advance memory advance = _requests[check];
+        Advance memory advance = _requests[_idOfRequest(check)];
         require(advance.account != address(0), UnknownAdvance(check));
         require(block.timestamp <= advance.expiresAt, AdvanceExpired());
         Worker storage worker = _workers[advance.account];
         // Of two draws on one headroom, the first to settle makes the other stale.
         require(advance.creditVersion == worker.creditVersion, StaleHeadroom(worker.creditVersion));
         check.checkSignatures(0, signatures);
-        delete _requests[check];
+        delete _requests[_idOfRequest(check)];
 
         // The sum of the draws is the same value. But its limbs would give the draws away, and the
         // next pay would have to cover the work of every one of them.
@@ -103,7 +104,10 @@ abstract contract Credit is Coverage, Idempotency {
     function checkCredit(address account) public view {
         Worker storage worker = _employed(account);
         require(!_isMoving, StillMoving());
-        require(worker.limit.isInitialized(), NoCredit(account));
+        require(
+            worker.limit.isInitialized() && !_isSame(worker.limit, _endedLimits[account]),
+            NoCredit(account)
+        );
         if (_isBacked()) {
             uint64 reservedBy = _holdings[account].reservedBy;
             require(reservedBy != 0 && reservedBy <= _fundingCount, LimitNotFunded());
@@ -125,6 +129,17 @@ abstract contract Credit is Coverage, Idempotency {
     function creditOf(address account) public view returns (uint48 creditVersion, eint headroom) {
         Worker storage worker = _workers[account];
         return (worker.creditVersion, worker.advances == 0 ? worker.limit : worker.headroom);
+    }
+
+    /// @notice The worker whose own request or claim a check is, while that is open. Otherwise zero.
+    function requesterOf(eint check) external view returns (address account) {
+        account = _requests[_idOfRequest(check)].account;
+        return account == address(0) ? _claimants[check] : account;
+    }
+
+    /// @dev A restore of the ledger voids every request that is open.
+    function _idOfRequest(eint check) private view returns (bytes32) {
+        return eint.unwrap(check) ^ bytes32(uint256(Restores.mark()));
     }
 
     function _coversAll(address account, eint limit) private view returns (bool) {

@@ -68,9 +68,9 @@ abstract contract Disclosures is Sums {
         emit TaxAuthorityGranted(authority.account, account, year, figures);
     }
 
-    /// @notice Withdraws what an outsider was granted, and voids grants on their way. Any one officer may.
+    /// @notice Withdraws what an outsider was granted, and voids grants on their way.
     /// @dev Nobody chooses the handles, or the firm could revoke the rights that it needs to go on paying.
-    function revokeAccess(address outsider) external clerical {
+    function revokeAccess(address outsider) external only(OFFICERS) {
         ++_revocations[outsider];
         eint[] storage handles = _disclosed[outsider];
         for (uint256 i; i < MAX_REVOKED_AT_ONCE && handles.length != 0; ++i) {
@@ -83,7 +83,7 @@ abstract contract Disclosures is Sums {
 
     /// @notice Grants the firm's reader two lists for each worker: the year's gross, four withholdings
     /// and bonuses, and its `extrasOf`. No advance enters any of them.
-    function showYear(uint16 year, address[] calldata accounts) external clerical {
+    function showYear(uint16 year, address[] calldata accounts) external only(INSIDERS) {
         _checkBatch(accounts.length);
         for (uint256 i; i < accounts.length; ++i) {
             eint[] memory sums = _paidSums(accounts[i], year);
@@ -94,7 +94,7 @@ abstract contract Disclosures is Sums {
     }
 
     /// @notice Grants a reader that is new the books of an earlier run.
-    function showRun(uint24 run) external clerical {
+    function showRun(uint24 run) external only(INSIDERS) {
         Veil.allowReadForever(_booksOf(run), _officers.reader);
     }
 
@@ -137,7 +137,7 @@ abstract contract Disclosures is Sums {
         require(outsider.revocations == _revocations[reader], RevokedMeanwhile());
         // What insiders may read is granted for ever, so a revocation would only seem to work.
         bool isInsider =
-            reader == address(this) || _isOfficer(reader) || _accountOf(reader) != address(0);
+            reader == address(this) || _rolesOf(reader) != 0 || _accountOf(reader) != address(0);
         require(!isInsider, NotAnOutsider(reader));
         require(carries.length == sums.length, LengthMismatch());
         figures = new eint[](sums.length);

@@ -8,6 +8,7 @@ import {Disclosures} from "./Disclosures.sol";
 import {Founding} from "./Founding.sol";
 import {Fundings} from "./Fundings.sol";
 import {Payments} from "./Payments.sol";
+import {Reissues} from "./Reissues.sol";
 import {Reversals} from "./Reversals.sol";
 import {Staffing} from "./Staffing.sol";
 import {Views} from "./Views.sol";
@@ -26,9 +27,13 @@ abstract contract Firm is
     Staffing,
     Disclosures,
     Reversals,
+    Reissues,
     WorkerKeys,
     Collecting
-{}
+{
+    /// @notice What the last module answers to a call that none of them knows.
+    error UnknownFunction();
+}
 
 /// @title A part of a firm's code, which passes every call that it does not know to the next
 /// @dev The first module's code names all the others, so releasing it releases them at once.
@@ -58,7 +63,7 @@ abstract contract Module {
     }
 }
 
-contract FirmOffice is Founding, Approvals, Fundings, Module {
+contract FirmOffice is Founding, Approvals, WorkerKeys, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
@@ -70,10 +75,14 @@ contract FirmViews is Views, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
+contract FirmMoney is Fundings, Module {
+    constructor(bytes32 next) Module(next) {}
+}
+
 contract FirmStaff is Credit, Staffing, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmReaders is Disclosures, WorkerKeys, Collecting, Module {
+contract FirmReaders is Disclosures, Reissues, Collecting, Module {
     constructor(bytes32 next) Module(next) {}
 }

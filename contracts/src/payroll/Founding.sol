@@ -7,6 +7,7 @@ import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
 import {Backing} from "./Backing.sol";
+import {PaidDays} from "./PaidDays.sol";
 import {Officers, PAYEES, Rates, WHOLE, Worker} from "./Types.sol";
 
 /// @notice The part of the first release's Payroll that a move reads.
@@ -45,6 +46,8 @@ abstract contract Founding is Backing, Upgradeable {
     error OtherToken(address token);
     error DebtsOutstanding(uint32 debtors);
     error NotMoving();
+    error NotMoved();
+    error FirstDayTooLate(uint16 latest);
     error StillInOldFirm(address account);
 
     /// @notice The rates of regular pay. They cannot change while a run is due.
@@ -100,7 +103,9 @@ abstract contract Founding is Backing, Upgradeable {
 
     /// @notice Notes that this firm has the predecessor's staff. A move that is run again then knows
     /// that whoever is gone from the predecessor was dismissed by the move, and still works here.
-    function markStaffCopied() external approved {
+    /// @param oldTermsVersion The predecessor's, as of the copy.
+    function markStaffCopied(uint64 oldTermsVersion) external approved {
+        require(IFirstPayroll(_move.predecessor).termsVersion() == oldTermsVersion, StaleTerms());
         _move.isStaffCopied = true;
     }
 
@@ -121,9 +126,14 @@ abstract contract Founding is Backing, Upgradeable {
         _move.checked += uint24(page.length);
         if (page.length == MEMBERS_PER_CHECK) return;
 
-        (_isMoving, _firstDay, _year) = (false, firstDay, old.year());
-        ++_termsVersion;
-        emit Moved(address(old), firstDay);
+        (_isMoving, _year) = (false, old.year());
+        _setFirstDay(firstDay);
+    }
+
+    /// @notice Corrects the day that `finishMove` was given.
+    function correctFirstDay(uint16 firstDay) external approved {
+        require(_move.predecessor != address(0) && !_isMoving, NotMoved());
+        _setFirstDay(firstDay);
     }
 
     /// @dev The creator is the employer. A predecessor only restricts this firm, so it is for clients,
@@ -175,13 +185,23 @@ abstract contract Founding is Backing, Upgradeable {
         _setPayees(payees);
     }
 
+    /// @dev A period may reach a month into the next tax year.
+    function _setFirstDay(uint16 firstDay) private {
+        uint256 latest = PaidDays.newYear(uint256(IFirstPayroll(_move.predecessor).year()) + 1) + 31;
+        require(firstDay <= latest, FirstDayTooLate(uint16(latest)));
+        ++_termsVersion;
+        emit Moved(_move.predecessor, _firstDay = firstDay);
+    }
+
     function _emptyTreasury() private {
         _setTreasury(_runZero.neg());
     }
 
-    /// @dev So all of a run has one year and one set of rates, and so has its reversal.
+    /// @dev So all of a run has one year and one set of rates, and so has its reversal. Runs whose
+    /// payments were all reversed need no funding, and are closed here.
     function _changeBetweenRuns() private {
-        require(_fundedRuns == _runCount, RunsDue());
+        require(!_hasPaymentsDue(), RunsDue());
+        _fundedRuns = _runCount;
         ++_termsVersion;
     }
 

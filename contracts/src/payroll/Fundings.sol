@@ -2,17 +2,20 @@
 pragma solidity ^0.8.28;
 
 import {Program, Term, eint} from "../Veil.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Bindings} from "./Bindings.sol";
+import {Holds} from "./Holds.sol";
+import {Payees} from "./Payees.sol";
 import {Sums} from "./Sums.sol";
 import {Treasury} from "./Treasury.sol";
-import {BOOKS, GROSS, MICROS_PER_CENT, PAYEES, Rates, WITHHOLDINGS, Withdrawal} from "./Types.sol";
+import {BOOKS, GROSS, MICROS_PER_CENT, PAYEES, WITHHOLDINGS, Withdrawal} from "./Types.sol";
 
 /// @title The proof that turns due payments into paid ones
 /// @notice A payment leaves the treasury at once, whose sign the contract cannot see. The firm shows that
 /// it is not negative with an unsigned input of the same value, and the key nodes publish the
 /// difference, which is zero. A backed firm shows what it has withheld in the same way. Its payees
 /// are credited from those inputs, since the limbs of a run's totals would give salaries away.
-abstract contract Fundings is Sums, Treasury {
+abstract contract Fundings is Sums, Treasury, Holds, Payees {
     /// @notice A value, shown again. All of it is encrypted for `Bindings.firm`.
     struct Witness {
         bytes value;
@@ -37,7 +40,7 @@ abstract contract Fundings is Sums, Treasury {
     /// out. The reserves come last if their bound is above an input's, so that it starts afresh.
     function requestFunding(eint basis, Witness[] calldata witnesses)
         external
-        clerical
+        only(WITNESSES)
         returns (eint[] memory checks)
     {
         require(_isSame(basis, _treasury), StaleTreasury());
@@ -60,17 +63,22 @@ abstract contract Fundings is Sums, Treasury {
         if (end < checks.length) {
             (checks[end], funding.reserved) = _restate(_reserved, witnesses[end], false);
         }
-        _fundings[_idOf(checks)] = funding;
+        if (end > 1) checks[1] = _restingOn(checks[1], _shares(funding));
+        for (uint256 i; i < checks.length; ++i) {
+            checks[i].makePubliclyDecryptable();
+        }
+        (_fundings[_idOf(checks)], _requestedAt) = (funding, uint64(block.number));
         emit FundingRequested(checks);
     }
 
     /// @notice Makes every due payment a paid one, and credits the payees, unless the treasury has
-    /// changed. Anyone may.
+    /// changed or a run is held. Anyone may.
     /// @dev The input takes the treasury's place, so that its bound starts afresh.
     function finalizeFunding(eint[] calldata checks, bytes[] calldata signatures) external {
         bytes32 id = _idOf(checks);
         Funding memory funding = _fundings[id];
         require(_isSame(funding.basis, _treasury), StaleTreasury());
+        _checkNoneHeld();
         require(signatures.length == checks.length, LengthMismatch());
         for (uint256 i; i < checks.length; ++i) {
             checks[i].checkSignatures(0, signatures[i]);
@@ -81,14 +89,17 @@ abstract contract Fundings is Sums, Treasury {
             _reserved = _keep(funding.reserved, _officers.reader);
         }
         _setTreasury(_plus(_reserved, funding.free));
+        if (_isBacked()) {
+            _remit(funding);
+            _payWithdrawal();
+        }
         emit Funded(_fundedRuns = _runCount, _treasury);
-        if (_isBacked()) _remit(funding);
     }
 
     /// @dev A firm can bring an earlier treasury's handle back, by showing the same input again. Only
     /// between two fundings does that handle stand for all that is due.
     function _idOf(eint[] memory checks) private view returns (bytes32) {
-        return keccak256(abi.encodePacked(_fundingCount, checks));
+        return keccak256(abi.encodePacked(_fundingCount + Restores.mark(), checks));
     }
 
     function _due() private returns (eint regular, eint[] memory itemised) {
@@ -116,28 +127,28 @@ abstract contract Fundings is Sums, Treasury {
         Term left = p.sub(p.load(value), isInCents ? p.mul(input, MICROS_PER_CENT) : input);
         left = p.normalize(left, MICROS_LIMBS, witness.carries);
         p.bindSenders(Bindings.firm());
-        check = p.runFor(left).makePubliclyDecryptable();
+        check = p.runFor(left);
         copy = p.valueOf(input).allowThis();
     }
 
-    /// @dev The rates cannot change while a run is due.
-    function _remit(Funding memory funding) private {
-        Rates memory r = _rates;
-        uint16[WITHHOLDINGS] memory rates = [r.federal, r.state, r.social, r.retirement];
-        for (uint256 i; i < WITHHOLDINGS && funding.regular.isInitialized(); ++i) {
-            if (rates[i] != 0) _payOut(_payees[i], funding.regular.mul(rates[i]));
+    /// @dev The same value, which cannot be opened until the shares are computed. A payee is credited
+    /// unasked, and would otherwise have to wait for a stranger's backlog to read its own balance.
+    function _restingOn(eint check, eint[PAYEES] memory shares) private returns (eint) {
+        Program memory p;
+        Term sum = p.add(p.load(check), p.load(_zero));
+        for (uint256 i; i < PAYEES; ++i) {
+            if (!shares[i].isInitialized()) continue;
+            Term share = p.load(shares[i]);
+            sum = p.sub(p.add(sum, share), share);
         }
-        for (uint256 i; i < funding.itemised.length; ++i) {
-            _payOut(_payees[i], funding.itemised[i]);
-        }
+        return p.runFor(sum);
+    }
+
+    function _payWithdrawal() private {
         Withdrawal memory withdrawal = _withdrawal;
         if (withdrawal.to == address(0)) return;
         delete _withdrawal;
         _markDone(address(this), withdrawal.idempotencyKey);
         _payOut(withdrawal.to, withdrawal.amount);
-    }
-
-    function _plus(eint sum, eint part) private returns (eint) {
-        return sum.isInitialized() ? sum.add(part) : part;
     }
 }

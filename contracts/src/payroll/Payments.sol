@@ -29,6 +29,8 @@ abstract contract Payments is Posting, Debts {
     uint256 private constant MAX_DAYS = 366;
     /// @dev A backed firm's funding adds them all up, in one transaction.
     uint256 private constant MAX_DUE_RUNS = 32;
+    /// @dev No count of releases reaches it. See `Holds`.
+    uint32 private constant NOT_HELD = type(uint32).max;
 
     /// @param index Among the worker's entries of the run's year.
     /// @param previousPaidAt The block of the worker's `Paid` or `Reversed` before this one, or 0.
@@ -57,6 +59,27 @@ abstract contract Payments is Posting, Debts {
         external
         approved
     {
+        _payAll(period, isItemised, label, payments);
+    }
+
+    /// @notice The same, and no funding makes these payments paid until an officer has released them.
+    function payHeld(
+        Period calldata period,
+        bool isItemised,
+        uint32 label,
+        Payment[] calldata payments
+    ) external approved {
+        uint24 run = _payAll(period, isItemised, label, payments);
+        if (run != 0) _heldAt[run] = _releases;
+    }
+
+    /// @dev Gives the run, or 0 if everybody was skipped.
+    function _payAll(
+        Period calldata period,
+        bool isItemised,
+        uint32 label,
+        Payment[] calldata payments
+    ) private returns (uint24) {
         _checkBatch(payments.length);
         _checkPeriod(period);
         Batch memory batch;
@@ -74,9 +97,10 @@ abstract contract Payments is Posting, Debts {
             }
             _payInPlace(batch, payments[i], inputs, paid++);
         }
-        if (paid == 0) return;
+        if (paid == 0) return 0;
         _showInputs(inputs, paid, batch.recipe.inputs.length);
         _closeBatch(batch, _runs[batch.run].payments + paid);
+        return batch.run;
     }
 
     function _checkPeriod(Period calldata period) private view {
@@ -112,7 +136,7 @@ abstract contract Payments is Posting, Debts {
         } else {
             require(_runCount - _fundedRuns < MAX_DUE_RUNS || !_isBacked(), TooManyRunsDue());
             Run storage run = _runs[batch.run = latest[batch.isItemised] = ++_runCount];
-            run.rates = _rates;
+            (run.rates, _heldAt[batch.run]) = (_rates, NOT_HELD);
             (run.year, run.isItemised, run.label) = (_year, batch.isItemised, label);
             (run.first, run.last, run.offCycle) = (period.first, period.last, period.offCycle);
             batch.books = _repeat(_runZero, batch.recipe.books.length);
@@ -153,8 +177,9 @@ abstract contract Payments is Posting, Debts {
             (entry.share, record.repayments[index]) = _withhold(batch, payment);
         }
 
-        sums =
-            _post(batch, payment, _termsOf(payment.account, record, index), sums, batch.isItemised);
+        bool storesSums =
+            batch.isItemised || index - record.summed >= _mostUnsummed(payment.account);
+        sums = _post(batch, payment, _termsOf(payment.account, record, index), sums, storesSums);
         entry.inputs = _digestOfInputs(batch.recipe);
         emit Paid(batch.run, payment.account, index, worker.paidAt, sums, payment.note);
         (worker.paidAt, worker.sponsoredRequests) = (uint40(block.number), 0);

@@ -90,10 +90,14 @@ abstract contract Posting is Sums {
 
     /// @dev What an `Entry` keeps of the inputs that the recipe last ran on.
     function _digestOfInputs(Recipe memory recipe) internal pure returns (bytes25) {
-        if (recipe.inputs.length == 1) {
-            return bytes25(eint.unwrap(recipe.program.valueOf(recipe.inputs[0])));
-        }
-        return bytes25(keccak256(abi.encodePacked(recipe.program.valuesOf(recipe.inputs))));
+        return _digestOf(recipe.program.valuesOf(recipe.inputs));
+    }
+
+    function _digestOf(eint[] memory inputs) internal pure returns (bytes25) {
+        return
+            bytes25(
+                inputs.length == 1 ? eint.unwrap(inputs[0]) : keccak256(abi.encodePacked(inputs))
+            );
     }
 
     /// @dev Inside a batch the books need only transient rights. Just the last ones are stored.
@@ -102,6 +106,7 @@ abstract contract Posting is Sums {
         Veil.keep(_listName("run", address(0), batch.run), books);
         Veil.allowReadForever(books, _officers.reader);
         _setTreasury(books[TREASURY]);
+        ++_duesVersion;
         for (uint256 i; i < books.length; ++i) {
             run.books[i] = books[i];
         }

@@ -4,7 +4,7 @@ pragma solidity ^0.8.28;
 import {Program, Term, eint} from "../Veil.sol";
 import {Bindings} from "./Bindings.sol";
 import {Debts} from "./Debts.sol";
-import {AMOUNT_LIMBS, Profile, Worker} from "./Types.sol";
+import {AMOUNT_LIMBS, Profile, SECRET_LIMBS, Worker} from "./Types.sol";
 
 /// @title A firm's workers, their terms and their names
 abstract contract Staffing is Debts {
@@ -23,8 +23,6 @@ abstract contract Staffing is Debts {
         bytes[2] secret;
         bytes text;
     }
-
-    uint8 private constant SECRET_LIMBS = 8;
 
     event Hired(address indexed account, eint salary, eint limit);
     event TermsChanged(address indexed account, eint salary, eint limit);
@@ -80,6 +78,16 @@ abstract contract Staffing is Debts {
         _chargeReserves(reserved);
     }
 
+    /// @notice Lets these workers draw nothing until they get a new limit. Under a limit of zero they
+    /// could still draw zero, and so count as debtors.
+    function endCredit(address[] calldata accounts) external approved {
+        _beginChange(accounts.length);
+        for (uint256 i; i < accounts.length; ++i) {
+            _voidRequests(_employed(accounts[i]));
+            _endedLimits[accounts[i]] = _workers[accounts[i]].limit;
+        }
+    }
+
     /// @notice Ends pay and credit. A worker can still read every payslip. A debt that is not repaid in
     /// full is charged to the treasury in full, and the firm may read it.
     function dismiss(address[] calldata accounts) external approved {
@@ -127,7 +135,7 @@ abstract contract Staffing is Debts {
     }
 
     /// @notice Grants a reader that is new what the firm may read of these workers' terms and debts.
-    function showTerms(address[] calldata accounts) external clerical {
+    function showTerms(address[] calldata accounts) external only(INSIDERS) {
         for (uint256 i; i < accounts.length; ++i) {
             (Worker storage worker, address reader) = (_workers[accounts[i]], _officers.reader);
             _show(_salaryOf(accounts[i]), reader);
@@ -178,12 +186,5 @@ abstract contract Staffing is Debts {
     function _term(address account, bytes calldata input) private returns (eint) {
         eint term = _input(input, AMOUNT_LIMBS, Bindings.terms(account));
         return _keep(term, _readerOf(account)).allowReadForever(_officers.reader);
-    }
-
-    function _input(bytes calldata input, uint8 limbs, address sender) private returns (eint) {
-        Program memory p;
-        Term term = p.fromExternal(input, limbs);
-        p.bindSenders(sender);
-        return p.runFor(term);
     }
 }

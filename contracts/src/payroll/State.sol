@@ -1,7 +1,8 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {IAppRegistry, eint} from "../Veil.sol";
+import {IAppRegistry, Program, Term, eint} from "../Veil.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Token} from "../token/Token.sol";
 import {
     Advance,
@@ -55,7 +56,23 @@ abstract contract State {
         bool isStaffCopied;
     }
 
+    /// @dev What was funded for a payee, and not credited yet.
+    struct Pool {
+        /// @dev In Unix seconds. Zero while the pool is empty.
+        uint40 opensAt;
+        eint[PAYEES] lines;
+    }
+
     uint256 internal constant MAX_BATCH = 200;
+
+    // The roles, as bits. An officer decides, and a reader does not. Only whoever may read a value may
+    // give a witness for it, since a false witness publishes the value.
+    uint256 private constant EMPLOYER = 1;
+    uint256 private constant APPROVER = 2;
+    uint256 private constant READER = 4;
+    uint256 internal constant OFFICERS = EMPLOYER | APPROVER;
+    uint256 internal constant WITNESSES = EMPLOYER | READER;
+    uint256 internal constant INSIDERS = OFFICERS | READER;
 
     Officers internal _officers;
     Rates internal _rates;
@@ -104,7 +121,7 @@ abstract contract State {
 
     mapping(eint check => Claim) internal _claims;
     mapping(eint pay => mapping(eint limit => Cover)) internal _covers;
-    mapping(eint check => Advance) internal _requests;
+    mapping(bytes32 id => Advance) internal _requests;
 
     mapping(address outsider => eint[]) internal _disclosed;
     mapping(address outsider => uint256) internal _revocations;
@@ -126,8 +143,27 @@ abstract contract State {
     Withdrawal internal _withdrawal;
     mapping(address account => Holding) internal _holdings;
 
+    /// @dev Raised by every change of what the next funding would pay out.
+    uint64 internal _duesVersion;
+    uint32 internal _releases;
+    /// @dev The block of the latest `FundingRequested`, or 0 if the treasury has changed since.
+    uint64 internal _requestedAt;
+    /// @dev See `Holds`.
+    mapping(uint24 run => uint32 releases) internal _heldAt;
+    /// @dev The approval that made the withdrawal which waits.
+    bytes32 internal _withdrawalApproval;
+    mapping(address payee => Pool) internal _pools;
+    /// @dev The limit that `endCredit` met. Nothing is drawn under it.
+    mapping(address account => eint) internal _endedLimits;
+    /// @dev The halves of a secret that the firm's reader is never granted.
+    mapping(address account => eint[2]) internal _workerSecrets;
+    /// @dev The worker who made a claim that is not confirmed yet.
+    mapping(eint check => address account) internal _claimants;
+
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;
+    /// @dev The approval whose step is being taken.
+    bytes32 internal transient _approval;
 
     error NotApproved();
     error NotAnOfficer(address sender);
@@ -145,9 +181,9 @@ abstract contract State {
         _;
     }
 
-    /// @dev For what moves no money and shows nothing to outsiders, so that it needs no prompt.
-    modifier clerical() {
-        _checkClerk();
+    /// @dev For what any one of `roles` may do alone. A step of an approval may do it too.
+    modifier only(uint256 roles) {
+        _checkRole(roles);
         _;
     }
 
@@ -155,14 +191,29 @@ abstract contract State {
         return msg.sender == address(this) ? _actor : msg.sender;
     }
 
-    function _checkClerk() internal view {
+    function _checkRole(uint256 roles) internal view {
         address sender = _sender();
-        require(sender == address(this) || _isOfficer(sender), NotAnOfficer(sender));
+        require(sender == address(this) || _rolesOf(sender) & roles != 0, NotAnOfficer(sender));
     }
 
-    function _isOfficer(address key) internal view returns (bool) {
-        return key != address(0)
-            && (key == _officers.reader || key == _officers.employer || key == _officers.approver);
+    function _rolesOf(address key) internal view returns (uint256 roles) {
+        if (key == address(0)) return 0;
+        if (key == _officers.employer) roles |= EMPLOYER;
+        if (key == _officers.approver) roles |= APPROVER;
+        if (key == _officers.reader) roles |= READER;
+    }
+
+    /// @dev The version as approvals and consents name it, so that a restore of the ledger voids them.
+    function _signedVersion() internal view returns (uint64) {
+        return _termsVersion + Restores.mark();
+    }
+
+    /// @dev Whether any run that is due has a payment which was not reversed.
+    function _hasPaymentsDue() internal view returns (bool) {
+        for (uint24 run = _runCount; run > _fundedRuns; --run) {
+            if (_runs[run].payments != 0) return true;
+        }
+        return false;
     }
 
     /// @dev The worker's record, if the caller is its owner.
@@ -210,7 +261,7 @@ abstract contract State {
     }
 
     function _setTreasury(eint next) internal {
-        _treasury = _keep(next, _officers.reader);
+        (_treasury, _requestedAt) = (_keep(next, _officers.reader), 0);
     }
 
     /// @dev Readies a value for storage: the firm may use it later, and `reader` may read it for ever.
@@ -221,6 +272,13 @@ abstract contract State {
     /// @dev Grants a stored value to a key that is new, unless the value is unset.
     function _show(eint value, address reader) internal {
         if (value.isInitialized()) value.allowReadForever(reader);
+    }
+
+    function _input(bytes calldata input, uint8 limbs, address sender) internal returns (eint) {
+        Program memory p;
+        Term term = p.fromExternal(input, limbs);
+        p.bindSenders(sender);
+        return p.runFor(term);
     }
 
     function _checkBatch(uint256 size) internal pure {

@@ -21,14 +21,30 @@ import {
 /// @title Finding a worker's sums and a run's books, and the right to use them
 /// @notice Storing a worker's eight sums would take 177,000 gas of its first payment in each year.
 /// A regular payment stores one `Entry` instead, from which they follow. So they can always be worked
-/// out from the state, even on a ledger that has pruned its logs.
+/// out from the state, even on a ledger that has pruned its logs. That takes 28,000 gas for each entry,
+/// so they are stored now and then, or an employer could pay until the worker could not collect.
 abstract contract Sums is Backing {
-    function _sumsOf(address account, uint16 year) internal view returns (eint[] memory sums) {
+    function _sumsOf(address account, uint16 year) internal view returns (eint[] memory) {
+        return _sumsAfter(account, year, type(uint256).max);
+    }
+
+    /// @dev It differs among workers, so that those of one batch do not all store their sums at once.
+    function _mostUnsummed(address account) internal pure returns (uint256) {
+        return 16 + uint256(keccak256(abi.encode(account))) % 16;
+    }
+
+    /// @dev As of the year's first `entries`, which must include those that are summed.
+    function _sumsAfter(address account, uint16 year, uint256 entries)
+        internal
+        view
+        returns (eint[] memory sums)
+    {
         Year storage record = _years[account][year];
         sums = _storedSums(record, 0, SUMS);
         Recipe memory recipe;
         bytes32 builtFor;
-        for (uint256 index = record.summed; record.entries[index].run != 0; ++index) {
+        for (uint256 index = record.summed; index < entries; ++index) {
+            if (record.entries[index].run == 0) break;
             Rates memory rates = _runs[record.entries[index].run].rates;
             if (builtFor != keccak256(abi.encode(rates))) {
                 (recipe, builtFor) = (Recipes.regular(rates, false), keccak256(abi.encode(rates)));

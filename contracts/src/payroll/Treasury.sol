@@ -13,10 +13,13 @@ abstract contract Treasury is Backing, Idempotency {
     uint8 internal constant TOTAL_LIMBS = 6;
 
     event Deposited(eint treasury, bool isWhole);
+    event Deducted(eint treasury);
     event DepositsTaken(eint treasury);
     event WithdrawalRequested(address indexed to, eint treasury);
 
     error HasToken();
+    error WithdrawalWaiting(bytes32 idempotencyKey);
+    error NoSuchWithdrawal();
 
     /// @notice Adds cents to the treasury of a firm without a token, once for each key. They are
     /// taken on trust.
@@ -30,30 +33,63 @@ abstract contract Treasury is Backing, Idempotency {
         emit Deposited(_treasury, isWhole);
     }
 
-    /// @notice Adds to the treasury what anyone has wrapped or transferred to this firm's address.
-    /// @dev It makes a funding stale, so no stranger may.
-    function takeDeposits() external clerical backed {
-        eint amount = _token.take();
-        if (!amount.isInitialized()) return;
-        _setTreasury(_treasury.add(amount));
+    /// @notice Takes cents from the treasury of a firm without a token, once for each key. It may go
+    /// below zero, as that of a firm which has moved here may have been.
+    function deduct(bytes32 idempotencyKey, bytes calldata cents) external approved {
+        require(!_isBacked(), HasToken());
+        _markDone(address(this), idempotencyKey);
+        Program memory p;
+        Term sum = _micros(p, idempotencyKey, cents);
+        _setTreasury(p.runFor(p.sub(p.load(_treasury), sum)));
+        emit Deducted(_treasury);
+    }
+
+    /// @notice Adds to the treasury all that was wrapped for this firm, and its latest 32 transfers.
+    /// @dev It makes a funding stale, so no stranger may. The first come as one plain number, and the
+    /// others are computed already, so nobody can put a backlog beneath the treasury.
+    function takeDeposits() external only(INSIDERS) backed {
+        (uint64 deposited, eint[] memory credits) = _token.take();
+        if (deposited == 0 && credits.length == 0) return;
+        Program memory p;
+        Term sum = p.load(_treasury);
+        if (deposited != 0) sum = p.add(sum, p.asEint(deposited));
+        for (uint256 i; i < credits.length; ++i) {
+            sum = p.add(sum, p.load(credits[i]));
+        }
+        _setTreasury(p.runFor(sum));
         emit DepositsTaken(_treasury);
     }
 
     /// @notice Takes cents from the treasury, which the next funding credits to `to`, once for each
-    /// key. It calls off a withdrawal that is not funded yet, so one that was too large blocks nothing.
+    /// key. One that waits must be called off first, so nobody replaces it unawares.
     function withdraw(bytes32 idempotencyKey, address to, bytes calldata cents)
         external
         approved
         backed
     {
         _checkNotDone(address(this), idempotencyKey);
+        require(_withdrawal.to == address(0), WithdrawalWaiting(_withdrawal.idempotencyKey));
         _checkPayee(to);
         Program memory p;
         Term amount = _micros(p, idempotencyKey, cents);
         _setTreasury(p.runFor(p.sub(p.add(p.load(_treasury), p.load(_withdrawal.amount)), amount)));
-        _withdrawal = Withdrawal(to, idempotencyKey, p.valueOf(amount).allowThis());
-        _awaitsFunding = true;
+        _withdrawal = Withdrawal(to, idempotencyKey, _keep(p.valueOf(amount), _officers.reader));
+        (_withdrawalApproval, _awaitsFunding) = (_approval, true);
+        ++_duesVersion;
         emit WithdrawalRequested(to, _treasury);
+    }
+
+    /// @notice Returns the withdrawal that waits under this key to the treasury. Its key stays unused.
+    function callOffWithdrawal(bytes32 idempotencyKey) external only(OFFICERS) {
+        bool isWaiting =
+            _withdrawal.to != address(0) && _withdrawal.idempotencyKey == idempotencyKey;
+        require(isWaiting, NoSuchWithdrawal());
+        _callOffWithdrawal();
+    }
+
+    /// @notice Grants the reader the amount of the withdrawal that waits.
+    function showWithdrawal() external only(INSIDERS) {
+        _show(_withdrawal.amount, _officers.reader);
     }
 
     /// @notice The block in which a key took effect, or 0. Reverts if it never can, because its reference

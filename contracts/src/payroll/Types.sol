@@ -8,6 +8,8 @@ import {eint} from "../Veil.sol";
 
 /// @dev The width of every amount of one worker: up to $42,949,672.95.
 uint8 constant AMOUNT_LIMBS = 4;
+/// @dev The width of each half of a secret.
+uint8 constant SECRET_LIMBS = 8;
 uint16 constant MICROS_PER_CENT = 10_000;
 /// @dev In basis points.
 uint16 constant WHOLE = 10_000;

@@ -64,7 +64,7 @@ abstract contract Views is Sums {
     }
 
     function summary() external view returns (Summary memory s) {
-        (s.officers, s.rates, s.year, s.termsVersion) = (_officers, _rates, _year, _termsVersion);
+        (s.officers, s.rates, s.year, s.termsVersion) = (_officers, _rates, _year, _signedVersion());
         (s.members, s.runs, s.fundedRuns) = (_members.length, _runCount, _fundedRuns);
         (s.treasury, s.predecessor) = (_treasury, _move.predecessor);
         (s.isMoving, s.isStaffCopied, s.firstDay) = (_isMoving, _move.isStaffCopied, _firstDay);

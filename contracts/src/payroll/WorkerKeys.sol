@@ -1,85 +1,121 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Veil, eint} from "../Veil.sol";
-import {Posting} from "./Posting.sol";
-import {AMOUNTS, EXTRAS, SUMS, Worker, Year} from "./Types.sol";
+import {eint} from "../Veil.sol";
+import {Signatures} from "../lib/Signatures.sol";
+import {Backing} from "./Backing.sol";
+import {Bindings} from "./Bindings.sol";
+import {SECRET_LIMBS, Worker} from "./Types.sol";
 
 /// @title A worker's keys, and moving to another after losing one
-/// @notice History and debts move only to an address that the worker named beforehand. The employer
-/// has no part in it, or it could name itself. It can only dismiss, and hire a new address.
-abstract contract WorkerKeys is Posting {
+/// @notice History, debts and tokens move only to an address that the worker named beforehand. The
+/// employer has no part in it, or it could name itself. It can only dismiss, and hire a new address.
+abstract contract WorkerKeys is Backing {
+    bytes32 private constant READER_TYPE =
+        keccak256("PayrollReader(address account,address owner)");
+
     event KeysChanged(address indexed account, address owner, address reader, address recovery);
-    /// @param lines The six amounts, the bonus and any extras. The worker is granted them as one list.
-    event Reissued(address indexed account, uint16 year, uint16 index, eint[] lines);
 
     error InvalidKey(address key);
 
     /// @notice Names the key that reads for a worker, which a contract wallet needs, and the address
-    /// that may recover it, or zero.
-    function setKeys(address account, address reader, address recovery) external {
-        require(recovery != address(this), InvalidKey(recovery));
+    /// that may recover it, or zero. That address can then take all of the caller's tokens too.
+    /// @param consent A new reader's signature, unless it is the caller. A wallet's money goes to its
+    /// reader, so a stranger could otherwise aim credits at anyone.
+    function setKeys(address account, address reader, address recovery, bytes calldata consent)
+        external
+    {
+        bool isUseless = recovery == address(this) || recovery == _sender() || _isBacked()
+            && recovery == address(_token);
         _own(account).recovery = recovery;
-        _setReader(account, reader);
+        require(!isUseless, InvalidKey(recovery));
+        // An earlier choice may be held up at a relayer, and must not land after this one.
+        if (msg.sender != address(this)) ++_nonces[msg.sender];
+        _setReader(account, reader, consent);
     }
 
-    /// @notice Makes the caller, whom the worker named for that, its owner. The old key can do nothing more.
-    function recover(address account, address reader) external {
+    /// @notice Makes the caller, whom the worker named for that, its owner, and hands it the old key's
+    /// tokens. The old key can do nothing more here.
+    function recover(address account, address reader, bytes calldata consent) external {
         (Worker storage worker, address sender) = (_workers[account], _sender());
         require(sender == worker.recovery, NotTheWorker(sender));
+        address former = _ownerOf(account);
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
         if (_accountOf(sender) == address(0)) _recovered[sender] = account;
         (worker.owner, worker.recovery) = (sender, address(0));
         _voidRequests(worker);
-        _setReader(account, reader);
-    }
-
-    /// @notice Grants a worker's present reader the lines of any earlier payment, as best-effort work.
-    /// @param payment With the very inputs that were paid, which the ledger's history has.
-    function reissue(uint16 year, uint16 index, Payment calldata payment) external {
-        _own(payment.account);
-        Year storage record = _years[payment.account][year];
-        Batch memory batch = _batchOf(record.entries[index].run, false);
-        // The firm has no right to the sums of that time any more, and they follow from the lines.
-        eint[] memory slip = _repeat(_zero, batch.recipe.sumsBefore.length);
-        slip = _compute(batch, payment, _termsOf(payment.account, record, index), slip, false);
-        require(_digestOfInputs(batch.recipe) == record.entries[index].inputs, UnknownPayment());
-
-        eint[] memory lines = new eint[](AMOUNTS + 1 + (batch.isItemised ? EXTRAS : 0));
-        for (uint256 i; i < lines.length; ++i) {
-            lines[i] = slip[i < AMOUNTS ? i : i + SUMS];
+        _setReader(account, reader, consent);
+        if (_isBacked() && _isFormerKey(account, former) && _hasKey(_recipientOf(account))) {
+            _token.handOver(former, _recipientOf(account), type(uint256).max);
         }
-        Veil.allowReadForever(lines, _readerOf(payment.account));
-        emit Reissued(payment.account, year, index, lines);
     }
 
-    /// @notice Grants a worker's present reader its `sumsOf` a year, and its `extrasOf`, each as one list.
-    function reissueYear(address account, uint16 year) external {
+    /// @notice Hands a worker the tokens that a former key still has, or has got since.
+    /// @param end As for `Token.handOver`.
+    function recoverTokens(address account, address former, uint256 end) external backed {
         _own(account);
-        address reader = _readerOf(account);
-        Veil.allowReadForever(_recallSums(account, year, new eint[](0)), reader);
-        Veil.allowReadForever(_recallExtras(account, year), reader);
+        require(_isFormerKey(account, former), InvalidKey(former));
+        _token.handOver(former, _checkCanSpend(account), end);
     }
 
-    function _setReader(address account, address reader) private {
-        require(reader != address(0), InvalidKey(reader));
+    /// @notice Keeps a secret of the worker's own, unless it has one. A recovery brings it back, so
+    /// what a client derives from it outlives a key.
+    /// @param halves Encrypted for `Bindings.worker`.
+    function keepSecret(address account, bytes[2] calldata halves) external {
+        _own(account);
+        eint[2] storage secret = _workerSecrets[account];
+        if (secret[0].isInitialized()) return;
+        for (uint256 i; i < 2; ++i) {
+            eint half = _input(halves[i], SECRET_LIMBS, Bindings.worker(account));
+            secret[i] = _keep(half, _readerOf(account));
+        }
+    }
+
+    /// @notice What `keepSecret` has kept. Unset before that.
+    function secretOf(address account) external view returns (eint[2] memory) {
+        return _workerSecrets[account];
+    }
+
+    /// @dev Whether a key was this worker's own, and so has itself named the next. A wallet's reader
+    /// named nobody, and a colleague who stood in keeps its tokens.
+    function _isFormerKey(address account, address key) private view returns (bool) {
+        return
+            _accountOf(key) == account && key != _ownerOf(account) && key != _recipientOf(account);
+    }
+
+    function _setReader(address account, address reader, bytes calldata consent) private {
         Worker storage worker = _workers[account];
         if (reader != _readerOf(account)) {
+            require(
+                reader == _sender() || _hasConsented(account, reader, consent), InvalidKey(reader)
+            );
             worker.reader = reader;
-            eint[2] memory secret = _profiles[account].secret;
-            eint[7] memory values = [
-                _salaryOf(account),
-                worker.limit,
-                worker.headroom,
-                worker.owed,
-                worker.drawnUnder,
-                secret[0],
-                secret[1]
-            ];
-            for (uint256 i; i < values.length; ++i) {
-                _show(values[i], reader);
-            }
+            // An advance that is on its way was asked for with the old reader as its recipient.
+            _voidRequests(worker);
+            _showAll(account, reader);
         }
         emit KeysChanged(account, _ownerOf(account), reader, worker.recovery);
+    }
+
+    function _hasConsented(address account, address reader, bytes calldata consent)
+        private
+        view
+        returns (bool)
+    {
+        bytes32 digest = Signatures.digest(keccak256(abi.encode(READER_TYPE, account, _sender())));
+        return reader != address(0) && Signatures.signer(digest, consent) == reader;
+    }
+
+    function _showAll(address account, address reader) private {
+        Worker storage worker = _workers[account];
+        eint[5] memory values =
+            [_salaryOf(account), worker.limit, worker.headroom, worker.owed, worker.drawnUnder];
+        for (uint256 i; i < values.length; ++i) {
+            _show(values[i], reader);
+        }
+        for (uint256 i; i < 2; ++i) {
+            _show(_profiles[account].secret[i], reader);
+            _show(_workerSecrets[account][i], reader);
+        }
     }
 }

@@ -1,7 +1,8 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {IAppRegistry, Veil, eint} from "../Veil.sol";
+import {IAppRegistry, Program, Term, Veil, eint} from "../Veil.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
 import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
@@ -23,7 +24,8 @@ interface IERC20 {
 /// @title An ERC-20 with encrypted balances and transfers
 /// @notice It runs behind a `Proxy` for the name "token". An account has an available balance, which
 /// only its owner changes, and pending credits, to which anyone adds. So nobody can make another's
-/// proof stale.
+/// proof stale. Nor can anybody put work beneath another's money: wraps add up in the clear, every
+/// other credit stays by itself, and the owner picks those that it takes.
 ///
 /// The cipher cannot compare, so a spend takes two steps. The owner shows what it leaves of the
 /// balance, and once the key nodes have signed that this adds up, anyone may finalize it.
@@ -69,8 +71,10 @@ contract Token is Upgradeable {
     uint8 private constant AMOUNT_LIMBS = 8;
     /// @dev Anyone can finalize a spend, so one that its owner gave up on must not last.
     uint64 private constant SPEND_LIFETIME = 1 hours;
-    /// @dev A new sum of credits begins past this bound, so that no stranger can fill an account.
-    uint256 private constant CREDITS_BOUND = 2 ** 30;
+    /// @dev So many credits are applied or taken in one call, within what a relayer pays for.
+    uint256 private constant CREDITS_PER_CALL = 32;
+    /// @dev Fewer are handed over, since each is stored and granted anew.
+    uint256 private constant CREDITS_PER_HANDOVER = 12;
     /// @dev Four carries can normalize this. A spend leaves a fresh input, whose bound is 255.
     uint256 private constant BALANCE_BOUND = 2 ** 37;
     bytes32 private constant CALL_TYPE =
@@ -83,19 +87,24 @@ contract Token is Upgradeable {
     mapping(address account => eint) public confidentialBalanceOf;
     mapping(address account => eint[]) private _pending;
     /// @dev Were there one for each account, its processes could replace each other's for ever.
-    mapping(address account => mapping(eint check => Spend)) private _spends;
+    mapping(address account => mapping(bytes32 id => Spend)) private _spends;
     mapping(address account => mapping(bytes32 key => Movement)) private _done;
 
     IAppRegistry private _registry;
-    /// @notice What the next call that is relayed for `signer` must be signed with.
-    mapping(address signer => uint256) public nonceOf;
+    mapping(address signer => uint256) private _nonces;
+    /// @dev What was wrapped for an account, and is pending too.
+    mapping(address account => uint64) private _deposited;
+    /// @notice Whether `deposit` has taken effect with these arguments.
+    mapping(address to => mapping(bytes32 key => mapping(uint64 amount => bool))) public
+        isDeposited;
 
     bool private transient _isCallingAsset;
     /// @dev For whom the token is calling itself.
     address private transient _signer;
 
-    /// @notice `from` is zero for a wrap, and `to` for an unwrap.
+    /// @notice `from` is zero for wraps, once they are applied, and `to` for an unwrap.
     event ConfidentialTransfer(address indexed from, address indexed to, eint indexed amount);
+    event Wrapped(address indexed from, address indexed to, uint64 amount);
     /// @param check Publicly decryptable. `finalize` needs the key nodes' word that it is zero.
     event SpendRequested(address indexed from, eint indexed check);
 
@@ -107,6 +116,8 @@ contract Token is Upgradeable {
     error SupplyTooLarge();
     error KeyUsed();
     error StaleBalance();
+    error StaleCredits();
+    error TooManyCredits();
     error NoSpend(address from);
     error SpendExpired();
     error NotAFirm(address caller);
@@ -132,32 +143,55 @@ contract Token is Upgradeable {
 
     /// @notice Takes `amount` of the asset, which the caller must have approved, and credits it to `to`.
     /// @param key Like a spend's, it works once for each caller. So a call can be safely repeated.
-    function wrap(bytes32 key, address to, uint64 amount) external callsAsset {
+    function wrap(bytes32 key, address to, uint64 amount) public callsAsset {
         _checkNew(key, to);
         require(amount <= type(uint64).max - totalSupply, SupplyTooLarge());
         uint256 held = asset.balanceOf(address(this));
-        _callAsset(abi.encodeCall(IERC20.transferFrom, (msg.sender, address(this), amount)));
-        require(asset.balanceOf(address(this)) == held + amount, WrongAmountArrived());
+        bool isConfirmed =
+            _callAsset(abi.encodeCall(IERC20.transferFrom, (msg.sender, address(this), amount)));
+        if (asset.balanceOf(address(this)) != held + amount) {
+            require(isConfirmed, AssetRefused());
+            revert WrongAmountArrived();
+        }
 
         totalSupply += amount;
-        eint wrapped = Veil.asEint(amount);
-        _done[msg.sender][key] = Movement(Kind.Wrap, to, amount, wrapped);
-        _credit(address(0), to, wrapped);
+        _deposited[to] += amount;
+        _done[msg.sender][key] = Movement(Kind.Wrap, to, amount, eint.wrap(0));
+        emit Wrapped(msg.sender, to, amount);
     }
 
-    /// @notice Makes the caller's pending credits available, as many as its balance has room for.
-    /// That makes the caller's open spends stale.
-    function applyPending() public {
+    /// @notice The same, and once for all callers, so that any of a firm's officers can repeat it.
+    /// @dev Only the same amount is a repeat. So a stranger who gets in first has made that deposit.
+    function deposit(bytes32 key, address to, uint64 amount) external {
+        require(!isDeposited[to][key][amount], KeyUsed());
+        isDeposited[to][key][amount] = true;
+        wrap(key, to, amount);
+    }
+
+    /// @notice Makes all that was wrapped for the caller available, and up to 32 credits of its choice.
+    /// That makes the caller's open spends stale. One credit always fits a balance that a spend left.
+    /// @param positions Where `creditsOf` has the credits, from the highest down.
+    function applyPending(uint256[] calldata positions, eint[] calldata credits) external {
+        require(credits.length <= CREDITS_PER_CALL, TooManyCredits());
+        require(positions.length == credits.length, StaleCredits());
         address owner = _owner();
-        (eint balance, eint[] storage sums) = (confidentialBalanceOf[owner], _pending[owner]);
-        if (sums.length == 0) return;
-        while (sums.length != 0) {
-            eint top = sums[sums.length - 1];
-            if (uint256(balance.bound()) + top.bound() > BALANCE_BOUND) break;
-            balance = balance.isInitialized() ? balance.add(top) : top;
-            sums.pop();
+        (eint balance, uint64 deposited) = (confidentialBalanceOf[owner], _deposited[owner]);
+        if (deposited == 0 && credits.length == 0) return;
+
+        Program memory p;
+        Term sum = p.load(balance);
+        Term wrapped = p.asEint(deposited);
+        sum = p.add(sum, wrapped);
+        for (uint256 i; i < credits.length; ++i) {
+            bool isThere = eint.unwrap(_remove(owner, positions[i])) == eint.unwrap(credits[i]);
+            require(isThere, StaleCredits());
+            sum = p.add(sum, p.load(credits[i]));
         }
-        confidentialBalanceOf[owner] = _keep(balance, owner);
+        bool alwaysFits = credits.length == 0 || credits.length == 1 && balance.bound() <= 255;
+        balance = p.runFor(sum);
+        require(alwaysFits || balance.bound() <= BALANCE_BOUND, TooManyCredits());
+        (confidentialBalanceOf[owner], _deposited[owner]) = (_keep(balance, owner), 0);
+        if (deposited != 0) emit ConfidentialTransfer(address(0), owner, p.valueOf(wrapped));
     }
 
     /// @notice Asks to send an encrypted amount of eight limbs. Nothing moves until `finalize`.
@@ -191,8 +225,9 @@ contract Token is Upgradeable {
         );
         require(block.timestamp <= expiresAt, SpendExpired());
         bytes32 digest = Signatures.digest(
-            keccak256(abi.encode(CALL_TYPE, signer, keccak256(call), nonceOf[signer]++, expiresAt))
+            keccak256(abi.encode(CALL_TYPE, signer, keccak256(call), nonceOf(signer), expiresAt))
         );
+        ++_nonces[signer];
         _signer = Signatures.signer(digest, signature);
         require(signer != address(0) && _signer == signer, NotSignedBy(signer));
         (bool succeeded, bytes memory reason) = address(this).call(call);
@@ -204,30 +239,54 @@ contract Token is Upgradeable {
     /// @notice Carries out an open spend, unless the balance has changed since it was asked for.
     /// Anyone may bring the signatures, within an hour.
     function finalize(address from, eint check, bytes calldata signatures) external callsAsset {
-        Spend memory spend = _spends[from][check];
+        Spend memory spend = _spends[from][_idOf(check)];
         Movement memory movement = spend.movement;
         require(movement.kind != Kind.None, NoSpend(from));
         require(block.timestamp <= spend.expiresAt, SpendExpired());
         require(_done[from][spend.key].kind == Kind.None, KeyUsed());
         _checkBalance(from, spend.balance);
         check.checkSignatures(0, signatures);
-        delete _spends[from][check];
+        delete _spends[from][_idOf(check)];
         (confidentialBalanceOf[from], _done[from][spend.key]) = (spend.rest, movement);
         if (movement.kind == Kind.Transfer) return _credit(from, movement.to, movement.amount);
 
         totalSupply -= movement.shown;
         emit ConfidentialTransfer(from, address(0), movement.amount);
-        _callAsset(abi.encodeCall(IERC20.transfer, (movement.to, movement.shown)));
+        _payOut(movement.to, movement.shown);
     }
 
-    /// @notice Hands a firm its pending credits, as many as one balance has room for. From then on
-    /// the firm accounts for them.
-    /// @return amount Unset if there were none.
-    function take() external onlyFirm returns (eint amount) {
-        applyPending();
-        amount = confidentialBalanceOf[msg.sender];
-        confidentialBalanceOf[msg.sender] = eint.wrap(0);
-        if (amount.isInitialized()) amount.allowTransient(msg.sender);
+    /// @notice Hands a firm all that was wrapped for it, and its latest credits, as many as one call
+    /// and one balance have room for. From then on the firm accounts for them.
+    function take() external onlyFirm returns (uint64 deposited, eint[] memory credits) {
+        (deposited, _deposited[msg.sender]) = (_deposited[msg.sender], 0);
+        eint[] storage pending = _pending[msg.sender];
+        credits = new eint[](CREDITS_PER_CALL);
+        (uint256 count, uint256 bound) = (0, 0);
+        while (count < CREDITS_PER_CALL && pending.length != 0) {
+            eint top = pending[pending.length - 1];
+            if ((bound += top.bound()) > BALANCE_BOUND && count != 0) break;
+            credits[count++] = top.allowTransient(msg.sender);
+            pending.pop();
+        }
+        assembly ("memory-safe") {
+            mstore(credits, count)
+        }
+    }
+
+    /// @notice Moves the tokens of a worker's former key to the one that it named to take over: the
+    /// available balance, all that was wrapped, and 12 credits.
+    /// @param end The credits are those before this position, or the latest if it is past them all.
+    function handOver(address from, address to, uint256 end) external onlyFirm {
+        uint64 deposited = _deposited[from];
+        _deposited[from] = 0;
+        _deposited[to] += deposited;
+        if (end > _pending[from].length) end = _pending[from].length;
+        for (uint256 i; i < CREDITS_PER_HANDOVER && end != 0; ++i) {
+            _credit(from, to, _remove(from, --end));
+        }
+        eint balance = confidentialBalanceOf[from];
+        confidentialBalanceOf[from] = eint.wrap(0);
+        if (balance.isInitialized()) _credit(from, to, balance);
     }
 
     /// @notice Pays out of what a firm has taken. The firm has proved that it holds `amount`, and
@@ -237,14 +296,31 @@ contract Token is Upgradeable {
         _credit(msg.sender, to, amount);
     }
 
-    /// @notice Sums of the credits that `applyPending` has yet to make available.
-    function pendingOf(address account) external view returns (eint[] memory) {
-        return _pending[account];
+    /// @notice What `applyPending` has yet to make available.
+    /// @return deposited All that was wrapped for the account.
+    /// @return total How many other credits it has.
+    /// @return page At most `count` of them, from position `first`.
+    function creditsOf(address account, uint256 first, uint256 count)
+        external
+        view
+        returns (uint64 deposited, uint256 total, eint[] memory page)
+    {
+        (deposited, total) = (_deposited[account], _pending[account].length);
+        uint256 left = first < total ? total - first : 0;
+        page = new eint[](count < left ? count : left);
+        for (uint256 i; i < page.length; ++i) {
+            page[i] = _pending[account][first + i];
+        }
+    }
+
+    /// @notice What the next call that is relayed for `signer` must be signed with.
+    function nonceOf(address signer) public view returns (uint256) {
+        return _nonces[signer] + Restores.mark();
     }
 
     /// @notice Its kind is `None` unless the spend is open. It may be stale, or have expired.
     function spendOf(address account, eint check) external view returns (Spend memory) {
-        return _spends[account][check];
+        return _spends[account][_idOf(check)];
     }
 
     /// @notice Its kind is `None` until the key has taken effect.
@@ -266,6 +342,11 @@ contract Token is Upgradeable {
         _registry = IAppRegistry(msg.sender);
         asset = abi.decode(arguments, (IERC20));
         require(address(asset).code.length != 0 && asset.decimals() == decimals, UnfitAsset());
+        // A confidential token has decimals too.
+        try asset.balanceOf(address(this)) {}
+        catch {
+            revert UnfitAsset();
+        }
     }
 
     function _request(bytes32 key, Movement memory movement, Proof calldata proof)
@@ -277,7 +358,7 @@ contract Token is Upgradeable {
         eint rest = proof.balance.sub(movement.amount);
         (check, rest) = rest.checkNotNegative(proof.rest, proof.carries, _owner());
         uint64 expiresAt = uint64(block.timestamp) + SPEND_LIFETIME;
-        _spends[_owner()][check] =
+        _spends[_owner()][_idOf(check)] =
             Spend(movement, key, proof.balance, _keep(rest, _owner()), expiresAt);
         emit SpendRequested(_owner(), check.makePubliclyDecryptable());
     }
@@ -286,26 +367,42 @@ contract Token is Upgradeable {
         return msg.sender == address(this) ? _signer : msg.sender;
     }
 
-    /// @dev It never reverts for an account that is full.
+    /// @dev A restore of the ledger voids every spend that is open.
+    function _idOf(eint check) private view returns (bytes32) {
+        return eint.unwrap(check) ^ bytes32(uint256(Restores.mark()));
+    }
+
     function _credit(address from, address to, eint amount) private {
-        emit ConfidentialTransfer(from, to, amount.allowReadForever(to));
-        eint[] storage sums = _pending[to];
-        uint256 count = sums.length;
-        if (count == 0 || uint256(sums[count - 1].bound()) + amount.bound() > CREDITS_BOUND) {
-            sums.push(amount.allowThis());
-        } else {
-            sums[count - 1] = _keep(sums[count - 1].add(amount), to);
-        }
+        _pending[to].push(_keep(amount, to));
+        emit ConfidentialTransfer(from, to, amount);
+    }
+
+    /// @dev The last credit takes its place.
+    function _remove(address account, uint256 position) private returns (eint removed) {
+        eint[] storage pending = _pending[account];
+        require(position < pending.length, StaleCredits());
+        removed = pending[position];
+        pending[position] = pending[pending.length - 1];
+        pending.pop();
     }
 
     function _keep(eint value, address reader) private returns (eint) {
         return value.allowThis().allowReadForever(reader);
     }
 
-    /// @dev Some assets return nothing where the standard says `true`.
-    function _callAsset(bytes memory call) private {
+    /// @dev Some assets pay, and yet return false.
+    function _payOut(address to, uint64 amount) private {
+        if (amount == 0) return;
+        uint256 held = asset.balanceOf(address(this));
+        bool isConfirmed = _callAsset(abi.encodeCall(IERC20.transfer, (to, amount)));
+        require(isConfirmed || asset.balanceOf(address(this)) + amount == held, AssetRefused());
+    }
+
+    /// @dev Whether the asset says that it has done so. Some return nothing where the standard says `true`.
+    function _callAsset(bytes memory call) private returns (bool) {
         (bool succeeded, bytes memory answer) = address(asset).call(call);
-        require(succeeded && (answer.length == 0 || abi.decode(answer, (bool))), AssetRefused());
+        require(succeeded, AssetRefused());
+        return answer.length == 0 || abi.decode(answer, (bool));
     }
 
     function _checkBalance(address account, eint balance) private view {

@@ -11,6 +11,7 @@ import {Firm} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
+import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
@@ -56,7 +57,7 @@ contract FirmApprovalsTest is Office {
             abi.encodeCall(Staffing.setProfiles, (new Staffing.NewProfile[](1))),
             abi.encodeCall(Founding.setRates, (Rates(0, 0, 0, 0))),
             abi.encodeCall(Founding.startYear, (2028)),
-            abi.encodeCall(Founding.markStaffCopied, ()),
+            abi.encodeCall(Founding.markStaffCopied, (0)),
             abi.encodeCall(Founding.finishMove, (0)),
             abi.encodeCall(Approvals.setOfficers, (Officers(ANN, BOB, ANN), consents)),
             abi.encodeCall(Approvals.setSponsor, (ANN)),
@@ -211,10 +212,13 @@ contract FirmApprovalsTest is Office {
         _refuse(_dismissal(BOB), Approvals.NotSignedBy.selector);
         signers[0] = 9;
         _hire(wallet = address(new OwnedWallet(ANN)), SALARY, 0);
-        bytes memory naming = abi.encodeCall(WorkerKeys.setKeys, (wallet, SPARE, address(0)));
+        bytes memory naming = abi.encodeCall(
+            WorkerKeys.setKeys,
+            (wallet, vm.addr(10), address(0), _consentToRead(10, wallet, wallet))
+        );
         _fails(OUTSIDER, _relayed(wallet, 9, naming), Approvals.NotSignedBy.selector);
         _send(_relayed(wallet, ANN_KEY, naming));
-        vm.assertEq(_open(_pay(0, wallet, 0)[NET], SPARE), 500_000 * NET_RATE);
+        vm.assertEq(_open(_pay(0, wallet, 0)[NET], vm.addr(10)), 500_000 * NET_RATE);
         // The precompile that echoes a call answers with the very selector that means yes.
         _fails(OUTSIDER, _relayed(address(4), 9, naming), Approvals.NotSignedBy.selector);
     }
@@ -265,10 +269,10 @@ contract FirmApprovalsTest is Office {
 
     function test_hiringARecoveryAddressStrandsNoHistory() public {
         vm.prank(ANN);
-        firm.setKeys(ANN, ANN, SPARE);
+        firm.setKeys(ANN, ANN, SPARE, "");
         _hire(SPARE, SALARY, 0);
         vm.prank(SPARE);
-        firm.recover(ANN, SPARE);
+        firm.recover(ANN, SPARE, "");
         vm.assertEq(_open(_pay(0, ANN, 0)[NET], SPARE), 500_000 * NET_RATE);
         vm.assertEq(firm.accountsOf(_only(SPARE))[0], SPARE);
     }
@@ -276,10 +280,10 @@ contract FirmApprovalsTest is Office {
     function test_nobodyButTheAddressThatAWorkerNamedGetsItsHistory() public {
         _pay(0, ANN, 0);
         bytes[4] memory calls = [
-            abi.encodeCall(WorkerKeys.setKeys, (ANN, BOSS, BOSS)),
-            abi.encodeCall(WorkerKeys.recover, (ANN, BOSS)),
-            abi.encodeCall(WorkerKeys.reissue, (2027, 0, _last())),
-            abi.encodeCall(WorkerKeys.reissueYear, (ANN, 2027))
+            abi.encodeCall(WorkerKeys.setKeys, (ANN, BOSS, BOSS, "")),
+            abi.encodeCall(WorkerKeys.recover, (ANN, BOSS, "")),
+            abi.encodeCall(Reissues.reissue, (2027, 0, _last())),
+            abi.encodeCall(Reissues.reissueYear, (ANN, 2027))
         ];
         for (uint256 i; i < calls.length; ++i) {
             _refuse(calls[i], State.NotTheWorker.selector);
@@ -317,23 +321,8 @@ contract FirmApprovalsTest is Office {
 
     function _loseAnnsKey() private {
         vm.prank(ANN);
-        firm.setKeys(ANN, ANN, SPARE);
+        firm.setKeys(ANN, ANN, SPARE, "");
         vm.prank(SPARE);
-        firm.recover(ANN, SPARE);
-    }
-
-    function _handover(Officers memory next, uint256[2] memory keys)
-        private
-        view
-        returns (bytes memory)
-    {
-        bytes32 message =
-            keccak256("PayrollOffice(address employer,address approver,uint64 termsVersion)");
-        message = keccak256(
-            abi.encode(message, next.employer, next.approver, firm.summary().termsVersion)
-        );
-        return abi.encodeCall(
-            Approvals.setOfficers, (next, _signBoth(keys, _digest(address(firm), message)))
-        );
+        firm.recover(ANN, SPARE, "");
     }
 }

@@ -10,6 +10,7 @@ import {TestDollar} from "../../src/token/TestDollar.sol";
 import {Token} from "../../src/token/Token.sol";
 import {Releases} from "../../src/upgrades/Releases.sol";
 import {vm} from "../support/Test.sol";
+import {Tokens} from "../support/Tokens.sol";
 import {Office} from "./Office.sol";
 
 /// @dev The same firm, backed by a token. Its treasury starts empty, and so lacks Ann's reserve.
@@ -105,12 +106,54 @@ abstract contract BackedOffice is Office {
         int256 before = _tokens(account);
         vm.prank(account);
         firm.collect(account, new eint[](0));
+        _assertRelayable();
         return _tokens(account) - before;
+    }
+
+    /// @dev A spend of the available balance, which is a transfer if `to` is not the owner.
+    function _spend(address owner, address to, int256 micros) internal {
+        Token.Proof memory proof;
+        (proof.balance, proof.carries) = (token.confidentialBalanceOf(owner), new bytes[](4));
+        int256 had = proof.balance.isInitialized() ? _open(proof.balance, owner) : int256(0);
+        proof.rest = _sealForToken(uint256(had - micros), 8, owner);
+        for (uint256 i; i < 4; ++i) {
+            proof.carries[i] = _sealForToken(0, 7, owner);
+        }
+        bytes memory amount = _sealForToken(uint256(micros), 8, owner);
+        vm.prank(owner);
+        eint check = to == owner
+            ? token.unwrap(_newKey(), to, uint64(uint256(micros)), proof)
+            : token.confidentialTransfer(_newKey(), to, amount, proof);
+        _assertRelayable();
+        token.finalize(owner, check, _attest(check));
+        _assertRelayable();
+    }
+
+    function _sealForToken(uint256 value, uint8 limbs, address owner)
+        private
+        returns (bytes memory)
+    {
+        return _sealFor(address(token), value, limbs, owner);
+    }
+
+    /// @dev The latest call took no more gas than a relayer gives one.
+    function _assertRelayable() internal view {
+        vm.assertLe(vm.lastCallGas().used, 2_000_000);
+    }
+
+    /// @dev Waits until the payees can have what is set aside for them.
+    function _remitAll() internal {
+        for (uint256 i; i < 6; ++i) {
+            uint256 opensAt = firm.remittableAt(_payee(i));
+            if (opensAt > block.timestamp) vm.warp(opensAt);
+            if (opensAt != 0) firm.remit(_payee(i));
+        }
     }
 
     /// @dev As their owner reads them. No part may be negative.
     function _tokens(address owner) internal returns (int256 sum) {
-        eint[] memory parts = token.pendingOf(owner);
+        eint[] memory parts = Tokens.credits(token, owner);
+        sum = Tokens.deposited(token, owner);
         for (uint256 i; i <= parts.length; ++i) {
             eint part = i < parts.length ? parts[i] : token.confidentialBalanceOf(owner);
             int256 value = part.isInitialized() ? _open(part, owner) : int256(0);

@@ -162,8 +162,11 @@ contract FirmCreditTest is Office {
         Coverage.CoverProof memory proof;
         (proof.pay, proof.slack) = (request.draw, _seal(0, 6, Bindings.firm()));
         proof.carries = _sealAll(new bytes[](2), 5, Bindings.firm());
-        Claim memory claim =
-            Claim(_handleOf(request.draw, 4, Bindings.worker(ANN)), _ann().limit, Cover(0, 1));
+        Claim memory claim = Claim(
+            _handleOf(address(firm), request.draw, 4, Bindings.worker(ANN)),
+            _ann().limit,
+            Cover(0, 1)
+        );
         vm.assertFalse(_try(abi.encodeCall(Coverage.claimCover, (ANN, claim, proof))));
         if (_try(_approved(abi.encodeCall(Staffing.setTerms, (_terms(ANN, request.draw, "")))))) {
             vm.assertEq(_open(firm.members(0, 1)[0].salary, address(this)), 0);

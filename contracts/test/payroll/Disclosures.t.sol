@@ -27,6 +27,7 @@ contract FirmDisclosuresTest is Office {
             _canRead(slip[TO_DATE + NET], address(this))
                 || _canRead(slip[BALANCE_LINE], address(this))
         );
+        vm.prank(BOSS);
         firm.revokeAccess(OUTSIDER);
         vm.assertFalse(_canRead(figures[0], OUTSIDER) || _canRead(figures[3], OUTSIDER));
     }
@@ -114,6 +115,7 @@ contract FirmDisclosuresTest is Office {
         _pay(1, ANN, 0);
         bytes memory totals = _approved(_runGrant(_runCarries()));
         bytes memory taxes = _approved(_taxGrant(OUTSIDER, 2027, _taxCarries(2027)));
+        vm.prank(BOSS);
         firm.revokeAccess(OUTSIDER);
         _fails(OUTSIDER, totals, Disclosures.RevokedMeanwhile.selector);
         _fails(OUTSIDER, taxes, Disclosures.RevokedMeanwhile.selector);
@@ -127,6 +129,7 @@ contract FirmDisclosuresTest is Office {
             _refuse(
                 _taxGrant(insiders[i], 2027, _taxCarries(2027)), Disclosures.NotAnOutsider.selector
             );
+            vm.prank(BOSS);
             firm.revokeAccess(insiders[i]);
         }
         vm.assertTrue(_canRead(slip[TO_DATE], ANN));

@@ -16,6 +16,7 @@ import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Token} from "../../src/token/Token.sol";
 import {Releases} from "../../src/upgrades/Releases.sol";
 import {vm} from "../support/Test.sol";
+import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
 /// @dev Code that asks a token for money. It can run behind a proxy, or leave any code in its place.
@@ -45,6 +46,7 @@ contract FirmMoneyTest is BackedOffice {
         _pay(_day(0), _items(_day(0), BOB, [uint32(100), 1, 2, 3, 4, 5, 6, 7], 0));
         vm.assertTrue(_collect(ANN) == 0 && _tokens(_payee(0)) == 0);
         _fund();
+        _remitAll();
 
         int256[6] memory rates = [int256(2_200), 500, 620, 400, 0, 0];
         for (uint256 i; i < 6; ++i) {
@@ -54,10 +56,10 @@ contract FirmMoneyTest is BackedOffice {
         vm.assertEq(_reserved(), RESERVE);
         vm.assertTrue(_collect(BOB) == 107 * CENT && _collect(BOB) == 0);
         vm.assertEq(_collect(ANN), 512_345 * NET_RATE);
-        vm.assertFalse(_canRead(token.pendingOf(ANN)[0], address(this)));
+        vm.assertFalse(_canRead(Tokens.credits(token, ANN)[0], address(this)));
 
+        Tokens.applyAll(token, ANN);
         vm.startPrank(ANN);
-        token.applyPending();
         Token.Proof memory proof;
         (proof.balance, proof.carries) = (token.confidentialBalanceOf(ANN), new bytes[](2));
         proof.rest = _encrypt(0, 8, address(token), ANN);
@@ -78,7 +80,8 @@ contract FirmMoneyTest is BackedOffice {
                 _day(1), _items(_day(1), BOB, [0, i == 0 ? uint32(255) : 510, 0, 0, 0, 0, 0, 0], 0)
             );
             _fund();
-            seen[i] = keccak256(abi.encode(_openLimbs(token.pendingOf(_payee(0))[0], _payee(0))));
+            seen[i] =
+                keccak256(abi.encode(_openLimbs(Tokens.credits(token, _payee(0))[0], _payee(0))));
             vm.revertToState(snapshot);
         }
         vm.assertEq(seen[0], seen[1]);
@@ -197,6 +200,7 @@ contract FirmMoneyTest is BackedOffice {
         _reverse(0, _last());
         _pay(_day(401), _items(_day(401), BOB, [uint32(9), 0, 0, 0, 0, 0, 0, 0], 0));
         _do(_dismissal(BOB));
+        vm.prank(BOSS);
         firm.revokeAccess(address(token));
         vm.assertTrue(_free() < 0);
         vm.assertEq(_collect(BOB), 2 * NET_PAY + NET_RATE);
@@ -213,15 +217,15 @@ contract FirmMoneyTest is BackedOffice {
 
         address wallet = address(dollar);
         vm.prank(ANN);
-        firm.setKeys(ANN, ANN, wallet);
+        firm.setKeys(ANN, ANN, wallet, "");
         vm.prank(wallet);
-        firm.recover(ANN, wallet);
+        firm.recover(ANN, wallet, "");
         _fails(OUTSIDER, _relayed(ANN, ANN_KEY, collect), State.NotTheWorker.selector);
         _fails(wallet, collect, Backing.NoKeyToSpendWith.selector);
         vm.startPrank(wallet);
-        firm.setKeys(ANN, OUTSIDER, address(0));
+        firm.setKeys(ANN, vm.addr(9), address(0), _consentToRead(9, ANN, wallet));
         _send(collect);
-        vm.assertTrue(_tokens(OUTSIDER) == NET_PAY && _tokens(ANN) == 0);
+        vm.assertTrue(_tokens(vm.addr(9)) == NET_PAY && _tokens(ANN) == 0);
     }
 
     function test_anAdvanceIsMoneyFromAFundedReserveAndTheTreasuryShowsNothingOfIt() public {
@@ -266,6 +270,8 @@ contract FirmMoneyTest is BackedOffice {
         _fails(address(this), call, State.NotApproved.selector);
         _do(call);
         _fails(BOSS, _finalizing(_requestFunding()), UNKNOWN_SIGNER);
+        _refuse(_withdrawing("b", BOSS, 60), Treasury.WithdrawalWaiting.selector);
+        _do(abi.encodeCall(Treasury.callOffWithdrawal, ("a")));
         _do(_withdrawing("b", BOSS, 60));
         vm.assertTrue(_fund() == 0 && _fund() == 0);
         vm.assertTrue(_tokens(BOSS) == 60 * CENT && _free() == 40 * CENT);

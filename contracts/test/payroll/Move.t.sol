@@ -4,10 +4,13 @@ pragma solidity ^0.8.28;
 import {Payroll} from "../../src/apps/Payroll.sol";
 import {Staff} from "../../src/apps/payroll/Staff.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
+import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Firm, Module} from "../../src/payroll/Firm.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Idempotency} from "../../src/payroll/Idempotency.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {State} from "../../src/payroll/State.sol";
+import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Rates} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {Office} from "./Office.sol";
@@ -42,6 +45,34 @@ contract FirmMoveTest is Office {
             Payments.PaidByPredecessor.selector
         );
         vm.assertEq(_netOf(31), 500_000 * NET_RATE);
+    }
+
+    function test_theStaffCountsAsCopiedOnlyIfItsTermsHaveNotChangedSince() public {
+        bytes memory mark = abi.encodeCall(Founding.markStaffCopied, (uint64(old.termsVersion())));
+        _do(mark);
+        _hireInOld(uint160(BOB), 1);
+        _refuse(mark, State.StaleTerms.selector);
+    }
+
+    function test_aFirstDayIsNotDecadesAheadAndCanBeCorrected() public {
+        _dismissInOld(ANN);
+        bytes memory correct = abi.encodeCall(Founding.correctFirstDay, (NEW_YEAR + 31));
+        _refuse(correct, Founding.NotMoved.selector);
+        _refuse(
+            abi.encodeCall(Founding.finishMove, (NEW_YEAR + 45 * 365)),
+            Founding.FirstDayTooLate.selector
+        );
+        _do(abi.encodeCall(Founding.finishMove, (NEW_YEAR + 300)));
+        _do(correct);
+        vm.assertEq(_netOf(31), 500_000 * NET_RATE);
+    }
+
+    function test_aDeficitIsCarriedOverOnce() public {
+        bytes memory deduct =
+            abi.encodeCall(Treasury.deduct, ("key", _seal(300_000, 6, Bindings.deposit("key"))));
+        _do(deduct);
+        _refuse(deduct, Idempotency.AlreadyDone.selector);
+        vm.assertEq(_treasury(), -3_000e6);
     }
 
     function test_aLargeFirmIsCheckedInPagesAndAnewAfterAHire() public {

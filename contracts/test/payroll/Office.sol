@@ -16,7 +16,7 @@ import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
-import {Claim, Cover, NET, Period, Rates, Worker} from "../../src/payroll/Types.sol";
+import {Claim, Cover, NET, Officers, Period, Rates, Worker} from "../../src/payroll/Types.sol";
 import {Releases} from "../../src/upgrades/Releases.sol";
 import {Network} from "../support/Network.sol";
 import {Vm, vm} from "../support/Test.sol";
@@ -68,19 +68,25 @@ abstract contract Office is Network {
     }
 
     /// @dev From the bytes that ship, which also keeps them out of every test's own code.
-    function _deployModules() internal returns (address module) {
-        string[5] memory modules = ["Readers", "Staff", "Views", "Payments", "Office"];
+    function _deployModules() internal virtual returns (address module) {
+        string[6] memory modules = ["Readers", "Staff", "Money", "Views", "Payments", "Office"];
         bytes32 next;
         for (uint256 i; i < modules.length; ++i) {
-            bytes memory code = bytes.concat(_artifact(string.concat("Firm", modules[i])), next);
-            next = keccak256(code);
-            assembly {
-                module := create2(0, add(code, 32), mload(code), 0)
-            }
+            (module, next) = _deployModule(_artifact(string.concat("Firm", modules[i])), next);
         }
     }
 
-    function _artifact(string memory name) internal view returns (bytes memory) {
+    function _deployModule(bytes memory code, bytes32 next)
+        internal
+        returns (address module, bytes32 hash)
+    {
+        hash = keccak256(code = bytes.concat(code, next));
+        assembly {
+            module := create2(0, add(code, 32), mload(code), 0)
+        }
+    }
+
+    function _artifact(string memory name) internal view virtual returns (bytes memory) {
         return vm.parseBytes(vm.readFile(string.concat("artifacts/", name, ".bin")));
     }
 
@@ -101,12 +107,16 @@ abstract contract Office is Network {
     // Inputs
 
     /// @dev It has a real input's length and tag, and counts only for this width and sender.
-    function _seal(uint256 value, uint8 limbs, address sender)
+    function _seal(uint256 value, uint8 limbs, address sender) internal returns (bytes memory) {
+        return _sealFor(address(firm), value, limbs, sender);
+    }
+
+    function _sealFor(address app, uint256 value, uint8 limbs, address sender)
         internal
         returns (bytes memory input)
     {
-        input = _encrypt(value, limbs, address(firm), sender);
-        _isHonest[eint.unwrap(_handleOf(input, limbs, sender))] = true;
+        input = _encrypt(value, limbs, app, sender);
+        _isHonest[eint.unwrap(_handleOf(app, input, limbs, sender))] = true;
     }
 
     function _sealAll(bytes[] memory plain, uint8 limbs, address sender)
@@ -119,14 +129,14 @@ abstract contract Office is Network {
         return plain;
     }
 
-    function _handleOf(bytes memory input, uint8 limbs, address sender)
+    function _handleOf(address app, bytes memory input, uint8 limbs, address sender)
         internal
         view
         returns (eint)
     {
         uint256 context = uint256(uint160(sender)) << 8 | limbs;
         bytes32 hash =
-            keccak256(abi.encode(block.chainid, executor, firm, 0, keccak256(input), context));
+            keccak256(abi.encode(block.chainid, executor, app, 0, keccak256(input), context));
         return eint.wrap(bytes25(hash) | bytes32(uint256(limbs) << 48 | 255));
     }
 
@@ -232,6 +242,36 @@ abstract contract Office is Network {
         return abi.encodeCall(Approvals.relay, (signer, call, expiresAt, signature));
     }
 
+    function _handover(Officers memory next, uint256[2] memory keys)
+        internal
+        view
+        returns (bytes memory)
+    {
+        bytes[2] memory consents;
+        for (uint256 i; i < 2 && keys[i] != 0; ++i) {
+            bytes32 message = keccak256(
+                "PayrollOffice(address employer,address approver,address reader,uint64 termsVersion)"
+            );
+            address reader = i == 0 ? next.reader : address(0);
+            message = keccak256(
+                abi.encode(
+                    message, next.employer, next.approver, reader, firm.summary().termsVersion
+                )
+            );
+            consents[i] = _sign(keys[i], _digest(address(firm), message));
+        }
+        return abi.encodeCall(Approvals.setOfficers, (next, consents));
+    }
+
+    function _consentToRead(uint256 key, address account, address owner)
+        internal
+        view
+        returns (bytes memory)
+    {
+        bytes32 message = keccak256("PayrollReader(address account,address owner)");
+        return _sign(key, _digest(address(firm), keccak256(abi.encode(message, account, owner))));
+    }
+
     // Staff
 
     function _terms(address account, bytes memory salary, bytes memory limit)
@@ -334,6 +374,19 @@ abstract contract Office is Network {
         Posting.Payment[] memory payments = new Posting.Payment[](1);
         payments[0] = payment;
         return abi.encodeCall(Payments.pay, (period, payment.inputs.length != 1, 0, payments));
+    }
+
+    /// @dev Pays a salary, and holds its run.
+    function _hold(uint256 day, address account) internal {
+        Posting.Payment[] memory payments = new Posting.Payment[](1);
+        lastPayment = abi.encode(payments[0] = _bonus(_day(day), account, 0));
+        _do(abi.encodeCall(Payments.payHeld, (_day(day), false, 0, payments)));
+    }
+
+    function _releaseHolds() internal {
+        uint64 version = firm.dues().version;
+        vm.prank(BOSS);
+        firm.release(version);
     }
 
     /// @dev The payslip is empty if the worker was skipped.

@@ -6,8 +6,10 @@ import {Founding} from "../../src/payroll/Founding.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
-import {Rates, Worker} from "../../src/payroll/Types.sol";
+import {Treasury} from "../../src/payroll/Treasury.sol";
+import {Period, Rates, Worker} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
+import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
 /// @dev It knows nothing of how a firm accounts. It has everybody take out all that they can, and
@@ -32,11 +34,13 @@ contract FirmSolvencyTest is BackedOffice {
             _evaluate();
             vm.revertToState(snapshot);
         }
+        this.windUp();
+        this.cashOut();
     }
 
     /// @dev Like the next two, a call of its own, so that its memory is freed. Any may be refused.
     function step() external {
-        (uint256 kind, address worker) = (_roll(20), _roll(4) == 0 ? BOB : ANN);
+        (uint256 kind, address worker) = (_roll(25), _roll(4) == 0 ? BOB : ANN);
         if (kind < 4) {
             _tryPay(worker);
         } else if (kind < 8) {
@@ -57,6 +61,8 @@ contract FirmSolvencyTest is BackedOffice {
             _dismissOrTakeBack(worker);
         } else if (kind == 18) {
             _attempt(abi.encodeCall(Founding.startYear, (firm.summary().year + 1)));
+        } else if (kind > 19) {
+            _harass(kind - 20, worker);
         } else {
             _attempt(abi.encodeCall(Founding.setRates, (Rates(uint16(_roll(4_000)), 0, 620, 1))));
         }
@@ -81,6 +87,56 @@ contract FirmSolvencyTest is BackedOffice {
         vm.assertEq(_allTokens(), int256(dollar.balanceOf(address(token))));
     }
 
+    /// @dev Every owner turns all that it has into the asset, in calls that a relayer would pay for.
+    function cashOut() external {
+        address[3] memory parties = [ANN, BOB, BOSS];
+        for (uint256 i; i < 9; ++i) {
+            address owner = i < 3 ? parties[i] : _payee(i - 3);
+            do {
+                Tokens.applyAll(token, owner);
+                _assertRelayable();
+            } while (Tokens.credits(token, owner).length != 0);
+            _spend(owner, owner, _tokens(owner));
+        }
+        vm.assertEq(dollar.balanceOf(address(token)), 0);
+    }
+
+    /// @dev A payment of nothing, which is taken back or funded.
+    function payNothing(address account) external {
+        Period memory period = Period(NEW_YEAR, NEW_YEAR, _newKey());
+        Posting.Payment memory payment = _bonus(period, account, 0);
+        if (!_attempt(_paying(period, payment))) return;
+        (Worker memory worker,) = firm.workerOf(account);
+        if (_roll(8) == 0) _do(abi.encodeCall(Reversals.reverse, (worker.entries - 1, payment)));
+        _evaluate();
+    }
+
+    /// @dev What a hostile employer or a stranger can do to others.
+    function _harass(uint256 kind, address worker) private {
+        address victim = _roll(3) == 0 ? address(firm) : worker;
+        (Worker memory record,) = firm.workerOf(worker);
+        uint256 due = firm.summary().runs - firm.summary().fundedRuns;
+        for (uint256 i; i < 12; ++i) {
+            if (kind == 0) token.wrap(_newKey(), victim, uint64(_roll(2)) * 10_000);
+            if (kind == 1) _spend(OUTSIDER, victim, 0);
+            if (kind == 2) this.payNothing(worker);
+        }
+        if (kind == 3 && record.isEmployed && due < 32) _hold(++_today, worker);
+        if (kind == 4) _callOff();
+    }
+
+    function _callOff() private {
+        _attempt(
+            abi.encodeCall(Treasury.callOffWithdrawal, (firm.pendingWithdrawal().idempotencyKey))
+        );
+    }
+
+    function _fund() internal override returns (int256) {
+        _releaseHolds();
+        firm.takeDeposits();
+        return super._fund();
+    }
+
     function _emptyTreasury() private {
         _fund();
         _do(_withdrawing(_newKey(), BOSS, uint256(_free() / CENT)));
@@ -90,6 +146,7 @@ contract FirmSolvencyTest is BackedOffice {
     function _allTokens() private returns (int256 sum) {
         _collect(ANN);
         _collect(BOB);
+        _remitAll();
         sum = _tokens(ANN) + _tokens(BOB) + _tokens(BOSS);
         for (uint256 i; i < 6; ++i) {
             sum += _tokens(_payee(i));

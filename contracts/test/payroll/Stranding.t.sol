@@ -2,11 +2,11 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
-import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Officers} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
+import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
 /// @dev Honest slips that must not leave money where nobody can get at it.
@@ -45,18 +45,14 @@ contract StrandingTest is BackedOffice {
             eint check = abi.decode(answer, (eint));
             _try(abi.encodeCall(Credit.settleAdvance, (check, _attest(check))));
         }
-        vm.assertEq(token.pendingOf(ANN).length, 0);
+        vm.assertEq(Tokens.credits(token, ANN).length, 0);
     }
 
     /// @dev The command line makes the creator every payee that is not named.
     function test_anEmployersOldKeyGetsNoMoreWithholdings() public {
         _do(abi.encodeCall(Founding.setPayees, ([BOSS, BOSS, BOSS, BOSS, BOSS, BOSS])));
         Officers memory next = Officers(vm.addr(77), address(0), address(this));
-        bytes32 consent =
-            keccak256("PayrollOffice(address employer,address approver,uint64 termsVersion)");
-        consent = keccak256(abi.encode(consent, next.employer, 0, firm.summary().termsVersion));
-        bytes[2] memory consents = _signBoth([uint256(77), 0], _digest(address(firm), consent));
-        _do(abi.encodeCall(Approvals.setOfficers, (next, consents)));
+        _do(_handover(next, [uint256(77), 0]));
         signers[0] = 77;
         _pay(0, BOB, 0);
         _fund();

@@ -9,6 +9,7 @@ import {Executor} from "../../src/Executor.sol";
 import {eint} from "../../src/Veil.sol";
 import {ReadAccess} from "../../src/executor/ReadAccess.sol";
 import {Op} from "../../src/lib/Handles.sol";
+import {Restores} from "../../src/lib/Restores.sol";
 import {Deployer} from "./Deployer.sol";
 import {Vm, vm} from "./Test.sol";
 import {Ran, Step, Trace} from "./Trace.sol";
@@ -64,6 +65,12 @@ abstract contract Network {
 
     function _registrar() internal pure virtual returns (address) {
         return address(0);
+    }
+
+    /// @dev What a restore of the bundled ledger leaves: code that answers with its first slot.
+    function _markRestored() internal {
+        vm.etch(Restores.MARK, hex"5f545f5260205ff3");
+        vm.store(Restores.MARK, 0, bytes32(uint256(1.8e15)));
     }
 
     function _setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond) internal {

@@ -100,6 +100,7 @@ const PRESENT_CODE: Code = code_of!(
     [
         "artifacts/FirmReaders",
         "artifacts/FirmStaff",
+        "artifacts/FirmMoney",
         "artifacts/FirmViews",
         "artifacts/FirmPayments",
         "artifacts/FirmOffice"

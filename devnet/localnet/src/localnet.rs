@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use veilpay_chain::{Rpc, Sender, Tag, Watcher};
 use veilpay_node::network_file;
-use veilpay_protocol::{Identity, Network};
+use veilpay_protocol::{Identity, Network, abi::Committees::Change};
 
 use crate::{
     NodeId, NodePlan, Pad, Plan, Role,
@@ -18,11 +18,13 @@ use crate::{
     launch,
     nodes::{Nodes, PATIENCE, POLL},
     plan::{CHANGE_DELAY_S, on_another_ledger},
-    upgrade,
+    release, upgrade,
 };
 
 /// 10,000 ether, the gas of a whole payday at a gwei.
 const GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
+/// Names the factory of the code that a start has last deployed for its folder.
+const RELEASE_FILE: &str = "release";
 
 /// Dropping it kills every node, and so does the end of this process. The folder stays.
 pub struct Localnet {
@@ -205,15 +207,8 @@ impl Localnet {
         self.fund(&Vec::from_iter(addresses.iter().map(|&(_, new)| new))).await?;
         pairs.iter().try_for_each(|&(_, new)| self.start(new))?;
 
-        let key_nodes = self
-            .plan()
-            .nodes_of(Role::Key)
-            .filter(|node| role_of(&sitting, node.identity.address()).is_some());
-        let key_nodes = key_nodes.filter(|node| self.pid(node.id).is_some());
-        let key_nodes: Vec<_> =
-            key_nodes.map(|node| Sender::new(&self.watcher, Arc::new(node.identity.clone()))).collect();
         let seated = async {
-            try_join_all(key_nodes.iter().map(|node| changes::approve(node, &sitting, &change))).await?;
+            self.approve(&sitting, &change).await?;
             while !self.rpc.is_outdated(&sitting).await.unwrap_or(false) {
                 tokio::time::sleep(POLL).await;
             }
@@ -222,6 +217,52 @@ impl Localnet {
         tokio::time::timeout(PATIENCE, seated).await.context("the change has not ended")??;
         pairs.iter().for_each(|&(old, _)| self.kill(old));
         try_join_all(pairs.iter().map(|&(_, new)| self.wait_ready(new))).await.map(drop)
+    }
+
+    /// Whether the contracts run this program's code, as a network does that it has made or released code for.
+    pub async fn runs_own_code(&self) -> Result<bool> {
+        let factory = self.own_release().await?.unwrap_or(self.network.contracts.factory);
+        release::is_running(&self.rpc, &self.network, factory).await
+    }
+
+    /// Has the key nodes release this program's code, and waits until it runs. It goes on from an interrupted try.
+    pub async fn release_own_code(&self) -> Result<()> {
+        let released = async {
+            let factory = match self.own_release().await? {
+                Some(factory) => factory,
+                None => release::deploy(&self.funder, &self.network).await?,
+            };
+            fs::write(self.plan().dir().join(RELEASE_FILE), factory.to_string())?;
+            let (sitting, _) = self.rpc.sitting(&self.network, Tag::Finalized).await?;
+            let change = release::change(&self.network, factory);
+            if !changes::is_latest(&self.rpc, &sitting, &change).await? {
+                self.approve(&sitting, &change).await?;
+            }
+            while !release::is_running(&self.rpc, &self.network, factory).await.unwrap_or(false) {
+                tokio::time::sleep(POLL).await;
+            }
+            anyhow::Ok(())
+        };
+        tokio::time::timeout(PATIENCE, released).await.context("the new code does not run yet")?
+    }
+
+    /// The factory from which an earlier start has deployed this very code.
+    async fn own_release(&self) -> Result<Option<Address>> {
+        let noted = fs::read_to_string(self.plan().dir().join(RELEASE_FILE)).ok();
+        let Some(factory) = noted.and_then(|it| it.parse().ok()) else { return Ok(None) };
+        Ok(release::is_deployed(&self.rpc, &self.network, factory).await?.then_some(factory))
+    }
+
+    /// As every sitting key node that runs here.
+    async fn approve(&self, sitting: &Network, change: &Change) -> Result<()> {
+        let key_nodes = self
+            .plan()
+            .nodes_of(Role::Key)
+            .filter(|node| role_of(sitting, node.identity.address()).is_some());
+        let key_nodes = key_nodes.filter(|node| self.pid(node.id).is_some());
+        let key_nodes: Vec<_> =
+            key_nodes.map(|node| Sender::new(&self.watcher, Arc::new(node.identity.clone()))).collect();
+        try_join_all(key_nodes.iter().map(|node| changes::approve(node, sitting, change))).await.map(drop)
     }
 
     /// Shuts every node down cleanly.

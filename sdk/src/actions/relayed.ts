@@ -1,7 +1,15 @@
 /** Calls to a token that somebody else pays for. The relayer is believed in nothing. */
 
-import { type Account, type Address, encodeFunctionData, type Hash, type Hex } from 'viem'
-import { readContract, signTypedData } from 'viem/actions'
+import {
+  type Account,
+  type Address,
+  encodeFunctionData,
+  type Hash,
+  type Hex,
+  parseSignature,
+  serializeSignature,
+} from 'viem'
+import { getBlock, readContract, signTypedData } from 'viem/actions'
 import { tokenAbi } from '../artifacts.ts'
 import { readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
@@ -10,7 +18,7 @@ import { decryptionDomain } from '../network.ts'
 /** Has this calldata sent to the token. It gives the transaction's hash, or nothing if the token refused. */
 export type Relay = (data: Hex) => Promise<Hash | undefined>
 
-const VALID_S = 3600
+const VALID_S = 3600n
 
 const types = {
   TokenCall: [
@@ -28,7 +36,9 @@ export async function signCall(
   token: Address,
   call: Hex,
 ): Promise<Hex> {
-  const [signer, expiresAt] = [account.address, BigInt(Math.floor(Date.now() / 1000) + VALID_S)]
+  // The token judges the expiry by the ledger's clock, whatever this device's says.
+  const { timestamp } = await getBlock(ledger)
+  const [signer, expiresAt] = [account.address, timestamp + VALID_S]
   const question = {
     address: token,
     abi: tokenAbi,
@@ -38,13 +48,15 @@ export async function signCall(
   const nonce = await readNewest(ledger, 'latest', (at) =>
     readContract(ledger, { ...question, ...at }),
   )
-  const signature = await signTypedData(client, {
+  const given = await signTypedData(client, {
     account,
     domain: { ...decryptionDomain(network), verifyingContract: token },
     types,
     primaryType: 'TokenCall',
     message: { signer, call, nonce, expiresAt },
   })
+  // Some hardware wallets end a signature in 0 or 1, where contracts expect 27 or 28.
+  const signature = serializeSignature(parseSignature(given))
   const args = [signer, call, expiresAt, signature] as const
   return encodeFunctionData({ abi: tokenAbi, functionName: 'relay', args })
 }

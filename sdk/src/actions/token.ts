@@ -9,6 +9,7 @@ import {
   type Address,
   BaseError,
   ContractFunctionRevertedError,
+  concat,
   encodeAbiParameters,
   encodeFunctionData,
   erc20Abi,
@@ -48,6 +49,7 @@ import { at } from '../lists.ts'
 import { codeHashOf, codeName } from '../platform.ts'
 import { transact, waitForReceipt } from '../receipts.ts'
 import { type App, deployApp, verifyApp } from './apps.ts'
+import { pickCredits, readPending } from './credits.ts'
 import { decrypt } from './decrypt.ts'
 import { decryptPublic } from './decryptPublic.ts'
 import { encryptWitness } from './encryptCarries.ts'
@@ -110,7 +112,7 @@ export async function getTokenBalance(
 ): Promise<bigint> {
   await untilItIsFinal(context, token, wait)
   const { available, pending } = await wait.forLedger(() => finalState(context, token, zeroHash))
-  return sum(await open(context, [...available, ...pending], wait))
+  return pending.deposited + sum(await open(context, [...available, ...pending.credits], wait))
 }
 
 export type MoveTokensParameters = WaitOptions & {
@@ -131,8 +133,12 @@ type Order = Required<Pick<MoveTokensParameters, 'token' | 'kind' | 'amount' | '
   relay?: Relay
 }
 
-/** The transactions that may move the money. */
-type Sent = { count: number }
+type Sent = {
+  /** The transactions that may move the money. */
+  count: number
+  /** Pending credits were taken in. */
+  hasApplied?: boolean
+}
 
 /** Each step is decided from a final block, so a movement that was cut short is simply begun again. */
 export async function moveTokens(
@@ -140,6 +146,12 @@ export async function moveTokens(
   { token, kind, amount, reference, relay, to = ownerOf(context).address }: MoveTokensParameters,
   wait: Wait,
 ): Promise<{ wasDoneBefore: boolean }> {
+  // Plain JavaScript can pass anything.
+  if (!Object.hasOwn(KINDS, kind))
+    throw new TokenRefusedError(
+      `the kind must be wrap, transfer or unwrap, and not ${String(kind)}`,
+    )
+  if (typeof reference !== 'string') throw new TokenRefusedError('a movement needs a reference')
   if (amount <= 0n || amount >> 64n !== 0n) throw new ValueOutOfRangeError(MAX_LIMBS)
   if (!(await wait.forLedger(() => canReach(context, token, { to, isAsset: kind === 'unwrap' }))))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
@@ -189,7 +201,7 @@ async function finalState(context: Context, { address, asset }: Token, key: Hex)
   const [balance, pending, done, plain, allowed] = await untilFound(() =>
     Promise.all([
       readContract(ledger, { ...token, functionName: 'confidentialBalanceOf', args: [owner] }),
-      readContract(ledger, { ...token, functionName: 'pendingOf', args: [owner] }),
+      readPending(ledger, token, owner),
       readContract(ledger, { ...token, functionName: 'movementOf', args: [owner, key] }),
       readContract(ledger, { ...erc20, functionName: 'balanceOf', args: [owner] }),
       readContract(ledger, { ...erc20, functionName: 'allowance', args: [owner, address] }),
@@ -219,21 +231,45 @@ async function wrap(
   await send(context, token.address, 'wrap', [key, to, amount], wait, sent)
 }
 
-/** Takes the pending credits in if they are needed, and otherwise spends. */
+/** First takes in what is pending, needed or not, so that the ledger shows nothing of the amount. */
 async function spend(
   context: Context,
-  { token, kind, key, to, amount, relay }: Order,
+  order: Order,
   { available, pending }: State,
   wait: Wait,
   sent: Sent,
 ) {
+  const values = await open(context, [...available, ...pending.credits], wait)
+  if (pending.deposited + sum(values) < order.amount)
+    throw new TokenRefusedError('the balance is too small')
+  const isShort = sum(values.slice(0, available.length)) < order.amount
+  if (pending.needsRelease && isShort)
+    throw new TokenRefusedError(
+      "this network's key nodes must first release the new code, with `veilpay network deploy-code` and `veilpay committee release`",
+    )
+  const picked = pickCredits(available[0], pending, values.slice(available.length))
+  if (picked && (isShort || !(sent.hasApplied || pending.needsRelease))) {
+    await send(context, order.token.address, 'applyPending', picked, wait, undefined, order.relay)
+    sent.hasApplied = true
+    return
+  }
+  const balance = at(available, 0)
+  if (!isShort) return prove(context, order, balance, wait, sent)
+  // The balance is too wide for another credit, and a spend of nothing leaves a fresh one.
+  const [key, to] = [keccak256(concat([order.key, balance])), ownerOf(context).address]
+  await prove(context, { ...order, kind: 'unwrap', key, to, amount: 0n }, balance, wait)
+}
+
+/** Asks for the spend, and finalizes it. */
+async function prove(
+  context: Context,
+  { token, kind, key, to, amount, relay }: Order,
+  balance: Handle,
+  wait: Wait,
+  sent?: Sent,
+) {
   const call = (functionName: string, args: readonly unknown[], count?: Sent) =>
     send(context, token.address, functionName, args, wait, count, relay)
-  const values = await open(context, [...available, ...pending], wait)
-  if (sum(values) < amount) throw new TokenRefusedError('the balance is too small')
-  if (sum(values.slice(0, available.length)) < amount) return void (await call('applyPending', []))
-
-  const balance = at(available, 0)
   const shown = { app: token, handle: balance, less: amount, grants: [[balance]] }
   const { witness: rest, carries } = await encryptWitness(context, shown, wait)
   const secret = { app: token.address, value: amount, limbs: MAX_LIMBS }

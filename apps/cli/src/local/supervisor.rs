@@ -40,6 +40,14 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
 async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
     // Only now, so that a pace at which the network cannot start is not kept.
     args.shape.remember_pace(&args.folder.path)?;
+    if !net.runs_own_code().await? {
+        output
+            .progress("Releasing this program's code for the contracts. Every firm and token keeps its data");
+        // The network is of use without it, and the next start tries again.
+        if let Err(error) = net.release_own_code().await {
+            output.warn(format!("the contracts still run their earlier code: {error:#}"));
+        }
+    }
     if let Some(token) = net.network().token {
         // Without one its work is best effort, which is slower only while others crowd it out.
         _ = Quotas::new(net.rpc().clone(), net.network()).request(token).await;

@@ -86,7 +86,7 @@ pub fn needs_move() -> anyhow::Error {
 pub fn of_token(error: TokenError) -> anyhow::Error {
     match error {
         TokenError::TooLittle { has } => Exit::Refused.because(format!("{error}: it is {}", shown(has))),
-        TokenError::ApprovalRefused(_) => Exit::Refused.because(error),
+        TokenError::ApprovalRefused(_) | TokenError::NeedsRelease => Exit::Refused.because(error),
         TokenError::Unknown(_) => Exit::Unknown.because(error),
         // These end with the same codes as in a payroll's commands.
         TokenError::Client(error) => veilpay_payroll::Error::from(error).into(),

@@ -19,7 +19,8 @@ pub async fn consent(firm: Firm<Native>, at: &AtFirm, next: &OfficerArgs, output
             Exit::BadInput.because(format!("this key is {}, which is neither of the two", host.actor()))
         );
     }
-    let message = Employer::new(firm).consent(next.employer, next.approver).await?;
+    let reader = (next.employer == host.actor()).then(|| host.reader());
+    let message = Employer::new(firm).consent(next.employer, next.approver, reader).await?;
     let signature = host.sign(host.actor(), &message).await.map_err(Error::from)?;
     output.progress("Give this to the present employer. It holds until the firm next changes.");
     output.result(&Bytes::from([host.actor().as_slice(), host.reader().as_slice(), &signature].concat()))

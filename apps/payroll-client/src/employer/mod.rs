@@ -156,13 +156,26 @@ impl<H: Host> Employer<H> {
 
     /// Voids whatever of a proposal is not sent yet.
     pub async fn cancel(&self, proposal: &Proposal) -> Result<(), Error> {
-        self.firm.send(Contract::cancelCall { id: self.message(proposal).digest }).await.map(drop)
+        self.send_as_officer(Contract::cancelCall { id: self.message(proposal).digest }).await
     }
 
     /// What an employer and an approver must each sign before they take office. It holds until the firm next changes.
-    pub async fn consent(&self, employer: Address, approver: Option<Address>) -> Result<Message, Error> {
-        let (approver, version) = (approver.unwrap_or_default(), self.firm.summary().await?.termsVersion);
-        let office = PayrollOffice { employer, approver, termsVersion: version };
+    /// The employer's names its `reader`, and the approver's none.
+    pub async fn consent(
+        &self,
+        employer: Address,
+        approver: Option<Address>,
+        reader: Option<Address>,
+    ) -> Result<Message, Error> {
+        // Code that lacks this view would refuse the consent, and not say why.
+        self.firm.view(Contract::duesCall {}).await?;
+        let (approver, reader) = (approver.unwrap_or_default(), reader.unwrap_or_default());
+        let office = PayrollOffice {
+            employer,
+            approver,
+            reader,
+            termsVersion: self.firm.summary().await?.termsVersion,
+        };
         Ok(Message::new(&self.firm.host.network(), self.firm.address(), &office))
     }
 
@@ -175,9 +188,11 @@ impl<H: Host> Employer<H> {
         match job {
             Job::GrantAuditor { runs, .. } => self.carries_of_runs(runs).await,
             Job::GrantTaxes { year, workers, .. } => self.carries_of_years(*year, workers).await,
-            Job::Officers { employer, approver, consents, .. } => {
-                let (message, mut signatures) = (self.consent(*employer, *approver).await?, Vec::new());
+            Job::Officers { employer, approver, reader, consents } => {
+                let mut signatures = Vec::new();
                 for officer in [Some(employer), approver.as_ref()].into_iter().flatten() {
+                    let message =
+                        self.consent(*employer, *approver, (officer == employer).then_some(*reader)).await?;
                     signatures.push(match consents.get(officer) {
                         Some(given) => given.clone(),
                         None => self.firm.host.sign(*officer, &message).await?,
@@ -233,6 +248,11 @@ impl<H: Host> Employer<H> {
 
     fn message(&self, proposal: &Proposal) -> Message {
         Message::new(&self.firm.host.network(), self.firm.address(), &proposal.approval())
+    }
+
+    /// Makes a call that either officer may make alone, and the reader may not.
+    async fn send_as_officer(&self, call: impl SolCall) -> Result<(), Error> {
+        self.firm.send_as(self.firm.host.actor(), call).await.map(drop)
     }
 
     async fn reader(&self) -> Result<Address, Error> {

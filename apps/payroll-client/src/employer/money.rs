@@ -1,14 +1,10 @@
 //! Money into and out of a backed firm's treasury.
 
 use alloy_primitives::{B256, keccak256};
+use alloy_sol_types::SolCall;
 
 use super::Employer;
-use crate::{
-    Backing, Error, Host, Proposal, Step, Withdrawal,
-    abi::{Contract, token},
-    bindings,
-    secret::Secret,
-};
+use crate::{Backing, Error, Host, Proposal, Step, Withdrawal, abi::Contract, bindings, secret::Secret};
 
 /// As in `Founding.sol`.
 const RESERVES_PER_CALL: u32 = 100;
@@ -20,8 +16,7 @@ impl<H: Host> Employer<H> {
     /// Whether anyone has sent the firm tokens that are not in its treasury yet.
     pub async fn has_deposits(&self) -> Result<bool, Error> {
         let (token, account) = (self.firm.summary().await?.token, self.firm.address());
-        Ok(!token.is_zero()
-            && !self.firm.view_at(token, &[token::pendingOfCall { account }]).await?[0].is_empty())
+        Ok(!token.is_zero() && self.firm.credits_of(token, account).await? != Default::default())
     }
 
     /// Adds them to the treasury, if there are any. No prompt.
@@ -69,7 +64,14 @@ impl<H: Host> Employer<H> {
         }
         let value = (withdrawal.cents.within(Step::DEPOSIT_LIMBS)?.0, Step::DEPOSIT_LIMBS);
         let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
-        Ok(vec![Step::of(Contract::withdrawCall { idempotencyKey: key, to: withdrawal.to, cents }, None)])
+        let mut step =
+            Step::of(Contract::withdrawCall { idempotencyKey: key, to: withdrawal.to, cents }, None);
+        let waiting = self.firm.view(Contract::pendingWithdrawalCall {}).await?;
+        if !waiting.to.is_zero() {
+            let call_off = Contract::callOffWithdrawalCall { idempotencyKey: waiting.idempotencyKey };
+            step.calls.insert(0, call_off.abi_encode().into());
+        }
+        Ok(vec![step])
     }
 
     async fn is_requested(&self, key: B256) -> Result<bool, Error> {

@@ -28,7 +28,7 @@ impl<H: Host> Employer<H> {
     pub async fn revoke(&self, outsider: Address) -> Result<bool, Error> {
         let held = self.may_read(outsider).await?;
         loop {
-            self.firm.send(Contract::revokeAccessCall { outsider }).await?;
+            self.send_as_officer(Contract::revokeAccessCall { outsider }).await?;
             if !self.may_read(outsider).await? {
                 return Ok(held);
             }

@@ -159,7 +159,7 @@ export type OfEmployer = {
   apply: [[Order, reviewed: number | null], Applied]
   countersign: [[Order, Proposal], Proposal]
   finish: [[Order, Proposal], Applied]
-  consent: [[employer: Address, approver: Address | null], Hex]
+  consent: [[employer: Address, approver: Address | null, reader: Address], Hex]
 }
 export type OfAnyone = {
   summary: [null, Summary]

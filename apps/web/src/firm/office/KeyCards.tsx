@@ -40,7 +40,11 @@ export function ConsentCard({ session, summary }: Visit) {
   const consent = (officersOf: () => Promise<Officers>) =>
     task.start(async () => {
       const next = await officersOf()
-      const signature = await asSigner(session)('consent', [next.employer, next.approver])
+      const signature = await asSigner(session)('consent', [
+        next.employer,
+        next.approver,
+        next.reader,
+      ])
       return codeOf({ ...next, consents: { ...next.consents, [me]: signature } })
     })
   const present = { ...summary, consents: {} }

@@ -1,0 +1,50 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {State} from "./State.sol";
+
+/// @title Keeping payments reversible until an officer has checked them
+/// @notice A funding covers all that is due, so none is finalized while any run is held.
+/// @dev A run is held while `_heldAt` is the present count of releases. So one write lifts every hold,
+/// and a run that no code has marked counts as held, which is the side that loses nothing.
+abstract contract Holds is State {
+    struct Dues {
+        /// @dev What `release` names.
+        uint64 version;
+        uint24[] heldRuns;
+        /// @dev The block of the latest `FundingRequested`, or 0 if the treasury has changed since.
+        uint64 requestedAt;
+    }
+
+    event HoldsReleased(uint64 duesVersion);
+
+    error RunHeld(uint24 run);
+    error StaleDues();
+
+    /// @notice Lets the next funding pay all that is due, unless that has changed since it was seen.
+    function release(uint64 version) external only(OFFICERS) {
+        require(version == _duesVersion, StaleDues());
+        ++_releases;
+        emit HoldsReleased(version);
+    }
+
+    function dues() external view returns (Dues memory) {
+        return Dues(_duesVersion, _heldRuns(), _requestedAt);
+    }
+
+    function _checkNoneHeld() internal view {
+        uint24[] memory held = _heldRuns();
+        if (held.length != 0) revert RunHeld(held[0]);
+    }
+
+    function _heldRuns() private view returns (uint24[] memory held) {
+        held = new uint24[](_runCount - _fundedRuns);
+        uint256 count;
+        for (uint24 run = _fundedRuns + 1; run <= _runCount; ++run) {
+            if (_heldAt[run] == _releases && _runs[run].payments != 0) held[count++] = run;
+        }
+        assembly ("memory-safe") {
+            mstore(held, count)
+        }
+    }
+}

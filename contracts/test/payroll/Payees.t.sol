@@ -1,0 +1,57 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Founding} from "../../src/payroll/Founding.sol";
+import {Payees} from "../../src/payroll/Payees.sol";
+import {vm} from "../support/Test.sol";
+import {Tokens} from "../support/Tokens.sol";
+import {BackedOffice} from "./BackedOffice.sol";
+
+contract FirmPayeesTest is BackedOffice {
+    int256 private constant FEDERAL = int256(SALARY) * 2_200;
+
+    function test_aLatecomersShareReachesAPayeeOnlyInOneSumWithOthers() public {
+        _pay(0, ANN, 0);
+        _fund();
+        vm.assertEq(Tokens.credits(token, _payee(0)).length, 0);
+        _setRates(1_000, 0, 0, 0);
+        _pay(1, ANN, 0);
+        _pay(1, BOB, 0);
+        _fund();
+        vm.assertEq(Tokens.credits(token, _payee(0)).length, 1);
+        vm.assertEq(_tokens(_payee(0)), FEDERAL + 2 * int256(SALARY) * 1_000);
+        vm.assertEq(uint256(firm.remittableAt(_payee(0))), 0);
+    }
+
+    function test_noEmployerKeepsAShareBackOrRedirectsIt() public {
+        _pay(0, ANN, 0);
+        _fund();
+        uint256 opensAt = firm.remittableAt(_payee(0));
+        vm.warp(opensAt - 1);
+        _pay(1, ANN, 0);
+        _fund();
+        _do(abi.encodeCall(Founding.setPayees, (_payees(6))));
+        _pay(2, ANN, 0);
+        _pay(2, BOB, 0);
+        _fund();
+        bytes memory remit = abi.encodeCall(Payees.remit, (_payee(0)));
+        _fails(OUTSIDER, remit, Payees.NotRemittable.selector);
+        vm.warp(opensAt);
+        _send(remit);
+        _fails(OUTSIDER, remit, Payees.NotRemittable.selector);
+        vm.assertTrue(_tokens(_payee(0)) == 2 * FEDERAL && _tokens(_payee(6)) == 2 * FEDERAL);
+    }
+
+    function test_theEmployerItselfAndThePayeesOfAFirmOfOneWaitForNothing() public {
+        address[6] memory payees = _payees(0);
+        payees[1] = BOSS;
+        _do(abi.encodeCall(Founding.setPayees, (payees)));
+        _pay(0, ANN, 0);
+        _fund();
+        vm.assertEq(_tokens(BOSS), int256(SALARY) * 500);
+        _do(_dismissal(BOB));
+        _pay(1, ANN, 0);
+        _fund();
+        vm.assertEq(_tokens(_payee(0)), 2 * FEDERAL);
+    }
+}

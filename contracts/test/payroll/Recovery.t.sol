@@ -1,0 +1,147 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../../src/Veil.sol";
+import {Approvals} from "../../src/payroll/Approvals.sol";
+import {Bindings} from "../../src/payroll/Bindings.sol";
+import {Credit} from "../../src/payroll/Credit.sol";
+import {Posting} from "../../src/payroll/Posting.sol";
+import {Reissues} from "../../src/payroll/Reissues.sol";
+import {Officers} from "../../src/payroll/Types.sol";
+import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {Token} from "../../src/token/Token.sol";
+import {vm} from "../support/Test.sol";
+import {Tokens} from "../support/Tokens.sol";
+import {BackedOffice} from "./BackedOffice.sol";
+
+/// @dev What follows a worker or an employer to a new key, and what does not.
+/// forge-config: default.isolate = true
+contract FirmRecoveryTest is BackedOffice {
+    address private constant SPARE = address(0x5ba4e);
+
+    function test_aRecoveryBringsBackEveryTokenOfTheLostKey() public {
+        _pay(0, ANN, 0);
+        _fund();
+        _collect(ANN);
+        Tokens.applyAll(token, ANN);
+        _spend(ANN, BOB, 10e6);
+        for (uint256 i = 1; i <= 14; ++i) {
+            _advance(1, LIMIT - i);
+        }
+        token.wrap("gift", ANN, 5);
+        int256 had = _tokens(ANN);
+        _recover(ANN, ANN, SPARE);
+        _assertRelayable();
+        token.wrap("late", ANN, 7);
+        vm.prank(SPARE);
+        firm.recoverTokens(ANN, ANN, 12);
+
+        vm.assertEq(_tokens(ANN), 0);
+        Tokens.applyAll(token, SPARE);
+        _spend(SPARE, SPARE, had + 7);
+        vm.assertEq(int256(dollar.balanceOf(SPARE)), had + 7);
+    }
+
+    function test_nobodyGetsTheTokensOfAKeyThatWasNotTheWorkersOwn() public {
+        (address reader, address wallet) = (vm.addr(9), address(dollar));
+        token.wrap("a", reader, 5);
+        token.wrap("b", BOB, 5);
+        _hire(wallet, SALARY, 0);
+        bytes memory naming = abi.encodeCall(WorkerKeys.setKeys, (wallet, reader, SPARE, ""));
+        _fails(wallet, naming, WorkerKeys.InvalidKey.selector);
+        vm.prank(wallet);
+        firm.setKeys(wallet, reader, SPARE, _consentToRead(9, wallet, wallet));
+        vm.prank(SPARE);
+        firm.recover(wallet, SPARE, "");
+        // Bob stands in for Ann, and hands her back.
+        _recover(ANN, ANN, BOB);
+        _recover(ANN, BOB, OUTSIDER);
+
+        _fails(
+            SPARE,
+            abi.encodeCall(WorkerKeys.recoverTokens, (wallet, reader, 12)),
+            WorkerKeys.InvalidKey.selector
+        );
+        _fails(
+            OUTSIDER,
+            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, 12)),
+            WorkerKeys.InvalidKey.selector
+        );
+        vm.expectPartialRevert(Token.NotAFirm.selector);
+        token.handOver(BOB, OUTSIDER, 12);
+        vm.assertTrue(_tokens(reader) == 5 && _tokens(BOB) == 5);
+    }
+
+    function test_aChoiceThatARelayerHeldUpDoesNotReplaceALaterOne() public {
+        bytes memory held =
+            _relayed(ANN, ANN_KEY, abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, OUTSIDER, "")));
+        vm.prank(ANN);
+        firm.setKeys(ANN, ANN, SPARE, "");
+        _fails(OUTSIDER, held, Approvals.NotSignedBy.selector);
+    }
+
+    function test_aRecoveryAddressMustBeAbleToHelp() public {
+        address[3] memory useless = [ANN, address(firm), address(token)];
+        for (uint256 i; i < useless.length; ++i) {
+            _fails(
+                ANN,
+                abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, useless[i], "")),
+                WorkerKeys.InvalidKey.selector
+            );
+        }
+    }
+
+    function test_aNewReaderGetsNoAdvanceThatWasAskedForBefore() public {
+        _fund();
+        eint open = _ask(_request(LIMIT, 0));
+        vm.prank(ANN);
+        firm.setKeys(ANN, vm.addr(9), address(0), _consentToRead(9, ANN, ANN));
+        _assertUnsettled(open, Credit.StaleHeadroom.selector);
+    }
+
+    function test_aWorkersSecretIsKeptOnceFromTheEmployerAndForTheSpare() public {
+        for (uint256 value = 5; value < 7; ++value) {
+            bytes memory half = _seal(value, 8, Bindings.worker(ANN));
+            vm.prank(ANN);
+            firm.keepSecret(ANN, [half, half]);
+        }
+        _recover(ANN, ANN, SPARE);
+        vm.assertEq(_open(firm.secretOf(ANN)[1], SPARE), 5);
+        vm.assertFalse(_canRead(firm.secretOf(ANN)[1], address(this)));
+    }
+
+    function test_aNewEmployerGetsEveryLineOfAnEarlierRegisterAndNoOtherInput() public {
+        Posting.Payment[] memory payments = new Posting.Payment[](2);
+        eint bonus = _pay(0, ANN, 123)[14];
+        payments[0] = _last();
+        _pay(_day(0), payments[1] = _items(_day(0), BOB, [uint32(1), 2, 3, 4, 5, 6, 7, 8], 0));
+        _setSalary(SALARY + 1, 0);
+        _do(_handover(Officers(vm.addr(77), address(0), SPARE), [uint256(77), 0]));
+        vm.assertFalse(_canRead(bonus, SPARE));
+        vm.prank(SPARE);
+        firm.showPayments(2027, new uint16[](2), payments);
+        vm.assertTrue(
+            _open(bonus, SPARE) == 123 && _open(firm.salaryAt(ANN, 1), SPARE) == int256(SALARY)
+        );
+        eint[] memory lines = new eint[](9);
+        for (uint256 i; i < lines.length; ++i) {
+            lines[i] =
+                _handleOf(address(firm), payments[1].inputs[i], 4, Bindings.pay(_day(0), BOB));
+        }
+        _assertGrantedAsOneList(lines, SPARE);
+
+        payments[0] = _bonus(_day(0), ANN, 9);
+        _fails(
+            SPARE,
+            abi.encodeCall(Reissues.showPayments, (2027, new uint16[](2), payments)),
+            Posting.UnknownPayment.selector
+        );
+    }
+
+    function _recover(address account, address owner, address spare) private {
+        vm.prank(owner);
+        firm.setKeys(account, owner, spare, "");
+        vm.prank(spare);
+        firm.recover(account, spare, "");
+    }
+}

@@ -1,0 +1,171 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../../src/Veil.sol";
+import {AccessList} from "../../src/executor/AccessList.sol";
+import {Collecting} from "../../src/payroll/Collecting.sol";
+import {Firm} from "../../src/payroll/Firm.sol";
+import {Holds} from "../../src/payroll/Holds.sol";
+import {Idempotency} from "../../src/payroll/Idempotency.sol";
+import {Worker} from "../../src/payroll/Types.sol";
+import {Token} from "../../src/token/Token.sol";
+import {vm} from "../support/Test.sol";
+import {Tokens} from "../support/Tokens.sol";
+import {BackedOffice} from "./BackedOffice.sol";
+
+/// @dev A firm and a token that the code of 0.2.0 has made and used, and then this code.
+contract FirmReleaseTest is BackedOffice {
+    address private constant SPARE = address(0x5ba4e);
+    int256 private constant NET_PAY = int256(SALARY) * NET_RATE;
+
+    bool private isReleased;
+
+    /// @dev Bob has collected a pay and lost his key. Ann has uncollected pay and a debt.
+    /// One withdrawal was paid and one waits, and a run is due.
+    function setUp() public override {
+        super.setUp();
+        token.wrap("first", address(firm), 100_000e6);
+        firm.takeDeposits();
+        _pay(0, ANN, 0);
+        _pay(0, BOB, 0);
+        _do(_withdrawing("paid", BOSS, 100));
+        _fund();
+        _advance(300, LIMIT - 300);
+        vm.startPrank(BOB);
+        firm.collect(BOB, new eint[](0));
+        _send(abi.encodeWithSignature("setKeys(address,address,address)", BOB, BOB, SPARE));
+        vm.startPrank(SPARE);
+        _send(abi.encodeWithSignature("recover(address,address)", BOB, SPARE));
+        vm.stopPrank();
+        _do(_withdrawing("waits", OUTSIDER, 700));
+        _pay(1, BOB, 0);
+        token.wrap("second", address(firm), 5e6);
+        token.wrap("gift", ANN, 9);
+        _evaluate();
+    }
+
+    function test_everyFigureIsTheSameAndWhatWasDoneStaysDone() public {
+        bytes32 before = _figures();
+        _releaseThisCode();
+        vm.assertEq(_figures(), before);
+        _refuse(_withdrawing("paid", BOSS, 100), Idempotency.AlreadyDone.selector);
+        vm.assertEq(_pay(0, ANN, 0).length, 0);
+        vm.assertTrue(_collect(ANN) == NET_PAY && _collect(ANN) == 0);
+        vm.expectPartialRevert(Token.KeyUsed.selector);
+        token.deposit("first", address(firm), 100_000e6);
+    }
+
+    function test_whatWasDueIsHeldAndAllMoneyCanBeTakenOut() public {
+        eint request = _ask(_request(5, LIMIT - 305));
+        (bytes memory funding, bytes memory step) =
+            (_finalizing(_requestFunding()), _approved(_dismissal(ANN)));
+        _releaseThisCode();
+        _settle(request);
+        _fails(OUTSIDER, funding, Holds.RunHeld.selector);
+        _releaseHolds();
+        _send(funding);
+        _send(step);
+        firm.takeDeposits();
+        _do(_withdrawing("rest", BOSS, uint256(_free() / CENT)));
+        vm.assertEq(_fund(), 0);
+        _collect(ANN);
+        vm.startPrank(SPARE);
+        firm.collect(BOB, new eint[](0));
+        firm.recoverTokens(BOB, BOB, 12);
+        vm.stopPrank();
+        _remitAll();
+
+        address[4] memory parties = [ANN, SPARE, BOSS, OUTSIDER];
+        for (uint256 i; i < 8; ++i) {
+            address owner = i < 4 ? parties[i] : _payee(i - 4);
+            Tokens.applyAll(token, owner);
+            _spend(owner, owner, _tokens(owner));
+        }
+        vm.assertEq(dollar.balanceOf(address(token)), 0);
+        vm.assertEq(int256(dollar.balanceOf(ANN)), NET_PAY + 305 * CENT + 9);
+        vm.assertEq(int256(dollar.balanceOf(SPARE)), 2 * NET_PAY);
+        vm.assertEq(int256(dollar.balanceOf(OUTSIDER)), 700 * CENT);
+    }
+
+    function test_aWaitingWithdrawalCanBeReadAndCalledOff() public {
+        _releaseThisCode();
+        firm.showWithdrawal();
+        vm.assertEq(_open(firm.pendingWithdrawal().amount, address(this)), 700 * CENT);
+        int256 before = _treasury();
+        vm.prank(BOSS);
+        firm.callOffWithdrawal("waits");
+        vm.assertEq(_treasury(), before + 700 * CENT);
+    }
+
+    function test_payThatWasBuriedUnderPaymentsIsSummedUpWithOrWithoutTheLogs() public {
+        for (uint256 day = 2; day < 102; ++day) {
+            this.pay(day);
+        }
+        _fund();
+        eint[] memory sums = firm.sumsOf(ANN, 0);
+        _releaseThisCode();
+        _fails(
+            OUTSIDER,
+            abi.encodeCall(Collecting.sumUp, (ANN, firm.sumsOf(BOB, 0))),
+            AccessList.NotKept.selector
+        );
+        for (uint256 calls = 1; calls < 3; ++calls) {
+            _evaluate();
+            uint256 snapshot = vm.snapshotState();
+            for (uint256 i; i < calls; ++i) {
+                firm.sumUp(ANN, calls == 1 ? sums : new eint[](0));
+                _assertRelayable();
+            }
+            vm.assertEq(_collect(ANN), 101 * NET_PAY - 300 * CENT);
+            vm.revertToState(snapshot);
+        }
+    }
+
+    /// @dev A call of its own, so that its memory is freed.
+    function pay(uint256 day) external {
+        _pay(day, ANN, 0);
+        if (day % 25 == 0) _fund();
+    }
+
+    function _artifact(string memory name) internal view override returns (bytes memory) {
+        if (isReleased || keccak256(bytes(name)) == keccak256("Proxy")) {
+            return super._artifact(name);
+        }
+        return vm.parseBytes(vm.readFile(string.concat("released/4cd33282/", name, ".bin")));
+    }
+
+    function _deployModules() internal override returns (address module) {
+        if (isReleased) return super._deployModules();
+        string[5] memory modules = ["Readers", "Staff", "Views", "Payments", "Office"];
+        bytes32 next;
+        for (uint256 i; i < modules.length; ++i) {
+            (module, next) = _deployModule(_artifact(string.concat("Firm", modules[i])), next);
+        }
+    }
+
+    function _releaseThisCode() private {
+        _fails(BOSS, abi.encodeCall(Holds.dues, ()), Firm.UnknownFunction.selector);
+        isReleased = true;
+        (address tokens,) = _deployModule(_artifact("Token"), 0);
+        address payroll = _deployModules();
+        vm.startPrank(names.committees());
+        names.release("payroll", payroll);
+        names.release("token", tokens);
+        vm.stopPrank();
+    }
+
+    function _figures() private view returns (bytes32) {
+        bytes memory all = abi.encode(firm.summary(), firm.pendingWithdrawal(), firm.payees());
+        all = abi.encode(all, firm.runOf(1), firm.runOf(2), firm.members(0, 9));
+        all = abi.encode(
+            all, token.totalSupply(), token.asset(), token.movementOf(address(this), "gift")
+        );
+        for (uint256 i; i < 2; ++i) {
+            address account = i == 0 ? ANN : BOB;
+            (Worker memory worker,) = firm.workerOf(account);
+            (eint funded, eint collected,) = firm.uncollectedOf(account);
+            all = abi.encode(all, worker, firm.sumsOf(account, 0), funded, collected);
+        }
+        return keccak256(all);
+    }
+}

@@ -1,0 +1,42 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../../src/Veil.sol";
+import {Approvals} from "../../src/payroll/Approvals.sol";
+import {Credit} from "../../src/payroll/Credit.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
+import {State} from "../../src/payroll/State.sol";
+import {Officers} from "../../src/payroll/Types.sol";
+import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {vm} from "../support/Test.sol";
+import {BackedOffice} from "./BackedOffice.sol";
+
+/// @dev Whoever saw the blocks that a restore has lost can send their calls again.
+contract FirmRestoresTest is BackedOffice {
+    function test_aRestoreVoidsApprovalsConsentsRelayedCallsAndOpenRequests() public {
+        _fund();
+        bytes memory step = _approved(_dismissal(BOB));
+        bytes memory handover =
+            _handover(Officers(vm.addr(77), address(0), OUTSIDER), [uint256(77), 0]);
+        bytes memory naming = abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, OUTSIDER, ""));
+        bytes memory relayed = _relayed(ANN, ANN_KEY, naming);
+        bytes memory funding = _finalizing(_requestFunding());
+        eint request = _ask(_request(1, LIMIT - 1));
+        _markRestored();
+
+        _fails(OUTSIDER, step, State.StaleTerms.selector);
+        _refuse(handover, Approvals.NotSignedBy.selector);
+        _fails(OUTSIDER, relayed, Approvals.NotSignedBy.selector);
+        _fails(OUTSIDER, funding, Fundings.StaleTreasury.selector);
+        _assertUnsettled(request, Credit.UnknownAdvance.selector);
+
+        bytes[] memory steps = new bytes[](2);
+        (steps[0], steps[1]) = (_dismissal(BOB), _hiring(OUTSIDER, SALARY, 0));
+        (steps,) = _approve(steps);
+        _send(steps[0]);
+        _send(steps[1]);
+        _send(_relayed(ANN, ANN_KEY, naming));
+        _fund();
+        _advance(1, LIMIT - 1);
+    }
+}

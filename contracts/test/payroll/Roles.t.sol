@@ -1,0 +1,168 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../../src/Veil.sol";
+import {Approvals} from "../../src/payroll/Approvals.sol";
+import {Collecting} from "../../src/payroll/Collecting.sol";
+import {Coverage} from "../../src/payroll/Coverage.sol";
+import {Credit} from "../../src/payroll/Credit.sol";
+import {Disclosures} from "../../src/payroll/Disclosures.sol";
+import {Founding} from "../../src/payroll/Founding.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
+import {Holds} from "../../src/payroll/Holds.sol";
+import {Payments} from "../../src/payroll/Payments.sol";
+import {Posting} from "../../src/payroll/Posting.sol";
+import {Reissues} from "../../src/payroll/Reissues.sol";
+import {Reversals} from "../../src/payroll/Reversals.sol";
+import {Staffing} from "../../src/payroll/Staffing.sol";
+import {State} from "../../src/payroll/State.sol";
+import {Treasury} from "../../src/payroll/Treasury.sol";
+import {Claim, Officers} from "../../src/payroll/Types.sol";
+import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {vm} from "../support/Test.sol";
+import {BackedOffice} from "./BackedOffice.sol";
+
+/// @dev Every cell of the table of roles and calls in docs/threat-model.md.
+contract FirmRolesTest is BackedOffice {
+    uint256 private constant APPROVER_KEY = 7;
+    uint256 private constant READER_KEY = 8;
+    uint256 private constant STRANGER_KEY = 9;
+
+    Claim private claim;
+
+    function setUp() public override {
+        super.setUp();
+        claim = _present(0, 1);
+        Officers memory next = Officers(BOSS, vm.addr(APPROVER_KEY), vm.addr(READER_KEY));
+        _do(_handover(next, [BOSS_KEY, APPROVER_KEY]));
+        signers[1] = APPROVER_KEY;
+    }
+
+    function test_onlyAnOfficerDecidesAnythingAlone() public {
+        bytes[5] memory calls = [
+            abi.encodeCall(Approvals.cancel, (0)),
+            abi.encodeCall(Approvals.voidApprovals, ()),
+            abi.encodeCall(Disclosures.revokeAccess, (OUTSIDER)),
+            abi.encodeCall(Holds.release, (0)),
+            abi.encodeCall(Treasury.callOffWithdrawal, (0))
+        ];
+        for (uint256 i; i < calls.length; ++i) {
+            _assertRow(calls[i], State.NotAnOfficer.selector, [true, true, false, false, false]);
+        }
+    }
+
+    function test_onlyWhoMayReadAValueGivesAWitnessForIt() public {
+        bytes memory call = abi.encodeCall(
+            Fundings.requestFunding, (firm.summary().treasury, _alone(_witness(0, 8)))
+        );
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
+        call = abi.encodeCall(Coverage.claimCover, (ANN, claim, _blank()));
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, true, true, false]);
+        call = abi.encodeCall(Coverage.claimCover, (BOB, claim, _blank()));
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
+    }
+
+    function test_anyInsiderTakesDepositsAndShowsTheReaderWhatItMayRead() public {
+        bytes[6] memory calls = [
+            abi.encodeCall(Treasury.takeDeposits, ()),
+            abi.encodeCall(Treasury.showWithdrawal, ()),
+            abi.encodeCall(Staffing.showTerms, (_only(BOB))),
+            abi.encodeCall(Disclosures.showRun, (1)),
+            abi.encodeCall(Disclosures.showYear, (2027, _only(BOB))),
+            abi.encodeCall(Reissues.showPayments, (2027, new uint16[](0), new Posting.Payment[](0)))
+        ];
+        for (uint256 i; i < calls.length; ++i) {
+            _assertRow(calls[i], State.NotAnOfficer.selector, [true, true, true, false, false]);
+        }
+    }
+
+    /// @dev Arguments that are all zeros decode as empty ones.
+    function test_nobodyChangesTheFirmAlone() public {
+        bytes4[23] memory calls = [
+            Staffing.hire.selector,
+            Staffing.setTerms.selector,
+            Staffing.dismiss.selector,
+            Staffing.closeDebt.selector,
+            Staffing.endCredit.selector,
+            Staffing.setProfiles.selector,
+            Payments.pay.selector,
+            Payments.payHeld.selector,
+            Reversals.reverse.selector,
+            Treasury.deposit.selector,
+            Treasury.deduct.selector,
+            Treasury.withdraw.selector,
+            Founding.setRates.selector,
+            Founding.setPayees.selector,
+            Founding.adoptToken.selector,
+            Founding.startYear.selector,
+            Founding.markStaffCopied.selector,
+            Founding.finishMove.selector,
+            Founding.correctFirstDay.selector,
+            Approvals.setOfficers.selector,
+            Approvals.setSponsor.selector,
+            Disclosures.grantAuditor.selector,
+            Disclosures.grantTaxAuthority.selector
+        ];
+        for (uint256 i; i < calls.length; ++i) {
+            _assertRow(
+                bytes.concat(calls[i], new bytes(320)),
+                State.NotApproved.selector,
+                [false, false, false, false, false]
+            );
+        }
+    }
+
+    function test_onlyItsOwnerActsForAWorker() public {
+        bytes[2] memory halves;
+        bytes[7] memory calls = [
+            abi.encodeCall(Collecting.collect, (ANN, new eint[](0))),
+            abi.encodeCall(Credit.requestAdvance, (_request(0, 0))),
+            abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, OUTSIDER, "")),
+            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, 0)),
+            abi.encodeCall(WorkerKeys.keepSecret, (ANN, halves)),
+            abi.encodeCall(Reissues.reissue, (2027, 0, _bonus(_day(0), ANN, 0))),
+            abi.encodeCall(Reissues.reissueYear, (ANN, 2027))
+        ];
+        for (uint256 i; i < calls.length; ++i) {
+            _assertRow(calls[i], State.NotTheWorker.selector, [false, false, false, true, false]);
+            _refuse(calls[i], State.NotTheWorker.selector);
+        }
+    }
+
+    function test_anEmployersConsentHoldsOnlyForTheReaderThatItNames() public {
+        bytes memory call = _handover(Officers(vm.addr(77), address(0), OUTSIDER), [uint256(77), 0]);
+        // The last byte of the reader.
+        call[4 + 3 * 32 - 1] ^= 0x01;
+        _refuse(call, Approvals.NotSignedBy.selector);
+        call[4 + 3 * 32 - 1] ^= 0x01;
+        _do(call);
+    }
+
+    function test_noApprovalLastsMoreThanDays() public {
+        vm.warp(100 days);
+        bytes memory step = _approved(_dismissal(BOB));
+        vm.warp(95 days);
+        _fails(OUTSIDER, step, Approvals.LastsTooLong.selector);
+        vm.warp(97 days);
+        _send(step);
+    }
+
+    function test_eitherOfficerVoidsAllThatIsOnItsWay() public {
+        bytes memory step = _approved(_dismissal(BOB));
+        vm.prank(vm.addr(APPROVER_KEY));
+        firm.voidApprovals();
+        _fails(OUTSIDER, step, State.StaleTerms.selector);
+    }
+
+    /// @param mayCall For the employer, the approver, the reader, Ann and a stranger, directly and relayed alike.
+    function _assertRow(bytes memory call, bytes4 refusal, bool[5] memory mayCall) private {
+        uint256[5] memory keys = [BOSS_KEY, APPROVER_KEY, READER_KEY, ANN_KEY, STRANGER_KEY];
+        for (uint256 i; i < 2 * keys.length; ++i) {
+            (address caller, bool isRelayed) = (vm.addr(keys[i / 2]), i % 2 == 1);
+            bytes memory data = isRelayed ? _relayed(caller, keys[i / 2], call) : call;
+            vm.prank(isRelayed ? BOSS : caller);
+            (bool succeeded, bytes memory reason) = address(firm).call(data);
+            vm.assertEq(succeeded || bytes4(reason) != refusal, mayCall[i / 2]);
+        }
+    }
+}

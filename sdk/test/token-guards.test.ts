@@ -1,0 +1,79 @@
+/** A token's client under mistakes, odd wallets and wrong clocks, on a real network. */
+
+import { concat, decodeFunctionData, type Hex, hexToNumber, numberToHex, slice } from 'viem'
+import { afterAll, afterEach, beforeAll, expect, test, vi } from 'vitest'
+import { tokenAbi } from '../src/artifacts.ts'
+import { type Token, TokenRefusedError, veilActions } from '../src/index.ts'
+import { at } from '../src/lists.ts'
+import { artifact, type Localnet, type Person, startLocalnet } from './support/localnet.ts'
+
+let net: Localnet
+let token: Token
+
+const clientOf = ({ key }: Person) =>
+  net.walletOf(key).extend(veilActions({ network: net.network }))
+
+beforeAll(async () => {
+  net = await startLocalnet()
+  const ann = clientOf(net.sample.employer)
+  const args = [net.network.contracts.decryption, ann.account.address]
+  const { address: asset } = await ann.deployApp({ ...artifact('TestDollar'), args })
+  token = await ann.createToken({ asset })
+  await ann.moveTokens({ token, kind: 'wrap', amount: 1000n, reference: 'first' })
+})
+
+afterEach(() => vi.restoreAllMocks())
+afterAll(() => net?.stop())
+
+/** A relayer, and the names of the calls that it has passed on. */
+function relayer() {
+  const calls: string[] = []
+  const relay = (data: Hex) => {
+    const call = decodeFunctionData({ abi: tokenAbi, data })
+    const inner = call.functionName === 'relay' ? call.args[1] : data
+    calls.push(decodeFunctionData({ abi: tokenAbi, data: inner }).functionName)
+    const sender = net.walletOf(at(net.sample.workers, 0).key)
+    return sender.sendTransaction({ to: token.address, data, gas: 2_000_000n })
+  }
+  return { calls, relay }
+}
+
+test('an unknown kind, or no reference, sends nothing', async () => {
+  const ann = clientOf(net.sample.employer)
+  const before = await ann.getTransactionCount(ann.account)
+  const order = { token, kind: 'unwrap', amount: 400n, reference: 'out' } as const
+  for (const slip of [{ kind: 'withdraw' }, { kind: 'toString' }, { reference: undefined }])
+    await expect(ann.moveTokens({ ...order, ...slip } as never)).rejects.toThrow(TokenRefusedError)
+  expect(await ann.getTransactionCount(ann.account)).toBe(before)
+})
+
+test('a spend is relayed although the clock is slow and signatures end in 0 or 1', async () => {
+  const [ann, { relay }] = [clientOf(net.sample.employer), relayer()]
+  const [sign, now] = [ann.account.signTypedData, Date.now]
+  vi.spyOn(Date, 'now').mockImplementation(() => now() - 7_200_000)
+  vi.spyOn(ann.account, 'signTypedData').mockImplementation(async (typed) => {
+    const given = await sign(typed)
+    return concat([
+      slice(given, 0, 64),
+      numberToHex(hexToNumber(slice(given, 64)) - 27, { size: 1 }),
+    ])
+  })
+  const before = await ann.getTokenBalance({ token })
+  await ann.moveTokens({ token, kind: 'unwrap', amount: 100n, reference: 'odd', relay })
+  expect(await ann.getTokenBalance({ token })).toBe(before - 100n)
+})
+
+test('a spend makes the same calls whether or not it needs what is pending', async () => {
+  const ann = clientOf(net.sample.employer)
+  const to = clientOf(at(net.sample.workers, 1)).account.address
+  await ann.moveTokens({ token, kind: 'unwrap', amount: 1n, reference: 'settle' })
+  for (const needsIt of [false, true]) {
+    await ann.moveTokens({ token, kind: 'wrap', amount: 5n, reference: `more ${needsIt}` })
+    const [amount, { calls, relay }] = [
+      needsIt ? await ann.getTokenBalance({ token }) : 1n,
+      relayer(),
+    ]
+    await ann.moveTokens({ token, kind: 'transfer', to, amount, reference: `${needsIt}`, relay })
+    expect(calls).toEqual(['applyPending', 'confidentialTransfer', 'finalize'])
+  }
+})
