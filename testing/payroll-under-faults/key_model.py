@@ -137,6 +137,8 @@ class KeyTokenBooks(KeyBooks, TokenBooks):
     def apply(self, event: Json, errand: Json) -> Iterator[str]:
         if event["kind"] == "OfficersChanged":
             self.payees = [event["employer"] if it == self.employer else it for it in self.payees]
+        if event["kind"] == "Recovered":
+            self.tokens[errand["who"]] += self.tokens.pop(self.holder_for(event["worker"]), 0)
         yield from super().apply(event, errand)
 
     def answer(self, errand: Json) -> list[Json] | None:

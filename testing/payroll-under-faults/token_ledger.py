@@ -7,7 +7,12 @@ from ledger import call, keccak
 from period_ledger import Event, event_of
 
 NOBODY = "0x" + "00" * 20
-OF_FIRM = ["DepositsTaken(bytes32)", "WithdrawalRequested(address,bytes32)", "Collected(address,address,bytes32)"]
+OF_FIRM = [
+    "DepositsTaken(bytes32)",
+    "WithdrawalRequested(address,bytes32)",
+    "WithdrawalCalledOff(bytes32,bytes32)",
+    "Collected(address,address,bytes32)",
+]
 
 
 def logs(url: str, address: str, signature: str, last: int) -> Iterator[tuple[Any, list[str]]]:
@@ -18,15 +23,18 @@ def logs(url: str, address: str, signature: str, last: int) -> Iterator[tuple[An
 
 
 def final_events(url: str, token: str, firm: str, holders: list[str], last: int) -> Iterator[Event]:
-    """What the firm credits is left out, since the model must work that out for itself."""
+    """What the firm credits, or hands over in a recovery, is left out, since the model must work that out for itself."""
     for signature in OF_FIRM:
         kind = signature.partition("(")[0]
         for log, named in logs(url, firm, signature, last):
             yield event_of(kind, log) | ({"worker": named[0]} if kind == "Collected" else {})
+    for log, (_, to) in logs(url, token, "Wrapped(address,address,uint64)", last):
+        if to == firm.lower():
+            yield event_of("Funded", log)
     for log, (sender, to, _) in logs(url, token, "ConfidentialTransfer(address,address,bytes32)", last):
         if to == firm.lower():
             yield event_of("Funded", log)
-        elif sender in holders:
+        elif sender in holders and call(url, "eth_getTransactionReceipt", log["transactionHash"], timeout=30)["to"] == token.lower():
             yield event_of("Cashed" if to == NOBODY else "Sent", log) | {"worker": sender, "to": to}
 
 

@@ -18,6 +18,7 @@ class TokenBooks(PeriodBooks):
     withdrawal: Json | None = None  # The errand that the next funding pays out.
     reserves: Counter[str] = field(default_factory=Counter)
     unfunded: set[str] = field(default_factory=set)  # Those whose reserves are not proved yet.
+    waiting: Counter[int] = field(default_factory=Counter)  # What is set aside for each payee, by its place.
     funded: Counter[str] = field(default_factory=Counter)
     collected: Counter[str] = field(default_factory=Counter)
     tokens: Counter[str] = field(default_factory=Counter)
@@ -41,7 +42,7 @@ class TokenBooks(PeriodBooks):
         lent = sum(it.drawn * it.owed_share for it in self.workers.values() if it.is_employed)
         pay = sum(it.balance for it in self.workers.values()) - self.collected.total()
         withheld = sum(sum(it.totals[1:7]) for number, it in self.parts.items() if number > self.released)
-        in_firm: int = self.arrived + self.treasury + self.withdrawn() - lent + pay + withheld
+        in_firm: int = self.arrived + self.treasury + self.withdrawn() - lent + pay + withheld + self.waiting.total()
         return in_firm + self.tokens.total()
 
     def forbids(self, errand: Json) -> str | None:
@@ -81,6 +82,8 @@ class TokenBooks(PeriodBooks):
         """These change nobody's wealth, and many commands do them on their way."""
         if event["kind"] == "DepositsTaken":
             self.treasury, self.arrived = self.treasury + self.arrived, 0
+        elif event["kind"] == "WithdrawalCalledOff":
+            self.treasury, self.withdrawal = self.treasury + self.withdrawn(), None
         elif event["kind"] == "Collected":
             self.tokens[self.holder_for(event["worker"])] += self.uncollected(event["worker"])
             self.collected[event["worker"]] = self.funded[event["worker"]]
@@ -132,9 +135,12 @@ class TokenBooks(PeriodBooks):
             self.plain[who] += amount
 
     def pay_out(self) -> None:
-        for number in range(self.released + 1, len(self.parts) + 1):
-            for payee, amount in zip(self.payees, self.parts[number].totals[1:7], strict=True):
-                self.tokens[payee] += amount
+        due = [it for number, it in self.parts.items() if number > self.released and it.paid]
+        is_summed = any(it.paid > 1 for it in due) or sum(it.is_employed for it in self.workers.values()) < 2
+        for place, payee in enumerate(self.payees if due else []):
+            self.waiting[place] += sum(it.totals[1 + place] for it in due)
+            if is_summed or place >= 4 or payee == self.employer:
+                self.tokens[payee] += self.waiting.pop(place)
         if self.withdrawal:
             self.tokens[self.employer] += self.withdrawn()
             self.references[self.reference(self.withdrawal)] = self.withdrawal["args"]["cents"], 0

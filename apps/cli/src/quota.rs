@@ -123,6 +123,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Sponsor { contract, signer } => {
             let quotas = signer.transact(false, output, |quotas| quotas.sponsor(contract)).await?;
+            // As for a new firm. A registrar that chooses gives none, which the standing then shows.
+            if let Ok(Some(quota)) = quotas.paying_for(contract).await
+                && quota.sponsor != contract
+                && quota.bucket.capacity_ms == 0
+            {
+                _ = quotas.request(quota.sponsor).await;
+            }
             output.result(&standing(&quotas, contract).await.map_err(Error::after_change)?)
         }
         Command::Set { sponsor, capacity, refill, signer } => {

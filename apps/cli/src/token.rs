@@ -10,7 +10,7 @@ use veilpay_chain::{Sender, Watcher};
 use veilpay_client::Client;
 use veilpay_node::identity_file;
 use veilpay_payroll::{Employee, Keys, Micros, Native};
-use veilpay_payroll_client::{Error as FirmError, Firm, HostError, Worker};
+use veilpay_payroll_client::{Error as FirmError, Firm, HostError, Worker, abi};
 use veilpay_protocol::{Address, Identity};
 use veilpay_token::{Account, Error, Movement, Outcome, TestDollars, Token};
 
@@ -62,6 +62,8 @@ pub enum Command {
         #[command(flatten)]
         to: Recipient,
     },
+    /// As a payee, fetch what a firm has set aside for you, once that has waited 35 days for a run of several workers
+    Remit(AtToken),
 }
 
 #[derive(Args)]
@@ -92,6 +94,12 @@ pub struct AtToken {
     /// A firm that pays in it. If you work there, your pay is collected before you spend, and you need no gas
     #[arg(long, env = "VEILPAY_PAYROLL", value_name = "ADDRESS")]
     payroll: Option<Address>,
+    /// The contract wallet that works at that firm, if your key signs and reads for it
+    #[arg(long, value_name = "ADDRESS")]
+    wallet: Option<Address>,
+    /// The address that was hired, if you have recovered it and work at that firm yourself
+    #[arg(long, value_name = "ADDRESS")]
+    hired_as: Option<Address>,
     #[command(flatten)]
     party: Party,
 }
@@ -122,6 +130,9 @@ enum Report {
         #[serde(skip_serializing_if = "Option::is_none")]
         uncollected: Option<Micros>,
     },
+    Remitted {
+        remitted: bool,
+    },
     Moved {
         amount: Micros,
         to: Address,
@@ -142,6 +153,10 @@ impl fmt::Display for Report {
                 })?;
                 write!(f, "Plain         {plain}, at {asset}")
             }
+            Self::Remitted { remitted: true } => {
+                write!(f, "What was set aside for you is now in your balance.")
+            }
+            Self::Remitted { remitted: false } => write!(f, "Nothing is set aside for you."),
             Self::Moved { amount, to, done_before: false } => write!(f, "{amount} went to {to}."),
             Self::Moved { amount, to, done_before: true } => write!(
                 f,
@@ -165,6 +180,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let uncollected = uncollected.flatten();
             return output.result(&Report::Balance { balance, plain, asset: token.asset(), uncollected });
         }
+        Command::Remit(at) => return output.result(&remit(&at).await?),
         Command::Deposit { order, to } => (Movement::Wrap, order, to.to),
         Command::Send { order, to } => (Movement::Transfer, order, Some(to)),
         Command::Withdraw { order, to } => (Movement::Unwrap, order, to.to),
@@ -177,10 +193,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     let account = Account::new(token.clone(), &watch(host.client()).await?, owner.clone())
         .through(employee.and_then(|it| host.token_relayer(token.address(), it)));
     output.progress("Waiting for finality");
-    let make = || account.make(movement, to, order.amount, &order.reference);
-    let mut outcome = make().await;
-    if let (&Err(Error::TooLittle { .. }), Some(worker)) =
-        (&outcome, worker.filter(|_| movement != Movement::Wrap))
+    // Whether or not the spend needs the pay, or the ledger would show a bound on its amount.
+    if let Some(worker) = worker.filter(|_| movement != Movement::Wrap)
+        && !account.has_used(&order.reference).await.map_err(of_token)?
+        && token.can_reach(movement, to).await.map_err(of_token)?
     {
         // In this order, no pay is missed that another process collects meanwhile.
         let pay = uncollected(&worker).await?;
@@ -189,15 +205,25 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         {
             return Err(of_token(Error::TooLittle { has }));
         }
-        output.progress(format!("Collected {} of pay", worker.collect().await?));
-        outcome = make().await;
+        if pay != Some(Micros(0)) {
+            output.progress(format!("Collected {} of pay", worker.collect().await?));
+        }
     }
-    let outcome = outcome.map_err(of_token)?;
+    let outcome = account.make(movement, to, order.amount, &order.reference).await.map_err(of_token)?;
     output.result(&Report::Moved {
         amount: shown(order.amount),
         to,
         done_before: outcome == Outcome::DoneBefore,
     })
+}
+
+async fn remit(at: &AtToken) -> Result<Report> {
+    let Holder { host, owner, .. } = at.open().await?;
+    let (firm, _) = at
+        .firm(host)
+        .await?
+        .ok_or_else(|| Exit::BadInput.because("give --payroll, with a firm that pays in a token"))?;
+    Ok(Report::Remitted { remitted: firm.remit(owner.address()).await? })
 }
 
 /// `None` if there is some, whose payslips this key cannot open.
@@ -253,18 +279,26 @@ impl AtToken {
     async fn open(&self) -> Result<Holder> {
         let ((client, owner), timeout) =
             (self.party.connect().await?, Duration::from_secs(self.party.timeout));
-        let host =
-            Native::new(client.clone(), Keys { own: owner.clone(), wallet: None, payer: None }, timeout);
+        let host = Native::new(
+            client.clone(),
+            Keys { own: owner.clone(), wallet: self.wallet, payer: None },
+            timeout,
+        );
         let firm = self.firm(host.clone()).await?;
         let address = self.token.or(firm.as_ref().map(|(_, token)| *token)).or(client.network().token);
         let address = address.ok_or_else(|| {
             Exit::BadInput.because("neither a firm nor the network names a token, so give --token")
         })?;
         let token = Token::open(&client, address).await.map_err(of_token)?.with_timeout(timeout);
-        let worker =
-            firm.filter(|(_, token)| *token == address).map(|(firm, _)| Worker::open(firm, owner.address()));
+        let actor = self.wallet.unwrap_or(owner.address());
+        let worker = firm
+            .filter(|(_, token)| *token == address)
+            .map(|(firm, _)| Worker::open(firm, self.hired_as.unwrap_or(actor)));
+        // A wallet's pay goes to the key that reads for it.
+        let is_own =
+            |it: abi::Worker| it.owner == actor && (self.wallet.is_none() || it.reader == owner.address());
         let worker = match OptionFuture::from(worker).await {
-            Some(Ok(worker)) if worker.record().await?.owner == owner.address() => Some(worker),
+            Some(Ok(worker)) if is_own(worker.record().await?) => Some(worker),
             None | Some(Ok(_) | Err(FirmError::NotAWorker(_))) => None,
             Some(Err(error)) => return Err(error.into()),
         };

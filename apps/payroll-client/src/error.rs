@@ -159,6 +159,11 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::NoSuchWithdrawal(_) => "that withdrawal is not waiting any more".into(),
         Refusal::LastsTooLong(_) => "an approval may last only four days".into(),
         Refusal::FirstDayTooLate(_) => "that day is more than a month past the old firm's tax year".into(),
+        Refusal::NotRemittable(it) if it.opensAt.is_zero() => "nothing is set aside for that payee".into(),
+        Refusal::NotRemittable(it) => format!(
+            "that share waits for a run of several workers, until {} at the latest",
+            jiff::Timestamp::from_second(it.opensAt.to()).unwrap_or(jiff::Timestamp::MAX)
+        ),
         Refusal::NotMoved(_) => "this firm has not taken over from another".into(),
         Refusal::UnknownFunction(_) => {
             "this network still runs the contracts of 0.2.0. Its key nodes must first release \

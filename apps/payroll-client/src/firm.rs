@@ -111,6 +111,14 @@ impl<H: Host> Firm<H> {
         }
     }
 
+    /// Credits a payee what has waited its full time for a run of several workers. Says whether there was any.
+    pub async fn remit(&self, payee: Address) -> Result<bool, Error> {
+        if self.view(Contract::remittableAtCall { payee }).await?.is_zero() {
+            return Ok(false);
+        }
+        self.send(Contract::remitCall { payee }).await.map(|_| true)
+    }
+
     /// Everyone who was ever hired.
     pub async fn members(&self) -> Result<Vec<Views::Member>, Error> {
         let firsts = (0..self.summary().await?.members.to()).step_by(ACCOUNTS_PER_CALL);

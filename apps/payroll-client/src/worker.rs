@@ -149,7 +149,17 @@ impl<H: Host> Worker<H> {
             return Ok(Micros(0));
         }
         let sums = firm.view(Contract::sumsOfCall { account, year: 0 }).await?;
-        let logs = firm.send_as(self.record().await?.owner, Contract::collectCall { account, sums }).await?;
+        let is_collected = async || {
+            firm.view(Contract::uncollectedOfCall { account })
+                .await
+                .is_ok_and(|now| now.collected == it.funded)
+        };
+        let logs =
+            match firm.send_as(self.record().await?.owner, Contract::collectCall { account, sums }).await {
+                // Another process of the worker's came first at the relayer.
+                Err(Error::Host(HostError::Unknown(_))) if is_collected().await => Vec::new(),
+                sent => sent?,
+            };
         let Some(moved) = events::<Contract::Collected>(firm.address(), &logs).next() else {
             return Ok(Micros(0));
         };

@@ -86,7 +86,10 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Register(period) => json(employer.register(&period).await?),
         Request::Years(year) => json(employer.years(year).await?),
         Request::Outsiders(()) => json(employer.outsiders().await?),
-        Request::Fund(()) => employer.fund().await.map(json)?,
+        Request::Fund(()) => {
+            employer.lift_holds().await?;
+            employer.fund().await.map(json)?
+        }
         Request::TakeDeposits(()) => employer.take_deposits().await.map(json)?,
         Request::Revoke(outsider) => json(employer.revoke(outsider).await?),
         Request::Apply(order, reviewed) => {

@@ -77,6 +77,10 @@ impl Host for Page {
         self.at_once("network", NONE)
     }
 
+    fn actor(&self) -> Address {
+        self.visitor()
+    }
+
     fn sender(&self) -> Address {
         self.at_once("sender", NONE)
     }

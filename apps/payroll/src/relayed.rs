@@ -57,7 +57,15 @@ pub(crate) async fn send(
     let simulate = |tag| rpc.read_state::<Bytes>("eth_call", call.clone(), tag).err_into();
     refusing_for_good(timeout, || simulate(Tag::Head), || simulate(Tag::Finalized)).await?;
     let attempt = async {
-        let hash = post(url, &order).await?;
+        let Some(hash) = post(url, &order).await? else {
+            // This waits until whatever came first is final. Only a token's call is then safe to make anew.
+            let verdict =
+                refusing_for_good(timeout, || simulate(Tag::Head), || simulate(Tag::Finalized)).await;
+            if worker.is_some() {
+                verdict?;
+            }
+            return Err(unknown(TOO_LATE));
+        };
         loop {
             match if_final(rpc, hash).await {
                 Ok(Some((sent, _))) if sent != wanted => return Err(unknown("named another transaction")),
@@ -76,7 +84,8 @@ fn unknown(what: impl std::fmt::Display) -> Error {
     Error::Unknown(format!("this account has no gas, and the relayer {what}"))
 }
 
-async fn post(url: &str, call: &Value) -> Result<B256, Error> {
+/// `None` if the relayer says that the contract refused.
+async fn post(url: &str, call: &Value) -> Result<Option<B256>, Error> {
     let no_answer = |cause: &dyn std::fmt::Display| unknown(format!("gave no answer: {cause}"));
     let request = veilpay_transport::http::client().post(format!("{}/v1/relay", url.trim_end_matches('/')));
     let reply = match request.json(call).send().await {
@@ -85,9 +94,9 @@ async fn post(url: &str, call: &Value) -> Result<B256, Error> {
     };
     match reply.status().as_u16() {
         200 if reply.content_length().is_some_and(|bytes| bytes < 1_000) => {
-            reply.json().await.map(|Accepted { hash }| hash).map_err(|error| no_answer(&error))
+            reply.json().await.map(|Accepted { hash }| Some(hash)).map_err(|error| no_answer(&error))
         }
-        409 => Err(unknown(TOO_LATE)),
+        409 => Ok(None),
         424 | 429 => Err(unknown("says that it is busy, or has paid for all that it may today")),
         400..500 => Err(unknown("says that it does not pay for this firm or this call")),
         _ => Err(no_answer(&reply.status())),

@@ -119,6 +119,12 @@ impl Account {
         }
     }
 
+    /// Whether any movement has taken effect for good under `reference`.
+    pub async fn has_used(&self, reference: &str) -> Result<bool, Error> {
+        let call = movementOfCall { account: self.owner.address(), key: keccak256(reference) };
+        Ok(self.token.read(&call, Tag::Finalized).await?.kind != 0)
+    }
+
     /// What was wrapped for good under `reference`, if anything was.
     pub async fn wrapped_under(&self, reference: &str) -> Result<Option<u64>, Error> {
         let earlier = tokio::time::timeout(self.token.timeout, self.sender.wait_for_earlier()).await;

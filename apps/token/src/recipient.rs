@@ -22,7 +22,7 @@ pub fn is_keyless(address: Address) -> bool {
 
 impl Token {
     /// Tokens are spent with a key, or by a firm that pays in them. The asset may also go to a contract wallet.
-    pub(crate) async fn can_reach(&self, movement: Movement, to: Address) -> Result<bool, Error> {
+    pub async fn can_reach(&self, movement: Movement, to: Address) -> Result<bool, Error> {
         let (rpc, at) = (self.client.rpc(), &self.client.network().contracts);
         let ours = [at.factory, at.releases, at.committees, at.checkpoints, at.executor, at.decryption];
         if is_keyless(to)

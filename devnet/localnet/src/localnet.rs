@@ -265,6 +265,11 @@ impl Localnet {
         try_join_all(key_nodes.iter().map(|node| changes::approve(node, sitting, change))).await.map(drop)
     }
 
+    /// Kills the registrar, which is the relayer too, and starts it again.
+    pub async fn restart_registrar(&self) -> Result<()> {
+        self.nodes.start_registrar().await
+    }
+
     /// Shuts every node down cleanly.
     pub async fn stop(&self) {
         self.nodes.terminate_all().await;

@@ -47,6 +47,8 @@ impl Nodes {
     pub async fn start_registrar(&self) -> Result<()> {
         let Some(registrar) = &self.plan.registrar else { return Ok(()) };
         let log = registrar.dir.join("node.log");
+        // One that runs already ends here.
+        self.registrar.lock().take();
         *self.registrar.lock() =
             Some(self.group.spawn(&mut launch::registrar_command(&self.plan, registrar)?, &log)?);
         let url = format!("http://{}", registrar.listen);

@@ -1,6 +1,6 @@
 //! How many calls the relayer pays for. It has no clock or IO of its own.
 
-use std::{collections::HashSet, num::NonZeroUsize};
+use std::num::NonZeroUsize;
 
 use veilpay_fair::{TokenBucket, TokenBuckets};
 use veilpay_payroll::Employee;
@@ -12,20 +12,12 @@ const WORKER_CALLS_PER_DAY: u64 = 40;
 const SPONSOR_SHARES: u64 = 10;
 /// A call costs as many tokens as a day has seconds, so that calls a day are tokens a second.
 const CALL: u64 = 86_400;
-pub const REMEMBERED: NonZeroUsize = NonZeroUsize::new(100_000).unwrap();
-
-#[derive(Debug, PartialEq, Eq)]
-pub enum Denial {
-    Busy,
-    UsedUp,
-}
+const REMEMBERED: NonZeroUsize = NonZeroUsize::new(100_000).unwrap();
 
 pub struct Budget {
     everyone: TokenBucket,
     sponsors: TokenBuckets<Address>,
     workers: TokenBuckets<Employee>,
-    /// Until a call is in a block, its copies look as good, and anyone who sees it could use them up.
-    busy: HashSet<Employee>,
 }
 
 impl Budget {
@@ -35,29 +27,21 @@ impl Budget {
             everyone: bucket(calls_per_day),
             sponsors: TokenBuckets::new(bucket(calls_per_day / SPONSOR_SHARES), REMEMBERED),
             workers: TokenBuckets::new(bucket(WORKER_CALLS_PER_DAY), REMEMBERED),
-            busy: HashSet::new(),
         }
     }
 
-    /// Charges one call. The worker gets no other until [`finish`](Self::finish).
-    pub fn begin(&mut self, sponsor: Address, worker: Employee, now_ms: u64) -> Result<(), Denial> {
+    /// Charges one call, unless a limit is used up.
+    pub fn charge(&mut self, sponsor: Address, worker: Employee, now_ms: u64) -> bool {
         if !self.everyone.has_any(now_ms)
             || self.sponsors.wait_ms(&sponsor, now_ms) > 0
             || self.workers.wait_ms(&worker, now_ms) > 0
         {
-            return Err(Denial::UsedUp);
-        }
-        if !self.busy.insert(worker) {
-            return Err(Denial::Busy);
+            return false;
         }
         self.everyone.spend(CALL);
         self.sponsors.spend(sponsor, CALL, now_ms);
         self.workers.spend(worker, CALL, now_ms);
-        Ok(())
-    }
-
-    pub fn finish(&mut self, worker: Employee) {
-        self.busy.remove(&worker);
+        true
     }
 }
 
@@ -71,8 +55,7 @@ mod tests {
 
     /// How many calls the worker gets before the first denial. Its firm is its own sponsor.
     fn flood(budget: &mut Budget, worker: Employee, now_ms: u64) -> usize {
-        std::iter::from_fn(|| budget.begin(worker.firm, worker, now_ms).ok().map(|()| budget.finish(worker)))
-            .count()
+        (0..).take_while(|_| budget.charge(worker.firm, worker, now_ms)).count()
     }
 
     #[test]
@@ -83,14 +66,5 @@ mod tests {
         }
         assert_eq!(flood(&mut budget, worker(10, 0), 0), 0);
         assert_eq!(flood(&mut budget, worker(0, 0), 86_400_000), 40);
-    }
-
-    #[test]
-    fn copies_of_a_call_on_its_way_cost_its_worker_nothing() {
-        let (mut budget, ann) = (Budget::new(1_000), worker(0, 0));
-        budget.begin(ann.firm, ann, 0).unwrap();
-        (0..100).for_each(|_| assert_eq!(budget.begin(ann.firm, ann, 0), Err(Denial::Busy)));
-        budget.finish(ann);
-        assert_eq!(flood(&mut budget, ann, 0), 39);
     }
 }

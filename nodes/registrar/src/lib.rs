@@ -5,6 +5,7 @@
 
 mod budget;
 mod relayer;
+mod turns;
 
 use std::sync::Arc;
 

@@ -6,10 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{Address, B256, Bytes, Log, U256};
-use alloy_sol_types::{SolEvent, SolInterface};
+use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_sol_types::{SolInterface, sol};
 use axum::http::StatusCode;
-use lru::LruCache;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::OnceCell;
@@ -18,14 +17,17 @@ use veilpay_client::Client;
 use veilpay_payroll::{Employee, Keys, Native};
 use veilpay_payroll_client::{
     Host,
-    abi::Contract::{
-        AdvanceRequested, ContractCalls, CoverClaimed, summaryCall, uncollectedOfCall, workerOfCall,
-    },
+    abi::Contract::{ContractCalls, requesterOfCall, summaryCall, uncollectedOfCall, workerOfCall},
 };
 use veilpay_protocol::{Identity, Network};
-use veilpay_token::abi::Token::{SpendRequested, TokenCalls};
+use veilpay_token::abi::Token::TokenCalls;
 
-use crate::budget::{Budget, Denial, REMEMBERED};
+use crate::{budget::Budget, turns::Turns};
+
+sol! {
+    function originOf(address app) returns (address creator, bytes32 codeHash);
+    function hasAgreedToSponsor(address sponsor, address app) returns (bool);
+}
 
 /// The most that one call may cost.
 const GAS: u64 = 2_000_000;
@@ -49,7 +51,7 @@ pub enum Refusal {
     NoQuota,
     #[error("it has paid for as many calls as it may today")]
     UsedUp,
-    #[error("another call of this worker is on its way")]
+    #[error("too many calls of this worker are on their way")]
     Busy,
     #[error("the contract refused the call")]
     Reverted,
@@ -100,8 +102,7 @@ pub struct Relayer {
     host: OnceCell<Native>,
     started: Instant,
     budget: Mutex<Budget>,
-    /// The checks of relayed requests, by contract. Anyone may settle a check, so no other settlement is paid for.
-    unsettled: Mutex<LruCache<(Address, B256), Employee>>,
+    turns: Turns,
 }
 
 impl Relayer {
@@ -112,60 +113,35 @@ impl Relayer {
             host: OnceCell::new(),
             started: Instant::now(),
             budget: Budget::new(calls_per_day).into(),
-            unsettled: LruCache::new(REMEMBERED).into(),
+            turns: Turns::default(),
         }
     }
 
-    /// Gives the transaction's hash once it is in a block. It must not be cancelled, or its worker stays busy.
+    /// Gives the transaction's hash once it is in a block. It must not be cancelled, or a copy could be paid for too.
     pub async fn relay(&self, sender: &Sender, call: Call) -> Result<B256, Refusal> {
-        let (worker, check) = self.subject_of(&call).ok_or(Refusal::NotPaidFor)?;
-        let (to, sponsor) = (call.to, self.sponsor_of(sender, worker.firm).await?);
-        if call.worker.is_some() && check.is_none() && !spends_own_pay(sender.rpc(), worker, &call).await? {
-            return Err(Refusal::NotPaidFor);
-        }
-        let tx = Tx::raw(to, call.data).known_widths().gas(GAS);
-        // It checks the signature, so no stranger is charged to a worker.
+        let firm = call.worker.map_or(call.to, |it| it.firm);
+        let sponsor = self.sponsor_of(sender, firm).await?;
+        let worker = subject_of(sender.rpc(), &call).await?.ok_or(Refusal::NotPaidFor)?;
+        let tx = Tx::raw(call.to, call.data.clone()).known_widths().gas(GAS);
+        // It checks the signature, so no stranger takes a worker's turn.
         sender.simulate(&tx, Tag::Head).await?;
+        let _turn = self.turns.take(worker).await.ok_or(Refusal::Busy)?;
+        // Until a call is in a block, its copies look as good.
+        sender.simulate(&tx, Tag::Head).await?;
+        if subject_of(sender.rpc(), &call).await? != Some(worker) {
+            return Err(Refusal::Reverted);
+        }
         if sender.rpc().balance(sender.address(), Tag::Head).await? < U256::from(RESERVE_WEI) {
             return Err(unavailable("this account is down to its reserve of gas"));
         }
-        let now_ms = self.started.elapsed().as_millis() as u64;
-        self.budget.lock().begin(sponsor, worker, now_ms).map_err(|denial| match denial {
-            Denial::Busy => Refusal::Busy,
-            Denial::UsedUp => Refusal::UsedUp,
-        })?;
-        let receipt = async { sender.send(tx).await?.included().await }.await;
-
-        let mut unsettled = self.unsettled.lock();
-        check.and_then(|check| unsettled.pop(&(to, check)));
-        for check in receipt.iter().flat_map(|it| &it.logs).filter_map(check_in) {
-            unsettled.put((to, check), worker);
+        if !self.budget.lock().charge(sponsor, worker, self.started.elapsed().as_millis() as u64) {
+            return Err(Refusal::UsedUp);
         }
-        self.budget.lock().finish(worker);
-        Ok(receipt?.transaction)
+        Ok(sender.send(tx).await?.included().await?.transaction)
     }
 
-    /// The worker whom a call is for, and the check that it settles.
-    fn subject_of(&self, Call { to, data, worker }: &Call) -> Option<(Employee, Option<B256>)> {
-        let check = match worker {
-            Some(worker) => match TokenCalls::abi_decode(data).ok()? {
-                TokenCalls::relay(_) => return Some((*worker, None)),
-                TokenCalls::finalize(it) => it.check,
-                _ => return None,
-            },
-            None => match ContractCalls::abi_decode(data).ok()? {
-                ContractCalls::relay(it) => {
-                    return Some((Employee { firm: *to, account: account_in(&it.call)? }, None));
-                }
-                ContractCalls::settleAdvance(it) => it.check,
-                ContractCalls::confirmCover(it) => it.check,
-                _ => return None,
-            },
-        };
-        Some((*self.unsettled.lock().peek(&(*to, check))?, Some(check)))
-    }
-
-    /// Firms are free, so the budget goes by sponsor, whom the registrar has admitted.
+    /// Firms are free, so the budget goes by sponsor, whom the registrar has admitted. While a firm's next sponsor has
+    /// not agreed, or has no quota, its creator's agreement still counts.
     async fn sponsor_of(&self, sender: &Sender, firm: Address) -> Result<Address, Refusal> {
         let connect = || async {
             let keys = Keys { own: self.identity.clone(), wallet: None, payer: None };
@@ -176,42 +152,76 @@ impl Relayer {
         if !host.is_firm(firm).await.map_err(unavailable)? {
             return Err(Refusal::NotPaidFor);
         }
-        let quota = host.client().quotas().paying_for(firm).await?;
-        quota.filter(|it| it.bucket.capacity_ms > 0).map(|it| it.sponsor).ok_or(Refusal::NoQuota)
+        let quotas = host.client().quotas();
+        let quota = quotas.paying_for(firm).await?.ok_or(Refusal::NoQuota)?;
+        if quota.bucket.capacity_ms > 0 {
+            return Ok(quota.sponsor);
+        }
+        let (rpc, contracts) = (sender.rpc(), &self.network.contracts);
+        let sponsor = rpc.call(contracts.app_registry, &originOfCall { app: firm }, Tag::Head).await?.creator;
+        let has_agreed =
+            rpc.call(contracts.executor, &hasAgreedToSponsorCall { sponsor, app: firm }, Tag::Head).await?;
+        (has_agreed && quotas.of(sponsor).await?.bucket.capacity_ms > 0)
+            .then_some(sponsor)
+            .ok_or(Refusal::NoQuota)
     }
 }
 
-/// Whether a call is to the firm's token, and is signed for the key that this worker's pay goes to.
+/// The worker whose own call this is. Anyone may settle a check, which counts as a call of whoever asked for it.
+async fn subject_of(rpc: &Rpc, call: &Call) -> Result<Option<Employee>, RpcError> {
+    if let Some(worker) = call.worker {
+        return Ok(spends_own_pay(rpc, worker, call).await?.then_some(worker));
+    }
+    let firm = call.to;
+    let requester = async |check| rpc.call(firm, &requesterOfCall { check }, Tag::Head).await;
+    let account = match ContractCalls::abi_decode(&call.data) {
+        Ok(ContractCalls::relay(it)) => signed_for(rpc, firm, it.signer, &it.call).await?.unwrap_or_default(),
+        Ok(ContractCalls::settleAdvance(it)) => requester(it.check).await?,
+        Ok(ContractCalls::confirmCover(it)) => requester(it.check).await?,
+        _ => return Ok(None),
+    };
+    Ok((!account.is_zero()).then_some(Employee { firm, account }))
+}
+
+/// Whether a call is to the firm's token, for the key that this worker's pay goes to.
 async fn spends_own_pay(
     rpc: &Rpc,
     Employee { firm, account }: Employee,
     call: &Call,
 ) -> Result<bool, RpcError> {
-    let Ok(TokenCalls::relay(signed)) = TokenCalls::abi_decode(&call.data) else { return Ok(false) };
+    let owner = match TokenCalls::abi_decode(&call.data) {
+        Ok(TokenCalls::relay(it)) => it.signer,
+        Ok(TokenCalls::finalize(it)) => it.from,
+        _ => return Ok(false),
+    };
     Ok(!call.to.is_zero()
         && rpc.call(firm, &summaryCall {}, Tag::Head).await?.token == call.to
         && !rpc.call(firm, &workerOfCall { account }, Tag::Head).await?.salary.is_zero()
-        && rpc.call(firm, &uncollectedOfCall { account }, Tag::Head).await?.to == signed.signer)
+        && rpc.call(firm, &uncollectedOfCall { account }, Tag::Head).await?.to == owner)
 }
 
-fn account_in(call: &[u8]) -> Option<Address> {
-    match ContractCalls::abi_decode(call).ok()? {
-        ContractCalls::requestAdvance(it) => Some(it.request.account),
-        ContractCalls::claimCover(it) => Some(it.account),
-        ContractCalls::collect(it) => Some(it.account),
-        ContractCalls::setKeys(it) => Some(it.account),
-        ContractCalls::recover(it) => Some(it.account),
-        ContractCalls::recoverTokens(it) => Some(it.account),
-        ContractCalls::keepSecret(it) => Some(it.account),
-        ContractCalls::sumUp(it) => Some(it.account),
-        ContractCalls::reissue(it) => Some(it.payment.account),
-        ContractCalls::reissueYear(it) => Some(it.account),
-        _ => None,
-    }
-}
-
-fn check_in(log: &Log) -> Option<B256> {
-    let requested = AdvanceRequested::decode_log_data(&log.data).map(|it| it.check);
-    let claimed = requested.or_else(|_| CoverClaimed::decode_log_data(&log.data).map(|it| it.check));
-    claimed.or_else(|_| SpendRequested::decode_log_data(&log.data).map(|it| it.check)).ok()
+/// The worker that a call names, if its signer acts for that worker. An employer may make some of these calls too.
+async fn signed_for(
+    rpc: &Rpc,
+    firm: Address,
+    signer: Address,
+    call: &[u8],
+) -> Result<Option<Address>, RpcError> {
+    let call = ContractCalls::abi_decode(call);
+    let account = match &call {
+        Ok(ContractCalls::requestAdvance(it)) => it.request.account,
+        Ok(ContractCalls::claimCover(it)) => it.account,
+        Ok(ContractCalls::collect(it)) => it.account,
+        Ok(ContractCalls::sumUp(it)) => it.account,
+        Ok(ContractCalls::setKeys(it)) => it.account,
+        Ok(ContractCalls::keepSecret(it)) => it.account,
+        Ok(ContractCalls::recover(it)) => it.account,
+        Ok(ContractCalls::recoverTokens(it)) => it.account,
+        Ok(ContractCalls::reissue(it)) => it.payment.account,
+        Ok(ContractCalls::reissueYear(it)) => it.account,
+        _ => return Ok(None),
+    };
+    let worker = rpc.call(firm, &workerOfCall { account }, Tag::Head).await?.worker;
+    let takes_over = matches!(call, Ok(ContractCalls::recover(_))) && signer == worker.recovery;
+    Ok((signer == worker.owner || takes_over).then_some(account))
 }

@@ -84,6 +84,7 @@ impl Office<'_> {
         self.host.wait_for_earlier().await?;
         self.employer.take_deposits().await?;
         let periods = self.due_periods().await?;
+        self.employer.lift_holds().await?;
         self.fund().await?;
         let periods: Vec<_> = periods.iter().map(PayPeriod::to_string).collect();
         self.output.result(&Done::new(match periods.is_empty() {

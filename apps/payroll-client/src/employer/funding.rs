@@ -24,6 +24,14 @@ impl<H: Host> Employer<H> {
         self.fund_as_of(&self.firm.summary().await?).await
     }
 
+    /// Lifts every hold, as an officer, so that a funding can pay those runs.
+    pub async fn lift_holds(&self) -> Result<(), Error> {
+        match self.firm.dues().await?.filter(|it| !it.heldRuns.is_empty()) {
+            Some(dues) => self.send_as_officer(Contract::releaseCall { version: dues.version }).await,
+            None => Ok(()),
+        }
+    }
+
     /// Funds a backed firm's new credit limits and its withdrawal. Gives `false` instead if that would pay a due run.
     pub async fn fund_unless_due(&self) -> Result<bool, Error> {
         let summary = self.firm.summary().await?;

@@ -24,8 +24,8 @@ use crate::{context::LoadContext, fixtures::Fixtures, population::Population};
 pub const PAYMENT: Work = Work { adds: 21, muls: 5, inputs: 1 };
 /// The largest firm's. A small one has fewer carries.
 const FUNDING: Work = Work { adds: 9, muls: 5, inputs: 5 };
-/// What a token adds to that: the proof of the gross, the reserves, and the payees' shares.
-const REMITTANCE: Work = Work { adds: 11, muls: 10, inputs: 5 };
+/// What a token adds to that: the proof of the gross, the reserves, and the payees' shares in both of its steps.
+const REMITTANCE: Work = Work { adds: 28, muls: 14, inputs: 5 };
 const ADVANCE_REQUEST: Work = Work { adds: 2, muls: 1, inputs: 2 };
 const ADVANCE_SETTLEMENT: Work = Work { adds: 1, muls: 1, inputs: 0 };
 /// A claim that the present salary covers a limit.
@@ -72,7 +72,7 @@ pub fn work_of_owner(scenario: &Scenario) -> Work {
     INPUT * scenario.bad_inputs.iter().map(Stream::count).sum()
 }
 
-/// A token adds up the credits of four payees, and of advances.
+/// What it would take to make the credits of four payees, and of advances, available.
 pub fn work_of_token(scenario: &Scenario) -> Work {
     let advances: usize = scenario.credits.iter().map(|it| it.stream().count()).sum();
     ADDITION * (4 * scenario.firms.count * scenario.pay.runs + advances)

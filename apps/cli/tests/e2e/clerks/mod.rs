@@ -1,6 +1,7 @@
 //! A firm on the command line, as docs/command-line.md describes it. No command here gets a yes unless it says so.
 
 mod attacks;
+mod gasless;
 mod guards;
 mod keys;
 mod money;

@@ -56,7 +56,7 @@ export function PayPage({ session }: { session: Session }) {
 
 /** Key nodes take only a key's signature, so a contract wallet reads through a key that it derives. */
 function Reading(account: Account) {
-  const { session, ask, record } = account
+  const { session, record } = account
   const isOwnKey = isAddressEqual(record.reader, session.address)
   const hasCode = useLoad(
     async () => isContract((await session.ledger.getCode({ address: session.address })) ?? '0x'),
@@ -75,7 +75,8 @@ function Reading(account: Account) {
       if (isAddressEqual(reader.address, record.reader)) return reader
       if (!isOwnKey && !confirm('Another key reads your pay now. Have this one read it instead?'))
         throw new Error(`Your pay is read by the key of ${getAddress(record.reader)}.`)
-      await ask('set_keys', { reader: reader.address, recovery: record.recovery }, { signal })
+      const keys = { reader: reader.address, recovery: record.recovery }
+      await asWorker(session, reader)('set_keys', keys, { signal })
       return reader
     })
   return (
