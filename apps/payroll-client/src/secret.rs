@@ -25,6 +25,11 @@ pub struct Names {
     pub worker: String,
 }
 
+/// By how much a text is too long to be sealed.
+pub(crate) fn excess_bytes(value: &impl Serialize) -> usize {
+    serde_json::to_vec(value).expect("it is made of strings").len().saturating_sub(MAX_TEXT)
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Secret(B128);
 

@@ -4,6 +4,7 @@
 //! and both run these functions on them, the page as WebAssembly. So no message names a flag or a button.
 #![warn(missing_docs)]
 
+mod dates;
 mod history;
 mod money;
 mod period;
@@ -14,6 +15,6 @@ pub use history::{ChosenPeriod, EarlierPeriod, choose_period, rivals};
 pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};
 pub use period::{Period, PeriodError, PeriodName};
 pub use review::{
-    Employee, Finding, HireFacts, Line, PayFacts, Review, Severity, Summary, Verdict, is_contract,
-    is_unusual_raise, review_hire, review_pay, review_raises, review_unopened,
+    Employee, Finding, HireFacts, Line, Names, PayFacts, Review, Severity, Summary, Verdict, is_contract,
+    is_unusual_raise, review_dismissals, review_hire, review_pay, review_terms, review_unopened,
 };

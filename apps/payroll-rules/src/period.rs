@@ -98,7 +98,7 @@ impl Period {
         Self::months(self.first.year(), self.first.month(), 1) == Some(self)
     }
 
-    fn months(year: i16, month: i8, count: i8) -> Option<Self> {
+    pub(crate) fn months(year: i16, month: i8, count: i8) -> Option<Self> {
         let first = Date::new(year, month, 1).ok()?;
         Some(Self { first, last: (first + (count - 1).months()).last_of_month() })
     }
@@ -238,25 +238,25 @@ impl TryFrom<String> for PeriodName {
 }
 
 /// The runs of letters and the runs of digits in an ASCII text.
-fn words(text: &str) -> Vec<&str> {
+pub(crate) fn words(text: &str) -> Vec<&str> {
     let kind = |byte: &u8| (byte.is_ascii_digit(), byte.is_ascii_alphabetic());
     let runs = text.as_bytes().chunk_by(|one, next| kind(one) == kind(next));
     runs.filter(|run| run[0].is_ascii_alphanumeric()).filter_map(|run| str::from_utf8(run).ok()).collect()
 }
 
-fn year(word: &str) -> Option<i16> {
+pub(crate) fn year(word: &str) -> Option<i16> {
     word.parse().ok().filter(|year| word.len() == 4 && YEARS.contains(year))
 }
 
-fn small(word: &str) -> Option<i8> {
+pub(crate) fn small(word: &str) -> Option<i8> {
     word.parse().ok().filter(|_| word.len() <= 2)
 }
 
-fn month(word: &str) -> Option<i8> {
+pub(crate) fn month(word: &str) -> Option<i8> {
     small(word).or_else(|| named_month(word))
 }
 
-fn named_month(word: &str) -> Option<i8> {
+pub(crate) fn named_month(word: &str) -> Option<i8> {
     (1..).zip(MONTHS).find(|(_, name)| word.len() >= 3 && name.starts_with(word)).map(|(number, _)| number)
 }
 

@@ -27,6 +27,8 @@ fn firm(period: &str, earlier: &[&str]) -> PayFacts {
         already_paid: Vec::new(),
         earlier,
         contracts: vec![FIRM],
+        includes_salary: true,
+        names: Names::new(),
     }
 }
 
@@ -187,7 +189,7 @@ fn an_address_without_a_key_is_neither_hired_nor_paid_nor_missed() {
     for nobody in [Address::ZERO, FIRM] {
         let hires = sheet::hires(format!("address,salary\n{nobody},1").as_bytes()).unwrap();
         check(
-            review_hire(&hires, &HireFacts { employed: vec![], contracts: vec![FIRM] }),
+            review_hire(&hires, &HireFacts { contracts: vec![FIRM], ..HireFacts::default() }),
             Refused,
             &["line 2"],
         );
@@ -268,7 +270,7 @@ fn an_outage_lets_nothing_through_that_would_have_been_refused() {
 
 #[test]
 fn a_line_with_another_workers_name_needs_a_yes_and_another_spelling_does_not() {
-    let staff = [(ANN, "Ann Lee".to_owned()), (BOB, "Bob Núñez".to_owned())].into();
+    let staff: Names = [(ANN, "Ann Lee".to_owned()), (BOB, "Bob Núñez".to_owned())].into();
     for (header, ann, bob, verdict) in [
         ("name", "Bob Núñez", "Ann Lee", NeedsYes),
         ("Employee", "Annie", "\"LEE, ANN\"", NeedsYes),
@@ -279,8 +281,7 @@ fn a_line_with_another_workers_name_needs_a_yes_and_another_spelling_does_not() 
     ] {
         let file = format!("{header},address,bonus\n{ann},{ANN},1\n{bob},{BOB},2");
         let sheet = sheet::bonuses(file.as_bytes()).unwrap();
-        let mut review = review_pay(&sheet, &with(BOB, 400_000));
-        review.doubt_names(&sheet, &staff);
+        let review = review_pay(&sheet, &PayFacts { names: staff.clone(), ..with(BOB, 400_000) });
         check(review, verdict, if verdict == Clean { &[] } else { &["line 3", "is called \"Ann Lee\""] });
     }
 }

@@ -126,7 +126,7 @@ fn columns_are_taken_as_their_user_maps_them() {
     let file = format!("Export\ntoken_address,receiver,amount,id\n,{worker},100.00,\n,{worker},50,");
     let read = |address: &str, bonus: &str, add_up| {
         let columns = [(Field::Address, address.into()), (Field::Bonus, bonus.into())].into();
-        let sheet = Layout { columns, add_up, sheet: None }.bonuses(file.as_bytes());
+        let sheet = Layout { columns, add_up, ..Layout::default() }.bonuses(file.as_bytes());
         sheet.map(|sheet| (sheet.rows, sheet.skipped)).map_err(|error| error.to_string())
     };
     let taken = Ok((vec![Row { line: 3, worker, value: Cents(15_000) }], vec![1]));

@@ -3,10 +3,7 @@
 use serde::Deserialize;
 use serde_json::{Value, from_str, json};
 use veilpay_payroll_client::{Employer, Error, Firm, Job, PayPeriod, Payday};
-use veilpay_payroll_rules::{
-    Review, is_contract,
-    sheet::{Layout, Sheet},
-};
+use veilpay_payroll_rules::{Review, is_contract, sheet::Layout};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
@@ -28,9 +25,7 @@ pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layo
     let planned = match from_str(&purpose)? {
         Purpose::Terms(()) => terms(&employer, &layout, &file).await,
         Purpose::Hire { takes_back } => hire(&page, &employer, takes_back, &layout, &file).await,
-        Purpose::Dismiss(()) => {
-            layout.workers(&file).map(|workers| json!({ "job": Job::Dismiss(workers) })).map_err(Error::Lines)
-        }
+        Purpose::Dismiss(()) => dismiss(&employer, &layout, &file).await,
         Purpose::Pay { period, off_cycle } => {
             let off_cycle = (!off_cycle.is_empty()).then(|| off_cycle.parse()).transpose().map_err(|_| {
                 JsError::new("a reference has up to 32 letters, digits and hyphens, such as winter-bonus")
@@ -47,9 +42,9 @@ pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layo
 type Planned = Result<Value, Error>;
 
 async fn pay(employer: &Employer<Page>, period: PayPeriod, layout: &Layout, file: &[u8]) -> Planned {
-    let Sheet { rows, unused, skipped } = layout.payments(file)?;
-    let payday = Payday { period, label: 0, rows };
-    Ok(json!({ "review": employer.review(&payday, unused, skipped).await?, "job": Job::Pay(payday) }))
+    let sheet = layout.payments(file)?;
+    let review = employer.review_pay(period, &sheet).await?;
+    planned(Job::Pay(Payday { period, label: 0, rows: sheet.rows }), review)
 }
 
 async fn hire(
@@ -60,21 +55,28 @@ async fn hire(
     file: &[u8],
 ) -> Planned {
     let sheet = layout.newcomers(file)?;
+    let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
+    employer.check(&job).await?;
     let mut review = employer.review_hire(&sheet).await?;
     let codes = page.codes_of(sheet.rows.iter().map(|row| row.worker).collect()).await?;
     let contracts =
         sheet.rows.iter().zip(codes).filter(|(_, code)| is_contract(code)).map(|(row, _)| row.worker);
     review.doubt_contracts(&sheet.rows, &Vec::from_iter(contracts));
-    checked(employer, Job::Hire { rows: sheet.rows, takes_back }, review).await
+    planned(job, review)
 }
 
 async fn terms(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = layout.new_terms(file)?;
     let review = employer.review_terms(&sheet).await?;
-    checked(employer, Job::SetTerms(sheet.rows), review).await
+    planned(Job::SetTerms(sheet.rows), review)
 }
 
-async fn checked(employer: &Employer<Page>, job: Job, review: Review) -> Planned {
-    employer.check(&job).await?;
+async fn dismiss(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Planned {
+    let sheet = layout.leavers(file)?;
+    let review = employer.review_dismissals(&sheet).await?;
+    planned(Job::Dismiss(sheet.rows.iter().map(|row| row.worker).collect()), review)
+}
+
+fn planned(job: Job, review: Review) -> Planned {
     Ok(json!({ "review": review, "job": job }))
 }

@@ -77,8 +77,8 @@ export interface InitOutput {
     readonly outline: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly plan: (a: any, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => any;
     readonly sign_in: (a: any) => any;
-    readonly wasm_bindgen__convert__closures_____invoke__h57536ef92720e2f3: (a: number, b: number, c: any, d: any) => void;
-    readonly wasm_bindgen__convert__closures_____invoke__h7d49b14cd9cbacef: (a: number, b: number, c: any) => [number, number];
+    readonly wasm_bindgen__convert__closures_____invoke__h0e9c35b4ae84bb35: (a: number, b: number, c: any, d: any) => void;
+    readonly wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637: (a: number, b: number, c: any) => [number, number];
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;
     readonly __wbindgen_free: (a: number, b: number, c: number) => void;

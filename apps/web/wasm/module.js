@@ -307,7 +307,7 @@ function __wbg_get_imports() {
                     const a = state0.a;
                     state0.a = 0;
                     try {
-                        return wasm_bindgen__convert__closures_____invoke__h57536ef92720e2f3(a, state0.b, arg0, arg1);
+                        return wasm_bindgen__convert__closures_____invoke__h0e9c35b4ae84bb35(a, state0.b, arg0, arg1);
                     } finally {
                         state0.a = a;
                     }
@@ -361,8 +361,8 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_0000000000000001: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 247, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h7d49b14cd9cbacef);
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 227, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637);
             return ret;
         },
         __wbindgen_generic_0000000000000002: function(arg0, arg1) {
@@ -393,15 +393,15 @@ function __wbg_get_imports() {
     };
 }
 
-function wasm_bindgen__convert__closures_____invoke__h7d49b14cd9cbacef(arg0, arg1, arg2) {
-    const ret = wasm.wasm_bindgen__convert__closures_____invoke__h7d49b14cd9cbacef(arg0, arg1, arg2);
+function wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637(arg0, arg1, arg2) {
+    const ret = wasm.wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637(arg0, arg1, arg2);
     if (ret[1]) {
         throw takeFromExternrefTable0(ret[0]);
     }
 }
 
-function wasm_bindgen__convert__closures_____invoke__h57536ef92720e2f3(arg0, arg1, arg2, arg3) {
-    wasm.wasm_bindgen__convert__closures_____invoke__h57536ef92720e2f3(arg0, arg1, arg2, arg3);
+function wasm_bindgen__convert__closures_____invoke__h0e9c35b4ae84bb35(arg0, arg1, arg2, arg3) {
+    wasm.wasm_bindgen__convert__closures_____invoke__h0e9c35b4ae84bb35(arg0, arg1, arg2, arg3);
 }
 
 function addToExternrefTable0(obj) {

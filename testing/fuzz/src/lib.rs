@@ -16,7 +16,7 @@ struct Target {
     seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 9] = [
+const TARGETS: [Target; 10] = [
     cipher::INPUT,
     cipher::DEALING,
     cipher::SHARE,
@@ -26,6 +26,7 @@ const TARGETS: [Target; 9] = [
     protocol::JSON,
     protocol::FRAMES,
     sheet::SHEET,
+    sheet::WORKBOOK,
 ];
 
 /// Plays one case, and says whether it was accepted.

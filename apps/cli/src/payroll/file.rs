@@ -22,6 +22,9 @@ pub struct FileArgs {
     /// The sheet of a workbook, if several list workers
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
+    /// The encoding of a CSV file that is not in UTF-8, such as windows-1252
+    #[arg(long, value_name = "NAME")]
+    encoding: Option<String>,
     // Off by default, for the reason that `Layout::add_up` gives.
     /// In a pay file, add up the bonuses of a worker who has several lines
     #[arg(long)]
@@ -43,6 +46,7 @@ impl FileArgs {
         let layout = Layout {
             columns: self.columns.iter().cloned().collect(),
             sheet: self.sheet.clone(),
+            encoding: self.encoding.clone(),
             add_up: self.add_up,
         };
         parse(&layout, &bytes).map_err(Error::from).with_context(|| name.to_string())

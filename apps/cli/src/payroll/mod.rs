@@ -113,8 +113,8 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
             office().await?.adopt_token(*token, payees, *yes).await
         }
         Command::New(NewCommand::Terms { file, review, .. }) => office().await?.set_terms(file, review).await,
-        Command::New(NewCommand::DismissFile { file, yes, .. }) => {
-            office().await?.dismiss_file(file, *yes).await
+        Command::New(NewCommand::DismissFile { file, review, .. }) => {
+            office().await?.dismiss_file(file, review).await
         }
         Command::New(NewCommand::Name { name, .. }) => office().await?.rename(name).await,
         Command::New(NewCommand::Sponsor { sponsor, .. }) => office().await?.set_sponsor(*sponsor).await,
@@ -148,9 +148,8 @@ impl Command {
         match self {
             Self::Hire { file, .. } => file.read(Layout::hires).map(drop),
             Self::Pay { file, .. } => file.read(Layout::payments).map(drop),
-            Self::Change(Change::GrantTax { file, .. }) | Self::New(NewCommand::DismissFile { file, .. }) => {
-                file.read(Layout::workers).map(drop)
-            }
+            Self::Change(Change::GrantTax { file, .. }) => file.read(Layout::workers).map(drop),
+            Self::New(NewCommand::DismissFile { file, .. }) => file.read(Layout::leavers).map(drop),
             Self::New(NewCommand::Terms { file, .. }) => file.read(Layout::new_terms).map(drop),
             Self::Change(Change::Rates { rates, .. }) => rates.check().map(drop),
             _ => Ok(()),

@@ -74,10 +74,7 @@ impl<'a> Office<'a> {
         }
         self.host.wait_for_earlier().await?;
         let prepared = match self.summary.officers.approver.is_zero() {
-            true if self.at.proposal.is_some() => {
-                return Err(Exit::BadInput
-                    .because("nothing was sent: this firm has no second approver to propose to"));
-            }
+            true if self.at.proposal.is_some() => return Err(no_approver()),
             true => self.employer.prepare(job, VALID_S).await?,
             false => self.propose(job).await?,
         };
@@ -108,6 +105,17 @@ impl<'a> Office<'a> {
             self.fund_limits().await;
         }
         Ok(Some(sent))
+    }
+
+    /// Ends a dry run. It fails if [`apply`](Self::apply) could not begin with the proposal that was given, or with none.
+    pub async fn rehearse(&self, job: &Job) -> Result<()> {
+        match (self.summary.officers.approver.is_zero(), &self.at.proposal) {
+            (true, None) => {}
+            (true, Some(_)) => return Err(no_approver()),
+            _ if self.is_approver() => _ = self.employer.resume(job, self.read_proposal()?).await?,
+            _ => _ = read(self.proposal_file()?)?,
+        }
+        Ok(())
     }
 
     /// Voids every approval that is held up on its way to the ledger, by a change that changes nothing.
@@ -212,6 +220,10 @@ fn read(file: &Path) -> Result<Option<Proposal>> {
 fn write(file: &Path, proposal: &Proposal) -> Result<()> {
     whole_file::replace(file, whole_file::SECRET, &serde_json::to_vec(proposal)?)
         .with_context(|| format!("cannot write {}", file.display()))
+}
+
+fn no_approver() -> anyhow::Error {
+    Exit::BadInput.because("nothing was sent: this firm has no second approver to propose to")
 }
 
 fn no_proposal(file: &Path) -> anyhow::Error {

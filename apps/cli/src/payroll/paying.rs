@@ -2,11 +2,7 @@
 
 use anyhow::{Context, Result};
 use veilpay_client::Work;
-use veilpay_payroll::{
-    Outcome,
-    contract::PAYMENT,
-    sheet::{Layout, Sheet},
-};
+use veilpay_payroll::{Outcome, contract::PAYMENT, sheet::Layout};
 use veilpay_payroll_client::{Amounts, Error, Job, PayPeriod, Payday};
 use veilpay_payroll_rules::{Finding, Summary};
 use veilpay_protocol::Address;
@@ -34,11 +30,12 @@ impl Office<'_> {
         review: &ReviewArgs,
         quota: &QuotaArg,
     ) -> Result<()> {
-        let Sheet { rows, unused, skipped } = file.read(Layout::payments)?;
-        let (size, payday) = (rows.len(), Payday { period, label, rows });
+        let sheet = file.read(Layout::payments)?;
+        let (size, payday) = (sheet.rows.len(), Payday { period, label, rows: sheet.rows.clone() });
         let mut to_cover = None;
         if !self.is_approver() {
             self.begin_review().await?;
+            self.employer.refuse_crowd(&sheet.rows).await?;
             let due = self.employer.due(&payday).await?.into_iter();
             let work = due.map(|it| if matches!(it, Amounts::Items(_)) { ITEMISED } else { PAYMENT });
             let work = work.fold(Work::default(), |sum, it| sum + it);
@@ -48,8 +45,8 @@ impl Office<'_> {
             if !hold && work != Work::default() {
                 self.refuse_other_due(&period, "nothing was sent", Exit::BadInput).await?;
             }
-            if review.dry_run || work != Work::default() {
-                let mut found = self.employer.review(&payday, unused, skipped).await?;
+            if review.dry_run || work != Work::default() || sheet.states_salaries() {
+                let mut found = self.employer.review_pay(period, &sheet).await?;
                 if self.warn_of_deposits().await? {
                     found.findings.retain(|it| !matches!(it, Finding::TreasuryShort { .. }));
                 }
@@ -59,8 +56,11 @@ impl Office<'_> {
                 }
             }
         }
-        if review.dry_run || quota.check_quota {
+        if quota.check_quota {
             return Ok(());
+        }
+        if review.dry_run {
+            return self.rehearse(&Job::Pay(payday)).await;
         }
         self.take_deposits_for(to_cover).await?;
         let Some(sent) = self.apply(&Job::Pay(payday)).await? else { return Ok(()) };

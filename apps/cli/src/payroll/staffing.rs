@@ -37,9 +37,7 @@ impl Office<'_> {
             if let Summary::Hire { workers, .. } = found.summary {
                 now = workers;
             }
-            if now != 0 {
-                found.doubt_contracts(&sheet.rows, &self.host.contracts_among(&sheet.rows).await?);
-            }
+            found.doubt_contracts(&sheet.rows, &self.host.contracts_among(&sheet.rows).await?);
             // A salary, the halves of a secret, and perhaps a limit.
             let limits = sheet.rows.iter().filter(|row| row.value.terms.limit.is_some()).count();
             if self.forecast(TERM * (3 * now + limits.min(now)), quota).await? {
@@ -47,8 +45,11 @@ impl Office<'_> {
             }
             review.settle(&found, self.output)?;
         }
-        if review.dry_run || quota.check_quota {
+        if quota.check_quota {
             return Ok(());
+        }
+        if review.dry_run {
+            return self.rehearse(&job).await;
         }
         let sent = if takes_back { self.apply_for_good(&job).await? } else { self.apply(&job).await? };
         let Some(now) = sent.map(|sent| sent.hires) else { return Ok(()) };
@@ -61,11 +62,10 @@ impl Office<'_> {
         let job = Job::SetTerms(sheet.rows.clone());
         if !self.is_approver() {
             self.begin_review().await?;
-            self.employer.check(&job).await?;
             review.settle(&self.employer.review_terms(&sheet).await?, self.output)?;
         }
         if review.dry_run {
-            return Ok(());
+            return self.rehearse(&job).await;
         }
         self.change(&job, format!("The {} workers of the file now have its terms.", sheet.rows.len())).await
     }
@@ -99,14 +99,15 @@ impl Office<'_> {
         }))
     }
 
-    pub async fn dismiss_file(&self, file: &FileArgs, yes: bool) -> Result<()> {
-        let workers = file.read(Layout::workers)?;
-        let count = workers.len();
-        if !yes && !self.is_approver() {
-            let staff = self.firm().members().await?.iter().filter(|it| !it.salary.is_zero()).count();
-            return Err(Exit::BadInput.because(format!(
-                "nothing was sent: the file names {count} workers, and the firm has {staff}. Give --yes to dismiss them"
-            )));
+    pub async fn dismiss_file(&self, file: &FileArgs, review: &ReviewArgs) -> Result<()> {
+        let sheet = file.read(Layout::leavers)?;
+        let (count, workers) = (sheet.rows.len(), sheet.rows.iter().map(|row| row.worker).collect());
+        if !self.is_approver() {
+            self.begin_review().await?;
+            review.settle(&self.employer.review_dismissals(&sheet).await?, self.output)?;
+        }
+        if review.dry_run {
+            return self.rehearse(&Job::Dismiss(workers)).await;
         }
         if self.apply_for_good(&Job::Dismiss(workers)).await?.is_none() {
             return Ok(());

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Serialize, Serializer};
 use serde_json::{Map, Value, json};
+use veilpay_payroll_rules::sheet::guarded;
 use veilpay_protocol::Address;
 
 /// Each row begins with a name and an address.
@@ -35,9 +36,7 @@ impl fmt::Display for Table {
         writeln!(f, "{}", self.header.join(","))?;
         for row in &self.rows {
             let cells: Vec<_> = row.iter().map(|cell| cell.as_str().unwrap_or_default()).collect();
-            // A spreadsheet would run such a name as a formula.
-            let guard = if cells[0].starts_with(['=', '+', '-', '@']) { "'" } else { "" };
-            writeln!(f, "\"{guard}{}\",{}", plain(cells[0]).replace('"', "\"\""), cells[1..].join(","))?;
+            writeln!(f, "\"{}\",{}", guarded(&plain(cells[0])).replace('"', "\"\""), cells[1..].join(","))?;
         }
         Ok(())
     }

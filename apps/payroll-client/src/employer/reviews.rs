@@ -1,73 +1,103 @@
 //! Gathers what the ledger knows for the review of a file. The rules themselves are in `veilpay-payroll-rules`.
+//!
+//! Each review first fails as sending the file would, so that one which passes can be relied on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, aliases::U24};
 use veilpay_payroll_rules::{
-    ChosenPeriod, EarlierPeriod, Employee, HireFacts, PayFacts, Review, review_hire, review_pay,
-    review_raises,
-    sheet::{Column, NewTerms, Newcomer, Row, Sheet},
+    self as rules, Cents, ChosenPeriod, EarlierPeriod, Employee, HireFacts, PayFacts, Review,
+    sheet::{NewTerms, Newcomer, Pay, Row, Sheet, Terms},
 };
 
-use super::Employer;
-use crate::{Error, Host, PayPeriod, Payday, abi::Views::Standing, job::Inputs};
+use super::{Employer, refuse};
+use crate::{
+    Error, Host, Job, Names, PayPeriod, Payday,
+    abi::{Contract, Views::Standing},
+    job::Inputs,
+    secret::excess_bytes,
+};
+
+/// So many of the staff's salaries show what is usual in a firm.
+const SALARIES_SAMPLED: usize = 15;
+/// The latest days that were paid are looked for in so many runs.
+const RUNS_SEARCHED: usize = 200;
+const STRANGERS_NAMED: usize = 1000;
 
 impl<H: Host> Employer<H> {
     /// What hiring from a file would do, and what may be wrong with that. A contract wallet can be hired.
     pub async fn review_hire(&self, sheet: &Sheet<Newcomer>) -> Result<Review, Error> {
-        let records = self.firm.workers(&self.accounts(&sheet.rows).await?).await?;
-        let employed =
-            sheet.rows.iter().zip(records).filter(|(_, it)| it.worker.isEmployed).map(|(row, _)| row.worker);
+        let sheet = sheet.clone().under(&self.accounts(&sheet.rows).await?);
+        let employed = self.employed().await?;
+        let new = sheet.rows.iter().filter(|row| !employed.contains_key(&row.worker));
+        self.refuse_long_names(new.map(|row| (row, &row.value.name))).await?;
         let on = self.firm.host.network();
         let mut contracts =
             vec![self.firm.address(), on.executor, on.decryption, on.app_registry, on.releases];
         // Ledgers keep their precompiles at the lowest addresses.
         let lowest = sheet.rows.iter().map(|row| row.worker).filter(|it| it.starts_with(&[0; 18]));
         contracts.extend(lowest.filter(|it| !it.is_zero()));
-        let terms = sheet.with_values(sheet.rows.iter().map(|row| row.value.terms));
-        Ok(review_hire(&terms, &HireFacts { employed: employed.collect(), contracts }))
+        let facts = HireFacts {
+            employed: employed.keys().copied().collect(),
+            contracts,
+            names: self.names().await?,
+            salaries: self.some_salaries(&employed).await?,
+        };
+        Ok(rules::review_hire(&sheet.with_values(sheet.rows.iter().map(|row| row.value.terms)), &facts))
     }
 
     /// What changing terms from a file would do, and what may be wrong with that.
     pub async fn review_terms(&self, sheet: &Sheet<NewTerms>) -> Result<Review, Error> {
-        let rows = sheet.rows.iter().zip(self.present(&sheet.rows).await?);
-        Ok(review_raises(
-            &sheet.with_values(rows.map(|(row, now)| (now.salary, row.value.salary.unwrap_or(now.salary)))),
-        ))
+        self.refuse_crowd(&sheet.rows).await?;
+        self.check(&Job::SetTerms(sheet.rows.clone())).await?;
+        self.refuse_long_names(sheet.rows.iter().filter_map(|row| Some((row, row.value.name.as_ref()?))))
+            .await?;
+        let present = self.present(&sheet.rows).await?;
+        // Any other salary is held against the worker's own.
+        let salaries = match present.iter().any(|it| it.salary.0 == 0) {
+            true => self.some_salaries(&self.employed().await?).await?,
+            false => Vec::new(),
+        };
+        let changes = sheet.rows.iter().zip(present);
+        let changes = changes
+            .map(|(row, now)| (Terms { salary: now.salary, limit: Some(now.limit) }, row.value.clone()));
+        let sheet = sheet.with_values(changes).under(&self.accounts(&sheet.rows).await?);
+        Ok(rules::review_terms(&sheet, &self.names().await?, &salaries))
     }
 
-    /// What a payday would do, and what may be wrong with that. `unused` and `skipped` are those of its file.
-    pub async fn review(
-        &self,
-        payday: &Payday,
-        unused: Vec<Column>,
-        skipped: Vec<u64>,
-    ) -> Result<Review, Error> {
-        self.check_payday(payday).await?;
-        let (summary, accounts) = (self.firm.summary().await?, self.accounts(&payday.rows).await?);
-        let mut members = self.firm.members().await?;
+    /// Whom a file would dismiss, and what may be wrong with that.
+    pub async fn review_dismissals(&self, sheet: &Sheet<()>) -> Result<Review, Error> {
+        self.refuse_crowd(&sheet.rows).await?;
+        let sheet = sheet.clone().under(&self.accounts(&sheet.rows).await?);
+        let employed = self.employed().await?.into_keys().collect();
+        Ok(rules::review_dismissals(&sheet, &self.names().await?, &employed))
+    }
+
+    /// What paying a file for `period` would do, and what may be wrong with that.
+    pub async fn review_pay(&self, period: PayPeriod, sheet: &Sheet<Pay>) -> Result<Review, Error> {
+        self.refuse_crowd(&sheet.rows).await?;
+        refuse(sheet.rows.iter().map(|row| (row, too_long("payslip note", &row.value.note))))?;
+        self.check_payday(&Payday { period, label: 0, rows: sheet.rows.clone() }).await?;
+        let (summary, accounts) = (self.firm.summary().await?, self.accounts(&sheet.rows).await?);
+        let members = self.firm.members().await?;
         let everyone: Vec<_> = members.iter().map(|member| member.account).collect();
-        let standings = self.firm.standings(&payday.period, &everyone).await?;
+        let standings = self.firm.standings(&period, &everyone).await?;
         let has_begun = standings.iter().any(|it| !it.entry.run.is_zero());
+        let (PayPeriod { dates, off_cycle }, in_file) = (period, BTreeSet::from_iter(&accounts));
 
-        let (is_ordinary, in_file) =
-            (payday.period.off_cycle.is_none(), BTreeMap::from_iter(accounts.iter().zip(&payday.rows)));
-        // Nobody is missed in off-cycle pay.
-        let is_served = |(it, account): &(Standing, Address)| {
-            it.daysPaid != 0 || !(is_ordinary || in_file.contains_key(account))
-        };
-        let served: BTreeSet<_> =
-            standings.into_iter().zip(everyone).filter(is_served).map(|(_, it)| it).collect();
-        members.retain(|member| !member.salary.is_zero());
-        for member in &mut members {
-            let is_regular = in_file.get(&member.account).is_some_and(|row| !row.value.amounts.is_itemised());
-            if !(is_regular && is_ordinary) || served.contains(&member.account) {
-                member.salary = B256::ZERO;
-            }
+        let (paid, unpaid): (Vec<_>, Vec<_>) =
+            members.iter().zip(&standings).partition(|(_, it)| it.daysPaid != 0);
+        let (due, absent): (Vec<_>, Vec<_>) =
+            unpaid.iter().map(|it| it.0).partition(|it| in_file.contains(&it.account));
+        let mut handles: BTreeMap<_, _> = due.iter().map(|it| (it.account, it.salary)).collect();
+        if sheet.states_salaries() {
+            let paid = paid.iter().map(|&(it, standing)| (it.account, standing));
+            handles.extend(self.salaries_in(paid.filter(|(it, _)| in_file.contains(it)).collect()).await?);
         }
-        let salaries = self.open_terms(members.iter().map(|it| (it.account, it.salary))).await?;
-
-        let PayPeriod { dates, off_cycle } = payday.period;
+        let cents = self.open_terms(handles.clone().into_iter()).await?;
+        let staff = members.iter().filter(|member| !member.salary.is_zero());
+        // Nobody is missed in off-cycle pay.
+        let served = paid.iter().map(|it| it.0).chain(absent.into_iter().filter(|_| off_cycle.is_some()));
         let facts = PayFacts {
             period: Some(ChosenPeriod {
                 name: off_cycle.unwrap_or(dates.name()),
@@ -75,44 +105,89 @@ impl<H: Host> Employer<H> {
                 has_begun,
             }),
             year: summary.year,
-            treasury: self.funds().await?.free(),
-            staff: members
-                .iter()
-                .map(|it| Employee { worker: it.account, salary: Some(salaries[&it.salary]) })
+            staff: staff
+                .map(|it| Employee {
+                    worker: it.account,
+                    salary: handles.get(&it.account).map(|it| cents[it]),
+                })
                 .collect(),
-            already_paid: served.iter().copied().collect(),
-            earlier: if is_ordinary { self.last_period(summary.runs.to()).await? } else { Vec::new() },
+            already_paid: served.map(|it| it.account).collect(),
+            treasury: self.funds().await?.free(),
+            earlier: if off_cycle.is_none() {
+                self.last_period(summary.runs.to()).await?
+            } else {
+                Vec::new()
+            },
             contracts: Vec::new(),
+            includes_salary: off_cycle.is_none()
+                && !sheet.rows.iter().any(|it| it.value.amounts.is_itemised()),
+            names: if sheet.states_names() { self.names().await? } else { BTreeMap::new() },
         };
-        let rows = payday.rows.iter().zip(&accounts).map(|(row, &worker)| Row {
-            line: row.line,
-            worker,
-            value: row.value.amounts.beyond_salary(),
-        });
-        let mut sheet = Sheet { rows: rows.collect(), unused, skipped };
-        let mut review = review_pay(&sheet, &facts);
-        if sheet.unused.iter().any(|column| column.names.is_some()) {
-            sheet.rows.retain(|row| !served.contains(&row.worker));
-            review.doubt_names(
-                &sheet,
-                &self.staff().await?.into_iter().map(|it| (it.worker, it.name)).collect(),
-            );
-        }
-        Ok(review)
+        let amounts = sheet.rows.iter().map(|row| row.value.amounts.beyond_salary());
+        Ok(rules::review_pay(&sheet.with_values(amounts).under(&accounts), &facts))
     }
 
-    /// Only its length matters to a review, since the contract itself knows who has which days.
-    async fn last_period(&self, runs: u32) -> Result<Vec<EarlierPeriod>, Error> {
-        for run in (1..=runs).rev() {
-            if let PayPeriod { dates, off_cycle: None } = PayPeriod::of(&self.firm.run(run).await?) {
-                return Ok(vec![EarlierPeriod {
-                    run,
-                    name: Some(dates.name()),
-                    is_of_this_year: true,
-                    paid: Vec::new(),
-                }]);
-            }
-        }
-        Ok(Vec::new())
+    /// Refuses a file with far more workers than the firm ever had, without asking the ledger about all of them.
+    pub async fn refuse_crowd<T>(&self, rows: &[Row<T>]) -> Result<(), Error> {
+        let members: usize = self.firm.summary().await?.members.to();
+        let Some(rows) = rows.get(..members + STRANGERS_NAMED) else { return Ok(()) };
+        let records = self.firm.workers(&self.accounts(rows).await?).await?;
+        let reasons =
+            records.iter().map(|it| it.salary.is_zero().then(|| "does not work for this firm".into()));
+        Ok(refuse(rows.iter().zip(reasons))?)
     }
+
+    async fn refuse_long_names<'a, T: 'a>(
+        &self,
+        names: impl Iterator<Item = (&'a Row<T>, &'a String)>,
+    ) -> Result<(), Error> {
+        let firm = self.name().await?;
+        let reason =
+            |worker: &String| too_long("name", &Names { firm: firm.clone(), worker: worker.clone() });
+        Ok(refuse(names.map(|(row, name)| (row, reason(name))))?)
+    }
+
+    async fn names(&self) -> Result<rules::Names, Error> {
+        Ok(self.staff().await?.into_iter().map(|it| (it.worker, it.name)).collect())
+    }
+
+    /// Those who work here, each with the handle of its salary.
+    async fn employed(&self) -> Result<BTreeMap<Address, B256>, Error> {
+        let members = self.firm.members().await?.into_iter();
+        Ok(members.filter(|it| !it.salary.is_zero()).map(|it| (it.account, it.salary)).collect())
+    }
+
+    /// Addresses are random, so the first are a fair sample.
+    async fn some_salaries(&self, employed: &BTreeMap<Address, B256>) -> Result<Vec<Cents>, Error> {
+        let sample = employed.iter().take(SALARIES_SAMPLED).map(|(&account, &salary)| (account, salary));
+        Ok(self.open_terms(sample).await?.into_values().collect())
+    }
+
+    /// The salary that each of these payments includes, if any.
+    async fn salaries_in(&self, mut paid: Vec<(Address, &Standing)>) -> Result<Vec<(Address, B256)>, Error> {
+        paid.retain(|(_, it)| it.entry.salary != 0);
+        let calls =
+            paid.iter().map(|&(account, it)| Contract::salaryAtCall { account, number: it.entry.salary });
+        let salaries = self.firm.view_each(calls).await?;
+        Ok(paid.iter().map(|it| it.0).zip(salaries).collect())
+    }
+
+    /// The one with the latest days, which need not be the last that was paid. The contract itself knows who has which.
+    async fn last_period(&self, runs: u32) -> Result<Vec<EarlierPeriod>, Error> {
+        let numbers = (1..=runs).rev().take(RUNS_SEARCHED);
+        let calls = numbers.clone().map(|run| Contract::runOfCall { number: U24::from(run) });
+        let records = self.firm.view_each(calls).await?;
+        let ordinary = numbers.zip(records).filter(|(_, it)| it.offCycle.is_zero() && it.payments != 0);
+        Ok(Vec::from_iter(ordinary.max_by_key(|(run, it)| (it.last, *run)).map(|(run, it)| EarlierPeriod {
+            run,
+            name: Some(PayPeriod::of(&it).dates.name()),
+            is_of_this_year: true,
+            paid: Vec::new(),
+        })))
+    }
+}
+
+fn too_long(what: &str, text: &impl serde::Serialize) -> Option<String> {
+    let excess = excess_bytes(text);
+    (excess != 0).then(|| format!("has a {what} that is too long by {excess} bytes"))
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use alloy_primitives::Address;
 use serde::Serialize;
 
-use crate::{Cents, Micros, Period, PeriodName};
+use crate::{Cents, Micros, Period, PeriodName, sheet::Problem};
 
 /// How grave a finding is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -79,6 +79,32 @@ pub enum Finding {
     ZeroSalary { lines: Vec<Line> },
     /// The salaries that a file changes.
     NewSalary { lines: Vec<Line> },
+    /// Lines with a name that is not their address's, where a yes cannot settle that.
+    WrongName { lines: Vec<Line> },
+    /// Dismissals of people who never worked here.
+    NeverHired { lines: Vec<Line> },
+    /// A pay file gives other salaries than its workers have had for the period.
+    PaidOtherSalary { lines: Vec<Line> },
+    /// Lines of a hire file whose addresses work here under a similar name.
+    HiredUnderOtherName { lines: Vec<Line> },
+    /// New addresses with the name of somebody who was hired before.
+    Namesake { lines: Vec<Line> },
+    /// The new salaries are the old ones in another order.
+    SalariesSwapped { lines: Vec<Line> },
+    /// New salaries far below the present ones.
+    UnusualCut { lines: Vec<Line> },
+    /// Those who would be dismissed.
+    Leavers { lines: Vec<Line> },
+    /// The credit limits that a file changes.
+    NewLimit { lines: Vec<Line> },
+    /// The names that a file changes.
+    NewName { lines: Vec<Line> },
+    /// New addresses in which a wrong character would not show. They are odd if most in the file have a checksum.
+    NoChecksum { is_odd: bool, lines: Vec<Line> },
+    /// Cells that speak against what was read, such as a title that names another currency.
+    MaybeMisread { lines: Vec<Problem> },
+    /// The titles name another period than the one that is to be paid.
+    OtherPeriodInTitle { lines: Vec<Problem> },
     /// Unused columns that hold no money.
     UnusedColumns { columns: Vec<String> },
     /// Titles, totals and the like.
@@ -94,6 +120,9 @@ impl Finding {
             | Self::PaidForTheseDays { .. }
             | Self::YearNotStarted { .. }
             | Self::OtherSalary { .. }
+            | Self::WrongName { .. }
+            | Self::NeverHired { .. }
+            | Self::PaidOtherSalary { .. }
             | Self::PayInUnusedColumns { .. } => Severity::Refusal,
             Self::TreasuryShort { .. }
             | Self::MaybePaidForTheseDays { .. }
@@ -108,10 +137,21 @@ impl Finding {
             | Self::MadeUpAddress { .. }
             | Self::MaybeNoWallet { .. }
             | Self::NotOpened
+            | Self::HiredUnderOtherName { .. }
+            | Self::Namesake { .. }
+            | Self::SalariesSwapped { .. }
+            | Self::UnusualCut { .. }
+            | Self::Leavers { .. }
+            | Self::NoChecksum { is_odd: true, .. }
+            | Self::MaybeMisread { .. }
+            | Self::OtherPeriodInTitle { .. }
             | Self::UnusualAmount { .. } => Severity::Doubt,
             Self::ZeroSalary { .. }
             | Self::NewSalary { .. }
             | Self::UnusedColumns { .. }
+            | Self::NewLimit { .. }
+            | Self::NewName { .. }
+            | Self::NoChecksum { is_odd: false, .. }
             | Self::SkippedLines { .. } => Severity::Note,
         }
     }
@@ -132,10 +172,24 @@ impl Finding {
             | Self::MadeUpAddress { lines }
             | Self::MaybeNoWallet { lines }
             | Self::UnusualAmount { lines }
+            | Self::WrongName { lines }
+            | Self::NeverHired { lines }
+            | Self::PaidOtherSalary { lines }
+            | Self::HiredUnderOtherName { lines }
+            | Self::Namesake { lines }
+            | Self::SalariesSwapped { lines }
+            | Self::UnusualCut { lines }
+            | Self::Leavers { lines }
+            | Self::NewLimit { lines }
+            | Self::NewName { lines }
+            | Self::NoChecksum { lines, .. }
             | Self::ZeroSalary { lines } => lines
                 .iter()
                 .map(|Line { line, worker, remark }| format!("line {line}: {worker} {remark}"))
                 .collect(),
+            Self::MaybeMisread { lines } | Self::OtherPeriodInTitle { lines } => {
+                lines.iter().map(|Problem { line, reason }| format!("line {line}: {reason}")).collect()
+            }
             Self::StaffLeftOut { workers } => workers.iter().map(Address::to_string).collect(),
             Self::YearNotStarted { .. }
             | Self::DaysSkipped { .. }
@@ -233,9 +287,41 @@ impl fmt::Display for Finding {
             Self::OtherPeriod { .. } => write!(f, "The file names another period."),
             Self::OtherName { .. } => write!(
                 f,
-                "These lines have one worker's name and another's address, and pay goes by the address. Were only \
+                "These lines have one worker's name and another's address, and all goes by the address. Were only \
                  some of the columns sorted?"
             ),
+            Self::WrongName { .. } => write!(
+                f,
+                "These addresses belong to other workers than their lines name. Correct the address or the name."
+            ),
+            Self::NeverHired { .. } => {
+                write!(f, "Only staff can be dismissed. These were mistyped, or belong to another firm.")
+            }
+            Self::PaidOtherSalary { .. } => write!(
+                f,
+                "These workers have had their pay for this period, with another salary. Reverse that payment first, or correct \
+                 the file."
+            ),
+            Self::HiredUnderOtherName { .. } => {
+                write!(f, "These addresses work here already, so nobody is hired for their lines.")
+            }
+            Self::Namesake { .. } => {
+                write!(f, "The firm has these names already, at other addresses. Are these other people?")
+            }
+            Self::SalariesSwapped { .. } => {
+                write!(f, "These workers only trade their salaries. Were only some of the columns sorted?")
+            }
+            Self::UnusualCut { .. } => write!(f, "These salaries are cut to less than a fifth."),
+            Self::Leavers { .. } => write!(f, "These workers will be dismissed."),
+            Self::NewLimit { .. } => write!(f, "These credit limits change."),
+            Self::NewName { .. } => write!(f, "These names change."),
+            Self::NoChecksum { .. } => write!(
+                f,
+                "These addresses lack the mix of capitals that is a checksum, so a wrong character would not show, \
+                 and pay to it would be lost. Copy them from the workers' wallets."
+            ),
+            Self::MaybeMisread { .. } => write!(f, "The file may not mean what was read of it."),
+            Self::OtherPeriodInTitle { .. } => write!(f, "The file's title names another period."),
             Self::NewSalary { .. } => write!(f, "These salaries change."),
             Self::MadeUpAddress { .. } => write!(f, "These addresses look made up."),
             Self::MaybeNoWallet { .. } => {

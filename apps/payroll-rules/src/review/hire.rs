@@ -3,46 +3,31 @@
 use std::collections::BTreeSet;
 
 use alloy_primitives::Address;
-use serde::{Deserialize, Serialize};
 
-use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, median, nobody, skipped, unused};
+use super::{
+    Finding, Review, Summary, TIMES_THE_MEDIAN, about, median,
+    names::{Directory, Fit, Names},
+    nobody, of_lines, passed_over, unused,
+};
 use crate::{
     Cents,
-    sheet::{Row, Sheet, Terms},
+    sheet::{About, Row, Sheet, Terms, quoted},
 };
 
-/// What the ledger says of the workers in a hire file.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// What the ledger says of the firm, and of the workers in a hire file.
+#[derive(Clone, Debug, Default)]
 pub struct HireFacts {
     /// Those who work here already, and will be skipped.
     pub employed: Vec<Address>,
     /// Those whose code [is a contract's](super::is_contract).
     pub contracts: Vec<Address>,
+    /// Of all who were ever hired.
+    pub names: Names,
+    /// Those of some of the staff.
+    pub salaries: Vec<Cents>,
 }
 
-/// Whether a new salary is so far above the old one that it needs a yes. A zero too many makes it ten times.
-pub fn is_unusual_raise(old: Cents, new: Cents) -> bool {
-    old.0 != 0 && new.0 > old.0 * 5
-}
-
-/// Reviews a change of terms. Each row has the present salary and the new one.
-pub fn review_raises(sheet: &Sheet<(Cents, Cents)>) -> Review {
-    let rows: Vec<_> = sheet.rows.iter().collect();
-    let (before, after) =
-        (rows.iter().map(|row| row.value.0).sum(), rows.iter().map(|row| row.value.1).sum());
-    let large = |&Row { value: (old, new), .. }: &Row<_>| {
-        is_unusual_raise(old, new).then(|| format!("goes from {old} to {new}"))
-    };
-    let changed = |&Row { value: (old, new), .. }: &Row<(Cents, Cents)>| {
-        (old != new).then(|| format!("has {old}, and will have {new}"))
-    };
-    let mut findings = unused(sheet.unused.iter());
-    findings.extend(about(&rows, changed, |lines| Finding::NewSalary { lines }));
-    findings.extend(about(&rows, large, |lines| Finding::UnusualAmount { lines }));
-    Review::new(Summary::Raises { workers: rows.len(), before, after }, findings)
-}
-
-/// Reviews hiring those of `sheet` who do not work here yet. If there are none, it finds nothing.
+/// Reviews hiring those of `sheet` who do not work here yet. Of the others, only the names are looked at.
 pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     let employed: BTreeSet<_> = facts.employed.iter().collect();
     let new: Vec<_> = sheet.rows.iter().filter(|row| !employed.contains(&row.worker)).collect();
@@ -51,23 +36,46 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
         salaries: new.iter().map(|row| row.value.salary).sum(),
         limits: new.iter().filter_map(|row| row.value.limit).sum(),
     };
+    let (old_lines, new_lines): (Vec<_>, Vec<_>) =
+        sheet.lines.iter().partition(|it| employed.contains(&it.worker));
+    let directory = Directory::new(&facts.names);
+    let taken = directory.lines(old_lines.iter().copied(), |fit| fit >= Fit::Unlike);
+    let alike = directory.lines(old_lines.iter().copied(), |fit| fit == Fit::Alike);
+    let mut findings = Vec::from_iter(of_lines(taken, |lines| Finding::WrongName { lines }));
+    findings.extend(of_lines(alike, |lines| Finding::HiredUnderOtherName { lines }));
     if new.is_empty() {
-        return Review::new(summary, Vec::new());
+        return Review::new(summary, findings);
     }
 
-    let usual = median(sheet.rows.iter().map(|row| row.value.salary));
+    let medians = [
+        ("file's", median(sheet.rows.iter().map(|row| row.value.salary))),
+        ("staff's", median(facts.salaries.iter().copied())),
+    ];
     let large = |&Row { value: Terms { salary, .. }, .. }: &Row<Terms>| {
-        (salary.0 > usual.0 * TIMES_THE_MEDIAN)
-            .then(|| format!("gets {salary} for each period, and the file's median is {usual}"))
+        let (whose, usual) =
+            medians.iter().find(|(_, it)| it.0 != 0 && salary.0 > it.0 * TIMES_THE_MEDIAN)?;
+        Some(format!("gets {salary} for each period, and the {whose} median is {usual}"))
     };
     let made_up = |row: &Row<Terms>| row.worker.starts_with(&[0; 12]).then(|| "is mostly zeros".into());
     let zero = |row: &Row<Terms>| (row.value.salary.0 == 0).then(|| "has a salary of $0.00".into());
+    let (returning, strangers): (Vec<_>, Vec<_>) =
+        new_lines.into_iter().partition(|it| facts.names.contains_key(&it.worker));
+    let namesake = |row: &Row<About>| {
+        Some(format!("would be a second {}", quoted(row.value.names.iter().find(|it| directory.has(it))?)))
+    };
+    let unchecked = |row: &Row<About>| (!row.value.has_checksum).then(|| "has no checksum".into());
+    // Where the others were copied with their capitals, one that has none was probably typed.
+    let is_odd = 2 * sheet.lines.iter().filter(|it| it.value.has_checksum).count() > sheet.lines.len();
 
-    let mut findings = unused(sheet.unused.iter());
+    findings.extend(unused(sheet.unused.iter()));
     findings.extend(nobody(&new, &facts.contracts));
+    let renamed = directory.lines(returning.into_iter(), |fit| fit >= Fit::Unlike);
+    findings.extend(of_lines(renamed, |lines| Finding::OtherName { lines }));
+    findings.extend(about(&strangers, namesake, |lines| Finding::Namesake { lines }));
+    findings.extend(about(&strangers, unchecked, |lines| Finding::NoChecksum { is_odd, lines }));
     findings.extend(about(&new, made_up, |lines| Finding::MadeUpAddress { lines }));
     findings.extend(about(&new, large, |lines| Finding::UnusualAmount { lines }));
     findings.extend(about(&new, zero, |lines| Finding::ZeroSalary { lines }));
-    findings.extend(skipped(&sheet.skipped));
+    findings.extend(passed_over(sheet));
     Review::new(summary, findings)
 }

@@ -1,9 +1,11 @@
 //! What a file will do, and what is or may be wrong with that, before anything is sent.
 
+mod days;
 mod finding;
 mod hire;
 mod names;
 mod pay;
+mod staff;
 
 use std::fmt;
 
@@ -12,12 +14,14 @@ use serde::{Serialize, Serializer};
 
 pub use self::{
     finding::{Finding, Line, Severity},
-    hire::{HireFacts, is_unusual_raise, review_hire, review_raises},
+    hire::{HireFacts, review_hire},
+    names::Names,
     pay::{Employee, PayFacts, review_pay, review_unopened},
+    staff::{is_unusual_raise, review_dismissals, review_terms},
 };
 use crate::{
     Cents, ChosenPeriod, Micros,
-    sheet::{Column, Row},
+    sheet::{Column, Row, Sheet},
 };
 
 /// Where people send what nobody is to have.
@@ -54,6 +58,8 @@ pub enum Summary {
     Unopened { period: Option<ChosenPeriod>, year: u16, workers: usize, bonuses: Cents },
     /// New terms.
     Raises { workers: usize, before: Cents, after: Cents },
+    /// Dismissals, in a firm of `staff` workers.
+    Dismiss { workers: usize, staff: usize },
     /// Hires.
     Hire { workers: usize, salaries: Cents, limits: Cents },
 }
@@ -78,6 +84,9 @@ impl Review {
 
     /// Adds a doubt about the rows whose addresses are among `contracts`, in a firm that can hire contract wallets.
     pub fn doubt_contracts<T>(&mut self, rows: &[Row<T>], contracts: &[Address]) {
+        if matches!(self.summary, Summary::Hire { workers: 0, .. }) {
+            return;
+        }
         let remark = |row: &Row<T>| contracts.contains(&row.worker).then(|| "is a contract".into());
         self.add(about(&Vec::from_iter(rows), remark, |lines| Finding::MaybeNoWallet { lines }));
     }
@@ -113,7 +122,10 @@ fn about<T>(
     finding: impl FnOnce(Vec<Line>) -> Finding,
 ) -> Option<Finding> {
     let line = |row: &&Row<T>| Some(Line { line: row.line, worker: row.worker, remark: remark(row)? });
-    let lines: Vec<_> = rows.iter().filter_map(line).collect();
+    of_lines(rows.iter().filter_map(line).collect(), finding)
+}
+
+fn of_lines(lines: Vec<Line>, finding: impl FnOnce(Vec<Line>) -> Finding) -> Option<Finding> {
     (!lines.is_empty()).then(|| finding(lines))
 }
 
@@ -144,8 +156,12 @@ fn unused<'a>(columns: impl Iterator<Item = &'a Column>) -> Vec<Finding> {
     findings
 }
 
-fn skipped(numbers: &[u64]) -> Option<Finding> {
-    (!numbers.is_empty()).then(|| Finding::SkippedLines { numbers: numbers.into() })
+/// What the reader made nothing of, beside whole columns.
+fn passed_over<T>(Sheet { skipped, doubts, .. }: &Sheet<T>) -> impl Iterator<Item = Finding> {
+    let doubts = (!doubts.is_empty()).then(|| Finding::MaybeMisread { lines: doubts.clone() });
+    doubts
+        .into_iter()
+        .chain((!skipped.is_empty()).then(|| Finding::SkippedLines { numbers: skipped.clone() }))
 }
 
 /// The middle one of the amounts that are not zero, or the lower of two.
@@ -180,6 +196,9 @@ impl fmt::Display for Summary {
                 f,
                 "To change {workers} workers\nSalaries  {before} before, {after} after, for each period"
             ),
+            Self::Dismiss { workers, staff } => {
+                write!(f, "To leave  the file names {workers} workers, and the firm has {staff}")
+            }
             Self::Hire { workers, salaries, limits } => write!(
                 f,
                 "To hire   {workers} of the file's workers\nSalaries  {salaries} for each period\nLimits    {limits}"

@@ -5,11 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{Finding, Review, Summary, TIMES_THE_MEDIAN, about, has_no_key, median, nobody, skipped, unused};
+use super::{
+    Finding, Review, Summary, TIMES_THE_MEDIAN, about, days, has_no_key, median,
+    names::{Directory, Fit, Names},
+    nobody, of_lines, passed_over, unused,
+};
 use crate::{
     Cents, ChosenPeriod, EarlierPeriod, Micros,
     history::{Overlap, overlaps},
-    sheet::{self, Column, Row, Sheet},
+    sheet::{self, About, Column, Row, Sheet},
 };
 
 /// A thirteenth month or a quarter's commission passes. A bonus of $150 that lost its decimal point does not.
@@ -20,7 +24,7 @@ const TIMES_THE_SALARY: u64 = 3;
 pub struct Employee {
     /// The worker's address.
     pub worker: Address,
-    /// Needed only for those who are to be paid.
+    /// Needed for those who are to be paid. For one who has had regular pay for the period, it is the salary in that.
     pub salary: Option<Cents>,
 }
 
@@ -41,16 +45,22 @@ pub struct PayFacts {
     pub earlier: Vec<EarlierPeriod>,
     /// Addresses that are known to be contracts.
     pub contracts: Vec<Address>,
+    /// Itemised and off-cycle pay include none.
+    pub includes_salary: bool,
+    /// Needed only if the file [states names](Sheet::states_names).
+    pub names: Names,
 }
 
-/// Reviews paying those of `sheet` who are not paid yet. If there are none, it finds nothing.
+/// Reviews paying those of `sheet` who are not paid yet. Of the others, only the salaries are looked at.
 pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
     let &PayFacts { period, year, treasury, .. } = facts;
     let paid: BTreeSet<_> = facts.already_paid.iter().collect();
     let due: Vec<_> = sheet.rows.iter().filter(|row| !paid.contains(&row.worker)).collect();
     let staff: BTreeMap<_, _> = facts.staff.iter().filter_map(|it| Some((it.worker, it.salary?))).collect();
     let payments = due.iter().filter_map(|&&Row { line, worker, value: bonus }| {
-        Some(Row { line, worker, value: Payment { salary: *staff.get(&worker)?, bonus } })
+        let usual = *staff.get(&worker)?;
+        let salary = if facts.includes_salary { usual } else { Cents(0) };
+        Some(Row { line, worker, value: Payment { usual, salary, bonus } })
     });
     let payments: Vec<_> = payments.collect();
 
@@ -58,24 +68,43 @@ pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
     let bonuses: Cents = payments.iter().map(|row| row.value.bonus).sum();
     let total = salaries + bonuses;
     let summary = Summary::Pay { period, year, workers: payments.len(), salaries, bonuses, total, treasury };
+    let (paid_lines, due_lines): (Vec<_>, Vec<_>) =
+        sheet.lines.iter().partition(|it| paid.contains(&it.worker));
+    let salary_columns: Vec<_> = sheet.unused.iter().filter(|it| it.is_salary).collect();
+    let other_salary = |row: &Row<About>, verb| {
+        let salary = *staff.get(&row.worker)?;
+        let mut given = salary_columns.iter().filter_map(|column| column.on(row.line));
+        let other = given.find(|cell| sheet::amount(cell) != Ok(salary))?;
+        Some(format!("{verb} a salary of {salary}, and the file says {other:?}"))
+    };
+    let mut findings = Vec::new();
+    findings.extend(about(
+        &paid_lines,
+        |it| other_salary(it, "was paid"),
+        |lines| Finding::PaidOtherSalary { lines },
+    ));
     if due.is_empty() {
-        return Review::new(summary, Vec::new());
+        return Review::new(summary, findings);
     }
 
     let stranger =
         |row: &Row<Cents>| (!staff.contains_key(&row.worker)).then(|| "does not work for this firm".into());
-    let mut findings = Vec::new();
     findings.extend(nobody(&due, &facts.contracts));
     findings.extend(about(&due, stranger, |lines| Finding::NotEmployed { lines }));
     findings.extend(paid_before(&due, facts));
     findings.extend(tax_year(facts));
     findings.extend(length(facts));
     findings.extend(gap(facts));
-    findings.extend(other_period(&due, &sheet.unused, facts));
+    if let Some(dates) = period.and_then(|it| it.dates) {
+        findings.extend(days::contradictions(&due_lines, &sheet.remarks, dates));
+    }
+    let misnamed = Directory::new(&facts.names).lines(due_lines.iter().copied(), |fit| fit >= Fit::Unlike);
+    findings.extend(of_lines(misnamed, |lines| Finding::OtherName { lines }));
+    findings.extend(about(&due_lines, |it| other_salary(it, "has"), |lines| Finding::OtherSalary { lines }));
     findings.extend((Micros::from(total) > treasury).then_some(Finding::TreasuryShort { total, treasury }));
     findings.extend(amounts(&payments.iter().collect::<Vec<_>>(), &sheet.unused));
     findings.extend(left_out(sheet, facts));
-    findings.extend(skipped(&sheet.skipped));
+    findings.extend(passed_over(sheet));
     Review::new(summary, findings)
 }
 
@@ -98,6 +127,8 @@ pub fn review_unopened(sheet: &Sheet<Cents>, facts: &PayFacts) -> Option<Review>
 
 #[derive(Clone, Copy)]
 struct Payment {
+    /// The worker's salary, whether or not this pays it.
+    usual: Cents,
     salary: Cents,
     bonus: Cents,
 }
@@ -149,24 +180,8 @@ fn gap(facts: &PayFacts) -> Option<Finding> {
     ((period.first - previous.last).get_days() > 3).then_some(Finding::DaysSkipped { period, previous })
 }
 
-fn other_period(due: &[&Row<Cents>], columns: &[Column], facts: &PayFacts) -> Option<Finding> {
-    let period = facts.period?.dates?;
-    let named = columns.iter().flat_map(|column| column.periods.iter().copied());
-    let others: BTreeMap<_, _> = named.filter(|(_, it)| !it.overlaps(period)).collect();
-    about(
-        due,
-        |row| Some(format!("is listed for {}", others.get(&row.line)?)),
-        |lines| Finding::OtherPeriod { lines },
-    )
-}
-
 fn amounts(payments: &[&Row<Payment>], columns: &[Column]) -> Vec<Finding> {
-    let (salaries, others): (Vec<_>, Vec<_>) = columns.iter().partition(|it| it.is_salary());
-    let other_salary = |row: &Row<Payment>| {
-        let mut given = salaries.iter().filter_map(|column| column.on(row.line));
-        let other = given.find(|cell| sheet::amount(cell) != Ok(row.value.salary))?;
-        Some(format!("has a salary of {}, and the file says {other:?}", row.value.salary))
-    };
+    let others: Vec<_> = columns.iter().filter(|it| !it.is_salary).collect();
     let dropped = |row: &Row<Payment>| {
         let cells =
             others.iter().filter_map(|it| Some(format!("{:?} under {:?}", it.on(row.line)?, it.name)));
@@ -174,18 +189,18 @@ fn amounts(payments: &[&Row<Payment>], columns: &[Column]) -> Vec<Finding> {
         (!cells.is_empty()).then(|| format!("has {}", cells.join(" and ")))
     };
     let nothing = |row: &Row<Payment>| dropped(row).is_none().then(|| "has no salary and no bonus".into());
-    let usual = median(payments.iter().map(|row| row.value.salary + row.value.bonus));
-    let large = |&Row { value: Payment { salary, bonus }, .. }: &Row<Payment>| match salary {
-        Cents(0) => (bonus.0 > usual.0 * TIMES_THE_MEDIAN)
-            .then(|| format!("gets {bonus}, and the run's median is {usual}")),
-        _ => (bonus.0 > salary.0 * TIMES_THE_SALARY)
-            .then(|| format!("gets a bonus of {bonus} on a salary of {salary}")),
+    let middle = median(payments.iter().map(|row| row.value.salary + row.value.bonus));
+    let large = |&Row { value: Payment { usual, salary, bonus }, .. }: &Row<Payment>| match (usual, salary) {
+        (Cents(0), _) => (bonus.0 > middle.0 * TIMES_THE_MEDIAN)
+            .then(|| format!("gets {bonus}, and the run's median is {middle}")),
+        _ if bonus.0 <= usual.0 * TIMES_THE_SALARY => None,
+        (_, Cents(0)) => Some(format!("gets {bonus}, and has a salary of {usual}")),
+        _ => Some(format!("gets a bonus of {bonus} on a salary of {salary}")),
     };
     let zeros: Vec<_> =
         payments.iter().copied().filter(|it| (it.value.salary + it.value.bonus).0 == 0).collect();
 
     let mut findings = unused(others.iter().copied());
-    findings.extend(about(payments, other_salary, |lines| Finding::OtherSalary { lines }));
     findings.extend(about(&zeros, dropped, |lines| Finding::PayInUnusedColumns { lines }));
     findings.extend(about(&zeros, nothing, |lines| Finding::ZeroPay { lines }));
     findings.extend(about(payments, large, |lines| Finding::UnusualAmount { lines }));

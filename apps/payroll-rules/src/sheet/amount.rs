@@ -1,6 +1,9 @@
 //! Dollars as spreadsheets write them.
 
-use super::table::quoted;
+use super::{
+    table::{Cell, Held, quoted},
+    words::has_other_currency,
+};
 use crate::Cents;
 
 /// What marks the cents in a file. It is the same for all its amounts.
@@ -17,9 +20,9 @@ pub(super) enum Notation {
 impl Notation {
     /// Where commas mark cents, spreadsheets part cells with something else, and most often with semicolons.
     pub fn of<'a>(separator: Option<char>, mut amounts: impl Iterator<Item = &'a str>) -> Self {
-        let shown_by = |cell| match (Self::Point.read(cell), Self::Comma.read(cell)) {
-            (Ok(_), Err(_)) if str::contains(cell, '.') => Some(Self::Point),
-            (Err(_), Ok(_)) if cell.contains(',') => Some(Self::Comma),
+        let shown_by = |cell| match (Self::Point.cents(cell), Self::Comma.cents(cell)) {
+            (Some(_), None) if str::contains(cell, '.') => Some(Self::Point),
+            (None, Some(_)) if cell.contains(',') => Some(Self::Comma),
             _ => None,
         };
         match separator {
@@ -44,24 +47,67 @@ impl Notation {
         i32::try_from(cents.0).map(|cents| sign * cents).map_err(|_| format!("{} is too large", quoted(cell)))
     }
 
+    /// The amount that a cell both shows and holds.
+    pub fn read_cell(self, cell: &Cell) -> Result<Cents, String> {
+        match cell.held {
+            Held::Text => self.read(&cell.text),
+            Held::Time => Err(format!("{} is a date or a time", quoted(&cell.text))),
+            Held::Number(number) => {
+                let shown = Self::Point
+                    .cents(unpadded(&cell.text))
+                    .map_or_else(|| Self::Point.read(&cell.text), Ok)?;
+                if shown != Self::Point.read(&number.to_string())? {
+                    return Err(format!(
+                        "shows {}, but its cell holds {number}. Give the cell a plain format with two decimals",
+                        quoted(&cell.text)
+                    ));
+                }
+                Ok(shown)
+            }
+        }
+    }
+
+    /// The same, for an amount that may be negative.
+    pub fn shows_what_it_holds(self, cell: &Cell) -> bool {
+        match cell.held {
+            Held::Text => true,
+            Held::Time => false,
+            Held::Number(number) => {
+                !self.read_signed(&cell.text).is_ok_and(|it| f64::from(it) / 100.0 != number)
+            }
+        }
+    }
+
+    /// The amount that a cell holds, whatever it shows.
+    pub fn held(self, cell: &Cell) -> Option<Cents> {
+        match cell.held {
+            Held::Number(number) => Self::Point.cents(&format!("{number:.2}")),
+            Held::Text | Held::Time => self.cents(&cell.text),
+        }
+    }
+
+    pub fn cents(self, cell: &str) -> Option<Cents> {
+        let text = without_dollars(cell);
+        match self {
+            // An accountant's zero.
+            _ if matches!(text, "-" | "–" | "—") => Some(Cents(0)),
+            _ if text.len() > 100 || !text.ends_with(|it: char| it.is_ascii_digit()) => None,
+            Self::Point => number(text, '.', ','),
+            Self::Comma => number(text, ',', '.'),
+            Self::Unknown => Self::Point.cents(cell).filter(|&cents| Some(cents) == Self::Comma.cents(cell)),
+        }
+    }
+
     /// The error completes a sentence that begins with the name of the field.
     pub fn read(self, cell: &str) -> Result<Cents, String> {
         let text = without_dollars(cell);
-        let (by_point, by_comma) = (|| number(text, '.', ','), || number(text, ',', '.'));
-        let cents = match self {
-            // An accountant's zero.
-            _ if matches!(text, "-" | "–" | "—") => Some(Cents(0)),
-            Self::Point => by_point(),
-            Self::Comma => by_comma(),
-            Self::Unknown => by_point().filter(|&cents| Some(cents) == by_comma()),
-        };
-        let why = match cents {
+        let why = match self.cents(cell) {
             Some(cents) => return Ok(cents),
             _ if text.starts_with(['-', '−', '(']) || text.ends_with('-') => {
                 "is not allowed, since an amount cannot be negative"
             }
-            _ if text.contains(['€', '£', '¥', '₹', '%']) => "is not in dollars",
-            _ if by_point().or_else(by_comma).is_some() => match self {
+            _ if text.contains('%') || has_other_currency(cell) => "is not in dollars",
+            _ if Self::Point.cents(cell).or(Self::Comma.cents(cell)).is_some() => match self {
                 Self::Comma => "is not written like the file's other amounts, whose commas mark the cents",
                 _ => "could be misread. Write it like 1250.50, with a point before the cents",
             },
@@ -79,7 +125,17 @@ impl Notation {
     }
 }
 
-fn without_dollars(cell: &str) -> &str {
+/// A number format may show `12.500`, `12.` or `+12`, and there the number that is held says what is meant.
+fn unpadded(shown: &str) -> &str {
+    let text = without_dollars(shown.trim_start_matches('+'));
+    match text.trim_end_matches('0') {
+        "." => "0",
+        short if short.contains('.') => short.trim_end_matches('.'),
+        _ => text,
+    }
+}
+
+pub(super) fn without_dollars(cell: &str) -> &str {
     let without = |sign| cell.strip_prefix(sign).or(cell.strip_suffix(sign));
     ["USD", "US$", "$"].into_iter().find_map(without).unwrap_or(cell).trim()
 }

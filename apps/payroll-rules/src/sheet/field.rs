@@ -70,6 +70,10 @@ impl Field {
         FIELDS[self as usize].1
     }
 
+    pub(super) fn is_number(self) -> bool {
+        !matches!(self, Self::Address | Self::Note) && !NAMES.contains(&self)
+    }
+
     /// `simplified` is a header in small letters, without spaces or punctuation.
     pub(super) fn is_called(self, simplified: &str) -> bool {
         self.name() == simplified || FIELDS[self as usize].2.contains(&simplified)
@@ -108,6 +112,10 @@ impl Form {
 
     pub fn needs(self, field: Field) -> bool {
         field == Field::Address || Some(field) == self.required
+    }
+
+    pub fn has_amounts(self) -> bool {
+        self.required.is_some() || !self.amounts.is_empty()
     }
 
     pub fn is_amount(self, field: Field) -> bool {

@@ -5,93 +5,135 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use super::{
     Field, Layout, Problem,
     field::Form,
-    table::{Record, begins_as_address, quoted},
+    table::{Record, begins_as_address, clipped, quoted},
+    words::{has_digit, has_letter, is_among},
 };
 
-/// A header is looked for in so many rows.
+/// A header is looked for in so many rows, and so many rows show what a column holds.
 pub(super) const ROWS_SEARCHED: usize = 50;
 const COLUMNS_NAMED: usize = 30;
+/// These may hold names, or staff numbers. So nobody is named after them, but the review looks at them.
+const PEOPLE: &str = "employee worker payee recipient person staff staffmember staffname workername payeename \
+    recipientname legalname empname";
 
 /// `Credit limit (USD)` becomes `creditlimit`. Any other unit stays, such as `%` or `€`.
 pub(super) fn simplified(header: &str) -> String {
-    let is_filler = |it: &char| it.is_whitespace() || "_-.:*()[]$".contains(*it);
-    let letters: String = header.to_lowercase().chars().filter(|it| !is_filler(it)).collect();
-    letters.trim_end_matches("inusd").trim_end_matches("usd").to_owned()
+    let is_filler = |it: &char| {
+        it.is_whitespace() || matches!(it, '_' | '-' | '.' | ':' | '*' | '(' | ')' | '[' | ']' | '$')
+    };
+    let mut letters = clipped(header, 100).to_lowercase();
+    letters.retain(|it| !is_filler(&it));
+    letters.truncate(letters.trim_end_matches("inusd").trim_end_matches("usd").len());
+    letters
 }
 
-/// The columns that may be a field's. Its own name goes before any synonym.
-pub(super) fn candidates(header: &Record, field: Field, layout: &Layout) -> Vec<usize> {
-    let matching = |test: &dyn Fn(&str) -> bool| -> Vec<usize> {
-        header.texts().enumerate().filter(|(_, text)| test(text)).map(|(column, _)| column).collect()
-    };
-    let chosen = layout.columns.get(&field);
-    let name = chosen.map_or(field.name(), |name| name.trim()).to_lowercase();
-    match matching(&|text| !name.is_empty() && text.to_lowercase() == name) {
-        exact if !exact.is_empty() => exact,
-        _ if chosen.is_some() => {
-            let columns = 0..header.texts().count();
-            columns.filter(|column| name == format!("#{}", column + 1)).collect()
+/// A row, taken as the header.
+pub(super) struct Header<'a> {
+    record: &'a Record,
+    layout: &'a Layout,
+    simplified: Vec<String>,
+}
+
+impl<'a> Header<'a> {
+    pub fn new(record: &'a Record, layout: &'a Layout) -> Self {
+        Self { record, layout, simplified: record.texts().map(simplified).collect() }
+    }
+
+    fn matching(&self, test: impl Fn(usize) -> bool) -> Vec<usize> {
+        (0..self.simplified.len()).filter(|&column| test(column)).collect()
+    }
+
+    /// The columns that are called like a field, or as its user says.
+    pub fn named(&self, field: Field) -> Vec<usize> {
+        let Some(name) = self.layout.columns.get(&field).map(|name| name.trim().to_lowercase()) else {
+            return self.matching(|column| field.is_called(&self.simplified[column]));
+        };
+        let text = |column| clipped(self.record.text(column), name.len() + 1).to_lowercase();
+        let place = name.strip_prefix('#').and_then(|it| it.parse().ok());
+        match self.matching(|column| !name.is_empty() && text(column) == name) {
+            none if none.is_empty() => self.matching(|column| Some(column + 1) == place),
+            named => named,
         }
-        _ => matching(&|text| field.is_called(&simplified(text))),
+    }
+
+    /// Among several, a column of mere words gives way, such as a home `Address` or a `State`. Then a field's own
+    /// name goes before any synonym.
+    fn candidates(&self, field: Field, body: &[Record]) -> Vec<usize> {
+        let is_misfit = |text: &str| match field {
+            Field::Address => !begins_as_address(text),
+            _ => field.is_number() && has_letter(text) && !has_digit(text),
+        };
+        let workers: Vec<_> =
+            body.iter().take(ROWS_SEARCHED).filter(|it| it.texts().any(begins_as_address)).collect();
+        let fits = |&column: &usize| {
+            let mut cells = workers.iter().map(|it| it.text(column)).filter(|it| !it.is_empty()).peekable();
+            (cells.peek().is_none() && field != Field::Address) || !cells.all(is_misfit)
+        };
+        let is_own = |&column: &usize| self.record.text(column).eq_ignore_ascii_case(field.name());
+        preferring(preferring(self.named(field), fits), is_own)
+    }
+
+    pub fn column_of(&self, field: Field, body: &[Record]) -> Option<usize> {
+        <[usize; 1]>::try_from(self.candidates(field, body)).ok().map(|[column]| column)
+    }
+
+    /// For each way in which a line names its worker, the columns that together do so.
+    pub fn name_columns(&self) -> Vec<Vec<usize>> {
+        let mut whole = self.named(Field::Name);
+        let is_chosen = self.layout.columns.contains_key(&Field::Name);
+        if !is_chosen {
+            whole.extend(self.matching(|column| is_among(&self.simplified[column], PEOPLE)));
+        }
+        let parts = [Field::FirstName, Field::LastName].map(|field| self.named(field).first().copied());
+        let parts =
+            Some(Vec::from_iter(parts.into_iter().flatten())).filter(|it| !it.is_empty() && !is_chosen);
+        whole.into_iter().take(3).map(|column| vec![column]).chain(parts).collect()
+    }
+
+    /// Where each field is.
+    pub fn columns(&self, body: &[Record], form: Form) -> Result<BTreeMap<Field, usize>, Problem> {
+        let problem = |reason| Problem { line: self.record.line, reason };
+        self.record.cells.as_ref().map_err(|&reason| problem(reason.into()))?;
+        let mut columns = BTreeMap::new();
+        for field in form.fields() {
+            let chosen = self.layout.columns.get(&field).filter(|name| !name.is_empty());
+            match self.candidates(field, body)[..] {
+                [column] if columns.values().any(|&other| other == column) => {
+                    return Err(problem(format!(
+                        "the column {} is used twice",
+                        quoted(self.record.text(column))
+                    )));
+                }
+                [column] => _ = columns.insert(field, column),
+                [] if !form.needs(field) && chosen.is_none() => {}
+                _ => {
+                    let found: Vec<_> = self.record.texts().take(COLUMNS_NAMED).map(quoted).collect();
+                    return Err(problem(format!(
+                        "the header must have one column named {:?}, and has {}. Rename a column, or say which one \
+                         holds the {field}",
+                        chosen.map_or(field.name(), String::as_str),
+                        found.join(", "),
+                    )));
+                }
+            }
+        }
+        Ok(columns)
     }
 }
 
-pub(super) fn column_of(header: &Record, field: Field, layout: &Layout) -> Option<usize> {
-    <[usize; 1]>::try_from(candidates(header, field, layout)).ok().map(|[column]| column)
+fn preferring(all: Vec<usize>, is_better: impl Fn(&usize) -> bool) -> Vec<usize> {
+    let better: Vec<_> = all.iter().copied().filter(is_better).collect();
+    if better.is_empty() { all } else { better }
 }
 
 /// The row that is most like a header, and how much so. It names the most fields, and a worker follows it.
 pub(super) fn find(records: &[Record], layout: &Layout) -> Option<(usize, impl Ord + use<>)> {
     let likeness = |(index, record): (usize, &Record)| {
-        let named = Field::all().filter(|&field| !candidates(record, field, layout).is_empty()).count();
+        let header = Header::new(record, layout);
+        let named = Field::all().filter(|&field| !header.named(field).is_empty()).count();
         let leads = record.cells.is_ok() && records.get(index + 1).is_some_and(Record::has_address);
-        (index, (named, leads, record.filled(), Reverse(index)))
+        (index, (named, leads, record.filled().count(), Reverse(index)))
     };
     let rows = records.iter().take(ROWS_SEARCHED).enumerate();
     rows.filter(|(_, record)| !record.has_address()).map(likeness).max_by_key(|(_, likeness)| *likeness)
-}
-
-/// Where each field is. `above` are the rows before the header, which must hold no worker.
-pub(super) fn columns(
-    above: &[Record],
-    header: &Record,
-    form: Form,
-    layout: &Layout,
-) -> Result<BTreeMap<Field, usize>, Problem> {
-    let problem = |record: &Record, reason| Problem { line: record.line, reason };
-    header.cells.as_ref().map_err(|reason| problem(header, reason.clone()))?;
-    let mut columns = BTreeMap::new();
-    for field in form.fields() {
-        let chosen = layout.columns.get(&field).filter(|name| !name.is_empty());
-        match candidates(header, field, layout)[..] {
-            [column] if columns.values().any(|&other| other == column) => {
-                return Err(problem(
-                    header,
-                    format!("the column {} is used twice", quoted(header.text(column))),
-                ));
-            }
-            [column] => _ = columns.insert(field, column),
-            [] if !form.needs(field) && chosen.is_none() => {}
-            _ => {
-                let found: Vec<_> = header.texts().take(COLUMNS_NAMED).map(quoted).collect();
-                let reason = format!(
-                    "the header must have one column named {:?}, and has {}. Rename a column, or say which one \
-                     holds the {field}",
-                    chosen.map_or(field.name(), String::as_str),
-                    found.join(", "),
-                );
-                return Err(problem(header, reason));
-            }
-        }
-    }
-    for record in above {
-        record.cells.as_ref().map_err(|reason| problem(record, reason.clone()))?;
-        if begins_as_address(record.text(columns[&Field::Address])) {
-            return Err(problem(
-                record,
-                format!("a worker stands above the header, which is line {}", header.line),
-            ));
-        }
-    }
-    Ok(columns)
 }

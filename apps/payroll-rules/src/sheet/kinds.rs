@@ -1,5 +1,7 @@
 //! The kinds of file, and what a line of each gives.
 
+use std::collections::HashSet;
+
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 
@@ -8,8 +10,10 @@ use super::{
         Bonus, Deductions, Federal, FirstName, Garnishment, Gross, Hours, LastName, Limit, Medicare, Name,
         Net, Note, Rate, Reimbursement, Retirement, Salary, Social, State,
     },
-    Layout, Sheet, SheetError,
+    Layout, Problem, Sheet, SheetError,
+    export::unguarded,
     field::{Form, NAMES},
+    header::Header,
     rows::Cells,
 };
 use crate::{AMOUNT_LIMBS, Cents};
@@ -103,47 +107,73 @@ impl Items {
 impl Layout {
     /// Reads the address, the salary and, if it is there, the limit. An empty limit gives no credit.
     pub fn hires(&self, file: &[u8]) -> Result<Sheet<Terms>, SheetError> {
-        self.read(file, HIRE, |cells| Ok(terms(cells)))
+        self.read(&self.open(file)?, HIRE, |cells| Ok(terms(cells)))
     }
 
     /// Like [`hires`](Self::hires), with the names.
     pub fn newcomers(&self, file: &[u8]) -> Result<Sheet<Newcomer>, SheetError> {
-        self.read(file, Form { texts: NAMES, ..HIRE }, |cells| {
+        self.read(&self.open(file)?, Form { texts: NAMES, ..HIRE }, |cells| {
             Ok(Newcomer { name: name(cells), terms: terms(cells) })
         })
     }
 
     /// Reads new salaries, limits and names. An empty cell changes nothing.
     pub fn new_terms(&self, file: &[u8]) -> Result<Sheet<NewTerms>, SheetError> {
-        self.read(file, Form { required: None, amounts: &[Salary, Limit], texts: NAMES }, |cells| {
-            let [salary, limit] = [Salary, Limit].map(|field| cells.amounts.get(&field).copied());
-            match (salary.or(limit), Some(name(cells)).filter(|name| !name.is_empty())) {
-                (None, None) => Err("it has no salary, limit or name".into()),
-                (_, name) => Ok(NewTerms { salary, limit, name }),
-            }
-        })
+        self.read(
+            &self.open(file)?,
+            Form { required: None, amounts: &[Salary, Limit], texts: NAMES },
+            |cells| {
+                let [salary, limit] = [Salary, Limit].map(|field| cells.amounts.get(&field).copied());
+                match (salary.or(limit), Some(name(cells)).filter(|name| !name.is_empty())) {
+                    (None, None) => Err("it has no salary, limit or name".into()),
+                    (_, name) => Ok(NewTerms { salary, limit, name }),
+                }
+            },
+        )
     }
 
     /// Reads the address and the bonus. An empty bonus is zero.
     pub fn bonuses(&self, file: &[u8]) -> Result<Sheet<Cents>, SheetError> {
-        self.read(file, REGULAR, |cells| Ok(cells.amount(Bonus)))
+        self.read(&self.open(file)?, REGULAR, |cells| Ok(cells.amount(Bonus)))
     }
 
     /// Reads itemised payments if the file has a column for the net, and otherwise bonuses.
     pub fn payments(&self, file: &[u8]) -> Result<Sheet<Pay>, SheetError> {
-        if self.columns.get(&Net).is_some_and(|it| !it.is_empty()) || self.names_a_column(file, Net) {
-            return self.read(file, ITEMISED, |cells| {
-                Ok(Pay { amounts: Amounts::Items(items(cells)?), note: note(cells) })
+        let table = self.open(file)?;
+        let header = Header::new(table.parts().1, self);
+        let has = |field| {
+            self.columns.get(&field).is_some_and(|it| !it.is_empty()) || !header.named(field).is_empty()
+        };
+        if !has(Net) {
+            return self.read(&table, Form { texts: &[Note], ..REGULAR }, |cells| {
+                Ok(Pay { amounts: Amounts::Bonus(cells.amount(Bonus)), note: note(cells) })
             });
         }
-        self.read(file, Form { texts: &[Note], ..REGULAR }, |cells| {
-            Ok(Pay { amounts: Amounts::Bonus(cells.amount(Bonus)), note: note(cells) })
-        })
+        let mut sheet = self.read(&table, ITEMISED, |cells| {
+            Ok(Pay { amounts: Amounts::Items(items(cells)?), note: note(cells) })
+        })?;
+        // A list of bonuses may show each worker's net for information.
+        if has(Bonus) && !ITEMISED.amounts.iter().any(|&field| has(field)) {
+            let reason =
+                "with a column for the net, just that is paid: no salary is added, and nothing is withheld";
+            sheet.doubts.insert(0, Problem { line: table.parts().1.line, reason: reason.into() });
+        }
+        Ok(sheet)
     }
 
-    /// Reads the address alone.
+    /// Reads the address alone, for a review of dismissals.
+    pub fn leavers(&self, file: &[u8]) -> Result<Sheet<()>, SheetError> {
+        self.read(&self.open(file)?, Form::default(), |_| Ok(()))
+    }
+
+    /// Reads the address alone. No review follows, so what one would ask about is refused.
     pub fn workers(&self, file: &[u8]) -> Result<Vec<Address>, SheetError> {
-        Ok(self.read(file, Form::default(), |_| Ok(()))?.rows.into_iter().map(|row| row.worker).collect())
+        let Sheet { rows, doubts, .. } = self.leavers(file)?;
+        if doubts.is_empty() {
+            Ok(rows.iter().map(|row| row.worker).collect())
+        } else {
+            Err(SheetError(doubts))
+        }
     }
 }
 
@@ -153,16 +183,29 @@ fn terms(cells: &Cells) -> Terms {
 
 fn name(cells: &Cells) -> String {
     let fields = if cells.text(Name).is_empty() { &[FirstName, LastName][..] } else { &[Name] };
-    fields.iter().flat_map(|&field| cells.text(field).split_whitespace()).collect::<Vec<_>>().join(" ")
+    unguarded(
+        &fields.iter().flat_map(|&field| cells.text(field).split_whitespace()).collect::<Vec<_>>().join(" "),
+    )
 }
 
 fn note(cells: &Cells) -> String {
     let time = match (cells.text(Hours), cells.text(Rate)) {
-        ("", _) => String::new(),
+        ("", "") => String::new(),
+        ("", rate) => format!("At a rate of {rate}."),
         (hours, "") => format!("{hours} hours."),
         (hours, rate) => format!("{hours} hours at {rate}."),
     };
-    format!("{time} {}", cells.text(Note)).trim().into()
+    // A worker has several notes if its lines are added up.
+    let mut seen = HashSet::new();
+    let notes = Vec::from_iter(cells.texts(Note).filter(|&note| seen.insert(note)));
+    format!("{time} {}", notes.join("; ")).trim().into()
+}
+
+/// Payroll systems print the sum of all that they take off under `Deductions`.
+fn may_be_their_sum(items: &Items) -> bool {
+    let others = [items.federal, items.state, items.social, items.retirement, items.garnishment];
+    (3..=others.len()).any(|count| others[..count].iter().copied().sum::<Cents>() == items.deductions)
+        && !others.contains(&items.deductions)
 }
 
 fn items(cells: &Cells) -> Result<Items, String> {
@@ -196,6 +239,11 @@ fn items(cells: &Cells) -> Result<Items, String> {
         None if items.reimbursement.0 != 0 && items.net >= items.reimbursement => {
             return Err(
                 "only the gross can show whether the net includes the reimbursement, so give that too".into(),
+            );
+        }
+        None if may_be_their_sum(&items) => {
+            return Err(
+                "only the gross can show whether the deductions include the taxes, so give that too".into()
             );
         }
         None => {}

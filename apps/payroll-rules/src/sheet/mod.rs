@@ -2,16 +2,22 @@
 //!
 //! A file is read whole, and every bad line is named, before anything is encrypted or sent. It gives what its
 //! author sees in it, or is refused. Columns are found by the header, so a file may have others, such as names,
-//! which never leave this machine. `vectors/sheets.json` has examples.
+//! which never leave this machine. Text and workbooks become one kind of table, and each of its cells is used, or
+//! is harmless, or is named. `vectors/sheets.json` has examples.
 
 mod amount;
+mod cuts;
+mod export;
 mod field;
 mod header;
 mod kinds;
+mod remarks;
 mod rows;
 mod table;
 mod text;
+mod totals;
 mod unused;
+mod words;
 mod workbook;
 
 use std::{collections::BTreeMap, fmt};
@@ -22,20 +28,23 @@ use serde::{Deserialize, Serialize};
 use self::{
     amount::Notation,
     field::Form,
-    table::{MAX_CELLS, Record, Table, quoted},
+    header::Header,
+    table::{MAX_CELLS, MAX_ROWS, Record, Table},
 };
 pub use self::{
+    export::guarded,
     field::Field,
     kinds::{Amounts, Items, NewTerms, Newcomer, Pay, Terms},
     unused::Column,
 };
+pub(crate) use self::{table::quoted, unused::Dated, words::has_any};
 use crate::Cents;
 
 /// The largest file that is read.
 pub const MAX_BYTES: usize = 32 << 20;
 
 /// A file that was read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sheet<T> {
     /// One for each worker.
     pub rows: Vec<Row<T>>,
@@ -43,6 +52,21 @@ pub struct Sheet<T> {
     pub unused: Vec<Column>,
     /// The lines that are not blank and are no worker's, such as titles and totals.
     pub skipped: Vec<u64>,
+    /// Each line that is a worker's, before any are added up.
+    pub(crate) lines: Vec<Row<About>>,
+    /// What the titles and the closing remarks say.
+    pub(crate) remarks: Vec<(u64, String)>,
+    /// Whatever suggests that the file does not mean what was read of it.
+    pub(crate) doubts: Vec<Problem>,
+}
+
+/// What a line says of whom and of which days it is for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct About {
+    /// One for each way in which the file names its workers.
+    pub names: Box<[String]>,
+    pub dates: Box<[(Dated, Box<str>)]>,
+    pub has_checksum: bool,
 }
 
 impl<T> Sheet<T> {
@@ -53,7 +77,35 @@ impl<T> Sheet<T> {
             worker: row.worker,
             value,
         });
-        Sheet { rows: rows.collect(), unused: self.unused.clone(), skipped: self.skipped.clone() }
+        Sheet {
+            rows: rows.collect(),
+            unused: self.unused.clone(),
+            skipped: self.skipped.clone(),
+            lines: self.lines.clone(),
+            remarks: self.remarks.clone(),
+            doubts: self.doubts.clone(),
+        }
+    }
+
+    /// The same file, with each row's worker under the address that it was hired at.
+    pub fn under(mut self, accounts: &[Address]) -> Self {
+        let pairs = self.rows.iter().map(|row| row.worker).zip(accounts.iter().copied());
+        let moved: BTreeMap<_, _> = pairs.filter(|(worker, account)| worker != account).collect();
+        let rows = self.rows.iter_mut().map(|row| &mut row.worker);
+        for worker in rows.chain(self.lines.iter_mut().map(|line| &mut line.worker)) {
+            *worker = *moved.get(worker).unwrap_or(worker);
+        }
+        self
+    }
+
+    /// Whether it gives salaries that are not used, which a review holds against the real ones.
+    pub fn states_salaries(&self) -> bool {
+        self.unused.iter().any(|column| column.is_salary)
+    }
+
+    /// Whether it gives names, which a review holds against the firm's.
+    pub fn states_names(&self) -> bool {
+        self.lines.iter().any(|line| !line.value.names.is_empty())
     }
 }
 
@@ -111,6 +163,8 @@ pub struct Layout {
     pub columns: BTreeMap<Field, String>,
     /// Needed if several sheets of a workbook list workers.
     pub sheet: Option<String>,
+    /// Of text that is neither UTF-8 nor has a byte order mark, such as `windows-1252`.
+    pub encoding: Option<String>,
     // Off by default. Gain: reads an export that has a line for each kind of earning. Why off: a line that was
     // pasted twice would be paid twice. Turn on: for such an export. See journal/reading-files.md.
     /// A worker may have several lines, whose bonuses are added up.
@@ -124,6 +178,8 @@ pub struct Outline {
     pub sheets: Vec<String>,
     /// The name of each column.
     pub header: Vec<String>,
+    /// Whether it is text in another encoding than it was read in.
+    pub has_lost_letters: bool,
     /// The column of each field that was found, from 0.
     pub columns: BTreeMap<Field, usize>,
 }
@@ -133,27 +189,29 @@ impl Layout {
     pub fn outline(&self, file: &[u8]) -> Outline {
         let mut outline = Outline::default();
         if let Ok(table) = self.table(file, &mut outline.sheets) {
-            let (_, header, _) = table.parts();
-            let found = |field| Some((field, header::column_of(header, field, self)?));
+            let (_, header, body) = table.parts();
+            let named = Header::new(header, self);
+            let found = |field| Some((field, named.column_of(field, body)?));
+            let mut texts = table.records.iter().flat_map(Record::texts);
+            outline.has_lost_letters =
+                table.separator.is_some() && texts.any(|it| it.contains(char::REPLACEMENT_CHARACTER));
             outline.header = header.texts().map(String::from).collect();
             outline.columns = Field::all().filter_map(found).collect();
         }
         outline
     }
 
-    fn names_a_column(&self, file: &[u8], field: Field) -> bool {
-        self.table(file, &mut Vec::new())
-            .is_ok_and(|table| !header::candidates(table.parts().1, field, self).is_empty())
+    fn open(&self, file: &[u8]) -> Result<Table, Problem> {
+        self.table(file, &mut Vec::new()).map_err(|reason| Problem { line: 1, reason })
     }
 
     fn read<T>(
         &self,
-        file: &[u8],
+        table: &Table,
         form: Form,
         value: impl Fn(&rows::Cells) -> Result<T, String>,
     ) -> Result<Sheet<T>, SheetError> {
-        let table = self.table(file, &mut Vec::new()).map_err(|reason| Problem { line: 1, reason })?;
-        let Sheet { rows: cells, unused, skipped } = rows::read(&table, form, self)?;
+        let Sheet { rows: cells, unused, skipped, lines, remarks, doubts } = rows::read(table, form, self)?;
         let (mut rows, mut problems) = (Vec::new(), Vec::new());
         for Row { line, worker, value: cells } in cells {
             match value(&cells) {
@@ -161,7 +219,10 @@ impl Layout {
                 Err(reason) => problems.push(Problem { line, reason }),
             }
         }
-        if problems.is_empty() { Ok(Sheet { rows, unused, skipped }) } else { Err(SheetError(problems)) }
+        if !problems.is_empty() {
+            return Err(SheetError(problems));
+        }
+        Ok(Sheet { rows, unused, skipped, lines, remarks, doubts })
     }
 
     fn table(&self, file: &[u8], sheets: &mut Vec<String>) -> Result<Table, String> {
@@ -176,13 +237,15 @@ impl Layout {
                 );
             }
             _ => {
-                let text = text::decode(file);
+                let text = text::decode(file, self.encoding.as_deref())?;
                 if text.starts_with("%PDF") || text.lines().next().is_some_and(|line| line.contains('\0')) {
                     return Err(
                         "this is neither text nor a workbook. Save it as .xlsx, or as CSV in UTF-8".into()
                     );
                 }
-                if text.matches(|it| it == '\n' || text::SEPARATORS.contains(&it)).count() > MAX_CELLS {
+                if text.matches(|it| it == '\n' || text::SEPARATORS.contains(&it)).count() > MAX_CELLS
+                    || text.lines().filter(|line| !line.is_empty()).count() > MAX_ROWS
+                {
                     return Err(
                         "the file has too many cells. Save only the rows and columns that are needed".into(),
                     );
@@ -210,7 +273,7 @@ impl Layout {
             Ok([(_, records)]) => Ok(records),
             Err(_) if names.is_empty() => Err("no sheet of the workbook has a worker's address".into()),
             Err(_) => {
-                let names: Vec<_> = names.iter().map(|name| quoted(name)).collect();
+                let names: Vec<_> = names.iter().take(30).map(|name| quoted(name)).collect();
                 Err(format!("say which sheet is meant. These list workers: {}", names.join(", ")))
             }
         }

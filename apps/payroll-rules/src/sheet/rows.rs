@@ -1,28 +1,39 @@
-//! Turns the rows under a header into workers and their amounts.
+//! Accounts for each row of a table: it is a worker's, or a true total, or a harmless remark, or it is named.
 
 use std::collections::{BTreeMap, HashMap};
 
 use alloy_primitives::Address;
 
 use super::{
-    Column, Field, Layout, Problem, Row, Sheet, SheetError,
+    About, Field, Layout, Problem, Row, Sheet, SheetError,
     amount::Notation,
-    field::Form,
-    header,
-    table::{Record, Table, may_hold_address, quoted},
-    unused::{is_label, is_quantity},
+    cuts::Seam,
+    export::unguarded,
+    field::{Form, NAMES},
+    header::Header,
+    remarks::sentence,
+    table::{Flaw, Record, Table, clipped, is_control, quoted},
+    totals::{Sum, Sums, Total},
+    unused::{Line, Objection, Role, Watch},
 };
 use crate::{AMOUNT_LIMBS, Cents};
 
 const MAX_PROBLEMS: usize = 10_000;
 
 /// A field whose cell is empty is left out.
-type Amounts = BTreeMap<Field, Cents>;
+pub(super) type Amounts = BTreeMap<Field, Cents>;
+
+pub(super) fn add(sums: &mut Amounts, amounts: &Amounts) {
+    for (&field, cents) in amounts {
+        sums.entry(field).or_default().0 += cents.0;
+    }
+}
 
 /// What a file says of one worker.
 pub(super) struct Cells<'a> {
     pub amounts: Amounts,
-    texts: BTreeMap<Field, &'a str>,
+    /// Those of all its lines that are not empty.
+    texts: Vec<(Field, &'a str)>,
     pub notation: Notation,
 }
 
@@ -31,162 +42,273 @@ impl Cells<'_> {
         self.amounts.get(&field).copied().unwrap_or_default()
     }
 
+    pub fn texts(&self, field: Field) -> impl Iterator<Item = &str> {
+        self.texts.iter().filter(move |(it, _)| *it == field).map(|&(_, text)| text)
+    }
+
     pub fn text(&self, field: Field) -> &str {
-        self.texts.get(&field).unwrap_or(&"")
+        self.texts(field).next().unwrap_or_default()
     }
 }
 
-struct Reader<'a> {
-    header: &'a Record,
-    form: Form,
-    columns: BTreeMap<Field, usize>,
-    notation: Notation,
+/// How the rows of one table are read.
+pub(super) struct Reader<'a> {
+    pub header: &'a Record,
+    pub form: Form,
+    pub layout: &'a Layout,
+    pub columns: BTreeMap<Field, usize>,
+    /// Of each column, also of those that are used.
+    pub roles: Vec<Role>,
+    names: Vec<Vec<usize>>,
+    pub notation: Notation,
     /// In text, an unquoted `1,500.00` shows only by its extra cell. A workbook's rows end at their last value.
-    counts_cells: bool,
+    pub is_text: bool,
+}
+
+/// What has been read so far.
+#[derive(Default)]
+struct Tally<'a> {
+    rows: Vec<Row<Cells<'a>>>,
+    lines: Vec<Row<About>>,
+    /// Each worker's first line, and its place in `rows`.
+    seen: HashMap<Address, (u64, usize)>,
+    sums: Sums,
+    watches: Vec<Option<Watch>>,
+    seams: Vec<Seam<'a>>,
+    problems: Vec<Problem>,
+    doubts: Vec<Problem>,
+}
+
+impl Tally<'_> {
+    fn object(&mut self, line: u64, objection: Option<Objection>) {
+        match objection {
+            Some(Objection::Wrong(reason)) => self.problems.push(Problem { line, reason }),
+            Some(Objection::Doubt(reason)) if self.doubts.len() < MAX_PROBLEMS => {
+                self.doubts.push(Problem { line, reason });
+            }
+            _ => {}
+        }
+    }
+
+    fn unless_wrong(&mut self, line: u64, objection: Option<Objection>) -> Result<(), String> {
+        if let Some(Objection::Wrong(reason)) = objection {
+            return Err(reason);
+        }
+        self.object(line, objection);
+        Ok(())
+    }
 }
 
 pub(super) fn read<'a>(
     table: &'a Table,
     form: Form,
-    layout: &Layout,
+    layout: &'a Layout,
 ) -> Result<Sheet<Cells<'a>>, SheetError> {
     let (above, header, body) = table.parts();
-    let columns = header::columns(above, header, form, layout)?;
-    let amounts = columns.iter().filter(|(field, _)| form.is_amount(**field));
-    let amounts = amounts.flat_map(|(_, &column)| body.iter().map(move |record| record.text(column)));
-    let notation = Notation::of(table.separator, amounts);
-    let reader = Reader { header, form, columns, notation, counts_cells: table.separator.is_some() };
-
-    let width = body.iter().chain([header]).map(|record| record.texts().count()).max().unwrap_or(0);
-    let unused = (0..width).filter(|column| !reader.columns.values().any(|used| used == column));
-    let mut unused: BTreeMap<_, _> = unused.map(|it| (it, Column::new(it, header.text(it)))).collect();
-    let (mut rows, mut problems) = (Vec::<Row<Cells>>::new(), Vec::new());
-    let (mut seen, mut sums) = (HashMap::new(), Sums::default());
-    let footer = reader.footer(body);
-    let mut skipped: Vec<_> = above.iter().chain(&body[footer..]).map(|record| record.line).collect();
-
-    for record in &body[..footer] {
-        let line = record.line;
-        let mut take = || {
-            if record.texts().eq(header.texts()) || reader.is_total(record, &mut sums, problems.is_empty())? {
-                skipped.push(line);
-                return Ok(());
+    let reader = Reader::new(table, form, layout)?;
+    for record in above {
+        let reason = match record.cells {
+            Err(reason) => reason.into(),
+            _ if record.has_address() => {
+                format!("a worker stands above the header, which is line {}", header.line)
             }
-            let worker = reader.worker(record)?;
-            let (first, index) = *seen.entry(worker).or_insert((line, rows.len()));
-            if first != line && !(layout.add_up && form.required == Some(Field::Bonus)) {
-                return Err(format!("{worker} is already on line {first}"));
-            }
-            let value = reader.amounts(record)?;
-            if let Some(field) = form.required.filter(|it| *it != Field::Bonus && !value.contains_key(it)) {
-                return Err(format!("the {field} is missing"));
-            }
-            sums.add(&value);
-            for (column, text) in record.texts().enumerate() {
-                unused.entry(column).and_modify(|column| column.note(line, text, notation));
-            }
-            if first == line {
-                rows.push(Row {
-                    line,
-                    worker,
-                    value: Cells { amounts: value, texts: reader.texts(record)?, notation },
-                });
-            } else if let Some(row) = rows.get_mut(index).filter(|row| row.worker == worker) {
-                add(&mut row.value.amounts, &value);
-                let fits = row.value.amounts.values().try_for_each(|sum| sum.within(AMOUNT_LIMBS).map(drop));
-                fits.map_err(|error| format!("with line {first}, the bonus {error}"))?;
-            }
-            Ok(())
+            _ => continue,
         };
-        if let Err(reason) = take() {
-            problems.push(Problem { line, reason });
-        }
-        if problems.len() == MAX_PROBLEMS {
-            problems.push(Problem { line: line + 1, reason: "the rest of the file was not read".into() });
-            break;
-        }
+        return Err(Problem { line: record.line, reason }.into());
     }
+    let (body, below) = body.split_at(reader.footer(body));
+    let watches =
+        Watch::each(header, &reader.roles, |column| reader.columns.values().any(|&it| it == column));
+    let seams = if table.separator == Some(',') { Seam::all(&reader, &watches, body) } else { Vec::new() };
+    let mut tally = Tally { watches, seams, ..Tally::default() };
+    let mut skipped = reader.read_body(body, &mut tally);
+
+    let mut top = header.line;
+    for record in above.iter().rev().chain(below).filter(|it| !it.is_hidden) {
+        let is_stacked = record.last_line(reader.is_text) + 1 == top;
+        top = if is_stacked { record.line } else { 0 };
+        let objection = is_stacked.then(|| reader.judge_upper_header(record)).flatten();
+        tally.object(record.line, objection.or_else(|| reader.judge_remark(record, &tally.sums)));
+    }
+    let Tally { rows, lines, watches, mut problems, mut doubts, .. } = tally;
     if !problems.is_empty() {
+        problems.sort_by_key(|it| it.line);
         return Err(SheetError(problems));
     }
     if rows.is_empty() {
         return Err(Problem { line: header.line, reason: "there is a header but no worker".into() }.into());
     }
-    unused.retain(|&position, column| !(header.text(position).is_empty() && column.numbers.is_empty()));
+    doubts.extend(watches.iter().flatten().filter_map(|it| it.unanswered(lines.iter().map(|row| row.line))));
+    let watches = watches.into_iter().flatten().filter(|it| it.has_header || !it.column.numbers.is_empty());
+    let remarks: Vec<_> = above.iter().chain(below).map(|it| (it.line, sentence(it))).collect();
+    skipped.extend(remarks.iter().map(|(line, _)| line));
     skipped.sort_unstable();
-    Ok(Sheet { rows, unused: unused.into_values().collect(), skipped })
+    doubts.sort_by_key(|it| it.line);
+    Ok(Sheet { rows, unused: watches.map(|it| it.column).collect(), skipped, lines, remarks, doubts })
 }
 
-/// What a row of totals may say: the sums of all workers so far, or of those since the last such row.
-#[derive(Default)]
-struct Sums {
-    workers: usize,
-    of_all: Amounts,
-    of_section: Amounts,
-}
-
-impl Sums {
-    fn add(&mut self, amounts: &Amounts) {
-        self.workers += 1;
-        add(&mut self.of_all, amounts);
-        add(&mut self.of_section, amounts);
+impl<'a> Reader<'a> {
+    fn new(table: &'a Table, form: Form, layout: &'a Layout) -> Result<Self, Problem> {
+        let (_, header, body) = table.parts();
+        let named = Header::new(header, layout);
+        let (columns, names) = (named.columns(body, form)?, named.name_columns());
+        let amounts = columns.iter().filter(|(field, _)| form.is_amount(**field));
+        let amounts = amounts.flat_map(|(_, &column)| body.iter().map(move |record| record.text(column)));
+        let notation = Notation::of(table.separator, amounts);
+        let width = body.iter().chain([header]).map(Record::width).max().unwrap_or(0);
+        let mut roles: Vec<_> = (0..width).map(|column| Role::of(header.text(column))).collect();
+        names.iter().flatten().for_each(|&column| roles[column] = Role::Name);
+        Ok(Self { header, form, layout, columns, roles, names, notation, is_text: table.separator.is_some() })
     }
-}
 
-fn add(sums: &mut Amounts, amounts: &Amounts) {
-    for (&field, cents) in amounts {
-        sums.entry(field).or_default().0 += cents.0;
-    }
-}
-
-impl Reader<'_> {
-    /// Where the closing remarks begin, such as `Printed on…`. They are lone cells after a gap or a total. A lone
-    /// cell right under the workers may be the name of one whose address is missing.
-    fn footer(&self, body: &[Record]) -> usize {
-        let is_remark = |it: &Record| {
-            let is_data = |text: &str| may_hold_address(text) || self.notation.read(text).is_ok();
-            it.filled() == 1 && !it.texts().any(is_data)
+    /// Gives the lines that are no worker's.
+    fn read_body(&self, body: &'a [Record], tally: &mut Tally<'a>) -> Vec<u64> {
+        let (mut skipped, mut last_worker, mut bare_total) = (Vec::new(), None, None);
+        let maybe_worker = |record| {
+            let text = quoted(&sentence(record));
+            Some(Objection::Doubt(format!(
+                "{text} is taken for a total, but may be a worker whose address is missing"
+            )))
         };
-        let remarks = body.iter().rposition(|record| !is_remark(record)).map_or(body.len(), |last| last + 1);
-        let is_apart =
-            |&next: &usize| body[next].line > body[next - 1].line + 1 || says_total(&body[next - 1]);
-        (remarks..body.len()).find(is_apart).unwrap_or(body.len())
-    }
-
-    /// A row of totals checks the file: if it differs, a worker's line was lost or is misread.
-    fn is_total(&self, record: &Record, sums: &mut Sums, are_sums_whole: bool) -> Result<bool, String> {
-        let is_bare = || {
-            let address = record.text(self.columns[&Field::Address]);
-            let is_number =
-                |text| self.notation.read(text).is_ok() || !str::contains(text, char::is_alphabetic);
-            record.cells.is_ok() && sums.workers > 1 && address.is_empty() && record.texts().all(is_number)
-        };
-        // Quotation marks around a whole line make one cell of it, with the address anywhere.
-        if record.texts().any(may_hold_address) || !(says_total(record) || is_bare()) {
-            return Ok(false);
-        }
-        let mut checked = 0;
-        for (field, column) in self.amount_columns().filter(|&(_, it)| !record.text(it).is_empty()) {
-            let (text, sum) =
-                (record.text(column), |sums: &Amounts| sums.get(&field).copied().unwrap_or_default());
-            let stated = self.notation.read(text);
-            if stated == Ok(sum(&sums.of_all)) || stated == Ok(sum(&sums.of_section)) {
-                checked += 1;
-            } else if !says_total(record) {
-                return Ok(false);
-            } else if are_sums_whole {
-                let (text, sum) = (quoted(text), sum(&sums.of_all));
-                return Err(format!("the total {field} is {text}, but the lines above add up to {sum}"));
+        for record in body {
+            let line = record.line;
+            if record.cells.is_ok() && record.filled().eq(self.header.filled())
+                || tally.sums.is_head_count(record)
+            {
+                skipped.push(line);
+                continue;
+            }
+            let taken = match self.total(record, last_worker, &tally.sums, tally.problems.is_empty()) {
+                Ok(Some(total)) => {
+                    skipped.push(line);
+                    tally.sums.section = Sum::default();
+                    bare_total = (total == Total::Bare).then_some(record);
+                    tally.unless_wrong(
+                        line,
+                        (total == Total::Doubtful).then(|| maybe_worker(record)).flatten(),
+                    )
+                }
+                Ok(None) => {
+                    last_worker = Some(record);
+                    self.take_worker(record, tally)
+                }
+                Err(reason) => Err(reason),
+            };
+            tally.object(line, taken.err().map(Objection::Wrong));
+            if tally.problems.len() == MAX_PROBLEMS {
+                tally
+                    .problems
+                    .push(Problem { line: line + 1, reason: "the rest of the file was not read".into() });
+                break;
             }
         }
-        sums.of_section.clear();
-        Ok(checked > 0 || says_total(record))
+        // Had it been the total of a section, the last section would have one too.
+        if let Some(record) = bare_total.filter(|_| tally.sums.section.workers > 0) {
+            tally.object(record.line, maybe_worker(record));
+        }
+        skipped
+    }
+
+    fn take_worker(&self, record: &'a Record, tally: &mut Tally<'a>) -> Result<(), String> {
+        let (line, worker) = (record.line, self.worker(record)?);
+        let (first, index) = *tally.seen.entry(worker).or_insert((line, tally.rows.len()));
+        if first != line && !(self.layout.add_up && self.form.required == Some(Field::Bonus)) {
+            return Err(format!("{worker} is already on line {first}"));
+        }
+        // A gross is held against all the other amounts, which shows any cut.
+        if self.columns.get(&Field::Gross).is_none_or(|&column| record.text(column).is_empty()) {
+            let cuts: Vec<_> = tally.seams.iter().filter_map(|seam| seam.judge(record)).collect();
+            cuts.into_iter().try_for_each(|cut| tally.unless_wrong(line, Some(cut)))?;
+        }
+        let (amounts, texts) = (self.amounts(record)?, self.texts(record)?);
+        if let Some(field) = self.form.required.filter(|it| *it != Field::Bonus && !amounts.contains_key(it))
+        {
+            return Err(format!("the {field} is missing"));
+        }
+        let about = self.look_around(record, &amounts, tally)?;
+        tally.lines.push(Row { line, worker, value: about });
+        tally.sums.add(&amounts);
+        if first == line {
+            tally.rows.push(Row { line, worker, value: Cells { amounts, texts, notation: self.notation } });
+        } else if let Some(Row { value, .. }) = tally.rows.get_mut(index).filter(|row| row.worker == worker) {
+            add(&mut value.amounts, &amounts);
+            value.texts.extend(texts);
+            let fits = value.amounts.values().try_for_each(|sum| sum.within(AMOUNT_LIMBS).map(drop));
+            fits.map_err(|error| format!("with line {first}, the bonus {error}"))?;
+        }
+        Ok(())
+    }
+
+    /// Accounts for the cells of a worker's line that give no field.
+    fn look_around(&self, record: &Record, amounts: &Amounts, tally: &mut Tally) -> Result<About, String> {
+        let (line, mut dates) = (record.line, Vec::new());
+        let context = Line {
+            number: line,
+            address: record.text(self.columns[&Field::Address]),
+            has_amounts: self.form.has_amounts(),
+            has_salary: amounts.get(&Field::Salary).is_some_and(|it| it.0 != 0),
+            notation: self.notation,
+            wants_doubts: tally.doubts.len() < MAX_PROBLEMS,
+        };
+        for (column, cell) in record.cells.iter().flatten().enumerate().filter(|(_, it)| !it.text.is_empty())
+        {
+            let Some(watch) = &mut tally.watches[column] else { continue };
+            if let Role::Date(dated) = watch.role {
+                dates.push((dated, clipped(&cell.text, 80).into()));
+            }
+            let objection = watch.see(cell, &context);
+            tally.unless_wrong(line, objection)?;
+        }
+        if let Some((field, _)) =
+            self.columns.iter().find(|&(_, &at)| record.cell(at).is_some_and(|it| it.may_look_otherwise))
+        {
+            let reason = format!(
+                "a conditional format may strike the {field} through or show it otherwise, but it counts"
+            );
+            tally.object(line, Some(Objection::Doubt(reason)));
+        }
+        let name = |parts: &Vec<usize>| {
+            let parts = parts.iter().map(|&column| record.cell(column).filter(|it| it.has_value()));
+            unguarded(Vec::from_iter(parts.flatten().map(|it| clipped(&it.text, 200))).join(" ").trim())
+        };
+        let address = record.text(self.columns[&Field::Address]);
+        Ok(About {
+            names: self.names.iter().map(name).filter(|it| !it.is_empty()).collect(),
+            dates: dates.into(),
+            has_checksum: is_mixed_case(address) || Address::parse_checksummed(address, None).is_ok(),
+        })
     }
 
     fn worker(&self, record: &Record) -> Result<Address, String> {
-        let (cells, width) = (record.cells.as_ref()?.len(), self.header.texts().count());
-        if self.counts_cells && cells != width {
+        let (cells, width) = (record.cells.as_ref().map_err(|&reason| reason)?.len(), self.header.width());
+        if record.is_hidden {
+            return Err(
+                "the row is hidden or filtered out. Show all rows, and delete those that are not meant"
+                    .into(),
+            );
+        }
+        if self.is_text && cells != width {
             return Err(format!("it has {cells} cells, and the header has {width}"));
+        }
+        if self
+            .names
+            .iter()
+            .flatten()
+            .any(|&it| record.cell(it).is_some_and(|it| it.flaw == Some(Flaw::Struck)))
+        {
+            return Err(format!("the name {}", Flaw::Struck.reason()));
+        }
+        for (&field, &column) in &self.columns {
+            // Clerks hide the long addresses, and columns of zeros.
+            let is_needless = field == Field::Address
+                || NAMES.contains(&field)
+                || (!self.form.is_amount(Field::Salary)
+                    && !record.text(column).contains(|it: char| it.is_alphanumeric() && it != '0'));
+            match record.cell(column).and_then(|cell| cell.flaw) {
+                Some(Flaw::InHiddenColumn) if is_needless => {}
+                Some(flaw) => return Err(format!("the {field} {}", flaw.reason())),
+                None => {}
+            }
         }
         let text = record.text(self.columns[&Field::Address]);
         if text.is_empty() {
@@ -194,83 +316,49 @@ impl Reader<'_> {
         }
         let address = text.parse::<Address>().ok().filter(|_| text.starts_with("0x"));
         let address = address.ok_or_else(|| format!("{} is not an address", quoted(text)))?;
-        let digits = &text[2..];
-        let is_mixed_case = digits != digits.to_lowercase() && digits != digits.to_uppercase();
-        if is_mixed_case && address.to_checksum(None) != text {
+        if is_mixed_case(text) && address.to_checksum(None) != text {
             return Err(format!("{text} fails its checksum, so it was probably mistyped"));
         }
         Ok(address)
     }
 
-    fn amount_columns(&self) -> impl Iterator<Item = (Field, usize)> {
+    pub fn amount_columns(&self) -> impl Iterator<Item = (Field, usize)> {
         self.columns
             .iter()
             .map(|(&field, &column)| (field, column))
             .filter(|(field, _)| self.form.is_amount(*field))
     }
 
-    fn texts<'a>(&self, record: &'a Record) -> Result<BTreeMap<Field, &'a str>, String> {
-        let text = |&field| match record.text(*self.columns.get(&field)?) {
-            text if text.contains(char::REPLACEMENT_CHARACTER) => Some(Err(format!(
-                "the {field} {} has lost letters. Save the file as .xlsx, or as CSV in UTF-8",
-                quoted(text)
-            ))),
-            text => Some(Ok((field, text))),
+    fn texts(&self, record: &'a Record) -> Result<Vec<(Field, &'a str)>, String> {
+        let text = |&field: &Field| {
+            let cell = record.cell(*self.columns.get(&field)?).filter(|it| !it.text.is_empty())?;
+            let why = match &*cell.text {
+                text if text.contains(char::REPLACEMENT_CHARACTER) => {
+                    "has lost letters. Save the file as .xlsx or as CSV in UTF-8, or say which encoding it has"
+                }
+                text if text.contains(is_control) => "holds a control character",
+                _ if field == Field::Bonus && !self.notation.shows_what_it_holds(cell) => {
+                    "is not the number that its cell holds. Give the cell a plain format"
+                }
+                text => return Some(Ok((field, text))),
+            };
+            Some(Err(format!("the {field} {} {why}", quoted(&cell.text))))
         };
         self.form.texts.iter().filter_map(text).collect()
     }
 
     fn amounts(&self, record: &Record) -> Result<Amounts, String> {
-        let read = |(field, column)| {
-            let text = record.text(column);
-            if let Some(tail) = self.severed_tail(record, column) {
-                return Err(format!(
-                    "the {field} may be {text},{tail}, cut in two at its comma. Write it without the comma, or \
-                     write {text}.00 if that is meant"
-                ));
-            }
-            let cents = self.notation.read(text).map_err(|why| format!("the {field} {why}"))?;
+        let read = |(field, cell)| {
+            let cents = self.notation.read_cell(cell).map_err(|why| format!("the {field} {why}"))?;
             Ok((field, cents.within(AMOUNT_LIMBS).map_err(|error| format!("the {field} {error}"))?))
         };
-        self.amount_columns().filter(|&(_, column)| !record.text(column).is_empty()).map(read).collect()
-    }
-
-    /// The next cell, if it may be the end of this amount. A line that leaves its last cell out has the right number
-    /// of cells even with an unquoted `1,250.50` or `12,50`.
-    fn severed_tail<'a>(&self, record: &'a Record, column: usize) -> Option<&'a str> {
-        let [head, tail] = record.cells.as_ref().ok()?.get(column..)?.first_chunk()?;
-        let touch = head.precedes_comma && tail.follows_comma;
-        let (head, tail) = (head.text.trim_start_matches(['U', 'S', 'D', '$', ' ']), tail.text.as_str());
-        let (group, cents) = tail.split_once('.').map_or((tail, None), |(group, cents)| (group, Some(cents)));
-        let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
-        let is_thousands = head.len() <= 3 && !head.starts_with('0') && group.len() == 3;
-        let is_decimals = group.len() <= 2 && cents.is_none();
-        let joins = touch
-            && head.ends_with(|it: char| it.is_ascii_digit())
-            && !head.contains('.')
-            && is_digits(group)
-            && cents.is_none_or(is_digits)
-            && (is_thousands || is_decimals);
-        // A limit of 500 after a salary of 900 is in its place, and so is department 205, unless the bonus is $1.
-        let next = self.header.text(column + 1);
-        let is_used = self.columns.values().any(|&used| used == column + 1);
-        let is_in_place = match is_used || is_quantity(next) {
-            true => group == "0" || !group.starts_with('0'),
-            false => {
-                group == "0"
-                    || (is_label(next)
-                        && cents.is_none()
-                        && group != "000"
-                        && !(is_thousands && head.len() == 1))
-            }
-        };
-        (joins && !is_in_place).then_some(tail)
+        let cells = self.amount_columns().filter_map(|(field, column)| Some((field, record.cell(column)?)));
+        cells.filter(|(_, cell)| !cell.text.is_empty()).map(read).collect()
     }
 }
 
-fn says_total(record: &Record) -> bool {
-    let is_word = |word: &str| ["total", "totals", "subtotal"].iter().any(|it| it.eq_ignore_ascii_case(word));
-    record.texts().any(|text| {
-        text.eq_ignore_ascii_case("sum") || text.split(|it: char| !it.is_alphabetic()).any(is_word)
-    })
+/// Only then do the letters of an address carry a checksum (EIP-55).
+fn is_mixed_case(address: &str) -> bool {
+    let digits = &address.as_bytes()[2..];
+    digits.iter().any(u8::is_ascii_lowercase) && digits.iter().any(u8::is_ascii_uppercase)
 }

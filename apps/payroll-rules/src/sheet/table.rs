@@ -1,7 +1,13 @@
 //! A file as rows of cells, whatever its format.
 
-/// Empty ones count too. This bounds the memory that a file can take.
+/// Empty ones count too. With the two below, which are a spreadsheet's own, this bounds a file's memory and time.
 pub(super) const MAX_CELLS: usize = 5_000_000;
+pub(super) const MAX_ROWS: usize = 1 << 20;
+pub(super) const MAX_COLUMNS: usize = 1 << 14;
+
+/// What a spreadsheet shows for a formula that failed. It saves them so in text too.
+const ERRORS: [&str; 10] =
+    ["#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!", "#ERROR!"];
 
 pub(super) struct Table {
     /// All that are not blank.
@@ -23,39 +29,112 @@ pub(super) struct Record {
     /// The line on which it begins, or its row in a workbook.
     pub line: u64,
     /// Or why they cannot be told apart.
-    pub cells: Result<Vec<Cell>, String>,
+    pub cells: Result<Vec<Cell>, &'static str>,
+    /// By hand, by a filter, or in a group that is folded up.
+    pub is_hidden: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Cell {
-    /// Without the quotation marks and spaces around it.
-    pub text: String,
+    /// What it shows, without the quotation marks and spaces around it.
+    pub text: Box<str>,
+    pub held: Held,
+    pub flaw: Option<Flaw>,
+    /// A conditional format may strike it through, or show another number.
+    pub may_look_otherwise: bool,
     /// Whether the text touches a comma before it, and so may be the end of a number that was cut there.
     pub follows_comma: bool,
     pub precedes_comma: bool,
+    /// A comma and a space stand before it, as within a sentence.
+    pub follows_space: bool,
+}
+
+/// What is behind a cell's text. Only a workbook has anything else than the text.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) enum Held {
+    #[default]
+    Text,
+    Number(f64),
+    Time,
+}
+
+/// Why a cell's text cannot be taken at its word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Flaw {
+    Uncalculated,
+    Failed,
+    UnknownFormat,
+    /// Another cell is merged over it.
+    Covered,
+    Struck,
+    /// Its format or its colour shows nothing.
+    Invisible,
+    InHiddenColumn,
+}
+
+impl Flaw {
+    /// Completes a sentence that begins with the name of a field.
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Uncalculated => "is a formula that was never calculated. Open the workbook and save it",
+            Self::Failed => "is the error of a formula",
+            Self::UnknownFormat => "has a number format that cannot be read. Give it a plain one",
+            Self::Covered => "is merged with another cell. Unmerge them, and give each its own value",
+            Self::Struck => "is struck through. Delete what is not meant, or take the stroke off",
+            Self::Invisible => "is hidden by the format or the colour of its cell. Show it, or delete it",
+            Self::InHiddenColumn => "is in a hidden column. Show the column, or delete it",
+        }
+    }
+}
+
+impl Cell {
+    pub fn showing(text: &str) -> Self {
+        let has_failed = text.starts_with('#') && ERRORS.contains(&text);
+        Self { text: text.into(), flaw: has_failed.then_some(Flaw::Failed), ..Self::default() }
+    }
+
+    /// Whether its text is more than a stand-in for a formula's result.
+    pub fn has_value(&self) -> bool {
+        !matches!(self.flaw, Some(Flaw::Uncalculated | Flaw::Failed))
+    }
 }
 
 impl Record {
     /// None, if the cells cannot be told apart.
     pub fn texts(&self) -> impl Iterator<Item = &str> {
-        self.cells.iter().flatten().map(|cell| cell.text.as_str())
+        self.cells.iter().flatten().map(|cell| &*cell.text)
+    }
+
+    /// In text, a cell of several lines takes as many of the file.
+    pub fn last_line(&self, is_text: bool) -> u64 {
+        let breaks = self.texts().filter(|_| is_text).map(|text| text.matches('\n').count() as u64);
+        self.line + breaks.sum::<u64>()
+    }
+
+    pub fn width(&self) -> usize {
+        self.cells.as_ref().map_or(0, Vec::len)
+    }
+
+    pub fn cell(&self, column: usize) -> Option<&Cell> {
+        self.cells.as_ref().ok()?.get(column)
     }
 
     pub fn text(&self, column: usize) -> &str {
-        self.cells.as_ref().ok().and_then(|cells| cells.get(column)).map_or("", |cell| &cell.text)
+        self.cell(column).map_or("", |cell| &cell.text)
     }
 
-    pub fn filled(&self) -> usize {
-        self.texts().filter(|text| !text.is_empty()).count()
+    /// The column and the text of each cell that shows something.
+    pub fn filled(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.texts().enumerate().filter(|(_, text)| !text.is_empty())
     }
 
     pub fn is_blank(&self) -> bool {
-        self.cells.is_ok() && self.filled() == 0
+        self.cells.is_ok() && self.filled().next().is_none()
     }
 
-    /// Whether a cell is an address, even a mistyped one.
+    /// Whether a cell is or holds an address, even a mistyped one.
     pub fn has_address(&self) -> bool {
-        self.texts().any(begins_as_address)
+        self.texts().any(|text| begins_as_address(text) || holds_address(text))
     }
 }
 
@@ -63,15 +142,31 @@ pub(super) fn begins_as_address(text: &str) -> bool {
     text.starts_with("0x") || text.starts_with("0X")
 }
 
-pub(super) fn may_hold_address(text: &str) -> bool {
-    text.contains("0x") || text.contains("0X")
+/// `10x growth` holds none.
+fn holds_address(text: &str) -> bool {
+    let is_start =
+        |it: &[u8]| matches!(it, [b'0', b'x' | b'X', rest @ ..] if rest.iter().all(u8::is_ascii_hexdigit));
+    text.as_bytes().windows(10).any(is_start)
+}
+
+/// An editor may show any of these as the end of a line.
+pub(super) fn is_control(letter: char) -> bool {
+    (letter.is_control() && !matches!(letter, '\t' | '\n' | '\r'))
+        || matches!(letter, '\u{2028}' | '\u{2029}')
+}
+
+/// The first `letters` of a text.
+pub(super) fn clipped(text: &str, letters: usize) -> &str {
+    if text.len() <= letters {
+        return text;
+    }
+    text.char_indices().nth(letters).map_or(text, |(end, _)| &text[..end])
 }
 
 /// A cell in quotation marks for a message, cut short if it is long.
-pub(super) fn quoted(text: &str) -> String {
-    const SHOWN: usize = 60;
-    match text.char_indices().nth(SHOWN) {
-        Some((end, _)) => format!("{:?}…", &text[..end]),
-        None => format!("{text:?}"),
+pub(crate) fn quoted(text: &str) -> String {
+    match clipped(text, 60) {
+        start if start.len() < text.len() => format!("{start:?}…"),
+        _ => format!("{text:?}"),
     }
 }

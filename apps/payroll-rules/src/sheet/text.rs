@@ -5,14 +5,19 @@
 
 use std::iter;
 
-use super::table::{Cell, Record, may_hold_address};
+use encoding_rs::Encoding;
+
+use super::table::{Cell, MAX_COLUMNS, Record, is_control, quoted};
 
 pub(super) const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 
-/// A byte order mark tells UTF-16. Otherwise names may be in any encoding that leaves ASCII alone.
-pub(super) fn decode(file: &[u8]) -> String {
-    let (text, ..) = encoding_rs::UTF_8.decode(file);
-    text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n")
+/// A byte order mark goes before the `encoding` that the user names. Nothing is guessed.
+pub(super) fn decode(file: &[u8], encoding: Option<&str>) -> Result<String, String> {
+    let name = encoding.unwrap_or("utf-8");
+    let encoding = Encoding::for_label_no_replacement(name.as_bytes());
+    let (text, ..) =
+        encoding.ok_or(format!("{} is no encoding, such as windows-1252", quoted(name)))?.decode(file);
+    Ok(text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 /// All that are not blank.
@@ -29,38 +34,48 @@ pub(super) fn records(text: &str, separator: char) -> impl Iterator<Item = Recor
             let cells = split(&iter::once(first).chain(more).collect::<String>(), separator);
             if cells.is_ok() {
                 lines = ahead;
-                return Some(Record { line, cells });
+                return Some(Record { line, cells, is_hidden: false });
             }
         }
-        Some(Record { line, cells: split(first, separator) })
+        Some(Record { line, cells: split(first, separator), is_hidden: false })
     };
     iter::from_fn(next).filter(|record| !record.is_blank())
 }
 
-fn split(record: &str, separator: char) -> Result<Vec<Cell>, String> {
-    // An editor may show any of these as the end of a line.
-    let is_odd =
-        |it: char| (it.is_control() && !"\t\n".contains(it)) || matches!(it, '\u{2028}' | '\u{2029}');
-    if record.contains(is_odd) {
-        return Err("it holds a control character".into());
+fn split(record: &str, separator: char) -> Result<Vec<Cell>, &'static str> {
+    if record.contains(is_control) {
+        return Err("it holds a control character");
     }
     let mut is_quoted = false;
     let cells = record.split(|it| {
         is_quoted ^= it == '"';
         it == separator && !is_quoted
     });
+    let cells: Vec<_> = cells.take(MAX_COLUMNS + 1).collect();
+    if cells.len() > MAX_COLUMNS {
+        return Err("it has more cells than a spreadsheet has columns");
+    }
     let cell = |raw: &str| {
-        let may_hide_a_worker = raw.contains('\n') && may_hold_address(raw);
+        let may_hide_a_worker = raw.contains('\n') && (raw.contains("0x") || raw.contains("0X"));
         let text = match raw.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
             Some(inner) if !may_hide_a_worker && !inner.replace("\"\"", "").contains('"') => inner.trim(),
             None if !raw.contains('"') => raw.trim(),
-            _ => return Err("a quotation mark is left open, or misplaced".into()),
+            _ => return Err("a quotation mark is left open, or misplaced"),
         };
         Ok(Cell {
-            text: text.replace("\"\"", "\""),
             follows_comma: separator == ',' && raw.starts_with(text),
             precedes_comma: separator == ',' && raw.ends_with(text),
+            follows_space: separator == ',' && raw.starts_with(' '),
+            ..if text.contains('"') {
+                Cell::showing(&text.replace("\"\"", "\""))
+            } else {
+                Cell::showing(text)
+            }
         })
     };
-    cells.map(cell).collect()
+    let mut row = Vec::with_capacity(cells.len());
+    for raw in cells {
+        row.push(cell(raw)?);
+    }
+    Ok(row)
 }

@@ -1,127 +1,276 @@
-//! The columns of a file that nothing is paid from, and whether money may be hiding in them.
+//! The columns of a file that nothing is paid from. Each of their cells is harmless, or the review is told of it.
 
-use serde::{Deserialize, Serialize};
-
-use super::{amount::Notation, field::NAMES, header::simplified};
-use crate::Period;
+use super::{
+    Field, Problem,
+    amount::Notation,
+    header::simplified,
+    table::{Cell, Flaw, Record, begins_as_address, clipped, quoted},
+    words::{
+        has_any, has_only, is_among, is_date, is_number, is_written_as_money, says_dollars, says_other_time,
+        says_other_unit, words,
+    },
+};
 
 /// A header that ends in one of these words announces numbers that are no money.
-const LABELS: [&str; 19] = [
-    "#",
-    "id",
-    "no",
-    "nr",
-    "num",
-    "number",
-    "code",
-    "ref",
-    "reference",
-    "zip",
-    "postcode",
-    "phone",
-    "ssn",
-    "dept",
-    "department",
-    "center",
-    "centre",
-    "grade",
-    "badge",
-];
+const IDENTIFIERS: &str = "id no nr num number code ref reference";
+/// These do so unless the header also has a quantity, as `Commission Call Center` does.
+const LABELS: &str = "zip postcode ssn tin ein iban dept department center centre grade badge";
+/// Under these, a phone number or `1 Mill Lane` is in its place, but a lone 50 may be an allowance or a tax.
+const PLACES: &str =
+    "phone mobile tel telephone fax address street city email team division location office title position";
 /// These do so only as the whole header, since `Hours this month` is none.
-const WHOLE_LABELS: [&str; 6] = ["date", "year", "tax year", "month", "period", "employee"];
-
-/// A header that has one of these in it announces amounts.
+const WHOLE_LABELS: &str = "employee worker run batch page";
 const QUANTITIES: [&str; 9] =
-    ["salary", "limit", "bonus", "hours", "rate", "commission", "overtime", "amount", "total"];
+    ["salary", "limit", "bonus", "hours", "commission", "overtime", "amount", "total", "allowance"];
+/// Dates under these are not those of the pay.
+const OTHER_TIMES: &str = "birth hire hired joined joining probation notice review anniversary vesting leave";
+const MAX_DATE_COLUMNS: usize = 8;
 
 /// A column that is not used.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
     /// Its header, or its position if that is empty.
     pub name: String,
     /// Each line on which it holds a number other than zero, with that cell.
     pub numbers: Vec<(u64, String)>,
-    /// Each line on which it names a period.
-    #[serde(default)]
-    pub periods: Vec<(u64, Period)>,
-    /// If it holds names or parts of them, each line's.
-    #[serde(default)]
-    pub names: Option<Vec<(u64, String)>>,
+    /// A pay file's salaries are compared with the real ones, so there even a zero counts.
+    pub(crate) is_salary: bool,
 }
 
 impl Column {
-    pub(crate) fn new(position: usize, header: &str) -> Self {
-        let name = if header.is_empty() { format!("column {}", position + 1) } else { header.to_owned() };
-        let header = simplified(header);
-        let has_names =
-            NAMES.iter().any(|it| it.is_called(&header)) || ["employee", "worker"].contains(&&*header);
-        Self { name, numbers: Vec::new(), periods: Vec::new(), names: has_names.then(Vec::new) }
-    }
-
-    pub(super) fn note(&mut self, line: u64, cell: &str, notation: Notation) {
-        if let Some(names) = &mut self.names {
-            names.push((line, cell.to_owned()));
-        }
-        // A review compares salaries, and does not know the file's notation.
-        let salary = (notation == Notation::Comma && self.is_salary()).then(|| notation.read(cell).ok());
-        let cell = &salary.flatten().map_or_else(|| cell.to_owned(), |cents| cents.to_string());
-        let may_be_money = cell.contains(|it| matches!(it, '1'..='9'))
-            && match is_label(&self.name) {
-                true => is_written_as_money(cell),
-                false => is_quantity(&self.name) || is_number(cell),
-            };
-        let names_periods =
-            ["period", "month", "week"].iter().any(|it| self.name.to_lowercase().contains(it));
-        if let Some(period) = cell.parse().ok().filter(|_| names_periods && !is_written_as_money(cell)) {
-            self.periods.push((line, period));
-        } else if may_be_money || (self.is_salary() && !cell.is_empty()) {
-            self.numbers.push((line, cell.to_owned()));
-        }
-    }
-
-    /// A pay file's salaries are compared with the real ones, so even a zero counts.
-    pub(crate) fn is_salary(&self) -> bool {
-        self.name.eq_ignore_ascii_case("salary")
-    }
-
     pub(crate) fn on(&self, line: u64) -> Option<&str> {
         let index = self.numbers.binary_search_by_key(&line, |(line, _)| *line).ok()?;
         Some(&self.numbers[index].1)
     }
 }
 
-/// Whether a header is one such as `Employee ID` or `File #`.
-pub(crate) fn is_label(header: &str) -> bool {
-    let lower = header.to_lowercase().replace('#', " #");
-    let last = lower.rsplit(|it: char| !it.is_alphanumeric() && it != '#').find(|word| !word.is_empty());
-    last.is_some_and(|word| LABELS.contains(&word))
-        || WHOLE_LABELS.contains(&lower.as_str())
-        || header.ends_with("Id")
-        || header.ends_with("eID")
+/// What a date in a worker's line is the date of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Dated {
+    /// The days that are paid for, or one end of them.
+    Period,
+    /// Of the period, or of the employment.
+    Start,
+    End,
+    Payday,
+    /// A column `Date`, which is the payday if all lines have the same.
+    Unnamed,
+    /// A month, which may be given by its number.
+    Month,
+    Year,
 }
 
-/// Whether a header is one such as `Regular hours`.
-pub(crate) fn is_quantity(header: &str) -> bool {
-    let lower = header.to_lowercase();
-    QUANTITIES.iter().any(|word| lower.contains(word))
+/// What a header announces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    Salary,
+    Quantity,
+    /// Such as `Employee ID` or `File #`.
+    Label,
+    /// Such as `Phone` or `Home address`.
+    Place,
+    Name,
+    Date(Dated),
+    Currency,
+    /// A yes or a no, such as `Approved`.
+    Approval,
+    /// Addresses that are not meant to be paid, such as `Old wallet`.
+    OtherParty,
+    Unknown,
 }
 
-/// Such as `160`, `(1.250,50 €)`, `CHF 800` or `40 x 25`, and not a date, an address or a sentence.
-fn is_number(cell: &str) -> bool {
-    let before = cell.split(|it: char| it.is_ascii_digit()).next().unwrap_or_default();
-    let letters = before.chars().filter(|it| it.is_alphabetic()).count();
-    let is_other = is_date(cell) || cell.starts_with("0x") || (cell.contains('@') && !cell.contains(' '));
-    cell.contains('$') || ([0, 3].contains(&letters) && !is_other)
+impl Role {
+    pub fn of(header: &str) -> Self {
+        let (header, lower) = (clipped(header, 100), simplified(header));
+        let last = words(header).next_back().unwrap_or_default();
+        let is_quantity = QUANTITIES.iter().any(|it| lower.contains(it)) || has_any(header, "rate");
+        let has_days = ["period", "month", "week"].iter().any(|it| lower.contains(it));
+        match &*lower {
+            _ if Field::Salary.is_called(&lower) => Self::Salary,
+            "ccy" | "cur" | "curr" | "währung" | "devise" | "moneda" => Self::Currency,
+            _ if is_among(
+                &lower,
+                "currency currencycode paycurrency paymentcurrency payoutcurrency salarycurrency bonuscurrency",
+            ) =>
+            {
+                Self::Currency
+            }
+            _ if is_among(last, IDENTIFIERS) || ["#", "Id", "eID"].iter().any(|it| header.ends_with(it)) => {
+                Self::Label
+            }
+            "paydate" | "paymentdate" | "payrolldate" | "checkdate" | "chequedate" | "payday" | "paidon"
+            | "datepaid" => Self::Date(Dated::Payday),
+            "date" => Self::Date(Dated::Unnamed),
+            "month" | "paymonth" | "payrollmonth" => Self::Date(Dated::Month),
+            "year" | "taxyear" | "payyear" => Self::Date(Dated::Year),
+            "start" | "startdate" | "begindate" | "from" | "fromdate" | "datefrom" => {
+                Self::Date(Dated::Start)
+            }
+            "end" | "enddate" | "to" | "todate" | "dateto" | "through" | "until" => Self::Date(Dated::End),
+            _ if has_days
+                && !has_any(header, OTHER_TIMES)
+                && (!is_quantity || is_among(last, "period month week")) =>
+            {
+                Self::Date(Dated::Period)
+            }
+            _ if is_quantity => Self::Quantity,
+            _ if has_any(
+                header,
+                "token contract manager approver old previous recovery backup sender employer firm",
+            ) && has_any(header, "address wallet") =>
+            {
+                Self::OtherParty
+            }
+            _ if is_among(last, LABELS) || is_among(&lower, WHOLE_LABELS) => Self::Label,
+            _ if is_among(last, PLACES) || lower.starts_with("address") => Self::Place,
+            _ if is_among(
+                lower.trim_end_matches('?'),
+                "approved approve approval pay topay payable include included eligible active",
+            ) =>
+            {
+                Self::Approval
+            }
+            _ => Self::Unknown,
+        }
+    }
 }
 
-fn is_date(cell: &str) -> bool {
-    let forms = ["%d.%m.%Y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%b %d %Y"];
-    // `1.02.500` could be thousands, as India groups them.
-    let has_year = cell.bytes().rev().take_while(u8::is_ascii_digit).count() == 4;
-    cell.trim_start_matches('-').matches(['-', '/']).count() >= 2
-        || has_year && forms.iter().any(|form| jiff::civil::Date::strptime(form, cell).is_ok())
+/// Why a cell that is not used cannot be passed over.
+pub(super) enum Objection {
+    Wrong(String),
+    Doubt(String),
 }
 
-fn is_written_as_money(cell: &str) -> bool {
-    cell.contains('$') || cell.split_once('.').is_some_and(|(_, cents)| cents.len() == 2 && is_number(cell))
+/// The worker's line that a cell is in.
+pub(super) struct Line<'a> {
+    pub number: u64,
+    pub address: &'a str,
+    pub has_amounts: bool,
+    pub has_salary: bool,
+    pub notation: Notation,
+    /// Not once the file has more than anybody would read.
+    pub wants_doubts: bool,
+}
+
+/// Looks at each cell of one column.
+pub(super) struct Watch {
+    pub column: Column,
+    pub role: Role,
+    /// Whether a plain number there says which worker or period is meant.
+    pub numbers_label: bool,
+    pub has_header: bool,
+    /// The lines on which a column of approvals is filled in.
+    answered: Vec<u64>,
+}
+
+impl Watch {
+    /// One for each column of a table, and none for those that `is_used`.
+    pub fn each(header: &Record, roles: &[Role], is_used: impl Fn(usize) -> bool) -> Vec<Option<Self>> {
+        let mut dates = 0;
+        let mut watch = |position: usize| {
+            let text = clipped(header.text(position), 100);
+            let mut role = roles[position];
+            dates += usize::from(matches!(role, Role::Date(_)));
+            if dates > MAX_DATE_COLUMNS && matches!(role, Role::Date(_)) {
+                role = Role::Unknown;
+            }
+            let name = if text.is_empty() { format!("column {}", position + 1) } else { text.to_owned() };
+            let is_period = matches!(role, Role::Date(_))
+                && has_only(text, "pay payroll tax period year month week date");
+            Self {
+                column: Column { name, numbers: Vec::new(), is_salary: role == Role::Salary },
+                role,
+                numbers_label: Role::of(text) == Role::Label || is_period,
+                has_header: !text.is_empty(),
+                answered: Vec::new(),
+            }
+        };
+        (0..roles.len()).map(|position| (!is_used(position)).then(|| watch(position))).collect()
+    }
+
+    /// Keeps a cell that may be money, and objects to one that speaks against its line.
+    pub fn see(&mut self, cell: &Cell, on: &Line) -> Option<Objection> {
+        let (text, line) = (&*cell.text, on.number);
+        if self.role == Role::Salary {
+            // A review compares salaries, and knows neither the file's notation nor its formats.
+            let salary = on.notation.held(cell).filter(|&it| Some(it) != Notation::Point.cents(text));
+            self.column
+                .numbers
+                .push((line, salary.map_or_else(|| clipped(text, 60).into(), |it| it.to_string())));
+            return None;
+        }
+        if self.role == Role::Approval {
+            self.answered.push(line);
+        }
+        if self.may_be_money(cell) {
+            self.column.numbers.push((line, clipped(text, 60).into()));
+        }
+        let has = |what: &str| format!("{} under {} {what}", quoted(text), quoted(&self.column.name));
+        let doubt = |what| Some(Objection::Doubt(has(what)));
+        match self.role {
+            Role::Currency if on.has_amounts && !says_dollars(text) => {
+                Some(Objection::Wrong(has("says that the amounts are not in dollars")))
+            }
+            Role::OtherParty => None,
+            _ if !on.wants_doubts => None,
+            _ if text.len() == 42 && begins_as_address(text) && !text.eq_ignore_ascii_case(on.address) => {
+                doubt("is a second address, which is not used")
+            }
+            Role::Approval if is_among(text, "no n false 0 pending") || says_to_wait(text) => {
+                doubt("does not keep the line from counting")
+            }
+            Role::Unknown | Role::Quantity if text.starts_with(|it: char| it.is_ascii_digit()) => None,
+            Role::Unknown | Role::Quantity if on.has_amounts && says_other_unit(text) => {
+                doubt("changes nothing: the amounts count as dollars")
+            }
+            Role::Unknown | Role::Quantity if says_to_wait(text) => {
+                doubt("does not keep the line from counting")
+            }
+            Role::Unknown | Role::Quantity | Role::Date(Dated::Period)
+                if on.has_salary
+                    && text.len() < 20
+                    && says_other_time(text)
+                    && !has_any(&self.column.name, OTHER_TIMES) =>
+            {
+                doubt("changes nothing: the whole salary is paid in each period")
+            }
+            _ => None,
+        }
+    }
+
+    /// The first of the workers' `lines` that lacks the approval which others have.
+    pub fn unanswered(&self, mut lines: impl Iterator<Item = u64>) -> Option<Problem> {
+        self.answered.first()?;
+        let line = lines.find(|line| self.answered.binary_search(line).is_err())?;
+        let reason =
+            format!("an empty cell under {} does not keep a line from counting", quoted(&self.column.name));
+        Some(Problem { line, reason })
+    }
+
+    fn may_be_money(&self, cell: &Cell) -> bool {
+        let text = clipped(&cell.text, 300);
+        match self.role {
+            // Nobody knows what these would show.
+            Role::Quantity | Role::Unknown | Role::Date(Dated::Period)
+                if cell.flaw == Some(Flaw::Uncalculated) =>
+            {
+                true
+            }
+            Role::Quantity if cell.flaw == Some(Flaw::Failed) => true,
+            _ if !text.bytes().any(|byte| matches!(byte, b'1'..=b'9')) => false,
+            Role::Date(_) if crate::dates::names_days(text) => is_written_as_money(text),
+            _ if self.numbers_label => is_written_as_money(text),
+            Role::Place => {
+                is_written_as_money(text) || Notation::Point.cents(text).is_some_and(|it| it.0 < 100_000_000)
+            }
+            Role::Quantity => !is_date(text),
+            _ => is_number(text),
+        }
+    }
+}
+
+fn says_to_wait(text: &str) -> bool {
+    const PHRASES: &str = "hold onhold donotpay don'tpay notapproved unapproved rejected declined denied cancelled \
+        canceled void voided skip exclude excluded pendingapproval";
+    (4..20).contains(&text.len()) && is_among(&simplified(text), PHRASES)
 }

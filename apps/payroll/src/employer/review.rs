@@ -40,7 +40,11 @@ impl Employer {
         let employed = employed.iter().map(|row| row.worker).collect();
         Ok(review_hire(
             sheet,
-            &HireFacts { employed, contracts: contracts_among(self.firm.rpc(), &new).await? },
+            &HireFacts {
+                employed,
+                contracts: contracts_among(self.firm.rpc(), &new).await?,
+                ..HireFacts::default()
+            },
         ))
     }
 
@@ -85,6 +89,8 @@ impl Employer {
             earlier,
             contracts: [contracts_among(self.firm.rpc(), &plan.due).await?, vec![self.firm.address()]]
                 .concat(),
+            includes_salary: true,
+            names: Default::default(),
         };
         let open = async { tokio::try_join!(self.salaries_of(&plan.due, &members), self.treasury()) };
         let (salaries, treasury) = match review_unopened(sheet, &facts).filter(|_| has_yes) {

@@ -29,10 +29,16 @@ export const FIELD_LABELS = {
   reimbursement: 'Reimbursement',
 }
 export type Field = keyof typeof FIELD_LABELS
-export type Layout = { columns?: Partial<Record<Field, string>>; sheet?: string; add_up?: boolean }
+export type Layout = {
+  columns?: Partial<Record<Field, string>>
+  sheet?: string
+  encoding?: string
+  add_up?: boolean
+}
 export type Outline = {
   sheets: string[]
   header: string[]
+  has_lost_letters: boolean
   columns: Partial<Record<Field, number>>
 }
 
@@ -52,9 +58,10 @@ type PaySummary = {
 } & Record<'salaries' | 'bonuses' | 'total' | 'treasury', string>
 type HireSummary = { kind: 'hire'; workers: number; salaries: string; limits: string }
 type RaisesSummary = { kind: 'raises'; workers: number; before: string; after: string }
+type DismissSummary = { kind: 'dismiss'; workers: number; staff: number }
 export type Review = {
   verdict: 'clean' | 'needs_yes' | 'refused'
-  summary: PaySummary | HireSummary | RaisesSummary
+  summary: PaySummary | HireSummary | RaisesSummary | DismissSummary
   findings: Finding[]
 }
 

@@ -4,10 +4,13 @@ export function download(fileName: string, text: string, type: string) {
   URL.revokeObjectURL(href)
 }
 
-/** A name must stay text in a spreadsheet, so one that could be a formula gets an apostrophe. */
-function csvCell(cell: string | number): string {
-  const isFormula = /^[=+\-@\t\r]/.test(`${cell}`) && !/^-[\d.]+$/.test(`${cell}`)
-  const text = isFormula ? `'${cell}` : `${cell}`
+/**
+ * A name must stay text in a spreadsheet, whichever separator that is opened with. So it gets an
+ * apostrophe wherever a formula could begin, as in `sheet/export.rs`, which also takes them out.
+ */
+export function csvCell(cell: string | number): string {
+  if (/^-[\d.]+$/.test(`${cell}`)) return `${cell}`
+  const text = `${cell}`.replace(/(?<=^|[,;\t|\r\n])(?=[ "']*[=+\-@])/g, "'")
   return /[",;\t\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text
 }
 

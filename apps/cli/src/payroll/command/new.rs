@@ -81,11 +81,8 @@ pub enum NewCommand {
     DismissFile {
         #[command(flatten)]
         file: FileArgs,
-        // Off by default. Gain: the file is acted on. Why off: a hire file or a pay file reads as a list of leavers
-        // too. Turn on: after reading whom it names. See journal/rebuilding-payroll.md.
-        /// Without this, it only says how many would go
-        #[arg(long, short)]
-        yes: bool,
+        #[command(flatten)]
+        review: ReviewArgs,
         #[command(flatten)]
         at: AtFirm,
     },

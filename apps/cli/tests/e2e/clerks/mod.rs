@@ -11,6 +11,7 @@ mod outsiders;
 mod quotas;
 mod relayed;
 mod release;
+mod reviews;
 
 use std::{fs, path::Path};
 

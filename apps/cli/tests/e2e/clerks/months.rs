@@ -114,7 +114,7 @@ async fn a_debt_is_repaid_in_instalments_and_charged_in_full_by_a_dismissal() {
     assert_eq!(desk.run("ann", "advance 100").await.json()["headroom"], "200.00");
     desk.boss(&format!("salary {ann} 500")).await.failed(3, "leaves only");
     desk.write("cut.csv", format!("address,salary,limit\n{ann},500,0\n"));
-    desk.boss("terms cut.csv").await.succeeded();
+    desk.boss("terms cut.csv --yes").await.succeeded();
     desk.run("ann", "advance").await.failed(4, "until the debt is repaid");
     desk.write("plain.csv", format!("address,bonus\n{ann},\n{bob},\n"));
     desk.boss("pay plain.csv --period 2027-01").await.succeeded();
@@ -153,7 +153,7 @@ async fn a_firm_is_renamed_and_dismisses_a_file_only_when_told_to() {
 
     desk.boss("dismiss-file staff.csv").await.failed(3, "names 2 workers, and the firm has 2");
     desk.write("stranger.csv", format!("address\n{ann}\n{}\n", desk.party("cy")));
-    desk.boss("dismiss-file stranger.csv --yes").await.failed(4, &desk.party("cy").to_string());
+    desk.boss("dismiss-file stranger.csv --yes").await.failed(3, &desk.party("cy").to_string());
     desk.boss("pay pay.csv --period 2027-02 --dry-run").await.succeeded();
     desk.boss("dismiss-file staff.csv --yes").await.succeeded();
     for worker in [ann, bob] {

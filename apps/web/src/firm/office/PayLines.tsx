@@ -12,13 +12,19 @@ export function PayLines({ rows, staff = [] }: { rows: Row<Pay>[]; staff?: Staff
       .map(({ worker, value: { amounts } }) => ({
         worker,
         name: names.get(worker) ?? '',
-        micros: microsOf('items' in amounts ? amounts.items.net : amounts.bonus),
+        micros:
+          'items' in amounts
+            ? microsOf(amounts.items.net) + microsOf(amounts.items.reimbursement)
+            : microsOf(amounts.bonus),
       }))
       .filter((it) => it.micros > 0n)
       .sort((a, b) => Number(b.micros - a.micros))
   }, [rows, staff])
   if (people.length === 0) return null
-  const what = rows.some((row) => 'items' in row.value.amounts) ? 'Net pay' : 'Bonuses'
+  const items = rows.flatMap(({ value: { amounts } }) => ('items' in amounts ? amounts.items : []))
+  const reimburses = items.some((it) => microsOf(it.reimbursement) > 0n)
+  const what =
+    items.length === 0 ? 'Bonuses' : reimburses ? 'Net pay and reimbursements' : 'Net pay'
   return (
     <>
       <h3>{what} in the file, the largest first</h3>

@@ -177,7 +177,7 @@ export function StaffFileCards({ office, staff }: Books) {
         <FileJob
           office={office}
           purpose={{ dismiss: null }}
-          fields={() => ['address']}
+          fields={() => ['address', 'name']}
           words={DISMISSING}
           remarks={(job) => {
             const leaving = new Set('dismiss' in job ? job.dismiss : [])

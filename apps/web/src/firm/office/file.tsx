@@ -15,6 +15,25 @@ import { useTask } from '../../ui/hooks.ts'
 
 const REQUIRED: Field[] = ['address', 'salary', 'bonus']
 
+const ENCODINGS = {
+  'utf-8': 'UTF-8',
+  'windows-1252': 'Windows, Western',
+  'windows-1250': 'Windows, Central European',
+  'windows-1257': 'Windows, Baltic',
+  'windows-1251': 'Windows, Cyrillic',
+  'windows-1253': 'Windows, Greek',
+  'windows-1254': 'Windows, Turkish',
+  'windows-1255': 'Windows, Hebrew',
+  'windows-1256': 'Windows, Arabic',
+  'windows-1258': 'Windows, Vietnamese',
+  'windows-874': 'Windows, Thai',
+  macintosh: 'Macintosh',
+  gbk: 'Simplified Chinese',
+  big5: 'Traditional Chinese',
+  shift_jis: 'Japanese',
+  'euc-kr': 'Korean',
+}
+
 type Chosen = { fileName: string; bytes: Uint8Array; layout: Layout; outline: Outline }
 
 /** The task of reviewing a file. It starts over whenever the user says more about the file. */
@@ -96,7 +115,10 @@ export function Mapping({ chosen, fields, isRefused, onChange }: MappingProps) {
   const required = REQUIRED.filter(
     (it) => fields.includes(it) && (it !== 'bonus' || columns.net === undefined),
   )
-  const mayHelp = sheets.length > 1 || required.some((it) => columns[it] === undefined)
+  const mayHelp =
+    outline.has_lost_letters ||
+    sheets.length > 1 ||
+    required.some((it) => columns[it] === undefined)
   const choose = (field: Field, column: string) =>
     onChange({ ...layout, columns: { ...layout.columns, [field]: column } })
   return (
@@ -116,6 +138,21 @@ export function Mapping({ chosen, fields, isRefused, onChange }: MappingProps) {
               {sheets.map((name) => (
                 <option key={name} value={name}>
                   {name}
+                </option>
+              ))}
+            </select>
+          </label>
+        )}
+        {(outline.has_lost_letters || layout.encoding) && (
+          <label class="stack tight muted">
+            Encoding
+            <select
+              value={layout.encoding ?? 'utf-8'}
+              onChange={(event) => onChange({ ...layout, encoding: event.currentTarget.value })}
+            >
+              {Object.entries(ENCODINGS).map(([name, label]) => (
+                <option key={name} value={name}>
+                  {label}
                 </option>
               ))}
             </select>

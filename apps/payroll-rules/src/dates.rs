@@ -1,0 +1,126 @@
+//! The days that a cell or a title names, however it writes them.
+//!
+//! Nothing is paid by these. They only show that a file is for another period, so a text that can be read in two ways
+//! contradicts a period only if both readings do.
+
+use jiff::civil::Date;
+
+use crate::{
+    Period,
+    period::{month, named_month, small, words, year},
+};
+
+/// `01/02/2027` is another day on each side of the Atlantic, and `Jan-27` is a day or a month.
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    MonthFirst,
+    DayFirst,
+}
+
+/// Whether a cell names a day or a period.
+pub(crate) fn names_days(cell: &str) -> bool {
+    let near = jiff::civil::date(2000, 1, 1);
+    [Reading::MonthFirst, Reading::DayFirst].into_iter().any(|reading| of_cell(cell, reading, near).is_some())
+}
+
+/// From the first day that some cells name to the last, for each way of reading them. A year that is left out is
+/// the one closest to `near`.
+pub(crate) fn of_cells<'a>(cells: impl Iterator<Item = &'a str>, near: Date) -> Vec<Period> {
+    let read = cells.map(|cell| [Reading::MonthFirst, Reading::DayFirst].map(|it| of_cell(cell, it, near)));
+    let read: Vec<_> = read.filter(|it| *it != [None; 2]).collect();
+    (0..2)
+        .filter_map(|reading| span(read.iter().map(|it| it[reading]).collect::<Option<Vec<_>>>()?))
+        .collect()
+}
+
+/// The same for a title, in which only whole dates and months with their years count. The flag says that it has
+/// just one day, which may be any.
+pub(crate) fn of_title(title: &str, near: Date) -> Vec<(Period, bool)> {
+    let read = |reading| span(scan(title, reading, near, true)?).map(|it| (it, it.first == it.last));
+    [Reading::MonthFirst, Reading::DayFirst].into_iter().filter_map(read).collect()
+}
+
+fn of_cell(cell: &str, reading: Reading, near: Date) -> Option<Period> {
+    if cell.len() < 3 {
+        return None;
+    }
+    cell.parse().ok().or_else(|| span(scan(cell, reading, near, false)?))
+}
+
+fn span(periods: Vec<Period>) -> Option<Period> {
+    periods
+        .into_iter()
+        .reduce(|all, it| Period { first: all.first.min(it.first), last: all.last.max(it.last) })
+}
+
+/// `None` if the text has a date that does not exist in this reading.
+fn scan(text: &str, reading: Reading, near: Date, is_title: bool) -> Option<Vec<Period>> {
+    let is_time = |it: &&str| it.split_once(':').is_some_and(|(hour, _)| small(hour).is_some());
+    let text =
+        Vec::from_iter(text.split_whitespace().filter(|it| !is_time(it))).join(" ").to_ascii_lowercase();
+    let mut all = words(&text);
+    all.retain(|word| !["st", "nd", "rd", "th", "of", "to"].contains(word));
+
+    let any_year =
+        |word: &str| year(word).or(small(word).filter(|_| word.len() == 2).map(|it| 2000 + i16::from(it)));
+    let day = |y, m, d: &str| Date::new(y, m, small(d)?).ok().map(|it| Period { first: it, last: it });
+    let nearest = |m: i8| near.year() + i16::from((near.month() - m) / 7);
+    let is_named = |word| named_month(word).is_some();
+    let is_small = |word| small(word).is_some();
+    let (mut rest, mut found) = (&all[..], Vec::new());
+    while !rest.is_empty() {
+        let (days, length) = match *rest {
+            [y, m, d, "t", ..] if year(y).is_some() => (day(year(y)?, month(m)?, d)?, rest.len()),
+            [y, m, d, ..] if year(y).is_some() && month(m).is_some() && is_small(d) => {
+                (day(year(y)?, month(m)?, d)?, 3)
+            }
+            [m, from, to, y, ..] | [from, to, m, y, ..]
+                if is_named(m) && is_small(from) && is_small(to) && year(y).is_some() =>
+            {
+                found.push(day(year(y)?, month(m)?, from)?);
+                (day(year(y)?, month(m)?, to)?, 4)
+            }
+            [from, one, to, other, ..] | [one, from, other, to, ..]
+                if is_named(one) && is_named(other) && is_small(from) && is_small(to) =>
+            {
+                let (one, other, stated) = (month(one)?, month(other)?, rest.get(4).and_then(|it| year(it)));
+                let y = stated.unwrap_or(nearest(other));
+                found.push(day(y - i16::from(one > other), one, from)?);
+                (day(y, other, to)?, 4 + usize::from(stated.is_some()))
+            }
+            [m, d, y, ..] | [d, m, y, ..] if is_named(m) && is_small(d) && any_year(y).is_some() => {
+                (day(any_year(y)?, month(m)?, d)?, 3)
+            }
+            [a, b, y, ..] if is_small(a) && is_small(b) && any_year(y).is_some() => {
+                let (m, d) = if reading == Reading::MonthFirst { (a, b) } else { (b, a) };
+                (day(any_year(y)?, month(m)?, d)?, 3)
+            }
+            [m, y, ..] | [y, m, ..]
+                if year(y).is_some() && (is_named(m) || (rest[0] == y && m.len() == 2 && is_small(m))) =>
+            {
+                (Period::months(year(y)?, month(m)?, 1)?, 2)
+            }
+            _ if is_title => {
+                rest = &rest[1..];
+                continue;
+            }
+            [m, y, ..] if is_named(m) && any_year(y).is_some() && reading == Reading::DayFirst => {
+                (Period::months(any_year(y)?, month(m)?, 1)?, 2)
+            }
+            [m, d, ..] | [d, m, ..] if is_named(m) && is_small(d) => {
+                (day(nearest(month(m)?), month(m)?, d)?, 2)
+            }
+            [m, ..] if is_named(m) => (Period::months(nearest(month(m)?), month(m)?, 1)?, 1),
+            [all, ..] if all.len() == 8 && year(&all[..4]).is_some() => {
+                (day(year(&all[..4])?, month(&all[4..6])?, &all[6..])?, 1)
+            }
+            _ => {
+                rest = &rest[1..];
+                continue;
+            }
+        };
+        found.push(days);
+        rest = &rest[length..];
+    }
+    Some(found)
+}

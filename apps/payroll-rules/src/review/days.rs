@@ -1,0 +1,80 @@
+//! Holding the dates in a pay file against the period that is to be paid.
+
+use jiff::ToSpan;
+
+use super::{Finding, about};
+use crate::{
+    Period, dates,
+    sheet::{About, Dated, Problem, Row, has_any, quoted},
+};
+
+/// Pay is seldom later than this after its period.
+const MAX_ARREARS_DAYS: i32 = 45;
+
+pub(super) fn contradictions(
+    lines: &[&Row<About>],
+    remarks: &[(u64, String)],
+    period: Period,
+) -> Vec<Finding> {
+    let unnamed = |index: usize| lines[index].value.dates.iter().find(|(it, _)| *it == Dated::Unnamed);
+    let is_one_date = lines.len() > 1 && (1..lines.len()).all(|index| unnamed(index) == unnamed(0));
+    let paydays = if is_one_date { &[Dated::Payday, Dated::Unnamed][..] } else { &[Dated::Payday] };
+    let of_lines =
+        about(lines, |row| of_line(&row.value, period, paydays), |lines| Finding::OtherPeriod { lines });
+    of_lines.into_iter().chain(of_titles(remarks, period)).collect()
+}
+
+fn of_line(About { dates, .. }: &About, period: Period, paydays: &[Dated]) -> Option<String> {
+    let is_other = |(dated, text): &&(Dated, Box<str>)| match (dated, text.parse::<i16>()) {
+        (Dated::Year, Ok(year @ 1900..)) => !(period.first.year()..=period.last.year()).contains(&year),
+        (Dated::Month, Ok(month @ 1..=12)) => {
+            let firsts = period.first.first_of_month().series(1.month());
+            firsts.take_while(|&it| it <= period.last).all(|it| i16::from(it.month()) != month)
+        }
+        _ => false,
+    };
+    if let Some((dated, number)) = dates.iter().find(is_other) {
+        return Some(format!(
+            "is listed for {} {number}",
+            if *dated == Dated::Year { "the year" } else { "month" }
+        ));
+    }
+    let readings = |kinds: &[Dated]| {
+        dates::of_cells(
+            dates.iter().filter(|(it, _)| kinds.contains(it)).map(|(_, text)| &**text),
+            period.first,
+        )
+    };
+    let unless = |readings: Vec<Period>, agrees: &dyn Fn(&Period) -> bool| {
+        readings.iter().copied().min_by_key(|it| it.days()).filter(|_| !readings.iter().any(agrees))
+    };
+    let overlaps = |it: &Period| it.overlaps(period);
+    let is_in_time =
+        |it: &Period| it.last >= period.first && (it.first - period.last).get_days() <= MAX_ARREARS_DAYS;
+    // A start with no end is that of the employment.
+    let has_both_ends = || [Dated::End, Dated::Start].iter().all(|&it| !readings(&[it]).is_empty());
+    let listed = unless(readings(&[Dated::Period, Dated::Month]), &overlaps)
+        .or_else(|| has_both_ends().then(|| unless(readings(&[Dated::Start, Dated::End]), &overlaps))?);
+    match listed {
+        Some(days) if days.first == days.last => Some(format!("is listed for {}", days.first)),
+        Some(days) => Some(format!("is listed for {days}")),
+        None => unless(readings(paydays), &is_in_time).map(|it| format!("is to be paid on {}", it.first)),
+    }
+}
+
+/// Titles may name several periods, so it is enough that one of them agrees.
+fn of_titles(remarks: &[(u64, String)], period: Period) -> Option<Finding> {
+    let mut others = Vec::new();
+    for (line, text) in remarks {
+        let is_of_period = has_any(text, "period ending ended");
+        let is_of_file =
+            has_any(text, "printed generated created exported revised updated since approved prepared");
+        let mut readings = dates::of_title(text, period.first);
+        readings.retain(|&(_, is_one_day)| is_of_period || !(is_one_day || is_of_file));
+        if readings.iter().any(|(days, _)| days.overlaps(period)) {
+            return None;
+        }
+        others.extend(readings.first().map(|_| Problem { line: *line, reason: quoted(text) }));
+    }
+    (!others.is_empty()).then_some(Finding::OtherPeriodInTitle { lines: others })
+}

@@ -1,0 +1,139 @@
+//! The rows above the header and below the last worker. Each is harmless, or it is named.
+
+use super::{
+    Field,
+    rows::Reader,
+    table::{Record, clipped, quoted},
+    totals::{Sums, says_total},
+    unused::{Objection, Role},
+    words::{
+        has_any, has_digit, has_letter, has_only, has_other_currency, is_among, is_date, is_written_as_money,
+        is_year, says_other_time, says_running_sum, title_says_other_unit, words,
+    },
+};
+
+/// A row that begins with one of these is about the file, and not about a worker.
+const ABOUT_THE_FILE: &str = "by printed prepared approved generated created exported checked reviewed signed \
+    signature page date note notes report confidential source run";
+/// Above the header of an amount, these leave its meaning as it is.
+const PLAIN: &str = "employee employees worker staff wallet eth ethereum full first last personal details info \
+    information pay payment payments payroll earnings compensation terms amount amounts current this period per \
+    monthly month weekly biweekly semi bi new regular base other and credit advance gross income in us usd dollars";
+/// These do so in itemised pay.
+const WITHHELD: &str =
+    "net tax taxes withheld withholding withholdings deduction deductions federal state social security";
+/// These do not, even in a row that looks like a title.
+const NOT_DUE: &str = "prior previous target budget budgeted proposed requested max maximum";
+
+/// All that a row shows, as one text.
+pub(super) fn sentence(record: &Record) -> String {
+    Vec::from_iter(record.filled().take(20).map(|(_, text)| clipped(text, 300))).join(" ")
+}
+
+impl Reader<'_> {
+    /// Where the closing remarks begin, such as `Printed on…`. They follow a gap or a total, since a lone cell right
+    /// under the workers may be the name of one whose address is missing.
+    pub fn footer(&self, body: &[Record]) -> usize {
+        const MAX_REMARKS: usize = 1000;
+        let is_total = |it: &Record| it.filled().take(20).any(|(_, text)| says_total(text));
+        let is_remark = |it: &Record| {
+            let Some((_, first)) = it.filled().next() else { return false };
+            let has_amount = || self.amount_columns().any(|(_, column)| self.is_amount(it, column));
+            let is_prose = self.is_one_phrase(it) || first.ends_with(':') || has_any(first, ABOUT_THE_FILE);
+            is_prose && !it.has_address() && !has_amount() && self.notation.cents(first).is_none()
+        };
+        let remarks = body.iter().skip(1).rev().take(MAX_REMARKS).take_while(|it| is_remark(it)).count();
+        let is_apart = |&next: &usize| {
+            body[next].line > body[next - 1].last_line(self.is_text) + 1 || is_total(&body[next - 1])
+        };
+        (body.len() - remarks..body.len()).find(is_apart).unwrap_or(body.len())
+    }
+
+    /// What may be wrong with passing over a title or a closing remark. `sums` are those of the whole file.
+    pub fn judge_remark(&self, record: &Record, sums: &Sums) -> Option<Objection> {
+        if !self.form.has_amounts() {
+            return None;
+        }
+        let text = sentence(record);
+        let doubt = |what| Some(Objection::Doubt(format!("{} {what}", quoted(&text))));
+        let is_sum = |column| {
+            let cents =
+                self.notation.cents(record.text(column).rsplit([':', ' ']).next().unwrap_or_default());
+            says_total(&text) && sums.all.amounts.values().any(|&sum| Some(sum) == cents)
+        };
+        let is_money = |(column, cell): (usize, &str)| {
+            let is_among_amounts = self.amount_columns().any(|(_, it)| it == column);
+            (is_written_as_money(clipped(cell, 300)) || (is_among_amounts && self.is_amount(record, column)))
+                && !is_sum(column)
+        };
+        let is_of_salary = self.form.is_amount(Field::Salary) && says_other_time(&text);
+        if record.filled().any(is_money) && !sums.is_head_count(record) {
+            doubt("has an amount, but is no worker's line, so it counts for nothing")
+        } else if title_says_other_unit(&text) {
+            doubt("changes nothing: the amounts count as dollars")
+        } else if is_of_salary || says_running_sum(&text) {
+            doubt("changes nothing: each amount counts in full for one period")
+        } else {
+            None
+        }
+    }
+
+    /// A row right above the header may be its upper half, such as `Annual` above `Salary`.
+    pub fn judge_upper_header(&self, record: &Record) -> Option<Objection> {
+        let (place, first) = record.filled().next()?;
+        let is_at_margin = self.header.filled().next().is_some_and(|(margin, _)| place <= margin);
+        let is_whole = self.header.filled().count() > 2
+            && self.header.filled().all(|(it, _)| !record.text(it).is_empty());
+        let is_title = is_at_margin
+            && (self.is_one_phrase(record) || !(is_whole || has_only(first, PLAIN)) || first.ends_with(':'));
+        let is_plain =
+            |word| is_among(word, PLAIN) || (self.form.is_amount(Field::Net) && is_among(word, WITHHELD));
+        let judge = |(field, column): (Field, usize)| {
+            let (upper, lower) = (record.text(column), self.header.text(column));
+            let is_days = is_date(upper) || crate::dates::names_days(upper);
+            let is_other = has_other_currency(upper)
+                || upper.contains('%')
+                || says_running_sum(upper)
+                || (field != Field::Bonus && says_other_time(upper));
+            let is_harmless = if is_title {
+                !has_any(upper, NOT_DUE)
+            } else {
+                !is_other && (is_days || words(upper).all(is_plain))
+            };
+            if is_harmless || self.layout.columns.contains_key(&field) {
+                return None;
+            }
+            let reason = format!(
+                "{} stands above {}, so that column may not be the {field} for one period. Rename it, or say which \
+                 column holds the {field}",
+                quoted(upper),
+                quoted(lower)
+            );
+            Some(if is_other { Objection::Wrong(reason) } else { Objection::Doubt(reason) })
+        };
+        self.amount_columns().filter_map(judge).min_by_key(|it| matches!(it, Objection::Doubt(_)))
+    }
+
+    /// One cell, or a sentence that its own commas have parted.
+    fn is_one_phrase(&self, record: &Record) -> bool {
+        record.filled().skip(1).all(|(column, _)| self.continues_phrase(record, column))
+    }
+
+    fn continues_phrase(&self, record: &Record, column: usize) -> bool {
+        let is_spaced = |it: &Record, column| it.cell(column).is_some_and(|cell| cell.follows_space);
+        column > 0
+            && !record.text(column - 1).is_empty()
+            && is_spaced(record, column)
+            && !is_spaced(self.header, 1)
+    }
+
+    /// The numbers in `Page | 2` and `January 31, 2027` are none.
+    fn is_amount(&self, record: &Record, column: usize) -> bool {
+        let (text, before) = (record.text(column), column.checked_sub(1).map_or("", |it| record.text(it)));
+        let is_labelled = matches!(Role::of(before), Role::Label | Role::Place | Role::Date(_));
+        let ends_date = is_year(text)
+            && has_letter(before)
+            && (self.continues_phrase(record, column) || (has_digit(before) && is_date(before)));
+        self.notation.cents(text).is_some() && (is_written_as_money(text) || !(is_labelled || ends_date))
+    }
+}

@@ -1,0 +1,111 @@
+//! A file's names and amounts, held against those of its workers.
+
+use veilpay_payroll_rules::{
+    Verdict::*,
+    sheet::{Field, Layout, Terms},
+    *,
+};
+
+use crate::{Outcome, PEOPLE, address, addressed, firm, hire, names, pay, pay_as};
+
+fn terms(text: &str) -> Outcome {
+    let sheet = Layout::default().new_terms(addressed(text).as_bytes()).unwrap();
+    let salary = |worker| Cents(PEOPLE[(0..5).find(|&it| address(it) == worker).unwrap()].2);
+    let changes =
+        sheet.rows.iter().map(|it| (Terms { salary: salary(it.worker), limit: None }, it.value.clone()));
+    Outcome::of(Ok(review_terms(&sheet.with_values(changes), &names(), &[Cents(300_000)])))
+}
+
+fn off_cycle(text: &str) -> Outcome {
+    let facts = PayFacts { includes_salary: false, ..firm(&[address(0)]) };
+    Outcome::of(sheet::bonuses(addressed(text).as_bytes()).map(|it| review_pay(&it, &facts)))
+}
+
+#[test]
+fn each_column_of_names_is_held_against_the_address() {
+    for file in [
+        "Employee,Name,Wallet,Bonus\n101,Ann Oak,BOB,900",
+        "name,address,bonus\nBob Elm,JUN,900",
+        "name,address,bonus\nBob Elm Jr.,BOB,900",
+        "name,address,bonus\nAnn M. Oak,BOB,900",
+        "name,address,bonus\nDee Ash,BOB,900",
+        "Payee,address,bonus\nOak,BOB,900",
+    ] {
+        pay(file).is(NeedsYes, "but is called");
+    }
+    let layout = Layout { columns: [(Field::Name, "Who".into())].into(), ..Layout::default() };
+    pay_as(&layout, addressed("Who,address,bonus\nAnn Oak,BOB,900").as_bytes()).is(NeedsYes, "but is called");
+    for name in ["\"OAK, Ann\"", "Ann M. Oak", "Annie", "A. Oak", "Ann Oak-Pine", "Änn Oak", "E1024", ""] {
+        pay(&format!("Employee,address,bonus\n{name},ANN,5")).is(Clean, "$5.00");
+    }
+}
+
+#[test]
+fn a_colleagues_name_shows_also_at_an_address_that_has_none() {
+    let mut facts = firm(&[address(0)]);
+    facts.names.insert(address(0), String::new());
+    for (name, verdict) in [("Bob Elm", NeedsYes), ("Ann Oak", Clean)] {
+        let sheet = sheet::bonuses(addressed(&format!("name,address,bonus\n{name},ANN,5")).as_bytes());
+        assert_eq!(review_pay(&sheet.unwrap(), &facts).verdict(), verdict);
+    }
+}
+
+#[test]
+fn lines_are_reviewed_before_they_are_added_up() {
+    let added = |file| pay_as(&Layout { add_up: true, ..Layout::default() }, addressed(file).as_bytes());
+    added("name,address,bonus\nAnn Oak,ANN,100\nAnn Oak,ANN,900").is(Clean, "$1,000.00 of bonuses");
+    added("name,address,bonus\nAnn Oak,ANN,100\nBob Elm,ANN,900").is(NeedsYes, "line 3");
+    added("period,address,bonus\n2027-02,ANN,100\n2026-12,ANN,900").is(NeedsYes, "line 3");
+    added("salary,address,bonus\n4000,ANN,100\n3000,ANN,900").is(Refused, "line 3");
+}
+
+#[test]
+fn a_newcomer_is_held_against_the_staff() {
+    hire("name,address,salary\nBob Elm,BOB,3000").is(Clean, "To hire   0");
+    hire("name,address,salary\nDee Ash,BOB,3000").is(Refused, "is \"Bob Elm\"");
+    hire("name,address,salary\nDee Elm,BOB,3000").is(NeedsYes, "nobody is hired");
+    hire("name,address,salary\nAnn Oak,DEE,3000").is(NeedsYes, "a second \"Ann Oak\"");
+    hire("name,address,salary\nDee Ash,DEE,420000").is(NeedsYes, "the staff's median");
+}
+
+#[test]
+fn a_new_address_without_a_checksum_is_named() {
+    let typed = address(4).to_string().to_lowercase();
+    hire(&format!("address,salary\n{typed},3000")).is(Clean, "has no checksum");
+    hire(&format!("address,salary\nANN,4000\nBOB,3000\n{typed},3000")).is(NeedsYes, "has no checksum");
+    assert!(!hire("address,salary\nDEE,3000").1.contains("checksum"));
+}
+
+#[test]
+fn new_terms_show_every_change_and_doubt_a_shuffle() {
+    terms("name,address,salary\nBob Elm,ANN,3100\nAnn Oak,BOB,4100")
+        .is(NeedsYes, "but is called \"Bob Elm\"");
+    terms("name,address,salary\nAnn Oak,ANN,3000\nBob Elm,BOB,4000").is(NeedsYes, "trade their salaries");
+    terms("address,salary\nANN,40").is(NeedsYes, "less than a fifth");
+    terms("address,salary\nDEE,400000").is(NeedsYes, "unusually large");
+    terms("name,address\nAnn Pine,ANN").is(Clean, "will be called \"Ann Pine\"");
+    terms("address,limit\nANN,900").is(Clean, "will have $900.00");
+}
+
+#[test]
+fn dismissals_name_those_who_go() {
+    let dismiss = |file| {
+        let sheet = Layout::default().leavers(addressed(file).as_bytes());
+        Outcome::of(sheet.map(|it| review_dismissals(&it, &names(), &[address(0), address(1)].into())))
+    };
+    dismiss("name,address\nAnn Oak,ANN").is(NeedsYes, "is \"Ann Oak\"");
+    dismiss("name,address\nBob Elm,ANN").is(Refused, "but is called \"Bob Elm\"");
+    dismiss("address\nANN\nDEE").is(Refused, "was never hired");
+    dismiss("address\nCYD").is(Clean, "names 0 workers");
+}
+
+#[test]
+fn every_kind_of_pay_is_held_against_the_workers_own_salary() {
+    off_cycle("address,bonus\nANN,50000").is(NeedsYes, "has a salary of $4,000.00");
+    pay("address,net\nANN,65000").is(NeedsYes, "unusually large");
+    pay("address,net,reimbursement\nANN,0,45100").is(NeedsYes, "unusually large");
+    off_cycle("address,salary,bonus\nANN,4000.00,100").is(Clean, "Total     $100.00");
+    pay("address,salary,gross,federal,net\nANN,4000,4000,500,3500").is(Clean, "Total     $4,000.00");
+    off_cycle("address,Salary (USD),bonus\nANN,4600.00,100").is(Refused, "has a salary of $4,000.00");
+    off_cycle("address,salary,bonus\nBOB,3600.00,0").is(Refused, "was paid a salary of $3,000.00");
+}
