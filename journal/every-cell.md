@@ -1,0 +1,41 @@
+# Accounting for every cell
+
+**Problem.** An independent test of `4cd33282` found 30 faults with files, of which 19 paid or stored something wrong without a question. The reader ignored whatever it had no guard for, a workbook lost its formats before any guard saw it, and each kind of file had its own part of the review.
+
+## The design
+
+Text and workbooks become one table. A cell has what it shows, what it holds, and a flaw, such as being merged over. Then each row is a worker's, a true total or a remark, and each unused column has a role that says which of its cells are harmless. The rest is named.
+
+| A cell that | Is |
+|---|---|
+| Would be used, and is not plainly what it seems | Refused, since scripts give `--yes` |
+| Is not used, and may matter | A Check |
+| Is not used, and is a name, a date, a label or mere words | Held against the ledger where that is possible, and otherwise listed in a Note |
+
+Mere words cannot be doubted as such, or every file with departments would need a yes. So what words say about amounts is still found by lists, in `sheet/words.rs`, and only in English. The exception is a word right above the header of an amount, which is doubted unless it is known to be harmless.
+
+## Reading workbooks
+
+| Option | Result |
+|---|---|
+| `calamine`, as before | It reports no hidden rows or columns, and copies each format for each style before we can bound anything. We would have parsed every part ourselves first, and then let it parse them twice more. |
+| **`zip` and `quick-xml`, on which it is built** | One pass, and one place that charges for the work. |
+
+We compared the two on the 102 workbooks in calamine's own tests. That found three faults in ours: a cell with both a value and an inline text got the two joined, so that 5 was 55; an extension's `v` was taken for the cell's; and a line end was doubled. With those mended, the texts differ by their formats, and in the spelling of one error.
+
+## Number formats
+
+| Option | Result |
+|---|---|
+| `ssfmt` 0.1.2 | It shows 900 under `;;;`, where a spreadsheet shows nothing. That is one of the bugs to be fixed. |
+| `ironcalc` | A whole spreadsheet engine, for the page to load. Not tried. |
+| **Our own, for digits, literals, currencies, dates and times** | Any other format is named. An amount must be both shown and held, so a mistake in applying a format cannot change it. |
+
+## Wrong guesses
+
+- Leaving hidden rows out looked like "what its author sees". But a filter that was left on would then drop workers from a script's run, with only a warning.
+- A Check for a wrong name in a file of dismissals is none, since that command always has `--yes`.
+
+## What stays
+
+An amount column that was sorted alone, in a file with no salaries, reads like a sound one. So does a relative's name at a worker's address, if the relative does not work there. Comments and fill colours are not read.
