@@ -1,8 +1,10 @@
 //! Approving steps, for a program that sends them at a pace of its own.
 
+use std::time::SystemTime;
+
 use alloy_primitives::{Address, Bytes};
 use veilpay_chain::Tx;
-use veilpay_payroll_client::{Approval, Step};
+use veilpay_payroll_client::{Approval, Proposal, Step};
 use veilpay_protocol::{Identity, Network};
 
 use crate::network_of;
@@ -13,9 +15,9 @@ pub fn approve(
     employer: &Identity,
     firm: Address,
     terms_version: u64,
-    expires_at: u64,
     steps: &[Step],
 ) -> Vec<Tx> {
+    let expires_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + Proposal::VALID_S;
     let approval = Approval::new(steps, terms_version, expires_at);
     let signature = employer.sign(approval.message(&network_of(network), firm).digest).0.into();
     let transaction =

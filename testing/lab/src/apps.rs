@@ -18,8 +18,6 @@ use crate::{
 const FIRST_YEAR: u16 = 2027;
 /// Its first of January.
 const FIRST_DAY: u16 = 20_819;
-/// Runs are approved long before they are due.
-const NEVER: u64 = u64::MAX;
 
 // Limits, with room to spare. An estimate cannot see what is still on its way, and would turn a cheat away early.
 const CREATION_GAS: u64 = 3_000_000;
@@ -76,12 +74,12 @@ pub fn staff(
     let deposit =
         deposit.map(|cents| Step { gas: Some(CALL_GAS), ..Step::deposit(B256::ZERO, cents, false) });
     let hires = hires.chunks(Step::HIRES).map(|some| Step::hire(some.to_vec()));
-    veilpay_payroll::approve(on, employer, firm, 0, NEVER, &Vec::from_iter(deposit.into_iter().chain(hires)))
+    veilpay_payroll::approve(on, employer, firm, 0, &Vec::from_iter(deposit.into_iter().chain(hires)))
 }
 
 /// Batches of pay under one approval, in a firm that has hired `staff` workers and changed nothing else.
 pub fn approve(on: &Network, employer: &Identity, firm: Address, staff: usize, batches: &[Step]) -> Vec<Tx> {
-    veilpay_payroll::approve(on, employer, firm, staff.div_ceil(Step::HIRES) as u64, NEVER, batches)
+    veilpay_payroll::approve(on, employer, firm, staff.div_ceil(Step::HIRES) as u64, batches)
 }
 
 /// Each run of the schedule pays for one day.

@@ -54,7 +54,7 @@ impl Firm {
     }
 
     pub fn approve(&self, terms_version: u64, steps: &[Step]) -> Vec<Tx> {
-        approve(&self.network, &self.key, self.address, terms_version, u64::MAX, steps)
+        approve(&self.network, &self.key, self.address, terms_version, steps)
     }
 
     async fn hire(&self, staff: &[Address]) -> Result<()> {

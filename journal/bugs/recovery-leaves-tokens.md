@@ -1,0 +1,15 @@
+# recovery-leaves-tokens: a worker who recovered a lost key got none of its tokens back
+
+**State:** fixed
+
+**Found by.** An independent test of the contracts and their clients.
+
+**How it showed.** A worker named a spare, was paid $2,800, sent $10, drew $300, lost the key and recovered. The spare had nothing of that, and the next pay still repaid the advance.
+
+**Cause.** A token's accounts are bare keys, and `recover` never reached the token.
+
+**Fix.** `recover` has the token hand over the former key's balance, deposits and newest 12 credits. `recoverTokens` fetches the rest, and whatever arrives later, and works for recoveries from before this code too. `veilpay recovery use` sends both, so running it again is the cure for those. Only a key that was the worker's own counts, since that key has itself named the next: never a wallet's reader, and never a colleague who stood in.
+
+**Cost.** A spare can now take all that the key holds of the firm's token, also what others paid it. Forwarding later credits inside the token was not built: one firm's recovery would then end an address for every other firm.
+
+**Test.** `Recovery.t.sol`, and `Release.t.sol` for an earlier recovery.
