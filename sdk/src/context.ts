@@ -32,6 +32,8 @@ export type VeilConfig = {
   engine?: Engine
   /** The index of the gateway to try first. By default one is drawn, which spreads the load. */
   firstGateway?: number
+  /** The most that a local account offers for a unit of gas, in wei. It is 200 gwei by default. */
+  maxFeePerGas?: bigint
   onFault?: (fault: Fault) => void
 }
 
@@ -40,6 +42,7 @@ export type Context = {
   ledger: Client
   network: Network
   engine: Engine
+  maxFeePerGas?: bigint
   onFault?: (fault: Fault) => void
   gateways: GatewayRanking
   reads: ReadLimiter
@@ -66,6 +69,7 @@ export function createContext(client: Client, config: VeilConfig): Context {
     ledger,
     network,
     engine,
+    maxFeePerGas: config.maxFeePerGas,
     onFault,
     gateways,
     reads,

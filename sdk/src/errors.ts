@@ -265,13 +265,27 @@ export class TransactionFailedError extends VeilError {
   }
 }
 
+export class NoGasError extends VeilError {
+  override name = 'NoGasError'
+  constructor(readonly account: Address) {
+    super(
+      `${account} has insufficient funds for gas.`,
+      'That transaction was not sent. Give the account gas.',
+    )
+  }
+}
+
 export class WaitTimeoutError extends VeilError {
   override name = 'WaitTimeoutError'
   /** `progress.stage` tells not final, computing, too few key nodes and rate-limited apart. */
-  constructor(readonly progress: Progress) {
+  constructor(
+    readonly progress: Progress,
+    cause?: Error,
+  ) {
     super(
       `Gave up waiting. ${describeProgress(progress)}.`,
       'Nothing is lost: ask again later, or with a longer `timeoutMs`.',
+      cause,
     )
   }
 }

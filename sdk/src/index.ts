@@ -52,4 +52,5 @@ export { ledgerChain, ledgerUrls, type Member, type Network } from './network.ts
 export { parseNetwork } from './network-file.ts'
 export { describeProgress, type Progress, type Stage } from './progress.ts'
 export { uniqueSuffix, waitForReceipt } from './receipts.ts'
+export { getCappedFees } from './transact.ts'
 export { ledgerTransport } from './transport.ts'

@@ -1,17 +1,9 @@
 /** Waiting for a transaction to get into a block. */
 
-import {
-  BaseError,
-  type Client,
-  type Hash,
-  type Hex,
-  type Transaction,
-  type TransactionReceipt,
-  toHex,
-} from 'viem'
+import { type Client, type Hash, type Transaction, type TransactionReceipt, toHex } from 'viem'
 import { getBlock, getTransaction, getTransactionCount, getTransactionReceipt } from 'viem/actions'
 import { getNewestBlock, noteBlock } from './blocks.ts'
-import { TransactionFailedError, TransactionUnknownError, WaitTimeoutError } from './errors.ts'
+import { TransactionUnknownError, WaitTimeoutError } from './errors.ts'
 import { sleep, Wait } from './gateway/wait.ts'
 
 const DEFAULT_TIMEOUT_MS = 180_000
@@ -28,12 +20,15 @@ export async function waitForReceipt(
   ledger: Client,
   hash: Hash,
   timeoutMs = DEFAULT_TIMEOUT_MS,
+  signal?: AbortSignal,
 ): Promise<TransactionReceipt> {
-  return Wait.run({ timeoutMs }, (wait) => pollForReceipt(ledger, hash, wait)).catch((error) => {
-    throw error instanceof WaitTimeoutError
-      ? new TransactionUnknownError('it is not in a block yet')
-      : error
-  })
+  return Wait.run({ timeoutMs, signal }, (wait) => pollForReceipt(ledger, hash, wait)).catch(
+    (error) => {
+      throw error instanceof WaitTimeoutError
+        ? new TransactionUnknownError('it is not in a block yet')
+        : error
+    },
+  )
 }
 
 async function pollForReceipt(ledger: Client, hash: Hash, wait: Wait) {
@@ -65,25 +60,6 @@ async function pollForReceipt(ledger: Client, hash: Hash, wait: Wait) {
  * backend may give a wallet a used nonce, and the receipt of an old call would then pass for the new one's.
  */
 export const uniqueSuffix = () => toHex(crypto.getRandomValues(new Uint8Array(8)))
-
-/**
- * For an action that has nothing to give but the transaction's success, and is safe to repeat.
- *
- * A stranger can move the suggested tip, so an account that cannot afford it sends without.
- */
-export async function transact(
-  ledger: Client,
-  send: (options: { dataSuffix: Hex; maxPriorityFeePerGas?: bigint }) => Promise<Hash>,
-) {
-  const dataSuffix = uniqueSuffix()
-  const hash = await send({ dataSuffix }).catch((error: unknown) => {
-    if (!(error instanceof BaseError) || !/insufficient funds/i.test(error.details)) throw error
-    return send({ dataSuffix, maxPriorityFeePerGas: 0n })
-  })
-  const receipt = await waitForReceipt(ledger, hash)
-  if (receipt.status !== 'success') throw new TransactionFailedError()
-  return receipt
-}
 
 async function replacementOf(ledger: Client, { hash, from, nonce }: Transaction) {
   const isUsedAt = async (blockNumber: bigint) =>

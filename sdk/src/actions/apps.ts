@@ -16,7 +16,7 @@ import { readLasting, untilFound } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, ForeignHandleError, UnverifiedAppError } from '../errors.ts'
 import type { Handle } from '../handle.ts'
-import { transact } from '../receipts.ts'
+import { transact } from '../transact.ts'
 
 declare const verified: unique symbol
 
@@ -119,7 +119,7 @@ export async function deployApp(context: Context, parameters: DeployAppParameter
     functionName: 'create',
     args: [bytecode, encodeDeployData({ abi, bytecode: '0x', args }), salt],
   })
-  const { blockHash } = await transact(ledger, (options) =>
+  const { blockHash } = await transact(context, (options) =>
     writeContract(client, { ...request, ...options, chain: client.chain } as typeof request),
   )
   return verifyApp(context, { address, bytecode }, blockHash)

@@ -63,7 +63,7 @@ export async function waitForHandle(context: Context, { handle }: HandleParamete
   return ask<HandleProof>(context, wait, async ({ gateway, onStage }) => {
     for (;;) {
       const status = await gateway.handle(handle)
-      const proof = await verify(context, handle, status)
+      const proof = await wait.forLedger(() => verify(context, handle, status))
       if (proof) return proof
       onStage(WAITING_FOR[status.stage])
       await sleep(POLL_MS, gateway.signal)
@@ -75,7 +75,8 @@ export async function proveHandle(context: Context, { handle }: HandleParameters
   shapeOf(handle)
   // One gateway's "not yet" may be a lie, so all are asked.
   const attempts = context.network.gateways.map(async ({ url }) => {
-    const proof = await verify(context, handle, await new Gateway(url, wait.signal).handle(handle))
+    const status = await new Gateway(url, wait.signal).handle(handle)
+    const proof = await wait.forLedger(() => verify(context, handle, status))
     if (!proof) throw new GatewayError('it has no proof yet')
     return proof
   })

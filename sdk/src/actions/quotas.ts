@@ -5,8 +5,8 @@ import { readContract, writeContract } from 'viem/actions'
 import { executorAbi } from '../abi.ts'
 import { readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
-import { AccountRequiredError, QuotaNotGrantedError } from '../errors.ts'
-import { transact } from '../receipts.ts'
+import { QuotaNotGrantedError } from '../errors.ts'
+import { transact } from '../transact.ts'
 
 const REQUEST_TIMEOUT_MS = 60_000
 
@@ -69,16 +69,11 @@ export async function requestQuota(context: Context, parameters: QuotaParameters
   return getQuota(context, parameters)
 }
 
-export async function sponsorApp(
-  { client, ledger, network }: Context,
-  { address }: QuotaParameters,
-) {
-  const { account } = client
-  if (!account) throw new AccountRequiredError()
-  await transact(ledger, (options) =>
+export async function sponsorApp(context: Context, { address }: QuotaParameters) {
+  const { client, network } = context
+  await transact(context, (options) =>
     writeContract(client, {
       ...options,
-      account,
       chain: client.chain,
       address: network.contracts.executor,
       abi: executorAbi,

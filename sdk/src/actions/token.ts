@@ -35,6 +35,7 @@ import type { Context } from '../context.ts'
 import {
   AccessDeniedError,
   AccountRequiredError,
+  NoGasError,
   NotPublicError,
   TokenRefusedError,
   TransactionFailedError,
@@ -47,7 +48,8 @@ import type { Wait, WaitOptions } from '../gateway/wait.ts'
 import { type Handle, MAX_LIMBS } from '../handle.ts'
 import { at } from '../lists.ts'
 import { codeHashOf, codeName } from '../platform.ts'
-import { transact, waitForReceipt } from '../receipts.ts'
+import { waitForReceipt } from '../receipts.ts'
+import { type Send, transact } from '../transact.ts'
 import { type App, deployApp, verifyApp } from './apps.ts'
 import { pickCredits, readPending } from './credits.ts'
 import { decrypt } from './decrypt.ts'
@@ -175,7 +177,7 @@ export async function moveTokens(
       await step(context, order, state, wait, sent).catch((error: unknown) => {
         if (!isOvertaken(error)) throw error
       })
-      await wait.forWallet(untilHeadIsFinal(context.ledger, wait.signal))
+      await wait.forChain(untilHeadIsFinal(context.ledger, wait.signal))
     }
   } catch (error) {
     if (sent.count === 0) throw error
@@ -309,8 +311,9 @@ async function send(
       data = await wait.forWallet(signCall(context, call.account, address, data))
     // A relayer that turns it down could still send it.
     sent.count++
-    const hash = await wait.forWallet(relay(data))
-    const receipt = hash && (await wait.forWallet(waitForReceipt(ledger, hash)))
+    const hash = await wait.forChain(relay(data))
+    const receipt =
+      hash && (await wait.forChain(waitForReceipt(ledger, hash, undefined, wait.signal)))
     if (receipt?.status !== 'success') throw new TransactionFailedError()
     // Or it could have a spend finalized that its owner gave up on.
     const named = await wait.forLedger(() =>
@@ -320,20 +323,14 @@ async function send(
     throw new TokenRefusedError('the relayer named another transaction')
   }
   sent.count++
-  return wait.forWallet(
-    transact(ledger, (options) =>
-      writeContract(client, { ...call, ...options, chain: client.chain }).catch(
-        (error: unknown) => {
-          if (
-            error instanceof BaseError &&
-            error.walk((it) => it instanceof UserRejectedRequestError)
-          )
-            sent.count--
-          throw error
-        },
-      ),
-    ),
-  )
+  const write: Send = (options) =>
+    writeContract(client, { ...call, ...options, chain: client.chain })
+  return transact(context, write, wait).catch((error: unknown) => {
+    const isUnsent = (it: unknown) =>
+      it instanceof UserRejectedRequestError || it instanceof NoGasError
+    if (error instanceof BaseError && error.walk(isUnsent)) sent.count--
+    throw error
+  })
 }
 
 /** The token grants each value by itself. */

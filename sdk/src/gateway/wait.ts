@@ -4,6 +4,7 @@ import { onAbort } from '../abort.ts'
 import { WaitTimeoutError } from '../errors.ts'
 import { LEFT_OVER } from '../job-queue.ts'
 import type { Progress } from '../progress.ts'
+import { couldNotFindOut } from '../verdict.ts'
 
 export type WaitOptions = {
   /** Called whenever there is something new to wait for. */
@@ -20,6 +21,7 @@ export type WaitOptions = {
 type Finality = (signal: AbortSignal) => Promise<boolean>
 
 const DEFAULT_TIMEOUT_MS = 120_000
+const LEDGER_RETRY_MS = 500
 /** About 25 days. A timer that is set for longer fires at once. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1
 
@@ -28,6 +30,8 @@ export class Wait {
   readonly #end = new AbortController()
   #progress: Progress = { stage: 'unreachable' }
   #reported = ''
+  /** Why the ledger is being asked again. */
+  #failure?: Error
   #leftMs: number
   #stopClock = () => {}
   /** How many things the clock stands still for. */
@@ -64,13 +68,32 @@ export class Wait {
     })
   }
 
-  /** For the checks that come first. They are brief as a rule, so only a time-out tells of them. */
+  /** For the checks that come first. They are brief as a rule, so only a time-out tells of them. One that gets no verdict is repeated. */
   async forLedger<T>(check: (signal: AbortSignal) => Promise<T>): Promise<T> {
     const before = this.#progress
     this.#progress = { stage: 'connecting' }
-    const result = await this.until(check(this.signal))
+    const result = await this.#untilVerdict(check)
     this.#progress = before
+    this.#failure = undefined
     return result
+  }
+
+  async #untilVerdict<T>(check: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    for (; ; await sleep(LEDGER_RETRY_MS, this.signal)) {
+      try {
+        return await this.until(check(this.signal))
+      } catch (error) {
+        if (!couldNotFindOut(error)) throw error
+        this.#failure = error
+      }
+    }
+  }
+
+  /** For a block or for finality, which end by themselves. Only a `timeoutMs` that was given counts that time. */
+  forChain<T>(work: Promise<T>): Promise<T> {
+    if (this.options.timeoutMs === undefined) return this.#pauseFor(work)
+    this.#progress = { stage: 'not_final' }
+    return this.until(work)
   }
 
   /** The clock stands still meanwhile. */
@@ -100,7 +123,7 @@ export class Wait {
     const [finality, startedMs] = [this.#finality, performance.now()]
     this.#finality = undefined
     if (!finality || this.#progress.stage === 'connecting')
-      return this.#end.abort(new WaitTimeoutError(this.#progress))
+      return this.#end.abort(new WaitTimeoutError(this.#progress, this.#failure))
     // Finality may come for many blocks at once, and the nodes answer only then. Where it is quick, they have had their time.
     const renew = (isFinal: boolean) => {
       this.#leftMs = isFinal ? Math.min(performance.now() - startedMs, DEFAULT_TIMEOUT_MS) : 0

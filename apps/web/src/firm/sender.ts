@@ -3,14 +3,13 @@
  * give that key its gas. What is left of it stays there for the next job.
  */
 
-import { type NewestTag, readNewest, uniqueSuffix } from '@veilpay/sdk'
+import { getCappedFees, type NewestTag, readNewest, uniqueSuffix } from '@veilpay/sdk'
 import {
   type Address,
   BaseError,
   type Hex,
   keccak256,
   type LocalAccount,
-  parseGwei,
   RpcRequestError,
   type TransactionReceipt,
 } from 'viem'
@@ -41,9 +40,6 @@ const SPARE_TRANSACTIONS = 4
 const POLLS_BEFORE_RESENDING = 10
 /** Two minutes or more, in which no transaction of ours got into a block or became final. */
 const POLLS_BEFORE_GIVING_UP = 240
-/** As on the command line. A stranger can move the suggested tip. */
-const MAX_FEE = parseGwei('200')
-const MAX_TIP = MAX_FEE / 20n
 const TRANSFER_GAS = 100_000n
 
 const least = (a: bigint, b: bigint) => (a < b ? a : b)
@@ -213,16 +209,13 @@ export class Sender {
 
   async #readState() {
     const [{ ledger }, { address }] = [this.visitor, this.account]
-    const [pending, funds, { baseFeePerGas }, suggested] = await Promise.all([
+    const [pending, funds, fees] = await Promise.all([
       ledger.getTransactionCount({ address, blockTag: 'pending' }),
       ledger.getBalance({ address }),
-      ledger.getBlock(),
-      ledger.estimateMaxPriorityFeePerGas(),
+      getCappedFees(ledger),
     ])
-    const maxPriorityFeePerGas = least(suggested, MAX_TIP)
-    const maxFeePerGas = least(2n * (baseFeePerGas ?? 0n) + maxPriorityFeePerGas, MAX_FEE)
     // A stale backend may not know what this page has sent.
     const nonce = Math.max(pending, ...[...this.#sent].map((it) => it.nonce + 1))
-    return { nonce, funds, maxFeePerGas, maxPriorityFeePerGas }
+    return { nonce, funds, ...fees }
   }
 }
