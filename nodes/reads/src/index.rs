@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use veilpay_protocol::{Block, Class, Digest, Grantor, Handle, Request, RequestId, Requested, Tier};
+use veilpay_protocol::{ANYONE, Block, Class, Digest, Grantor, Handle, Request, RequestId, Requested, Tier};
 
 use crate::grants::{GrantKeys, grant_key};
 
@@ -129,6 +129,10 @@ impl LedgerIndex {
 
     /// The request as of the first block at which known permanent grants cover all its handles.
     pub fn granted(&mut self, id: RequestId, request: &Request, keys: &GrantKeys) -> Option<Allowed> {
+        // Everyone has that reader's key, so the ledger lets it read only public values, whatever it was granted.
+        if request.reader == ANYONE {
+            return None;
+        }
         let mut found = Vec::new();
         for (key, covered) in &keys.0 {
             found.extend(self.grants.iter_mut().filter_map(|grants| Some((*grants.get(key)?, covered))));

@@ -4,7 +4,9 @@ use proptest::prelude::*;
 use veilpay_keynode::Action;
 use veilpay_protocol::stream::{Refused, Want};
 use veilpay_protocol::wire::ClaimRefusal;
-use veilpay_protocol::{Address, Class, Event, PermanentGrant, Request, Requested, SignedRequest, Via};
+use veilpay_protocol::{
+    ANYONE, Address, Class, Event, Identity, PermanentGrant, Request, Requested, SignedRequest, Via,
+};
 
 use crate::committee::Conduct;
 use crate::world::{FIRM, GATEWAY, World, ciphertext, grant, grantor, handle, handles, reader, request};
@@ -43,6 +45,18 @@ fn an_answer_is_sealed_early_and_released_the_moment_that_its_grant_is_final() {
     let answer = world.outcome(id).unwrap().unwrap();
     assert_eq!(answer.signer(&world.network, id), Some(0));
     assert_eq!((answer.block, answer.ciphertexts, checks(&world)), (2, vec![ciphertext(handle(10))], 0));
+}
+
+#[test]
+fn a_grant_to_the_reader_whose_key_everyone_has_opens_nothing() {
+    let mut world = World::new();
+    let granted = PermanentGrant { reader: ANYONE, grantor: FIRM, handles: handles(&[10]) };
+    world.commit_events([Event::GrantedForever(granted)]);
+    world.finalize(1);
+    world.compute([10]);
+    let request = Request { reader: ANYONE, ..world.direct(0, &[10], &[]).request };
+    let signed = request.sign(&world.network, &Identity::anyone());
+    assert!(is_refused(&mut world, &signed));
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub struct World {
     pub answers_per_tick: Option<usize>,
     /// The size of an old block's receipts. Without one, the ledger never finishes sending them.
     pub block_bytes: Option<usize>,
+    /// It fails so many reads of old blocks first.
+    pub failing_loads: usize,
     /// What the ledger's state says when it is asked for roots.
     pub recorded: BTreeMap<BatchId, B256>,
     /// How long the ledger takes over an access check.
@@ -144,6 +146,7 @@ impl World {
             chain: vec![Arc::new(genesis)],
             answers_per_tick: None,
             block_bytes: Some(0),
+            failing_loads: 0,
             recorded: BTreeMap::new(),
             check_ms: 0,
             checks: VecDeque::new(),
@@ -258,6 +261,10 @@ impl World {
 
     /// What the contract would say: each handle's grantor, if permanent grants allow the request at `block`.
     pub fn access(&self, SignedRequest { request, .. }: &SignedRequest, block: u64) -> Option<Vec<Grantor>> {
+        // No handle is public here.
+        if request.reader == veilpay_protocol::ANYONE {
+            return None;
+        }
         let grantor = |handle: &Handle| {
             let mut granted = self.chain[..=block as usize].iter().flat_map(|block| block.permanent_grants());
             let is_shown = |list: &Vec<Handle>| {
@@ -314,6 +321,10 @@ impl World {
         match action {
             Action::AskProofs { operator, class, handles } => self.prove(operator, class, handles),
             Action::AskRoots(query) => self.node.on_roots(&query, &self.recorded),
+            Action::Load(load) if self.failing_loads > 0 => {
+                self.failing_loads -= 1;
+                self.node.on_loaded(load, None);
+            }
             Action::Load(load) => {
                 if let Some(size_bytes) = self.block_bytes {
                     self.node.on_loaded(load, Some((&self.chain[load.block as usize], size_bytes)));
