@@ -16,6 +16,9 @@ const GATEWAY_LIMBS_PER_S: u64 = 250_000;
 /// While its workers are behind, a key node gives credit this many times more slowly. It does not stop, or one
 /// tenant's backlog would keep all others out.
 const CONGESTION_FACTOR: u64 = 32;
+/// That is still too fast for a node that lacks cores. So all callers together then also get no more than this part of
+/// what the workers take on.
+const CONGESTED_PERCENT: u64 = 66;
 const GATEWAY_BLOCKS_PER_S: u64 = 32;
 const OTHERS_BLOCKS_PER_S: u64 = 2;
 /// Lets a gateway catch up at once with a node that was away.
@@ -45,6 +48,15 @@ impl Width {
     }
 }
 
+/// How the workers are getting on with requests of one width, while they are behind with those.
+#[derive(Clone, Copy)]
+pub struct Congestion {
+    /// All that they have ever taken on.
+    pub begun_limbs: u64,
+    /// The most that they take on at once.
+    pub batch_limbs: u64,
+}
+
 /// Debts, and the rate at which they are paid.
 struct Account {
     limbs: TokenBucket,
@@ -52,6 +64,8 @@ struct Account {
     /// What streams of other classes owe, and by how much more that has been paid than `unpaid` while both waited.
     lent: VecDeque<Debt>,
     lent_ahead: i64,
+    /// By [`Width`], the [`Congestion::begun_limbs`] at which it may pay for its own streams again.
+    due_limbs: [u64; Width::ALL.len()],
 }
 
 pub struct Budget {
@@ -96,6 +110,7 @@ impl Budget {
             unpaid: VecDeque::new(),
             lent: VecDeque::new(),
             lent_ahead: 0,
+            due_limbs: Default::default(),
         };
         Self {
             accounts: (0..if caller == Caller::Other { 1 } else { Width::ALL.len() }).map(account).collect(),
@@ -138,8 +153,14 @@ impl Budget {
         self.account(debt.width).lent.push_back(debt);
     }
 
-    pub fn pay(&mut self, is_congested: impl Fn(Width) -> bool, now_ms: u64) -> Option<Debt> {
-        self.accounts.iter_mut().find_map(|account| account.pay(&is_congested, now_ms))
+    /// So many `callers` have debts in this class.
+    pub fn pay(
+        &mut self,
+        congestion: impl Fn(Width) -> Option<Congestion>,
+        callers: u64,
+        now_ms: u64,
+    ) -> Option<Debt> {
+        self.accounts.iter_mut().find_map(|account| account.pay(&congestion, callers, now_ms))
     }
 
     pub fn debts(&self) -> usize {
@@ -170,15 +191,28 @@ impl Budget {
 
 impl Account {
     /// Pays the oldest debt of the kind whose turn it is, if it can.
-    fn pay(&mut self, is_congested: impl Fn(Width) -> bool, now_ms: u64) -> Option<Debt> {
+    fn pay(
+        &mut self,
+        congestion: impl Fn(Width) -> Option<Congestion>,
+        callers: u64,
+        now_ms: u64,
+    ) -> Option<Debt> {
         let both_wait = !self.unpaid.is_empty() && !self.lent.is_empty();
         let is_lent = if both_wait { self.lent_ahead < 0 } else { self.unpaid.is_empty() };
         let (debts, sign) = if is_lent { (&mut self.lent, 1) } else { (&mut self.unpaid, -1) };
-        let debt = debts.pop_front_if(|_| self.limbs.has_any(now_ms))?;
+        let width = debts.front()?.width;
+        let (congestion, due_limbs) = (congestion(width), &mut self.due_limbs[width as usize]);
+        let pace = congestion.filter(|_| !is_lent);
+        let is_due = pace.is_none_or(|it| *due_limbs <= it.begun_limbs);
+        let debt = debts.pop_front_if(|_| is_due && self.limbs.has_any(now_ms))?;
+        if let Some(Congestion { begun_limbs, batch_limbs }) = pace {
+            *due_limbs = begun_limbs.saturating_sub(batch_limbs).max(*due_limbs)
+                + debt.cost * callers * 100 / CONGESTED_PERCENT;
+        }
         if both_wait {
             self.lent_ahead += sign * debt.cost as i64;
         }
-        self.limbs.spend(debt.cost * if is_congested(debt.width) { CONGESTION_FACTOR } else { 1 });
+        self.limbs.spend(debt.cost * if congestion.is_some() { CONGESTION_FACTOR } else { 1 });
         Some(debt)
     }
 }

@@ -54,7 +54,11 @@ impl Requests {
         self.asked += 1;
         self.subscribers.get_mut(&id).ok_or(NoCredit)?.take_credit(want.credit)?;
         self.cancel(id, want.id);
-        self.judge(id, Box::new(Unproven { want, has_loaded: false, denied_at: None }), None);
+        self.judge(
+            id,
+            Box::new(Unproven { want, has_loaded: false, failed_loads: 0, denied_at: None }),
+            None,
+        );
         Ok(())
     }
 
@@ -117,7 +121,13 @@ impl Requests {
     pub fn on_loaded(&mut self, load: Load, loaded: Option<(&Block, usize)>) {
         let budgets = self.budgets.get_mut(&load.caller).expect("a caller's budgets are kept");
         budgets[load.class].loading.remove(&load.block);
-        let Some((block, size_bytes)) = loaded else { return };
+        let Some((block, size_bytes)) = loaded else {
+            for (id, mut unproven) in self.take_unproven(Wait::Load, load.block..=load.block) {
+                unproven.failed_loads = unproven.failed_loads.saturating_add(1);
+                self.judge(id, unproven, None);
+            }
+            return;
+        };
         let events = block.events.len() + block.computations().count();
         let size_bytes = size_bytes.max(events * BYTES_PER_EVENT) as u64;
         for class in Class::ALL.into_iter().filter(|&class| load.caller.loads_in(class) == load.class) {
@@ -214,9 +224,12 @@ impl Requests {
                 && !self.index.are_marked(handles)
                 && !self.looked_up.are_marked(handles)
         };
+        // A ledger that shows the grant, and fails to give the block both before and after, is not down but has pruned
+        // it. The read then goes without its mark.
+        let may_get_block = unproven.failed_loads <= u8::from(allowed.is_some());
         // The ledger answers for hundreds of grants at once, and reading a block is slow.
         let needs_block = match &want.basis {
-            Basis::Grants(signed, _) => lacks_marks(&signed.request.handles),
+            Basis::Grants(signed, _) => may_get_block && lacks_marks(&signed.request.handles),
             Basis::Shared(_) => false,
             Basis::Ledger | Basis::Nothing => true,
         };

@@ -173,9 +173,11 @@ impl Requests {
 
     /// The next message for a subscriber. Ask only when its stream has room.
     pub fn next_push(&mut self, id: SubscriberId, now_ms: u64) -> Option<Shares> {
-        let budgets = self.budgets.get_mut(&self.subscribers.get(&id)?.caller)?;
+        let caller = self.subscribers.get(&id)?.caller;
         for class in Class::ALL {
-            while let Some(debt) = budgets[class].pay(|width| self.pools[class].is_congested(width), now_ms) {
+            let callers = self.budgets.values().filter(|budgets| budgets[class].debts() > 0).count() as u64;
+            let budget = &mut self.budgets.get_mut(&caller)?[class];
+            while let Some(debt) = budget.pay(|width| self.pools[class].congestion(width), callers, now_ms) {
                 self.subscribers
                     .get_mut(&debt.stream)
                     .expect("a stream's debts go with it")

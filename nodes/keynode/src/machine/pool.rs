@@ -16,7 +16,7 @@ use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Class, Handle, RequestId, Requested, cost_of_reading};
 use veilpay_reads::{Allowed, Flow};
 
-use super::budget::Width;
+use super::budget::{Congestion, Width};
 use super::want::ReadPath;
 use super::{Bounds, Fetched, Job, Order, Orders, SubscriberId, Ticket};
 
@@ -84,8 +84,9 @@ pub struct RequestPool {
     /// The requests that have rested on the newest block, and on the one before it while that was the newest.
     new_requests: [usize; 2],
     to_seal: FairQueue<Flow, u64>,
-    /// What `to_seal` holds of each [`Width`].
+    /// What `to_seal` holds of each [`Width`], and what it has given out.
     queued_limbs: [u64; Width::ALL.len()],
+    begun_limbs: [u64; Width::ALL.len()],
     sealing_limbs: u64,
     max_sealing_limbs: u64,
     /// The entries that rest on each block that is not final.
@@ -118,6 +119,7 @@ impl RequestPool {
             new_requests: [0; 2],
             to_seal: FairQueue::default(),
             queued_limbs: Default::default(),
+            begun_limbs: Default::default(),
             sealing_limbs: 0,
             max_sealing_limbs: bounds.for_cores(SEALING_LIMBS),
             unsettled: BTreeSet::new(),
@@ -267,7 +269,9 @@ impl RequestPool {
             return None;
         }
         let (serial, cost) = self.to_seal.pop_sharing(Flow::siblings)?;
-        *self.queued_limbs(self.entries[&serial].flow) -= cost;
+        let flow = self.entries[&serial].flow;
+        *self.queued_limbs(flow) -= cost;
+        self.begun_limbs[Width::of(self.class, flow) as usize] += cost;
         self.sealing_limbs += cost;
         Some(self.entries[&serial].job(Ticket { class: self.class, serial, cost }))
     }
@@ -281,9 +285,10 @@ impl RequestPool {
         }
     }
 
-    /// Whether the workers are behind with requests of this width.
-    pub fn is_congested(&self, width: Width) -> bool {
-        self.queued_limbs[width as usize] > self.max_sealing_limbs
+    /// `None` unless the workers are behind with requests of this width.
+    pub fn congestion(&self, width: Width) -> Option<Congestion> {
+        let (begun_limbs, batch_limbs) = (self.begun_limbs[width as usize], self.max_sealing_limbs);
+        (self.queued_limbs[width as usize] > batch_limbs).then_some(Congestion { begun_limbs, batch_limbs })
     }
 
     pub fn take_outcomes(&mut self) -> Vec<Outcome> {

@@ -46,6 +46,8 @@ pub enum Wait {
 pub struct Unproven {
     pub want: CheckedWant,
     pub has_loaded: bool,
+    /// How often the ledger did not give its block.
+    pub failed_loads: u8,
     /// The final block at which the ledger knew of no grant.
     pub denied_at: Option<u64>,
 }

@@ -23,6 +23,23 @@ fn a_busy_node_gives_credit_slowly_so_that_the_backlog_stays_at_the_gateway() {
 }
 
 #[test]
+fn a_node_that_lacks_cores_takes_in_less_than_it_seals_however_many_gateways_have_a_backlog() {
+    let mut world = World::new();
+    world.answers_per_tick = Some(1);
+    world.compute([10]);
+    for gateway in 0..3 {
+        let requests = (0..10_000).map(|id| request(10_000 * gateway + id, &[10]));
+        world.on(Caller::Gateway(gateway as usize), Covered).submit_final(requests);
+    }
+    world.run_ms(10_000);
+    let before = world.node.stats();
+    world.run_ms(10_000);
+    let after = world.node.stats();
+    let (taken, sealed) = (after.asked - before.asked, after.sealed - before.sealed);
+    assert!((sealed / 2..sealed).contains(&taken), "it took {taken} and sealed {sealed}");
+}
+
+#[test]
 fn a_crowd_of_statements_does_not_slow_the_credit_for_single_values() {
     let mut world = World::slow(Bounds::default());
     world.submit_final((0..20_000).map(|id| request(id, &[10; 13])));

@@ -40,6 +40,22 @@ fn a_restarted_node_serves_the_payslips_in_its_backlog_first() {
 }
 
 #[test]
+fn a_payslip_whose_block_is_pruned_opens_as_an_old_value_but_one_failed_read_does_not_demote_it() {
+    for (failing_loads, class) in [(usize::MAX, Covered), (1, Awaited)] {
+        let mut world = World::slow(Bounds::default());
+        world.commit_events([mark(&[11, 12]), grant(FIRM, &[10, 11])]);
+        world.commit_final([]);
+        world.restart();
+        world.on(GATEWAY, Awaited).failing_loads = failing_loads;
+        let [payslip, not_granted] =
+            [11, 12].map(|net| world.ask_direct(&world.direct(0, &[net], &[&[10, 11]])));
+        assert!(matches!(world.outcome_within(payslip, 200), Some(Ok(_))));
+        assert!(matches!(world.outcome_within(not_granted, 200), Some(Err(_))));
+        assert_eq!(sealed_as(&world, payslip), [class]);
+    }
+}
+
+#[test]
 fn a_payslip_stays_one_however_long_it_waits_and_however_often_it_is_brought() {
     let mut world = World::slow(Bounds::default());
     world.commit_events([mark(&[20]), grant(FIRM, &[20])]);
