@@ -80,10 +80,22 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
     /// The same, for flows that share one turn with their `siblings`. A flow pays for its item once more for each
     /// sibling that waits.
     pub fn pop_sharing<const N: usize>(&mut self, siblings: impl Fn(F) -> [F; N]) -> Option<(K, u64)> {
+        self.pop_sharing_with(siblings, |_| false)
+    }
+
+    /// The same, where a sibling may be waiting in another queue.
+    pub fn pop_sharing_with<const N: usize>(
+        &mut self,
+        siblings: impl Fn(F) -> [F; N],
+        waits_elsewhere: impl Fn(F) -> bool,
+    ) -> Option<(K, u64)> {
         let &(finish, key, flow) = self.turns.first()?;
         self.now = self.now.max(finish);
         let cost = self.flows[&flow].costs[&key];
-        let waiting = siblings(flow).iter().filter(|sibling| self.flows.contains_key(sibling)).count();
+        let waiting = siblings(flow)
+            .into_iter()
+            .filter(|&it| self.flows.contains_key(&it) || waits_elsewhere(it))
+            .count();
         let start = self.now + cost * waiting as u64;
         self.change(flow, |flow| {
             flow.costs.remove(&key);
@@ -95,6 +107,11 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
     /// Whether no flow has anything waiting.
     pub fn is_empty(&self) -> bool {
         self.turns.is_empty()
+    }
+
+    /// How many flows have anything waiting.
+    pub fn flows(&self) -> usize {
+        self.flows.len()
     }
 
     /// The cost of all items.

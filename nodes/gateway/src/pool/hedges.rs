@@ -16,6 +16,8 @@ use super::{Entry, Lane, PerLane, Phase, RequestPool, Route, Serial, Timer, queu
 const FEW_FLOWS: usize = 12;
 /// In each lane.
 const OVERDUE_PER_POLL: usize = 2;
+/// That may be more than slow key nodes can answer at all. While they are needed, one goes for so many that are served.
+const SERVED_PER_OVERDUE: usize = 8;
 /// A held call is looked at again after this part of its wait, and at least a head start.
 const RECHECK_DIVISOR: u64 = 4;
 
@@ -31,6 +33,8 @@ pub struct Hedges {
     /// By [`Age`].
     late: PerLane<[LateCalls; 2]>,
     pub overdue: PerLane<FairQueue<Flow, Serial>>,
+    /// The reads for which no overdue one has gone yet.
+    pub served: PerLane<usize>,
 }
 
 /// First calls that were still unanswered at a review.
@@ -69,14 +73,14 @@ impl Hedges {
         }
     }
 
-    /// Whether calls from before this time are late in many flows, or old values in its own. Anyone can make many flows
-    /// of best effort.
-    fn has_later_than(&self, route: Route, age: Age, before_ms: u64) -> bool {
+    /// Whether calls from before this time are late in many flows, or in its own for want of key nodes. Anyone can make
+    /// many flows of best effort.
+    fn has_later_than(&self, route: Route, age: Age, are_key_nodes_slow: bool, before_ms: u64) -> bool {
         let late = &self.late[route.lane()][age as usize];
         let of_many = late.heads.iter().nth(FEW_FLOWS).filter(|_| route.lane() != Lane::BestEffort);
         let is_older = |(since_ms, _): (u64, Flow)| since_ms < before_ms;
         of_many.copied().is_some_and(is_older)
-            || age == Age::Old && late.head(route.flow).is_some_and(is_older)
+            || (age == Age::Old || are_key_nodes_slow) && late.head(route.flow).is_some_and(is_older)
     }
 }
 
@@ -125,12 +129,17 @@ impl RequestPool {
         let age = if self.fetcher.is_worth_fetching(route) { Age::Old } else { Age::New };
         // The late ones may be waiting for operators, which this one need not be. So it may use key nodes' spare time.
         let may_pass = || age == Age::New && route.lane() != Lane::Awaited && self.are_quick(route.lane());
-        self.hedges.has_later_than(route, age, before_ms) && !(is_overdue && may_pass())
+        self.hedges.has_later_than(route, age, self.needs_slow_answers(route.lane()), before_ms)
+            && !(is_overdue && may_pass())
     }
 
     pub(super) fn poll_overdue(&mut self) {
         for lane in Lane::ALL.into_iter().flat_map(|lane| [lane; OVERDUE_PER_POLL]) {
-            if let Some((serial, _)) = self.hedges.overdue[lane].pop() {
+            if (self.hedges.served[lane] >= SERVED_PER_OVERDUE || !self.needs_slow_answers(lane))
+                && let Some((serial, _)) = self.hedges.overdue[lane].pop()
+            {
+                self.hedges.served[lane] =
+                    self.hedges.served[lane].saturating_sub(SERVED_PER_OVERDUE).min(SERVED_PER_OVERDUE);
                 self.subscribe(serial);
             }
         }

@@ -55,6 +55,17 @@ impl<T> PerLane<T> {
     pub fn new(each: impl FnMut(Lane) -> T) -> Self {
         Self(Lane::ALL.map(each))
     }
+
+    /// Only covered reads have two lanes.
+    pub fn with_other_of_class(&mut self, lane: Lane) -> (&mut T, Option<&T>) {
+        let [awaited, narrow, wide, best_effort] = &mut self.0;
+        match lane {
+            Lane::Awaited => (awaited, None),
+            Lane::Narrow => (narrow, Some(wide)),
+            Lane::Wide => (wide, Some(narrow)),
+            Lane::BestEffort => (best_effort, None),
+        }
+    }
 }
 
 impl<T> Index<Lane> for PerLane<T> {

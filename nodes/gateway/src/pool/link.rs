@@ -6,10 +6,12 @@ use veilpay_reads::Flow;
 
 use super::Serial;
 
-/// A key node's pace is the credit that it has given in about this long.
+/// A key node's pace is the credit that it has given, or the limbs that it has answered, in about this long.
 const PACE_MS: u64 = 500;
-/// It is taken to have given this much more, so that one which had nothing to do is soon tried in earnest.
+/// It is taken to have done this much more, so that one which had nothing to do is soon tried in earnest.
 const BENEFIT_LIMBS: u64 = 2_048;
+/// That is more than a node which lacks cores does. So once its answers are slow, it gets only one narrow read's worth.
+const SLOW_BENEFIT_LIMBS: u64 = 16;
 
 /// A node is behind once it has taken longer than this for a whole block's time, which no one burst explains.
 const SLOW_MS: u64 = 150;
@@ -18,9 +20,8 @@ const BEHIND_AFTER_MS: u64 = 1_000;
 const BEHIND_FOR_MS: u64 = 5_000;
 
 /// A slow node's credit is seconds of its work, by the end of which others would have been asked in its place. So it is
-/// full with this much, once this part of its credit is in use.
+/// full with this much, once a quarter of its credit is in use, or it owes answers for a sixteenth, or those are slow.
 const FULL_MS: u64 = 750;
-const FULL_DIVISOR: i64 = 4;
 
 /// Its queue outlives the stream.
 #[derive(Debug, Default)]
@@ -30,8 +31,16 @@ pub struct Link {
     pub credit: i64,
     /// The most credit that the stream has had. What is missing from that is for wants that the node has yet to take in.
     window: i64,
-    /// It fades over [`PACE_MS`].
+    /// For all wants that it has neither answered nor refused.
+    pub unanswered_limbs: u64,
+    /// For those that it could answer at once. A node whose workers are the limit returns credit long before that.
+    pub owed_limbs: u64,
+    /// These three fade over [`PACE_MS`].
     recent_credit: u64,
+    answered_limbs: f64,
+    owed_limb_ms: f64,
+    /// As of its last answer.
+    pub answers_slowly: bool,
     slow_for_ms: u64,
     behind_for_ms: u64,
     pub late_until_ms: u64,
@@ -42,7 +51,8 @@ pub struct Link {
 impl Link {
     pub fn on_stream(&mut self, is_open: bool) {
         (self.is_open, self.credit, self.window, self.recent_credit) = (is_open, 0, 0, 0);
-        (self.slow_for_ms, self.behind_for_ms) = (0, 0);
+        (self.owed_limbs, self.slow_for_ms, self.behind_for_ms) = (0, 0, 0);
+        (self.unanswered_limbs, self.owed_limb_ms, self.answers_slowly) = (0, 0.0, false);
         self.cancel.clear();
     }
 
@@ -52,7 +62,17 @@ impl Link {
         self.recent_credit = self.recent_credit.saturating_add(credit);
     }
 
+    pub fn on_answer(&mut self, limbs: u64) {
+        self.answered_limbs += limbs as f64;
+        // By Little's law, the quotient is the time that an answer takes.
+        self.answers_slowly =
+            self.owed_limb_ms / self.answered_limbs.max(self.owed_limbs as f64) > SLOW_MS as f64;
+    }
+
     pub fn pass(&mut self, ms: u64) {
+        let kept = PACE_MS as f64 / (PACE_MS + ms) as f64;
+        self.owed_limb_ms = (self.owed_limb_ms + (self.owed_limbs * ms) as f64) * kept;
+        self.answered_limbs *= kept;
         self.recent_credit -= self.recent_credit / (PACE_MS + ms) * ms;
         self.slow_for_ms =
             if self.window > 0 && self.delay_ms() > SLOW_MS { self.slow_for_ms + ms } else { 0 };
@@ -64,7 +84,9 @@ impl Link {
     }
 
     pub fn is_full(&self) -> bool {
-        self.credit < self.window - self.window / FULL_DIVISOR && self.delay_ms() > FULL_MS
+        let has_much =
+            self.window.abs_diff(self.credit).max(4 * self.owed_limbs) > self.window.unsigned_abs() / 4;
+        (has_much || self.answers_slowly) && self.delay_ms() > FULL_MS
     }
 
     pub fn keeps_up(&self) -> bool {
@@ -75,13 +97,31 @@ impl Link {
         self.window > 0 && self.behind_for_ms > 0
     }
 
+    /// Its delay, for choosing among nodes. A slow one also has the work that only finality hides so far. Otherwise it
+    /// would look idle, and be given six seconds of new values.
+    pub fn rank_ms(&self) -> u64 {
+        let hidden = if self.answers_slowly { self.unanswered_limbs - self.owed_limbs } else { 0 };
+        self.delay_with_ms(hidden)
+    }
+
     /// How long the node would take over what it has been given, at its recent pace. A node that has given no credit yet
     /// is not serving. One that lies about this only gets requests that it then has to answer, or be passed over.
     pub fn delay_ms(&self) -> u64 {
+        self.delay_with_ms(0)
+    }
+
+    fn delay_with_ms(&self, hidden_limbs: u64) -> u64 {
         if self.window == 0 {
             return u64::MAX;
         }
-        let ahead = self.window.abs_diff(self.credit).saturating_add(self.queue.total());
-        ahead.saturating_mul(PACE_MS) / self.recent_credit.saturating_add(BENEFIT_LIMBS)
+        let delay_ms =
+            |ahead: u64, pace: u64| ahead.saturating_add(self.queue.total()).saturating_mul(PACE_MS) / pace;
+        let for_answers = match (self.answers_slowly, self.owed_limbs) {
+            (true, owed) => delay_ms(owed + hidden_limbs, self.answered_limbs as u64 + SLOW_BENEFIT_LIMBS),
+            (false, 0) => 0,
+            (false, owed) => delay_ms(owed, self.answered_limbs as u64 + BENEFIT_LIMBS),
+        };
+        delay_ms(self.window.abs_diff(self.credit), self.recent_credit.saturating_add(BENEFIT_LIMBS))
+            .max(for_answers)
     }
 }

@@ -39,6 +39,8 @@ impl RequestPool {
                 gauge!("veilpay_gateway_waiting_requests", "lane" => lane.name(), "for" => wait)
                     .set(f64::from(count) * weight);
             }
+            gauge!("veilpay_gateway_passed_over_requests", "lane" => lane.name())
+                .set(self.backlogs[lane].passed_over() as f64);
             for (call, asks) in ["first", "hedged"].into_iter().zip(self.asks[lane]) {
                 counter!("veilpay_gateway_asks_total", "lane" => lane.name(), "call" => call).absolute(asks);
             }

@@ -13,6 +13,7 @@
 
 mod admission;
 mod answers;
+mod backlog;
 mod hedges;
 mod lane;
 mod link;
@@ -31,7 +32,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use veilpay_fair::FairQueue;
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
 use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
@@ -41,6 +41,7 @@ use admission::Admission;
 pub use admission::{Call, Signature, too_many};
 use answers::Answers;
 pub use answers::{Cursor, Progress};
+use backlog::{Backlog, Place, Wait};
 use hedges::{Age, Hedges};
 pub use lane::{Lane, PerLane};
 use link::Link;
@@ -157,8 +158,13 @@ enum Basis {
 }
 
 impl Entry {
-    fn place_in_backlog(&self, serial: Serial) -> (u64, Serial) {
+    fn place_in_backlog(&self, serial: Serial) -> Place {
         (queued_ms(self.route.map_or(self.opened_ms, |route| route.stands_ms), self.hedge), serial)
+    }
+
+    fn wait(&self, finalized: u64) -> Wait {
+        let since_ms = self.block().is_none_or(|block| block <= finalized).then_some(self.since_ms);
+        Wait { since_ms, setback_ms: self.place_in_backlog(0).0 - self.opened_ms }
     }
 
     /// The block that must be final before any answer can exist.
@@ -202,7 +208,7 @@ pub struct RequestPool {
     relayer: Relayer,
     fetcher: ValueFetcher,
     /// Subscribed requests that are in no key node's queue yet.
-    backlogs: PerLane<FairQueue<Flow, (u64, Serial)>>,
+    backlogs: PerLane<Backlog>,
     hedges: Hedges,
     /// Those that have been fetched, and wait for key nodes.
     old_values: PerClass<HashSet<Serial>>,
@@ -263,9 +269,13 @@ impl RequestPool {
 
     /// The request's last caller has gone.
     pub fn close(&mut self, id: RequestId) {
-        if let Some(&serial) = self.serials.get(&id) {
-            self.remove(serial);
+        let Some(&serial) = self.serials.get(&id) else { return };
+        let entry = &self.entries[&serial];
+        let is_at_key_nodes = !entry.asked.chosen.is_empty() && entry.answers.len() < self.threshold;
+        if let Some(route) = entry.route.filter(|_| is_at_key_nodes && entry.hedge == 0) {
+            self.backlogs[route.lane()].on_abandoned(self.polled_ms.saturating_sub(entry.since_ms));
         }
+        self.remove(serial);
     }
 
     pub fn on_chain(&mut self, update: &ChainUpdate, now_ms: u64) {

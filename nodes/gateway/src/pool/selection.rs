@@ -3,7 +3,8 @@
 //! Asking all is quickest, but a threshold of answers is enough, and a slow node that is asked for everything answers
 //! only what no longer needs it. So whenever many requests are under way, each goes to the threshold that should be
 //! quickest. Stragglers are replaced one for one, and the rest are asked only if the reader is still not satisfied.
-//! Payslips go to all, unless they need some of the key nodes that are behind with payslips. Those then share them.
+//! Payslips, and the requests of a quiet hour, go to all, unless they need some of the key nodes that are behind. Those
+//! then share them.
 
 use veilpay_protocol::Class;
 use veilpay_reads::NodeSet;
@@ -23,6 +24,8 @@ const STRAGGLERS_MS: u64 = 150;
 /// this part of its wait, which is less than the head start that key nodes give the first gateway.
 const STRAGGLERS_DIVISOR: u64 = 40;
 const MAX_STRAGGLERS_MS: u64 = 2_000;
+/// However slow the others are, one of them is asked in a straggler's place after this long.
+const MAX_PATIENCE_MS: u64 = 60_000;
 /// Key nodes that are this quick count as equal. Every gateway then draws alike, and the work is spread evenly.
 const QUICK_MS: u64 = STRAGGLERS_MS / 2;
 /// Credit does not show a node that withholds, or has yet to see a block. So a straggler counts as slower for this long.
@@ -69,7 +72,8 @@ impl RequestPool {
         let may_spare = match entry.route.map(|route| route.basis) {
             // It has started over, and the answers that it has kept would set no timer.
             _ if entry.answers.heard() > 0 => false,
-            _ if lane == Lane::Awaited => self.needs_some_that_are_behind(lane),
+            _ if lane != Lane::BestEffort && self.needs_some_that_are_behind(lane) => true,
+            _ if lane == Lane::Awaited => false,
             _ if has_values => {
                 key_nodes.len() < self.key_nodes || self.old_values[lane.class()].len() > FEW_OLD_VALUES
             }
@@ -98,6 +102,9 @@ impl RequestPool {
             self.ask_the_rest_at(serial, due_ms);
         } else if heard == tolerated + 1 {
             entry.asked.straggling_from_ms = now_ms;
+            if let Some(rest_ms) = entry.asked.rest_ms.take() {
+                self.timers.remove(&(rest_ms, serial, Timer::AskTheRest));
+            }
             self.timers.insert((due_ms, serial, Timer::Stragglers));
         // Until more than may be bad have answered, the rest could not make up a threshold. They are asked in the end
         // all the same, so that the reader is told what it waits for.
@@ -114,9 +121,15 @@ impl RequestPool {
         let spares = self.quickest(lane, entry.lot(), entry.asked.chosen, missing);
         // If the spares are as slow as the stragglers, asking them would only make both slower.
         let delay_ms = spares.iter().map(|at| self.links[lane][at].delay_ms()).max().unwrap_or(0);
-        let patience_ms = delay_ms.saturating_mul(2).min(GRACE_MS);
-        if now_ms < entry.asked.straggling_from_ms + patience_ms {
-            self.timers.insert((now_ms + STRAGGLERS_MS.max(patience_ms / 4), serial, Timer::Stragglers));
+        // Only answers prove a long delay. Without them it is a guess.
+        let is_proven = spares.iter().all(|at| self.links[lane][at].answers_slowly);
+        let patience_ms = delay_ms.saturating_mul(2).min(if is_proven { MAX_PATIENCE_MS } else { GRACE_MS });
+        if delay_ms > STRAGGLERS_MS && now_ms < entry.asked.straggling_from_ms + patience_ms {
+            self.timers.insert((
+                now_ms + STRAGGLERS_MS.max(patience_ms.min(GRACE_MS) / 4),
+                serial,
+                Timer::Stragglers,
+            ));
             return;
         }
         for late in entry.asked.chosen.except(entry.asked.answered).iter() {
@@ -147,6 +160,13 @@ impl RequestPool {
         self.links[lane].iter().filter(|link| link.delay_ms() <= QUICK_MS).count() >= self.threshold
     }
 
+    /// Whether each read needs a key node whose answers have been slow for a while.
+    pub(super) fn needs_slow_answers(&self, lane: Lane) -> bool {
+        let open = self.links[lane].iter().filter(|link| link.is_open);
+        let slow = open.clone().filter(|link| link.answers_slowly && link.is_behind()).count();
+        slow > 0 && open.count() - slow < self.threshold
+    }
+
     fn needs_some_that_are_behind(&self, lane: Lane) -> bool {
         let [keeping_up, behind] = [Link::keeps_up, Link::is_behind]
             .map(|is| self.links[lane].iter().filter(|link| is(link)).count());
@@ -167,7 +187,7 @@ impl RequestPool {
         let rank = |at: usize| {
             let link = &self.links[lane][at];
             let penalty_ms = if self.polled_ms < link.late_until_ms { STRAGGLERS_MS } else { 0 };
-            (link.delay_ms().max(QUICK_MS).saturating_add(penalty_ms), (at + lot) % self.key_nodes, at)
+            (link.rank_ms().max(QUICK_MS).saturating_add(penalty_ms), (at + lot) % self.key_nodes, at)
         };
         let mut ranks: Vec<_> = self.reachable(lane).except(except).iter().map(rank).collect();
         ranks.sort_unstable();

@@ -9,7 +9,7 @@ use veilpay_protocol::stream::{Delivery, Refused, Shares, Want, WantShares};
 use veilpay_protocol::wire::MAX_ASK;
 use veilpay_reads::{Flow, NodeSet};
 
-use super::{Basis, Entry, Lane, Phase, RequestPool, Route, Serial, Timer};
+use super::{Basis, Entry, Lane, Link, Phase, RequestPool, Route, Serial, Timer};
 
 /// Keeps a message well within its bound in bytes, however its requests are padded.
 pub const LIMBS_PER_MESSAGE: u64 = 4_096;
@@ -29,6 +29,8 @@ pub struct Asked {
     pub sent: NodeSet,
     pub answered: NodeSet,
     refused: NodeSet,
+    /// Those at whose links it counts as owed.
+    timed: NodeSet,
     /// Those of `refused` that say that the request is not allowed.
     doubting: NodeSet,
     /// Those that are to send the ciphertexts, on any stream. They are more than may be bad, so any threshold of right
@@ -47,8 +49,13 @@ impl Asked {
         self.sent.except(self.answered)
     }
 
+    fn unanswered(&self) -> NodeSet {
+        self.owing().except(self.refused)
+    }
+
     fn forget(&mut self, key_nodes: NodeSet) {
-        let sets = [&mut self.sent, &mut self.answered, &mut self.refused, &mut self.doubting];
+        let sets =
+            [&mut self.timed, &mut self.sent, &mut self.answered, &mut self.refused, &mut self.doubting];
         sets.into_iter().for_each(|set| *set = set.except(key_nodes));
     }
 }
@@ -93,6 +100,12 @@ impl RequestPool {
             }
             let want = entry.want(key_node, self.stats.finalized);
             entry.asked.sent = entry.asked.sent.with(key_node);
+            link.unanswered_limbs += cost;
+            let is_final = entry.block().is_none_or(|block| block <= self.stats.finalized);
+            if !entry.values.is_empty() && is_final || entry.answers.heard() > tolerated {
+                entry.asked.timed = entry.asked.timed.with(key_node);
+                link.owed_limbs += cost;
+            }
             (link.credit, link.has_sent) = (link.credit.saturating_sub_unsigned(want.credit()), true);
             limbs += cost
                 + entry.values.iter().map(|value| value.size_bytes() as u64 / BYTES_PER_LIMB).sum::<u64>();
@@ -115,7 +128,9 @@ impl RequestPool {
             {
                 continue;
             }
-            let heard_before = entry.answers.heard();
+            let (heard_before, link) = (entry.answers.heard(), &mut self.links[lane][key_node]);
+            entry.uncount_at(link, key_node);
+            entry.asked.timed = entry.asked.timed.without(key_node);
             let (asked, answers_before) = (&mut entry.asked, entry.answers.len());
             // Readers look up any epoch that is new to them, so no key node may make them wait for a false one.
             let outcome =
@@ -125,6 +140,7 @@ impl RequestPool {
                 Ok(()) => {
                     new_limbs += if entry.answers.heard() > heard_before { entry.cost } else { 0 };
                     asked.answered = asked.answered.with(key_node);
+                    link.on_answer(entry.cost);
                     (asked.refused, asked.doubting) =
                         (asked.refused.without(key_node), asked.doubting.without(key_node));
                 }
@@ -133,6 +149,12 @@ impl RequestPool {
                     (asked.refused, asked.doubting) =
                         (asked.refused.with(key_node), asked.doubting.with(key_node));
                 }
+            }
+            // An honest node has answered, so the others no longer wait for operators or for finality.
+            if heard_before == tolerated && entry.answers.heard() > tolerated {
+                let due = asked.unanswered().except(asked.timed);
+                due.iter().for_each(|at| self.links[lane][at].owed_limbs += entry.cost);
+                asked.timed = asked.timed.union(due);
             }
             if asked.spares_some && entry.answers.heard() > heard_before {
                 self.on_heard(serial, now_ms);
@@ -145,6 +167,8 @@ impl RequestPool {
             }
             if answers_before < self.threshold {
                 self.stats.served(now_ms - entry.opened_ms, now_ms);
+                self.backlogs[lane].on_served();
+                self.hedges.served[lane] += 1;
                 self.old_values[lane.class()].remove(&serial);
                 self.hedges.forget(entry, serial);
             }
@@ -170,13 +194,16 @@ impl RequestPool {
     pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
         self.old_values[route.class].remove(&serial);
         self.hedges.forget(entry, serial);
-        let queues = [&mut self.fetcher.queues[route.class], &mut self.backlogs[route.lane()]];
-        if queues.into_iter().any(|queue| queue.remove(route.flow, entry.place_in_backlog(serial))) {
+        let place = entry.place_in_backlog(serial);
+        if self.fetcher.queues[route.class].remove(route.flow, place)
+            || self.backlogs[route.lane()].remove(route.flow, place)
+        {
             return;
         }
         // A key node that has answered a payslip stands by those that have not, until it hears that the reader has gone.
         let wanting = if route.lane() == Lane::Awaited { entry.asked.sent } else { entry.asked.owing() };
         for (key_node, link) in self.links[route.lane()].iter_mut().enumerate() {
+            entry.uncount_at(link, key_node);
             if wanting.contains(key_node) {
                 link.cancel.push(entry.id);
             } else if entry.asked.chosen.except(entry.asked.sent).contains(key_node) {
@@ -217,7 +244,9 @@ impl RequestPool {
         }
         while self.links[lane][key_node].queue.is_empty() && !self.backlogs[lane].is_empty() {
             let key_nodes = self.first_asked(lane, key_node)?;
-            let ((_, serial), _) = self.backlogs[lane].pop_sharing(Flow::siblings)?;
+            let wait_of = |serial| self.entries[&serial].wait(self.stats.finalized);
+            let (backlog, beside) = self.backlogs.with_other_of_class(lane);
+            let serial = backlog.pop(beside, self.polled_ms, wait_of)?;
             self.ask_first(key_nodes, serial, lane);
         }
         self.links[lane][key_node].queue.pop_sharing(Flow::siblings)
@@ -234,6 +263,13 @@ impl RequestPool {
 }
 
 impl Entry {
+    /// The key node has replied, or is no longer waited for.
+    fn uncount_at(&self, link: &mut Link, key_node: usize) {
+        let cost_if_in = |set: NodeSet| if set.contains(key_node) { self.cost } else { 0 };
+        link.unanswered_limbs -= cost_if_in(self.asked.unanswered());
+        link.owed_limbs -= cost_if_in(self.asked.timed);
+    }
+
     /// Once more answers count than may be bad, the right ciphertexts are here.
     fn needs_a_carrier(&self, tolerated: usize) -> bool {
         self.values.is_empty()

@@ -60,14 +60,22 @@ struct Read {
     /// When an answer could first exist.
     due_ms: u64,
     opened_ms: Option<u64>,
+    has_timed_out: bool,
     /// By the order in which it calls its gateways.
     calls: [Option<Cursor>; 3],
     answers: NodeSet,
 }
 
+impl Read {
+    fn is_waiting(&self) -> bool {
+        self.opened_ms.is_none() && !self.has_timed_out
+    }
+}
+
 enum Step {
     Call(usize),
     HangUp,
+    TimeOut,
 }
 
 pub struct Fleet {
@@ -77,6 +85,11 @@ pub struct Fleet {
     pub health: [Health; 13],
     /// The first so many gateways take calls, and do nothing.
     pub silent_gateways: usize,
+    /// After so long a reader hangs up, and signs a new request.
+    pub timeout_ms: Option<u64>,
+    /// A few of them have most readers, unless `firms_are_equal`.
+    pub firms: u32,
+    pub firms_are_equal: bool,
     reads: Vec<Read>,
     places: HashMap<RequestId, usize>,
     steps: BTreeMap<u64, Vec<(usize, Step)>>,
@@ -105,6 +118,9 @@ impl Fleet {
             key_nodes: (0..13).map(|_| KeyNode::default()).collect(),
             health: [health; 13],
             silent_gateways: 0,
+            timeout_ms: None,
+            firms: FIRMS,
+            firms_are_equal: false,
             reads: Vec::new(),
             places: HashMap::default(),
             steps: BTreeMap::new(),
@@ -153,13 +169,19 @@ impl Fleet {
         self.reads.iter().filter(|read| read.opened_ms.is_some()).count() * 8 / GATEWAYS
     }
 
+    /// As for eight gateways.
+    pub fn waiting(&self) -> usize {
+        self.reads.iter().filter(|read| read.is_waiting()).count() * 8 / GATEWAYS
+    }
+
     /// Of all key nodes together, as for eight gateways.
     pub fn asks(&self) -> usize {
         self.asks * 8 / GATEWAYS
     }
 
     fn plan(&mut self, kind: Kind, events: &mut Vec<Event>) {
-        let (place, firm) = (self.reads.len(), f64::from(FIRMS).powf(self.rng.r#gen()) as u32);
+        let (place, firms, lot) = (self.reads.len(), f64::from(self.firms), self.rng.r#gen::<f64>());
+        let firm = if self.firms_are_equal { firms * lot } else { firms.powf(lot) } as u32;
         let reader = Address::left_padding_from(&[&place.to_be_bytes()[..], &firm.to_be_bytes()].concat());
         let (final_ms, within_ms) = (self.now_ms + FINALITY_BLOCKS * 1_000, self.rng.gen_range(0..1_000));
         let (handles, calls_ms, due_ms) = match kind {
@@ -176,10 +198,27 @@ impl Fleet {
             let grant = PermanentGrant { reader, grantor: firm_of(reader), handles: handles.clone() };
             events.push(Event::GrantedForever(grant));
         }
+        self.ask(kind, reader, handles, calls_ms, due_ms);
+    }
+
+    fn ask(&mut self, kind: Kind, reader: Address, handles: Vec<Handle>, calls_ms: u64, due_ms: u64) {
+        let place = self.reads.len();
+        if let Some(timeout_ms) = self.timeout_ms {
+            self.steps.entry(due_ms + timeout_ms).or_default().push((place, Step::TimeOut));
+        }
         let request = Request::new(reader, handles, U256::from(place).into(), u64::MAX);
         let (id, answers) = (request.id(&self.network), NodeSet::default());
         self.places.insert(id, place);
-        self.reads.push(Read { kind, id, request, due_ms, opened_ms: None, calls: [None; 3], answers });
+        self.reads.push(Read {
+            kind,
+            id,
+            request,
+            due_ms,
+            opened_ms: None,
+            has_timed_out: false,
+            calls: [None; 3],
+            answers,
+        });
         for (rank, at_ms) in
             [calls_ms, due_ms + HEDGE_STEP_MS, due_ms + 2 * HEDGE_STEP_MS].into_iter().enumerate()
         {
@@ -192,7 +231,7 @@ impl Fleet {
         for (place, step) in std::mem::replace(&mut self.steps, later).into_values().flatten() {
             let read = &mut self.reads[place];
             match step {
-                Step::Call(rank) if read.opened_ms.is_none() => {
+                Step::Call(rank) if read.is_waiting() => {
                     let (hedge, signature) =
                         (read.calls.iter().flatten().count() as u8, Signature::default());
                     let call =
@@ -201,7 +240,13 @@ impl Fleet {
                     let call = Call::new(&self.network, call).unwrap();
                     self.pools[(place + rank) % GATEWAYS].open(call, [127, 0, 0, 1].into(), self.now_ms);
                 }
-                Step::Call(_) => {}
+                Step::TimeOut if read.is_waiting() => {
+                    read.has_timed_out = true;
+                    self.pools.iter_mut().for_each(|pool| pool.close(read.id));
+                    let (kind, Request { reader, handles, .. }) = (read.kind, read.request.clone());
+                    self.ask(kind, reader, handles, self.now_ms + 1, self.now_ms + 1);
+                }
+                Step::Call(_) | Step::TimeOut => {}
                 Step::HangUp => (0..3).for_each(|rank| self.pools[(place + rank) % GATEWAYS].close(read.id)),
             }
         }
@@ -268,7 +313,7 @@ impl Fleet {
             _ => unreachable!("all reads are direct"),
         };
         for (&(gateway, lane), stream) in node.streams.range_mut((self.silent_gateways, Lane::Awaited)..) {
-            self.pools[gateway].on_push(at, lane, std::mem::take(&mut stream.push), self.now_ms);
+            self.pools[gateway].on_push(at, lane, stream.take_push(health), self.now_ms);
             // An outbox holds two.
             for message in std::iter::from_fn(|| self.pools[gateway].next_message(at, lane)).take(2) {
                 self.asks += message.add.len();

@@ -22,6 +22,8 @@ pub struct Health {
     pub blocks_behind: u64,
     /// It stands still for so long in every second.
     pub stall_ms: u64,
+    /// Its workers are the limit, so it returns credit as soon as a want comes.
+    pub is_generous: bool,
 }
 
 #[derive(Default)]
@@ -39,7 +41,9 @@ pub struct Stream {
     /// With whether it has been judged.
     wanted: HashMap<RequestId, (Want, bool)>,
     by_head: BTreeMap<u64, Vec<RequestId>>,
-    pub push: Shares,
+    /// Credit that has been returned early.
+    advanced: u64,
+    push: Shares,
 }
 
 impl Stream {
@@ -51,6 +55,13 @@ impl Stream {
     pub fn receive(&mut self, WantShares { cancel, add }: WantShares, id_of: impl Fn(&Want) -> RequestId) {
         self.unread.extend(cancel.into_iter().map(|id| (id, None)));
         self.unread.extend(add.into_iter().map(|want| (id_of(&want), Some(want))));
+    }
+
+    pub fn take_push(&mut self, health: Health) -> Shares {
+        let unread = self.unread.iter().filter_map(|(_, want)| want.as_ref());
+        let early = if health.is_generous { unread.map(Want::credit).sum() } else { 0 };
+        self.push.credit = self.push.credit + early - std::mem::replace(&mut self.advanced, early);
+        std::mem::take(&mut self.push)
     }
 
     fn advance(&mut self, id: RequestId, head: u64) {

@@ -4,11 +4,12 @@
 
 mod fleet;
 mod key_node;
+mod timeouts;
 
 use fleet::{Fleet, Kind};
 use key_node::Health;
 
-const WELL: Health = Health { per_s: 24_000, blocks_behind: 0, stall_ms: 0 };
+const WELL: Health = Health { per_s: 24_000, blocks_behind: 0, stall_ms: 0, is_generous: false };
 /// As on a machine of which other tenants take a third.
 const SLOW: Health = Health { per_s: 7_000, stall_ms: 200, ..WELL };
 const DEAD: Health = Health { per_s: 0, ..WELL };
@@ -52,6 +53,27 @@ fn five_slow_key_nodes_share_a_flood_and_uncomputed_values_do_not_triple_it() {
 }
 
 #[test]
+fn five_slow_key_nodes_share_old_values_even_if_their_credit_does_not_show_that_they_are_slow() {
+    let mut fleet = Fleet::new(WELL);
+    for (health, per_s) in fleet.health.iter_mut().zip([1_000, 2_000, 2_000, 3_000, 4_000]) {
+        *health = Health { per_s, is_generous: true, ..SLOW };
+    }
+    assert!(measure(&mut fleet, 15, [0, 0, 8_000, 0, 0]).old_value_p99_ms < 2_000);
+}
+
+#[test]
+fn five_key_nodes_that_lack_cores_share_a_light_load_of_any_kind() {
+    for kind in [Kind::Payslip, Kind::Statement, Kind::OldValue, Kind::Unrecorded] {
+        let mut fleet = Fleet::new(WELL);
+        fleet.health[..5].fill(Health { per_s: 64, is_generous: true, ..WELL });
+        // Twice what one of them can do.
+        let load = Kind::ALL.map(|it| if it == kind { 128 } else { 0 });
+        fleet.play(60, load);
+        assert!(measure(&mut fleet, 120, load).opened_per_s >= 124, "{kind:?}");
+    }
+}
+
+#[test]
 fn old_values_are_quick_while_two_key_nodes_are_dead_and_two_are_slow_and_twenty_blocks_behind() {
     let mut fleet = fleet_before(PEAK);
     fleet.health[..2].fill(DEAD);
@@ -85,8 +107,9 @@ fn a_backlog_whose_readers_all_hedge_drains_nearly_as_fast_as_key_nodes_can_answ
     fleet.health.fill(WELL);
     fleet.health[..5].fill(SLOW);
     let possible_per_s = (5 * SLOW.per_s + 8 * WELL.per_s) as usize / 9;
-    // That is the whole backlog. At first the slow nodes still work off what they had been sent.
-    assert!(measure(&mut fleet, 14, [0, 0, 5_000, 0, 0]).opened_per_s > possible_per_s * 8 / 10);
+    // Together that is the whole backlog.
+    let [first, rest] = [8, 6].map(|seconds| measure(&mut fleet, seconds, [0, 0, 5_000, 0, 0]).opened_per_s);
+    assert!(first.min((8 * first + 6 * rest) / 14) > possible_per_s * 8 / 10);
 }
 
 #[test]

@@ -53,6 +53,25 @@ fn firms_share_the_credit_for_wide_requests_equally_whatever_else_they_ask_for()
 }
 
 #[test]
+fn a_firm_gains_no_turns_by_asking_for_narrow_and_wide_values_at_once() {
+    let mut world = World::busy();
+    let wide = world.flood(40, permanent(FIRM));
+    let narrow: Vec<_> = (0..600).map(|_| world.open(permanent(FIRM)).1).collect();
+    let other = world.flood(40, permanent(OTHER_FIRM));
+    (9..13).for_each(|key_node| world.disconnect(key_node));
+    // A key node gives each firm half of its work, and divides the first one's between its two kinds.
+    for key_node in 0..9 {
+        world.give_credit(key_node, Lane::Narrow, 10 * 264);
+        world.give_credit(key_node, Lane::Wide, 30 * 264);
+    }
+    world.pass(5 * POLL_MS);
+    let asked = world.asked_of(0);
+    let count = |ids: &[_]| asked.iter().filter(|&id| ids.contains(id)).count();
+    let limbs = [count(&wide) * 264 + count(&narrow) * 16, count(&other) * 264];
+    assert!(limbs[0].abs_diff(limbs[1]) <= 2 * 264, "{limbs:?}");
+}
+
+#[test]
 fn grantors_without_a_quota_share_a_little_room_and_their_own_credit_and_delay_nobody_who_has_one() {
     let mut world = World::busy();
     let flood = world.flood(1000, permanent(NO_QUOTA));

@@ -1,0 +1,124 @@
+//! One lane's requests that no key node has been told of, and the order in which they go.
+//!
+//! Oldest first gives the shortest worst wait, but only while readers stay. Once the wait nears their time-out, all work
+//! goes to those who are about to leave, and nobody is served. A reader does not say how long it will stay, so the
+//! backlog goes by the work that it sees wasted. From then until it is empty, it serves those who have just come, and
+//! **passes over** the others. Those together have one flow's turns and all spare ones, newest first.
+
+use std::cmp::Reverse;
+
+use foldhash::HashMap;
+use veilpay_fair::FairQueue;
+use veilpay_reads::Flow;
+
+use super::Serial;
+
+/// A request has just come for this long.
+const FRESH_MS: u64 = 1_000;
+/// Readers are leaving if over one in so many does, and so many more than that have.
+const WASTE_DIVISOR: u32 = 8;
+
+/// The time by which a request stands in its flow.
+pub type Place = (u64, Serial);
+/// The same among those that were passed over, where a setback makes a request older.
+type LaterPlace = Reverse<(i64, Serial)>;
+
+#[derive(Clone, Copy)]
+pub struct Wait {
+    /// From when it could have been answered. None while its block is not final.
+    pub since_ms: Option<u64>,
+    /// How far it stands behind a new first call that came with it.
+    pub setback_ms: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Backlog {
+    in_order: FairQueue<Flow, Place>,
+    passed_over: FairQueue<Flow, LaterPlace>,
+    later_places: HashMap<Serial, LaterPlace>,
+    /// Since those that were passed over had one.
+    turns: usize,
+    /// Each reader who left adds [`WASTE_DIVISOR`], and each who was served takes one away.
+    waste: u32,
+    are_readers_leaving: bool,
+}
+
+impl Backlog {
+    pub fn push(&mut self, flow: Flow, place: Place, cost: u64) {
+        if self.is_empty() {
+            (self.waste, self.are_readers_leaving) = (0, false);
+        }
+        self.in_order.push(flow, place, cost);
+    }
+
+    /// Returns whether the request was here.
+    pub fn remove(&mut self, flow: Flow, place @ (_, serial): Place) -> bool {
+        self.in_order.remove(flow, place)
+            || self.later_places.remove(&serial).is_some_and(|later| self.passed_over.remove(flow, later))
+    }
+
+    /// A tenant's turn is shared with what it has in the backlog `beside` this one, which the same workers serve.
+    pub fn pop(
+        &mut self,
+        beside: Option<&Self>,
+        now_ms: u64,
+        wait_of: impl Fn(Serial) -> Wait,
+    ) -> Option<Serial> {
+        let is_beside =
+            |flow| beside.is_some_and(|it| it.in_order.held_by(flow) + it.passed_over.held_by(flow) > 0);
+        if self.are_readers_leaving {
+            self.pass_over(now_ms, wait_of);
+        }
+        if self.turns >= self.in_order.flows()
+            && let Some((Reverse((_, serial)), _)) =
+                self.passed_over.pop_sharing_with(Flow::siblings, is_beside)
+        {
+            self.turns = 0;
+            self.later_places.remove(&serial);
+            return Some(serial);
+        }
+        self.turns += usize::from(!self.passed_over.is_empty());
+        self.in_order.pop_sharing_with(Flow::siblings, is_beside).map(|((_, serial), _)| serial)
+    }
+
+    pub fn on_served(&mut self) {
+        self.waste = self.waste.saturating_sub(1);
+    }
+
+    /// Key nodes had been chosen for a first call, and its reader has left without their answers.
+    pub fn on_abandoned(&mut self, waited_ms: u64) {
+        if waited_ms > FRESH_MS && !self.are_readers_leaving {
+            self.waste += WASTE_DIVISOR;
+            self.are_readers_leaving = self.waste >= WASTE_DIVISOR * WASTE_DIVISOR;
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_order.is_empty() && self.passed_over.is_empty()
+    }
+
+    /// In limbs.
+    pub fn total(&self) -> u64 {
+        self.in_order.total() + self.passed_over.total()
+    }
+
+    pub fn passed_over(&self) -> usize {
+        self.later_places.len()
+    }
+
+    /// Until the next in order has just come. A replay or a hedged call gains nothing on its own flow by that.
+    fn pass_over(&mut self, now_ms: u64, wait_of: impl Fn(Serial) -> Wait) {
+        while let Some((flow, cost)) = self.in_order.next_turn() {
+            let place @ (_, serial) = self.in_order.keys(flow).next().expect("it is that flow's turn");
+            let Wait { since_ms, setback_ms } = wait_of(serial);
+            let since_ms = since_ms.unwrap_or(now_ms);
+            if now_ms <= since_ms + FRESH_MS && (setback_ms == 0 || self.passed_over.held_by(flow) == 0) {
+                return;
+            }
+            let later = Reverse(((since_ms as i64).saturating_sub_unsigned(setback_ms), serial));
+            self.in_order.remove(flow, place);
+            self.passed_over.push(flow, later, cost);
+            self.later_places.insert(serial, later);
+        }
+    }
+}

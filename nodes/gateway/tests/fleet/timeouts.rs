@@ -1,0 +1,49 @@
+//! Readers who give up after ten seconds and ask again, as the shipped clients advise, at 2.5 times what key nodes can do.
+
+use crate::fleet::{FINALITY_BLOCKS, Fleet, Kind};
+use crate::key_node::Health;
+use crate::{DEAD, WELL, measure};
+
+/// Nine key nodes are left, so each is needed for every read.
+const KEY_NODE_PER_S: u32 = 2_000;
+
+fn assert_serves_at_capacity(kind: Kind, firms: u32, firms_are_equal: bool) {
+    let mut fleet = Fleet::new(Health { per_s: KEY_NODE_PER_S, ..WELL });
+    fleet.health[..4].fill(DEAD);
+    (fleet.timeout_ms, fleet.firms, fleet.firms_are_equal) = (Some(10_000), firms, firms_are_equal);
+    // Even a payslip that has been answered is cancelled, which takes a key node a tenth as long again.
+    let capacity_per_s = if kind == Kind::Payslip { KEY_NODE_PER_S * 10 / 11 } else { KEY_NODE_PER_S };
+    let flood = Kind::ALL.map(|it| if it == kind { capacity_per_s * 5 / 2 } else { 0 });
+    if kind != Kind::OldValue {
+        fleet.play(FINALITY_BLOCKS, flood);
+    }
+    let least_per_s = capacity_per_s as usize * 8 / 10;
+    // Before anybody has given up, and after.
+    for seconds in [10, 20] {
+        assert!(measure(&mut fleet, seconds, flood).opened_per_s >= least_per_s);
+    }
+    while let waiting @ 1.. = fleet.waiting() {
+        assert!(measure(&mut fleet, 10, [0; 5]).opened_per_s >= least_per_s.min(waiting * 8 / 100));
+        assert!(fleet.waiting() < waiting);
+    }
+}
+
+#[test]
+fn one_firms_old_values_are_served_at_capacity_during_a_flood_and_after_it() {
+    assert_serves_at_capacity(Kind::OldValue, 1, false);
+}
+
+#[test]
+fn so_are_those_of_firms_that_have_one_reader_each() {
+    assert_serves_at_capacity(Kind::OldValue, 600_000, true);
+}
+
+#[test]
+fn so_are_the_new_values_of_large_and_small_firms() {
+    assert_serves_at_capacity(Kind::Unrecorded, 25_000, false);
+}
+
+#[test]
+fn so_are_payslips() {
+    assert_serves_at_capacity(Kind::Payslip, 20, true);
+}
