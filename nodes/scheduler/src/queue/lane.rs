@@ -34,12 +34,12 @@ pub struct Lane {
 impl Lane {
     pub fn new(priority: Priority, policy: LanePolicy, slots: u64) -> Self {
         let (loads, lines, sponsors) = Default::default();
-        let (share, early) = (share(policy, slots), Line::new(priority));
+        let (share, early) = (Share::new(policy.percent, savings_us(policy, slots)), Line::new(priority));
         Self { priority, share, loads, policy, early, lines, sponsors, limit_us: 0, head: 0, now_us: 0 }
     }
 
     pub fn resize(&mut self, slots: u64) {
-        self.share = share(self.policy, slots);
+        self.share.resize(savings_us(self.policy, slots));
     }
 
     pub fn len(&self) -> usize {
@@ -96,6 +96,6 @@ impl Lane {
     }
 }
 
-fn share(policy: LanePolicy, slots: u64) -> Share {
-    Share::new(policy.percent, slots * policy.savings_s * 1_000_000 * policy.percent / 100)
+fn savings_us(policy: LanePolicy, slots: u64) -> u64 {
+    slots * policy.savings_s * 1_000_000 * policy.percent / 100
 }

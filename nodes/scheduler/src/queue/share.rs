@@ -14,6 +14,15 @@ impl Share {
         Self { percent, burst_us, credit_us: burst_us }
     }
 
+    /// It stays as full as it was, and keeps its debt. Only work earns credit, however often workers come and go.
+    pub fn resize(&mut self, burst_us: u64) {
+        let before_us = std::mem::replace(&mut self.burst_us, burst_us as i64);
+        if self.has_credit() {
+            self.credit_us =
+                (i128::from(self.credit_us) * i128::from(burst_us) / i128::from(before_us)) as i64;
+        }
+    }
+
     pub fn has_credit(&self) -> bool {
         self.credit_us > 0
     }

@@ -156,6 +156,22 @@ fn other_requests_pass_payslips_only_after_a_wait_and_by_their_lanes_share() {
 }
 
 #[test]
+fn a_lane_gains_nothing_when_workers_report_or_come_and_go() {
+    let passed = |crews: &[u64]| {
+        let mut rig = Rig::new(1);
+        let (payslips, others) = (payslips(&mut rig, 1, 100), requested_products(&mut rig, 2, 100));
+        rig.commit_empty(REQUESTS_WAIT_BLOCKS + 1);
+        while !payslips.iter().all(|&payslip| rig.has(payslip)) {
+            crews.iter().for_each(|&slots| rig.resize(slots));
+            let job = rig.next_job().unwrap();
+            rig.finish(job);
+        }
+        others.iter().filter(|&&other| rig.has(other)).count()
+    };
+    assert_eq!([passed(&[1]), passed(&[8, 1])], [passed(&[]); 2]);
+}
+
+#[test]
 fn an_advance_waits_neither_for_its_own_firms_payslips_nor_for_its_statements() {
     let mut rig = Rig::new(1);
     for payslip in payslips(&mut rig, 1, 1000) {

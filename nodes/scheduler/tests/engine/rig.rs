@@ -197,6 +197,10 @@ impl Rig {
         self.finalized = number;
     }
 
+    pub fn resize(&mut self, slots: u64) {
+        self.engine.resize(Capacity { slots, costs: COSTS });
+    }
+
     /// A new engine on the same archive, which has seen only the finalized blocks.
     pub fn restart(&mut self) {
         let capacity = Capacity { slots: self.slots, costs: COSTS };
