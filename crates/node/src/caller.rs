@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use axum::{
@@ -20,6 +20,12 @@ use crate::{Member, Meter, caller_at};
 
 /// A credential is renewed when half of this has passed, so the two clocks may differ by the other half.
 const LIFETIME_S: u64 = 3600;
+/// A credential that has expired may only have met a wrong clock, at either end. Its bearer is asked again this soon.
+const ASK_AGAIN_S: u64 = 10;
+
+/// On a call with a credential, for how long the verdict on that holds.
+#[derive(Clone, Copy)]
+pub(crate) struct VerdictHolds(pub Duration);
 
 /// Who makes a call, by its credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +66,13 @@ impl Caller {
 pub fn identify_callers(router: Router, network: Arc<Network>, callee: Address) -> Router {
     let verifier = Arc::new(Verifier { network, callee, verified: Mutex::default() });
     router.layer(map_request(move |mut request: Request| {
-        let header = request.headers().get(AUTHORIZATION);
-        let seat = header.and_then(|header| verifier.seat(header, unix_now()));
+        let (header, now) = (request.headers().get(AUTHORIZATION), unix_now());
+        let credential = header.and_then(|header| header.to_str().ok()?.parse::<Credential>().ok());
+        let seat = credential.and_then(|credential| verifier.seat(credential, now));
+        if let Some(Credential { expiry, .. }) = credential {
+            let holds_s = expiry.saturating_sub(now).clamp(ASK_AGAIN_S, LIFETIME_S);
+            request.extensions_mut().insert(VerdictHolds(Duration::from_secs(holds_s)));
+        }
         request.extensions().get::<Meter>().inspect(|meter| meter.called_by(seat.map(Member::Seat)));
         if let Some(seat) = seat {
             request.extensions_mut().insert(seat);
@@ -78,8 +89,10 @@ struct Verifier {
 }
 
 impl Verifier {
-    fn seat(&self, header: &HeaderValue, now: u64) -> Option<Seat> {
-        let credential = header.to_str().ok()?.parse::<Credential>().ok().filter(|it| now <= it.expiry)?;
+    fn seat(&self, credential: Credential, now: u64) -> Option<Seat> {
+        if credential.expiry < now {
+            return None;
+        }
         let known =
             self.verified.lock().iter().find(|(_, known)| **known == credential).map(|(&seat, _)| seat);
         known.or_else(|| {

@@ -21,6 +21,7 @@ use veilpay_protocol::{
 
 use crate::{
     Caller, Inbox, Meter, Outbox, Refusal,
+    caller::VerdictHolds,
     stream::{MAX_UNSENT_BYTES, split},
 };
 
@@ -34,7 +35,8 @@ pub struct Subscriber<S: Subscription> {
     pub outbox: Outbox<S::Push>,
     /// For what the caller wants.
     pub inbox: Inbox<S>,
-    /// Cancelled when a newer stream takes this one's place.
+    /// Cancelled when a newer stream takes this one's place, or must: a stream lasts no longer than the verdict on
+    /// its credential.
     pub replaced: CancellationToken,
 }
 
@@ -63,9 +65,13 @@ impl Subscribers {
             let (subscribers, admit, serve) = (subscribers.clone(), admit.clone(), serve.clone());
             let route = async move |request: Extensions, Extension(meter), upgrade: WebSocketUpgrade| {
                 let (admitted, caller) = (admit()?, Caller::of(&request));
+                let holds = request.get::<VerdictHolds>().copied();
                 Ok::<_, Refusal>(accept_stream(upgrade, meter, async move |outbox, inbox| {
                     let replaced = subscribers.enter(caller.seat(), class);
                     let _leave = replaced.clone().drop_guard();
+                    if let Some(holds) = holds {
+                        tokio::spawn(end_within(holds, replaced.clone()));
+                    }
                     serve(admitted, Subscriber { caller, class, outbox, inbox, replaced }).await;
                 }))
             };
@@ -81,6 +87,13 @@ impl Subscribers {
         open.drain(..open.len().saturating_sub((self.limit)(seat))).for_each(|oldest| oldest.cancel());
         token
     }
+}
+
+/// The moment is drawn, so that streams which were opened together are not all away together.
+async fn end_within(VerdictHolds(time): VerdictHolds, stream: CancellationToken) {
+    let time = time.mul_f64(1.0 - rand::random::<f64>() / 4.0);
+    stream.run_until_cancelled(tokio::time::sleep(time)).await;
+    stream.cancel();
 }
 
 /// Turns a request into a stream of `S`, with no bound on how many there are but the server's own.

@@ -10,10 +10,12 @@ use tokio::{
     time::timeout,
 };
 use veilpay_node::{
-    Account, CancellationToken, Limits, Peer, PeerError, RouterExt, Server, TimeShare, http, identify_callers,
+    Account, CancellationToken, Limits, Peer, PeerError, RouterExt, Server, Subscriber, Subscribers,
+    TimeShare, http, identify_callers,
 };
 use veilpay_protocol::{
-    B256, Committee, Credential, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
+    B256, Class, Committee, Credential, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
+    stream::Subscription,
     wire::{self, AskCiphertexts, Call, MAX_ASK},
 };
 
@@ -25,6 +27,11 @@ struct WhoAmI;
 impl Call for WhoAmI {
     const PATH: &'static str = "/who";
     type Reply = String;
+}
+
+impl Subscription for WhoAmI {
+    const PATH: &'static str = "/who";
+    type Push = String;
 }
 
 fn identity(number: u8) -> Arc<Identity> {
@@ -63,6 +70,11 @@ async fn start() -> String {
         account.reply(move || Ok(format!("{seat:?}"))).await
     };
     let router = Router::new().answer_metered(&TimeShare::new("test", 1, |_| 100), who);
+    let stay = async |(), Subscriber { caller, outbox, inbox: _inbox, replaced, .. }: Subscriber<WhoAmI>| {
+        outbox.send(format!("{:?}", caller.seat())).await;
+        replaced.cancelled().await;
+    };
+    let router = router.merge(Subscribers::router(|_| 2, || Ok(()), stay));
     let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
     let server = server.with_limits(Limits { buffered_bytes: Some(ROOM_BYTES), ..Limits::default() });
     let url = format!("http://{}", server.address());
@@ -147,7 +159,7 @@ async fn a_seat_can_connect_while_a_stranger_at_its_own_address_fills_the_node()
 
 #[tokio::test]
 async fn a_credential_for_another_node_or_one_that_has_expired_or_was_altered_names_nobody() {
-    let url = start().await + WhoAmI::PATH;
+    let url = start().await + <WhoAmI as Call>::PATH;
     let who = async |header: String| {
         let reply = http::client().post(&url).header("authorization", header).send().await.unwrap();
         wire::decode::<String>(&reply.bytes().await.unwrap()).unwrap()
@@ -159,6 +171,32 @@ async fn a_credential_for_another_node_or_one_that_has_expired_or_was_altered_na
         assert_eq!(who(credential.to_string()).await, "None");
     }
     assert_eq!(who("Veilpay-1 junk".into()).await, "None");
+}
+
+/// Its caller then opens another, with a new credential. So a clock that was wrong leaves no trace.
+#[tokio::test]
+async fn a_stream_is_ended_when_its_credential_expires_and_soon_if_it_had_expired_already() {
+    use futures::{FutureExt, StreamExt};
+    use tokio_tungstenite::{connect_async, tungstenite::ClientRequestBuilder};
+
+    let url = start().await.replace("http", "ws") + &<WhoAmI as Subscription>::path(Class::Covered);
+    let stay = async |expiry, seat: &str| {
+        let credential = Credential::sign(&network(), &identity(3), identity(1).address(), expiry);
+        let call = ClientRequestBuilder::new(url.parse().unwrap())
+            .with_header("authorization", credential.to_string());
+        let (mut socket, _) = connect_async(call).await.unwrap();
+        assert_eq!(wire::decode::<String>(&socket.next().await.unwrap().unwrap().into_data()).unwrap(), seat);
+        // Each heartbeat is answered, so that the stream does not end for silence.
+        let (to_node, from_node) = socket.split();
+        tokio::spawn(from_node.forward(to_node))
+    };
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let ending = [stay(now + 12, "Some(KeyNode(0))").await, stay(now - 7_200, "None").await];
+    let lasting = stay(now + 3_600, "Some(KeyNode(0))").await;
+    for stream in ending {
+        _ = timeout(Duration::from_secs(60), stream).await.expect("the stream is never judged again");
+    }
+    assert!(lasting.now_or_never().is_none());
 }
 
 #[tokio::test]
