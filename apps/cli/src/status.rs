@@ -19,6 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How long a node is given to take in a block that was sealed while we watched, and to reach its peers.
 const CATCH_UP: Duration = Duration::from_secs(10);
 const MAX_VERSION_CHARS: usize = 40;
+const MAX_REASON_CHARS: usize = 80;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -82,6 +83,8 @@ enum State {
     Ahead,
     /// A replica has lost its leader, or another node reaches too few of those that it reads from.
     CutOff,
+    /// It has long been waiting for a part of itself, such as its disk.
+    Stalled,
     /// Such an operator still serves what it has.
     NoWorkers,
     /// It says that it is ready, but gives no status under its name to show it.
@@ -210,13 +213,14 @@ impl Node {
         loop {
             let (ready, status) =
                 tokio::join!(peer.get("/readyz?alone", PATIENCE), peer.get("/v1/status", PATIENCE));
-            let status = status.ok().and_then(|body| serde_json::from_slice(&body).ok());
+            let status: Option<Value> = status.ok().and_then(|body| serde_json::from_slice(&body).ok());
             let state = match ready {
                 Ok(_) => status.as_ref().map_or(State::Silent, |status| expected.judge(status)),
                 Err(PeerError::Unnamed) => State::Silent,
                 Err(PeerError::WrongNode(name)) => {
                     return Self { found: Some(name), ..Self::new(url, State::WrongNode) };
                 }
+                Err(PeerError::Refused { .. }) if stalled_by(status.as_ref()).is_some() => State::Stalled,
                 Err(PeerError::Refused { .. }) => State::CatchingUp,
                 Err(_) => State::Down,
             };
@@ -308,6 +312,11 @@ impl fmt::Display for Group {
     }
 }
 
+/// In the node's own words, which are not trusted.
+fn stalled_by(status: Option<&Value>) -> Option<String> {
+    Some(status?["stalled_by"].as_str()?.escape_debug().take(MAX_REASON_CHARS).collect())
+}
+
 fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt::Result {
     if nodes.iter().all(|node| node.state == State::Down) {
         return Ok(());
@@ -323,6 +332,9 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
             State::Ahead => "holds blocks final that the ledger does not have",
             State::CutOff => "is cut off from its peers",
             State::NoWorkers => "has no workers, and computes nothing",
+            State::Stalled => {
+                &format!("is stalled, waiting for {}", stalled_by(node.status.as_ref()).unwrap_or_default())
+            }
             State::Silent => "does not say who or how it is",
             State::WrongNode => &format!("is another node: {}", node.found.as_deref().unwrap_or_default()),
             State::Down => "is down",

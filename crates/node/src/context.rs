@@ -71,6 +71,7 @@ struct Shared {
     /// When it last kept up with the ledger, if it follows one.
     progress_at: Mutex<Option<Instant>>,
     lacking: Mutex<Option<&'static str>>,
+    stalled_by: Mutex<Option<&'static str>>,
     /// As last published.
     was_ready: AtomicBool,
     alarm: OnceLock<Alarm>,
@@ -107,6 +108,7 @@ impl Context {
                 is_serving: AtomicBool::new(false),
                 progress_at: Mutex::new(None),
                 lacking: Mutex::new(None),
+                stalled_by: Mutex::new(None),
                 was_ready: AtomicBool::new(false),
                 alarm: OnceLock::new(),
             }),
@@ -178,14 +180,31 @@ impl Context {
         *self.shared.lacking.lock() = lacking;
     }
 
-    /// Whether it serves, and keeps up with the ledger. This is for those who watch: a node that is not ready
-    /// may still serve what it has.
+    /// Names the part of the node itself that has stopped making progress, such as its disk. It is not ready meanwhile.
+    pub fn set_stalled_by(&self, part: Option<&'static str>) {
+        if std::mem::replace(&mut *self.shared.stalled_by.lock(), part) != part {
+            part.inspect(|part| tracing::error!("stalled: the node is waiting for {part}"));
+        }
+    }
+
+    /// As last [set](Self::set_stalled_by).
+    pub fn stalled_by(&self) -> Option<&'static str> {
+        *self.shared.stalled_by.lock()
+    }
+
+    /// Whether it serves, keeps up with the ledger, and is not stalled. This is for those who watch: a node that is not
+    /// ready may still serve what it has.
     pub fn is_ready(&self) -> bool {
-        self.is_serving() && self.shared.progress_at.lock().is_none_or(|at| at.elapsed() < READY_FOR)
+        self.is_serving()
+            && self.stalled_by().is_none()
+            && self.shared.progress_at.lock().is_none_or(|at| at.elapsed() < READY_FOR)
     }
 
     /// `/readyz?alone` leaves the node's peers and workers out, for whoever starts nodes one after another.
     fn answer_readyz(&self, uri: &Uri) -> (StatusCode, String) {
+        if let Some(part) = self.stalled_by() {
+            return (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: it is waiting for {part}\n"));
+        }
         let lacking = self.shared.lacking.lock().filter(|_| uri.query() != Some("alone"));
         match (self.is_ready(), lacking) {
             (true, None) => (StatusCode::OK, "ready\n".into()),

@@ -147,7 +147,8 @@ fn check_knows(operator: &Operator, handles: &[Handle]) -> Result<(), Refusal> {
 
 fn current_status(operator: &Operator) -> Status {
     let status = operator.status.lock().clone();
-    Status { ready: operator.ctx.is_ready(), ..status.with_own_usage() }
+    let stalled_by = operator.ctx.stalled_by().map(Into::into);
+    Status { ready: operator.ctx.is_ready(), stalled_by, ..status.with_own_usage() }
 }
 
 fn votes(operator: &Operator, AskVotes(handles): AskVotes) -> Result<SignedVotes, Refusal> {

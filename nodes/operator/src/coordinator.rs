@@ -56,8 +56,8 @@ pub struct Coordinator {
     reserve: Reserve,
     /// Results that no block which has been taken in asks for, each with when it came.
     early: VecDeque<(Instant, Vec<Computed>)>,
-    /// Blocks taken in since the start.
-    committed: u64,
+    /// Of those that it has taken in.
+    highest_block: u64,
     /// Blocks reverted since the last commit.
     reverted: u64,
     /// Since when it has been too busy to hand out jobs.
@@ -87,17 +87,26 @@ impl Coordinator {
             public_keys,
             seed: network.contracts.input_seed().0,
         };
+        // Callers must be sent to whichever process leads, even if this one's coordinator is stuck.
+        let shown = operator.clone();
+        let show = move |crew| shown.status.lock().show_crew(crew);
         Ok(Self {
             engine,
             catch_up: CatchUp::new(operator.index, network.operators.len()),
             intake: Intake::new(follow(operator.rpc.clone(), network, operator.scope(), start)),
             results: spawn_voter(operator.clone())?,
-            workers: Workers::start(&settings, operator.ctx.identity.address(), &rules, &operator.store)
-                .await?,
+            workers: Workers::start(
+                &settings,
+                operator.ctx.identity.address(),
+                &rules,
+                &operator.store,
+                show,
+            )
+            .await?,
             crew: Crew::default(),
             reserve: Reserve::default(),
             early: VecDeque::new(),
-            committed: 0,
+            highest_block: 0,
             reverted: 0,
             busy_since: Instant::now(),
             busy: Duration::ZERO,
@@ -208,7 +217,7 @@ impl Coordinator {
         }
         self.operator.recording.lock().apply(update);
         if let ChainUpdate::Commit(block) = update {
-            self.committed += 1;
+            self.highest_block = self.highest_block.max(block.number);
             let handles = || block.batch(Tier::Covered).map(|computation| computation.result);
             for subscriptions in self.operator.subscriptions.iter() {
                 subscriptions.lock().on_block(handles());
@@ -301,11 +310,13 @@ impl Coordinator {
         self.reserve.fade(REPORT_EVERY);
         metrics::gauge!("veilpay_operator_coordinator_busy_seconds").set(self.busy);
         while self.early.pop_front_if(|(came, _)| came.elapsed() > KEEP_EARLY_RESULTS).is_some() {}
+        let is_stalled = self.operator.store.is_stalled(Instant::now());
+        self.operator.ctx.set_stalled_by(is_stalled.then_some("its disk, or a repair of its store"));
         // An engine that is full falls behind the ledger, and so would a standby's.
         let follows = self.operator.ctx.is_ready() || self.engine.is_full();
-        if follows && !self.operator.store.is_congested() {
+        if follows && !is_stalled && !self.operator.store.is_congested() {
             let checks = self.operator.leader_checks.load(Relaxed);
-            self.workers.keep_the_lead(Progress { blocks: self.committed, checks });
+            self.workers.keep_the_lead(Progress { blocks: self.highest_block, checks });
         }
         let (settled, outvoted) = {
             let recording = self.operator.recording.lock();
@@ -323,10 +334,7 @@ impl Coordinator {
         status.best_effort_backlog = self.engine.backlog(Tier::BestEffort);
         status.backlog = self.engine.backlog(Tier::Covered) + status.best_effort_backlog;
         status.awaited_backlog_s = self.engine.awaited_backlog().as_secs_f64();
-        status.is_standby = self.crew.is_led_by_another;
         status.running_jobs = self.engine.running_jobs();
-        (status.slots, status.workers, status.cpu_s) =
-            (self.crew.slots, self.crew.workers, self.crew.cpu.as_secs_f64());
         (status.evaluated, status.extra_adds, status.adopted) =
             (counters.evaluated, counters.extra_adds, counters.adopted);
         status.owed_pad_s = counters.owed_pad_us as f64 / 1e6;

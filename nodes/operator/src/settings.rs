@@ -47,7 +47,7 @@ pub enum PadMode {
 #[serde(deny_unknown_fields)]
 pub struct NatsSettings {
     /// The operator's own NATS server, as tls://HOST:PORT, or nats://HOST:PORT on this machine
-    #[arg(long = "nats", env = "VEILPAY_NATS", value_name = "URL")]
+    #[arg(long = "nats", env = "VEILPAY_NATS", hide_env_values = true, value_name = "URL")]
     pub url: String,
     // Off by default. Gain: this, or `credentials_file`, logs in to a server that keeps strangers out. Not
     // measured. Why off: only the server's owner has the secret. Turn on: whenever anyone else can reach the

@@ -7,13 +7,19 @@ use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use veilpay_node::usage::Usage;
 
-use crate::{PadMode, Settings, Stage, workers::cpu_time};
+use crate::{
+    PadMode, Settings, Stage,
+    workers::{Crew, cpu_time},
+};
 
 /// Totals count from the start of the process.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub index: usize,
     pub ready: bool,
+    /// What it has been waiting for so long that it is not ready.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stalled_by: Option<String>,
     /// While it is backfilling, `recorded_through` shows how far it has come.
     pub stage: Stage,
     /// Another process of this operator hands out the jobs, and submits the checkpoints.
@@ -71,6 +77,11 @@ impl Status {
 
     pub(crate) fn note_push(&mut self) {
         self.head_at_first_push.get_or_insert(self.head);
+    }
+
+    pub(crate) fn show_crew(&mut self, crew: Crew) {
+        (self.is_standby, self.slots, self.workers, self.cpu_s) =
+            (crew.is_led_by_another, crew.slots, crew.workers, crew.cpu.as_secs_f64());
     }
 
     pub(crate) fn show_pad(&mut self, settings: &Settings) {

@@ -17,6 +17,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod watchdog;
 
 use std::{
     collections::BTreeSet,
@@ -33,7 +34,14 @@ use veilpay_node::BadConfig;
 use veilpay_protocol::{BatchId, BlockId, Handle, Tier, checkpoint::PAGE_ENTRIES};
 use veilpay_scheduler::{Archive, CompleteBatch, Computed, Home, Listing, Place, Row};
 
-use self::{index::Prefer, loose::Loose, packed::Packed, segments::Chunk, tables::Tables};
+use self::{
+    index::Prefer,
+    loose::Loose,
+    packed::Packed,
+    segments::Chunk,
+    tables::Tables,
+    watchdog::{FOR_ACCESS, FOR_SYNC, Watchdog},
+};
 pub use self::{integrity::Integrity, migration::migrate, packed::Damaged, record::Record};
 
 /// Bounds the work that a crash can undo.
@@ -52,6 +60,7 @@ struct Inner {
     tables: Tables,
     to_pack: (Sender<Listing>, Receiver<Listing>),
     newly_packed: Mutex<Vec<CompleteBatch>>,
+    watchdog: Watchdog,
 }
 
 fn refusal(reason: &str) -> anyhow::Error {
@@ -74,14 +83,21 @@ impl Store {
             tables = tables.start_anew(network)?;
         }
         let (to_pack, newly_packed) = (crossbeam_channel::unbounded(), Mutex::default());
-        Ok(Self(Arc::new(Inner { loose, packed, tables, to_pack, newly_packed })))
+        Ok(Self(Arc::new(Inner {
+            loose,
+            packed,
+            tables,
+            to_pack,
+            newly_packed,
+            watchdog: Watchdog::default(),
+        })))
     }
 
     /// Writes, packs and checks, until [`Self::close`] or the first error. It blocks.
     pub fn run(&self) -> io::Result<()> {
-        let Inner { loose, packed, .. } = &*self.0;
+        let Inner { loose, packed, watchdog, .. } = &*self.0;
         let write = || loop {
-            packed.pause(WRITE_EVERY).and_then(|()| loose.write())?;
+            packed.pause(WRITE_EVERY).and_then(|()| watchdog.during(FOR_ACCESS, || loose.write()))?;
         };
         let duties: [(_, &(dyn Fn() -> io::Result<std::convert::Infallible> + Sync)); _] = [
             ("store-write", &write),
@@ -116,6 +132,11 @@ impl Store {
         self.0.loose.unwritten_bytes() + self.0.tables.unwritten_bytes() > MAX_UNWRITTEN_BYTES
     }
 
+    /// Whether a use of it has been waiting for long, as on a disk that hangs, or for a repair.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.0.watchdog.is_overdue(now)
+    }
+
     /// For proofs, manifests and repairs.
     pub fn packs(&self) -> &Packed {
         &self.0.packed
@@ -136,7 +157,8 @@ impl Store {
             let found = self.0.packed.chunk(handle, Prefer::Newest)?;
             Ok(found.and_then(|(_, chunk)| last.insert(chunk).get(handle).cloned()))
         };
-        self.0.loose.read(handles)?.into_iter().zip(handles).map(or_packed).collect()
+        let read = || self.0.loose.read(handles)?.into_iter().zip(handles).map(or_packed).collect();
+        self.0.watchdog.during(FOR_ACCESS, read)
     }
 
     fn pack_and_sync(&self) -> io::Result<std::convert::Infallible> {
@@ -144,13 +166,13 @@ impl Store {
         loop {
             self.0.packed.pause(Duration::ZERO)?;
             if let Ok(listing) = self.0.to_pack.1.recv_timeout(WRITE_EVERY) {
-                let batch = self.pack_now(&listing)?;
+                let batch = self.0.watchdog.during(FOR_SYNC, || self.pack_now(&listing))?;
                 self.0.newly_packed.lock().push(batch);
             }
             if synced_at.elapsed() >= SYNC_EVERY
                 || self.0.tables.unwritten_bytes() >= TABLE_BYTES_WORTH_A_SYNC
             {
-                self.sync()?;
+                self.0.watchdog.during(FOR_SYNC, || self.sync())?;
                 synced_at = Instant::now();
             }
         }

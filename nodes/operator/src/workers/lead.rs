@@ -20,6 +20,7 @@ const MOST_MISSED: u64 = 8;
 /// Counts that grow for as long as a process reaches the ledger, and callers can reach it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Progress {
+    /// The highest that it has taken in.
     pub blocks: u64,
     /// By the load balancer.
     pub checks: u64,
@@ -89,7 +90,7 @@ impl Lead {
     }
 
     /// Whether one of the other's counts stands still while this process's grows. One that only lags is not outrun, or
-    /// the lead would pass to and fro under load.
+    /// the lead would pass to and fro under load. Nor has it missed the blocks that this process reads to catch up with it.
     fn outruns(&mut self, rival: Progress) -> bool {
         let (own, before) = (self.own.progress, std::mem::replace(&mut self.rival, rival));
         if rival.blocks != before.blocks {
@@ -98,7 +99,8 @@ impl Lead {
         if rival.checks != before.checks {
             self.own_then.checks = own.checks;
         }
-        (own.blocks - self.own_then.blocks).max(own.checks - self.own_then.checks) >= MOST_MISSED
+        let missed_blocks = own.blocks.saturating_sub(self.own_then.blocks.max(rival.blocks));
+        missed_blocks.max(own.checks - self.own_then.checks) >= MOST_MISSED
     }
 
     pub fn on_worker(&mut self, now: Instant) {
@@ -163,6 +165,20 @@ mod tests {
             play_with(all, &[0, 1], now, advance);
             for _ in 0..4 {
                 assert_eq!(play_with(all, &[0, 1], now, advance), [keeps, !keeps]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_newcomer_does_not_take_the_lead_by_catching_up_between_two_slow_blocks() {
+        for ids in [[1, 2], [2, 1]] {
+            let (all, now) = (&mut ids.map(Lead::new), &mut Instant::now());
+            let advance = |process: usize, it: Progress| {
+                Some(Progress { blocks: [100, (it.blocks + 40).min(100)][process], ..it })
+            };
+            play_with(all, &[0], now, advance);
+            for _ in 0..4 {
+                assert_eq!(play_with(all, &[0, 1], now, advance), [true, false]);
             }
         }
     }

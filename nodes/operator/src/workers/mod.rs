@@ -118,21 +118,29 @@ pub struct Workers {
 }
 
 impl Workers {
+    /// `show` is told of each new [`Crew`] at once, whether or not its event is taken.
     pub async fn start(
         settings: &Settings,
         operator: Address,
         rules: &InputRules,
         store: &Store,
+        show: impl Fn(Crew) + Send + 'static,
     ) -> Result<Self> {
         let (tell, events) = mpsc::unbounded_channel();
         let (slots, while_fit) = (settings.slots, watch::Sender::default());
+        let to_coordinator = tell.clone();
+        let announce = move |event| {
+            if let WorkerEvent::Crew(crew) = event {
+                show(crew);
+            }
+            _ = to_coordinator.send(event);
+        };
         let loaders = if let Some(server) = &settings.nats {
             let owner = rules.owner(operator);
-            let tasks =
-                nats::dispatch(server, slots, owner, rules, tell.clone(), while_fit.subscribe()).await?;
+            let tasks = nats::dispatch(server, slots, owner, rules, announce, while_fit.subscribe()).await?;
             loaders::spawn(slots, store, rules, &tell, move |task| _ = tasks.send(task))?
         } else {
-            _ = tell.send(WorkerEvent::Crew(Crew {
+            announce(WorkerEvent::Crew(Crew {
                 workers: 1,
                 slots,
                 room: slots + slots / SLOTS_PER_SPARE,

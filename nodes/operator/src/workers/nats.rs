@@ -5,9 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use async_nats::{Client, ConnectError, ConnectErrorKind, ConnectOptions, ServerAddr};
 use futures::StreamExt;
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{
     mpsc::{self, UnboundedSender},
@@ -31,6 +32,9 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Finds a connection that was cut silently.
 const PING_EVERY: Duration = Duration::from_secs(2);
+/// Room for all jobs that may be out at once, and for probes and claims.
+const UNSENT_PER_SLOT: usize = 2 * (1 + super::RESERVE_PER_SLOT);
+const LEAST_UNSENT: usize = 1024;
 
 /// Who gave a task. Every coordinator on a server hears every report.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,8 +84,12 @@ async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
         .ping_interval(PING_EVERY)
         .reconnect_delay_callback(|attempts| if attempts > 1 { RECONNECT_AFTER } else { Duration::ZERO })
         .event_callback(|event| async move { tracing::info!(%event, "NATS") });
-    let address: ServerAddr = server.url.parse().with_context(|| format!("bad NATS URL {}", server.url))?;
-    if server.token_file.is_some() || server.credentials_file.is_some() || address.has_user_pass() {
+    let (address, user, password) = split_login(&server.url).context(BadConfig)?;
+    if server.token_file.is_some()
+        || server.credentials_file.is_some()
+        || !user.is_empty()
+        || password.is_some()
+    {
         cleartext::check(&address.clone().into_inner(), "the NATS login").context(BadConfig)?;
         // A server names the others of its cluster, and the client would log in there too.
         options = if address.tls_required() {
@@ -90,6 +98,11 @@ async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
             options.ignore_discovered_servers()
         };
     }
+    options = match password {
+        Some(password) => options.user_and_password(user, password),
+        None if user.is_empty() => options,
+        None => options.token(user),
+    };
     if patient {
         options = options.retry_on_initial_connect();
     }
@@ -109,7 +122,33 @@ async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
         std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         options = options.add_root_certificates(path.clone());
     }
-    options.connect(address).await.with_context(|| format!("cannot join the NATS server at {}", server.url))
+    let failure = format!("cannot join the NATS server at {}", address.clone().into_inner());
+    options.connect(address).await.context(failure)
+}
+
+/// The address, which may be shown, and the user and password that the URL had. A user alone is a token.
+fn split_login(url: &str) -> Result<(ServerAddr, String, Option<String>)> {
+    const BAD_URL: &str =
+        "bad NATS URL: write tls://USER:PASSWORD@HOST:PORT, with the login, if any, percent-encoded";
+    let mut url = url.parse::<ServerAddr>().ok().context(BAD_URL)?.into_inner();
+    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let (user, password) = (decoded(url.username()), url.password().map(decoded));
+    _ = (url.set_username(""), url.set_password(None));
+    // A `/`, `?` or `#` in the password has made the rest of it a path.
+    ensure!(!url.as_str().contains('@'), BAD_URL);
+    Ok((ServerAddr::from_url(url)?, user, password))
+}
+
+/// Publishes without waiting, and drops what finds no room. A client that has lost its server soon blocks its caller,
+/// who could then not notice that the workers are gone.
+fn publisher(client: Client, slots: usize) -> impl Fn(String, Vec<u8>) {
+    let (outbox, mut unsent) = mpsc::channel::<(String, Vec<u8>)>(LEAST_UNSENT + UNSENT_PER_SLOT * slots);
+    tokio::spawn(async move {
+        while let Some((subject, message)) = unsent.recv().await {
+            _ = client.publish(subject, message.into()).await;
+        }
+    });
+    move |subject, message| _ = outbox.try_send((subject, message))
 }
 
 /// Hands tasks to remote workers, until the returned sender is dropped.
@@ -118,7 +157,7 @@ pub async fn dispatch(
     slots: usize,
     owner: B256,
     rules: &InputRules,
-    events: UnboundedSender<WorkerEvent>,
+    tell: impl Fn(WorkerEvent) + Send + 'static,
     mut while_fit: watch::Receiver<Progress>,
 ) -> Result<UnboundedSender<Task>> {
     // This does not wait for the server, so only the settings can make it fail.
@@ -129,7 +168,7 @@ pub async fn dispatch(
     let empty = Job { id: PROBE, operands: Vec::new(), steps: Vec::new() };
     let probe = encode_task(epoch, &Task::new(empty, PadMode::Wait, rules.clone()));
     let mut sweeps = tokio::time::interval(HEARTBEAT_EVERY);
-    let tell = move |event| _ = events.send(event);
+    let publish = publisher(client, slots);
     tokio::spawn(async move {
         let (mut told, mut lead) = (roster.crew(), Lead::new(epoch.process));
         loop {
@@ -140,14 +179,14 @@ pub async fn dispatch(
                 Ok(()) = while_fit.changed() => {
                     let progress = *while_fit.borrow();
                     if let Some(claim) = lead.claim(progress).filter(|_| told.workers > 0) {
-                        _ = client.publish(TO_COORDINATOR, wire::encode(&ToCoordinator::Claim(owner, claim)).into()).await;
+                        publish(TO_COORDINATOR.into(), wire::encode(&ToCoordinator::Claim(owner, claim)));
                     }
                 }
                 Some(message) = messages.next() => match wire::decode(&message.payload) {
                     Ok(ToCoordinator::Heartbeat(heartbeat)) => {
                         lead.on_worker(Instant::now());
                         if roster.heard(heartbeat, Instant::now()) {
-                            _ = client.publish(to_worker(heartbeat.worker), probe.clone().into()).await;
+                            publish(to_worker(heartbeat.worker), probe.clone());
                         }
                     }
                     Ok(ToCoordinator::Claim(of, claim)) if of == owner => lead.on_claim(claim),
@@ -163,7 +202,7 @@ pub async fn dispatch(
                     let Some(task) = task else { return };
                     match roster.assign(&task.job, Instant::now()) {
                         // A task that is not sent is overdue in time, like one that is lost.
-                        Some(worker) => _ = client.publish(to_worker(worker), encode_task(epoch, &task).into()).await,
+                        Some(worker) => publish(to_worker(worker), encode_task(epoch, &task)),
                         None => lost.push(task.job.id),
                     }
                 }
@@ -183,12 +222,105 @@ pub async fn dispatch(
 
 #[cfg(test)]
 mod tests {
+    use std::process::Stdio;
+
     use alloy_primitives::keccak256;
     use bytes::Bytes;
+    use tokio::{
+        io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+        time::timeout,
+    };
     use veilpay_protocol::{Address, Handle, Input, Operation};
     use veilpay_scheduler::{Computed, Step};
 
     use super::*;
+
+    fn server(url: String) -> NatsSettings {
+        NatsSettings { url, token_file: None, credentials_file: None, ca_file: None }
+    }
+
+    #[tokio::test]
+    async fn a_login_in_the_url_is_sent_to_the_server_and_is_in_no_error() {
+        for (login, sent) in
+            [("op:se%2Fcret", r#""user":"op","pass":"se/cret""#), ("secret", r#""auth_token":"secret""#)]
+        {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let server = server(format!("nats://{login}@{}", listener.local_addr().unwrap()));
+            let turn_away = async {
+                let (mut socket, mut greeting) =
+                    (BufReader::new(listener.accept().await.unwrap().0), String::new());
+                socket.write_all(b"INFO {}\r\n").await.unwrap();
+                socket.read_line(&mut greeting).await.unwrap();
+                socket.write_all(b"-ERR 'Authorization Violation'\r\n").await.unwrap();
+                (greeting, socket)
+            };
+            let (joined, (greeting, _)) = tokio::join!(connect(&server, false), turn_away);
+            assert!(greeting.contains(sent), "{greeting}");
+            assert!(!format!("{:?}", joined.unwrap_err()).contains("cret"));
+        }
+        for url in
+            ["nats://op:se/cret@127.0.0.1:1", "nats://op:1/cret@127.0.0.1:1", "ftp://op:secret@127.0.0.1"]
+        {
+            assert!(!format!("{:?}", split_login(url).unwrap_err()).contains("cret"));
+        }
+    }
+
+    #[tokio::test]
+    async fn workers_are_given_up_however_many_tasks_wait_for_a_server_that_is_gone() {
+        const SLOTS: usize = 5_000;
+        let program = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/bin/nats-server");
+        let mut command = tokio::process::Command::new(program);
+        command.args(["--addr", "127.0.0.1", "--port", "-1"]).stderr(Stdio::piped()).kill_on_drop(true);
+        let mut process = command.spawn().unwrap();
+        let mut log = BufReader::new(process.stderr.take().unwrap()).lines();
+        let server = loop {
+            if let Some((_, address)) =
+                log.next_line().await.unwrap().unwrap().split_once("client connections on ")
+            {
+                break server(address.into());
+            }
+        };
+        let rules =
+            InputRules { chain_id: 1, executor: Address::ZERO, public_keys: Bytes::new(), seed: [0; 32] };
+        let (crews, mut crew) = watch::channel(Crew::default());
+        let tell = move |event| {
+            if let WorkerEvent::Crew(crew) = event {
+                crews.send_replace(crew);
+            }
+        };
+        let (_fit, while_fit) = watch::channel(Progress::default());
+        let tasks = dispatch(&server, SLOTS, B256::ZERO, &rules, tell, while_fit).await.unwrap();
+        let worker = async {
+            let client = join(&server).await.unwrap();
+            let mut probes = client.subscribe(to_worker(1)).await.unwrap();
+            loop {
+                let message = match timeout(HEARTBEAT_EVERY, probes.next()).await {
+                    Ok(probe) => {
+                        let report = Report { job: PROBE, results: Vec::new(), pad: Duration::ZERO };
+                        ToCoordinator::Report(1, decode_task(&probe.unwrap().payload).unwrap().0, report)
+                    }
+                    Err(_) => {
+                        ToCoordinator::Heartbeat(Heartbeat { worker: 1, threads: SLOTS, cpu: Duration::ZERO })
+                    }
+                };
+                client.publish(TO_COORDINATOR, wire::encode(&message).into()).await.unwrap();
+            }
+        };
+        tokio::select! {
+            _ = crew.wait_for(|it| it.slots == SLOTS) => {}
+            () = worker => {}
+        }
+
+        process.kill().await.unwrap();
+        for id in 0..SLOTS as u64 {
+            let job = Job { id, operands: Vec::new(), steps: Vec::new() };
+            tasks.send(Task::new(job, PadMode::Wait, rules.clone())).unwrap();
+        }
+        timeout(Duration::from_secs(60), crew.wait_for(|it| it.workers == 0))
+            .await
+            .expect("it is stuck")
+            .unwrap();
+    }
 
     #[test]
     fn the_bytes_of_messages_change_only_with_their_format() {

@@ -8,6 +8,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tokio::time::sleep;
 use veilpay_localnet::{Ledger, NodeId, Options, Pad, PadMode};
+use veilpay_operator::Status;
 use veilpay_protocol::wire::AskVotes;
 use veilpay_scenario::{
     Fate,
@@ -89,6 +90,24 @@ async fn a_standby_that_serves_for_an_unreachable_leader_gets_what_it_missed() {
 
     scene.user.read_within(missed, TAKEOVER).await.expect("the standby waits for a checkpoint that needs it");
     scene.finish(&[missed]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_disk_hangs_yields_and_is_not_ready_until_the_disk_answers() {
+    let (scene, site) = start(0).await;
+    let leader = only_leader(&site).await;
+    let hung = &site.machines[leader];
+    hung.set_disk_hung(true);
+    let before = scene.user.compute(7, ADDITIONS).await;
+    let has_yielded = |it: Status| it.is_standby && !it.ready && it.stalled_by.is_some();
+    eventually("it yields", async || hung.status().await.is_some_and(has_yielded)).await;
+    leads(&site, 1 - leader).await;
+
+    let after = scene.user.compute(8, ADDITIONS).await;
+    scene.user.read_within(after, TAKEOVER).await.expect("the standby does not serve");
+    hung.set_disk_hung(false);
+    eventually("it is ready again", async || hung.status().await.is_some_and(|it| it.ready)).await;
+    scene.finish(&[before, after]).await;
 }
 
 /// After each handful of blows only one machine is healed, and that must be enough.

@@ -159,6 +159,11 @@ impl Machine {
         fs::write(self.root.join("fuse"), format!("1 {text}")).unwrap();
     }
 
+    pub fn set_disk_hung(&self, is_hung: bool) {
+        let order = self.root.join("hung");
+        if is_hung { fs::write(order, "") } else { fs::remove_file(order) }.unwrap();
+    }
+
     /// Returns what was not synced, and what became of it.
     pub fn cut_power(&mut self) -> String {
         self.operator.process = None;
