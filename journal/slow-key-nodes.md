@@ -1,6 +1,6 @@
 # Five slow key nodes
 
-2027-01-08. [docs/reads.md](../docs/reads.md#which-key-nodes-are-asked) has the rules. Every figure here is one run.
+2027-01-08. [docs/reads.md](../docs/reads.md#which-key-nodes-are-asked) has the rules. Every figure here is one run. What this entry leaves open was [cured a day later](bugs/slow-key-nodes.md).
 
 ## The problem
 
