@@ -18,6 +18,6 @@
 
 So 918c35cb was right, and not enough. A first try judged a node by the age of what it owed, answered or not. That made idle spares look slow, and failed four tests of withholding nodes, so only an answer now proves a node slow.
 
-**Cost.** A withholder costs a read up to a minute, not 5 s, if every spare has itself proved half that slow. The sharing is not perfect. In the model, five nodes that each answer 24 reads a second serve new values at about 2.4 times the pace of one, not five times, since finality hides their work for six seconds.
+**Cost.** A withholder costs a read up to a minute, not 5 s, if every spare has itself proved half that slow. The sharing is not perfect. In the model, five nodes that each answer 24 reads a second keep up with twice the pace of one, but payslips then wait up to 11 s, since finality hides their work for six seconds.
 
 **Test.** `five_key_nodes_that_lack_cores_share_a_light_load_of_any_kind`, and `five_slow_key_nodes_share_old_values_even_if_their_credit_does_not_show_that_they_are_slow`.

@@ -93,6 +93,15 @@ impl Backlog {
         }
     }
 
+    pub fn are_readers_leaving(&self) -> bool {
+        self.are_readers_leaving && !self.is_empty()
+    }
+
+    /// Saves it finding that out by wasted work.
+    pub fn expect_readers_to_leave(&mut self) {
+        self.are_readers_leaving = true;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.in_order.is_empty() && self.passed_over.is_empty()
     }

@@ -12,6 +12,8 @@ const PACE_MS: u64 = 500;
 const BENEFIT_LIMBS: u64 = 2_048;
 /// That is more than a node which lacks cores does. So once its answers are slow, it gets only one narrow read's worth.
 const SLOW_BENEFIT_LIMBS: u64 = 16;
+/// About the time to finality. On a slower chain, key nodes have long sealed what they were given that early.
+const EARLY_MS: u64 = 6_000;
 
 /// A node is behind once it has taken longer than this for a whole block's time, which no one burst explains.
 const SLOW_MS: u64 = 150;
@@ -20,7 +22,7 @@ const BEHIND_AFTER_MS: u64 = 1_000;
 const BEHIND_FOR_MS: u64 = 5_000;
 
 /// A slow node's credit is seconds of its work, by the end of which others would have been asked in its place. So it is
-/// full with this much, once a quarter of its credit is in use, or it owes answers for a sixteenth, or those are slow.
+/// full with this much, once a quarter of its credit is in use, or it owes answers for a sixteenth, or it has proved slow.
 const FULL_MS: u64 = 750;
 
 /// Its queue outlives the stream.
@@ -31,9 +33,9 @@ pub struct Link {
     pub credit: i64,
     /// The most credit that the stream has had. What is missing from that is for wants that the node has yet to take in.
     window: i64,
-    /// For all wants that it has neither answered nor refused.
-    pub unanswered_limbs: u64,
-    /// For those that it could answer at once. A node whose workers are the limit returns credit long before that.
+    /// For wants that it was given before they were final. It fades over [`EARLY_MS`].
+    pub early_limbs: f64,
+    /// For wants that it could answer at once. A node whose workers are the limit returns credit long before that.
     pub owed_limbs: u64,
     /// These three fade over [`PACE_MS`].
     recent_credit: u64,
@@ -52,7 +54,7 @@ impl Link {
     pub fn on_stream(&mut self, is_open: bool) {
         (self.is_open, self.credit, self.window, self.recent_credit) = (is_open, 0, 0, 0);
         (self.owed_limbs, self.slow_for_ms, self.behind_for_ms) = (0, 0, 0);
-        (self.unanswered_limbs, self.owed_limb_ms, self.answers_slowly) = (0, 0.0, false);
+        (self.early_limbs, self.owed_limb_ms, self.answers_slowly) = (0.0, 0.0, false);
         self.cancel.clear();
     }
 
@@ -73,6 +75,7 @@ impl Link {
         let kept = PACE_MS as f64 / (PACE_MS + ms) as f64;
         self.owed_limb_ms = (self.owed_limb_ms + (self.owed_limbs * ms) as f64) * kept;
         self.answered_limbs *= kept;
+        self.early_limbs *= EARLY_MS as f64 / (EARLY_MS + ms) as f64;
         self.recent_credit -= self.recent_credit / (PACE_MS + ms) * ms;
         self.slow_for_ms =
             if self.window > 0 && self.delay_ms() > SLOW_MS { self.slow_for_ms + ms } else { 0 };
@@ -86,7 +89,7 @@ impl Link {
     pub fn is_full(&self) -> bool {
         let has_much =
             self.window.abs_diff(self.credit).max(4 * self.owed_limbs) > self.window.unsigned_abs() / 4;
-        (has_much || self.answers_slowly) && self.delay_ms() > FULL_MS
+        (has_much || self.answers_slowly || self.is_behind()) && self.delay_ms() > FULL_MS
     }
 
     pub fn keeps_up(&self) -> bool {
@@ -100,7 +103,7 @@ impl Link {
     /// Its delay, for choosing among nodes. A slow one also has the work that only finality hides so far. Otherwise it
     /// would look idle, and be given six seconds of new values.
     pub fn rank_ms(&self) -> u64 {
-        let hidden = if self.answers_slowly { self.unanswered_limbs - self.owed_limbs } else { 0 };
+        let hidden = if self.answers_slowly { self.early_limbs as u64 } else { 0 };
         self.delay_with_ms(hidden)
     }
 

@@ -67,6 +67,9 @@ const MAX_DOUBLINGS: u32 = 6;
 /// Wherever there is a backlog, a hedged call stands in it as if it had come this much later. If the gateway that was
 /// asked first is honest, it serves the reader meanwhile, so being slow does not triple the work.
 const HEDGE_SETBACK_MS: u64 = 5_000;
+/// Among payslips that were passed over, age counts only in such steps. Otherwise those whose readers ask again would go
+/// by their payments, whether or not the reader is about to leave once more.
+const PAYSLIP_AGE_STEP_MS: u64 = 60_000;
 /// A gateway forgets a mark well before key nodes do. Otherwise it would send them old payslips whose marks they must
 /// first read from the ledger again, and new payslips would wait behind those.
 const MARKS_DIVISOR: u64 = 4;
@@ -164,7 +167,11 @@ impl Entry {
 
     fn wait(&self, finalized: u64) -> Wait {
         let since_ms = self.block().is_none_or(|block| block <= finalized).then_some(self.since_ms);
-        Wait { since_ms, setback_ms: self.place_in_backlog(0).0 - self.opened_ms }
+        let mut age_ms = self.route.map_or(0, |route| route.stands_ms - self.opened_ms);
+        if self.route.is_some_and(|route| route.class == Class::Awaited) {
+            age_ms -= age_ms % PAYSLIP_AGE_STEP_MS;
+        }
+        Wait { since_ms, setback_ms: queued_ms(age_ms, self.hedge) }
     }
 
     /// The block that must be final before any answer can exist.

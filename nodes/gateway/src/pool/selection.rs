@@ -41,7 +41,8 @@ impl RequestPool {
         let links = &self.links[lane];
         let mut open: Vec<usize> = self.reachable(lane).iter().collect();
         let full = open.iter().filter(|&&at| links[at].is_full()).count();
-        if lane.class() == Class::Covered
+        // A payslip's want is also the operators' demand, so it is held back only if key nodes could not answer in time.
+        if (lane.class() == Class::Covered || self.backlogs[lane].are_readers_leaving())
             && open.len() >= self.threshold
             && open.len() - full < self.threshold
         {

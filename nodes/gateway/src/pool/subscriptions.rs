@@ -49,10 +49,6 @@ impl Asked {
         self.sent.except(self.answered)
     }
 
-    fn unanswered(&self) -> NodeSet {
-        self.owing().except(self.refused)
-    }
-
     fn forget(&mut self, key_nodes: NodeSet) {
         let sets =
             [&mut self.timed, &mut self.sent, &mut self.answered, &mut self.refused, &mut self.doubting];
@@ -100,11 +96,12 @@ impl RequestPool {
             }
             let want = entry.want(key_node, self.stats.finalized);
             entry.asked.sent = entry.asked.sent.with(key_node);
-            link.unanswered_limbs += cost;
             let is_final = entry.block().is_none_or(|block| block <= self.stats.finalized);
             if !entry.values.is_empty() && is_final || entry.answers.heard() > tolerated {
                 entry.asked.timed = entry.asked.timed.with(key_node);
                 link.owed_limbs += cost;
+            } else if !is_final {
+                link.early_limbs += cost as f64;
             }
             (link.credit, link.has_sent) = (link.credit.saturating_sub_unsigned(want.credit()), true);
             limbs += cost
@@ -152,7 +149,7 @@ impl RequestPool {
             }
             // An honest node has answered, so the others no longer wait for operators or for finality.
             if heard_before == tolerated && entry.answers.heard() > tolerated {
-                let due = asked.unanswered().except(asked.timed);
+                let due = asked.owing().except(asked.refused).except(asked.timed);
                 due.iter().for_each(|at| self.links[lane][at].owed_limbs += entry.cost);
                 asked.timed = asked.timed.union(due);
             }
@@ -189,6 +186,10 @@ impl RequestPool {
             self.old_values[route.class].insert(serial);
         }
         self.backlogs[route.lane()].push(route.flow, entry.place_in_backlog(serial), entry.cost);
+        // Whoever has asked for a payslip four times comes here next.
+        if route.lane() == Lane::Narrow && self.backlogs[Lane::Awaited].are_readers_leaving() {
+            self.backlogs[Lane::Narrow].expect_readers_to_leave();
+        }
     }
 
     pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
@@ -265,9 +266,7 @@ impl RequestPool {
 impl Entry {
     /// The key node has replied, or is no longer waited for.
     fn uncount_at(&self, link: &mut Link, key_node: usize) {
-        let cost_if_in = |set: NodeSet| if set.contains(key_node) { self.cost } else { 0 };
-        link.unanswered_limbs -= cost_if_in(self.asked.unanswered());
-        link.owed_limbs -= cost_if_in(self.asked.timed);
+        link.owed_limbs -= if self.asked.timed.contains(key_node) { self.cost } else { 0 };
     }
 
     /// Once more answers count than may be bad, the right ciphertexts are here.
