@@ -188,15 +188,18 @@ async fn a_stream_is_ended_when_its_credential_expires_and_soon_if_it_had_expire
         assert_eq!(wire::decode::<String>(&socket.next().await.unwrap().unwrap().into_data()).unwrap(), seat);
         // Each heartbeat is answered, so that the stream does not end for silence.
         let (to_node, from_node) = socket.split();
-        tokio::spawn(from_node.forward(to_node))
+        let ended = CancellationToken::new();
+        let guard = ended.clone().drop_guard();
+        tokio::spawn(from_node.forward(to_node).map(|_| drop(guard)));
+        ended
     };
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let ending = [stay(now + 12, "Some(KeyNode(0))").await, stay(now - 7_200, "None").await];
     let lasting = stay(now + 3_600, "Some(KeyNode(0))").await;
     for stream in ending {
-        _ = timeout(Duration::from_secs(60), stream).await.expect("the stream is never judged again");
+        timeout(Duration::from_secs(60), stream.cancelled()).await.expect("the stream is never judged again");
     }
-    assert!(lasting.now_or_never().is_none());
+    assert!(!lasting.is_cancelled());
 }
 
 #[tokio::test]
