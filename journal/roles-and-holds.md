@@ -16,3 +16,12 @@ That code recorded no hold, so every run that is due at the release counts as he
 **Cost.** One slot for each run, and an unheld run waits while another is held.
 
 **One release, with storage kept.** Variables were only appended, and every view of a firm kept its shape, so a new client reads a network that lacks the code. A network's addresses follow from its first code, so clients carry the bytes of 0.2.0 to recognise it. `Release.t.sol` starts from those bytes.
+
+| Gas with a token, from `Costs.t.sol` | 0.2.0 | Now |
+|---|---|---|
+| A first payment, with its share of approval and funding | 381,000 | 394,000 |
+| A later one | 346,000 | 351,000 |
+| A funding | 1,534,000 | 1,746,000 |
+| A first `collect` | 298,000 | 288,000 |
+
+A payment is the same 27 operations. The funding grew because it computes the payees' shares in both of its steps: see [credits-apart](credits-apart.md).

@@ -249,6 +249,12 @@ contract TokenTest is Network {
         vm.assertTrue(sour.balanceOf(BOB) == 300 && _holdings(ANN) == 700);
     }
 
+    function test_aFeeThatBeginsAfterTheDepositLocksNothingInAndIsRecorded() public {
+        dollar.behave(2, false, address(0), "");
+        _finalize(ANN, _attest(_unwrap(ANN, "a", BOB, 300, 700)));
+        vm.assertTrue(dollar.balanceOf(BOB) == 298 && token.feeOf(ANN, "a") == 2);
+    }
+
     function test_aDepositCountsOnceWhoeverMakesIt() public {
         vm.prank(EVE);
         token.deposit("january", BOB, 0);

@@ -113,8 +113,10 @@ export type VeilActions = {
   verifyToken: (parameters: { address: Address }) => Promise<Token>
   /** The account's balance in a final block, with its pending credits. It needs no gas. */
   getTokenBalance: (parameters: TokenBalanceParameters) => Promise<bigint>
-  /** Wraps, transfers or unwraps, once for each reference, and returns once that is final. */
-  moveTokens: (parameters: MoveTokensParameters) => Promise<{ wasDoneBefore: boolean }>
+  /** Wraps, transfers or unwraps, once for each reference, and returns once that is final. `fee` is what the asset kept of an unwrap, if anything. */
+  moveTokens: (
+    parameters: MoveTokensParameters,
+  ) => Promise<{ wasDoneBefore: boolean; fee?: bigint }>
 }
 
 /**

@@ -77,3 +77,19 @@ test('a spend makes the same calls whether or not it needs what is pending', asy
     expect(calls).toEqual(['applyPending', 'confidentialTransfer', 'finalize'])
   }
 })
+
+test("a deposit goes through although another of the owner's takes its allowance", async () => {
+  const [ann, twin] = [clientOf(net.sample.employer), clientOf(net.sample.employer)]
+  const [before, sign] = [await ann.getTokenBalance({ token }), ann.account.signTransaction]
+  // The twin's whole deposit lands right behind the approval, and before that is seen to be in a block.
+  vi.spyOn(ann.account, 'signTransaction').mockImplementationOnce(async (transaction) => {
+    const serializedTransaction = await sign(transaction)
+    await twin.waitForTransactionReceipt({
+      hash: await twin.sendRawTransaction({ serializedTransaction }),
+    })
+    await twin.moveTokens({ token, kind: 'wrap', amount: 20n, reference: 'twin' })
+    return serializedTransaction
+  })
+  await ann.moveTokens({ token, kind: 'wrap', amount: 30n, reference: 'raced' })
+  expect(await ann.getTokenBalance({ token })).toBe(before + 50n)
+})

@@ -20,7 +20,7 @@ use crate::{
     network_arg::NetworkArg,
     output::Output,
     parties::send_within,
-    payroll::failures::of_token,
+    payroll::{failures::of_token, party::conclude},
 };
 
 #[derive(Subcommand)]
@@ -134,7 +134,10 @@ enum Report {
         remitted: bool,
     },
     Moved {
+        /// What arrived.
         amount: Micros,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        fee: Option<Micros>,
         to: Address,
         done_before: bool,
     },
@@ -157,11 +160,14 @@ impl fmt::Display for Report {
                 write!(f, "What was set aside for you is now in your balance.")
             }
             Self::Remitted { remitted: false } => write!(f, "Nothing is set aside for you."),
-            Self::Moved { amount, to, done_before: false } => write!(f, "{amount} went to {to}."),
-            Self::Moved { amount, to, done_before: true } => write!(
-                f,
-                "{amount} went to {to} earlier, and nothing was sent now. To do it once more, give a new --reference."
-            ),
+            Self::Moved { amount, fee, to, done_before } => {
+                let when = match done_before {
+                    true => " earlier, and nothing was sent now. To do it once more, give a new --reference",
+                    false => "",
+                };
+                write!(f, "{amount} went to {to}{when}.")?;
+                fee.map_or(Ok(()), |fee| write!(f, " The ERC-20 kept another {fee} as its fee."))
+            }
         }
     }
 }
@@ -185,7 +191,20 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Send { order, to } => (Movement::Transfer, order, Some(to)),
         Command::Withdraw { order, to } => (Movement::Unwrap, order, to.to),
     };
-    let Holder { token, host, owner, worker } = order.at.open().await?;
+    let holder = order.at.open().await?;
+    let host = holder.host.clone();
+    let moved = move_money(holder, movement, &order, to, output).await.and_then(|it| output.result(&it));
+    conclude(&host, moved)
+}
+
+async fn move_money(
+    holder: Holder,
+    movement: Movement,
+    order: &Order,
+    to: Option<Address>,
+    output: Output,
+) -> Result<Report> {
+    let Holder { token, host, owner, worker } = holder;
     let to = to.unwrap_or(owner.address());
     host.relay_without_gas().await?;
     let employee =
@@ -210,11 +229,15 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
     }
     let outcome = account.make(movement, to, order.amount, &order.reference).await.map_err(of_token)?;
-    output.result(&Report::Moved {
-        amount: shown(order.amount),
-        to,
-        done_before: outcome == Outcome::DoneBefore,
-    })
+    let fee = match movement {
+        Movement::Unwrap => account
+            .fee_of(&order.reference)
+            .await
+            .map_err(|error| of_token(Error::Unknown(error.to_string())))?,
+        _ => 0,
+    };
+    let (amount, fee) = (shown(order.amount - fee), (fee != 0).then(|| shown(fee)));
+    Ok(Report::Moved { amount, fee, to, done_before: outcome == Outcome::DoneBefore })
 }
 
 async fn remit(at: &AtToken) -> Result<Report> {
@@ -307,9 +330,14 @@ impl AtToken {
 
     /// With its token. The environment may name any firm, so one without a token is no mistake.
     async fn firm(&self, host: Native) -> Result<Option<(Firm<Native>, Address)>> {
-        let firm = match OptionFuture::from(self.payroll.map(|address| Firm::open(host, address))).await {
-            None | Some(Err(FirmError::NotAFirm(_))) => return Ok(None),
-            Some(firm) => firm?,
+        let Some(address) = self.payroll else { return Ok(None) };
+        let firm = match Firm::open(host.clone(), address).await {
+            Err(FirmError::NotAFirm(_)) => {
+                // One of the first release has no token, and anything else is a slip.
+                veilpay_payroll::Firm::open(host.client(), &watch(host.client()).await?, address).await?;
+                return Ok(None);
+            }
+            firm => firm?,
         };
         let token = firm.summary().await?.token;
         Ok((!token.is_zero()).then_some((firm, token)))

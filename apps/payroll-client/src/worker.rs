@@ -277,7 +277,7 @@ impl<H: Host> Worker<H> {
 
     async fn recover_tokens(&self, former: Address, owner: Address) -> Result<(), Error> {
         let (firm, account, token) = (&self.firm, self.account, self.firm.summary().await?.token);
-        if token.is_zero() || former == owner || firm.account_of(former).await? != account {
+        if token.is_zero() || !firm.view(Contract::canRecoverTokensCall { account, former }).await? {
             return Ok(());
         }
         let balance =

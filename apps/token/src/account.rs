@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
-use veilpay_chain::{Pending, SendError, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Pending, RpcError, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_client::{Error as ClientError, Opened};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
 use crate::abi::Token::{
     AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, confidentialTransferCall,
-    depositCall, finalizeCall, isDepositedCall, movementOfCall, unwrapCall, wrapCall,
+    depositCall, feeOfCall, finalizeCall, isDepositedCall, movementOfCall, unwrapCall, wrapCall,
 };
 use crate::{Error, Relayer, Token, relayed};
 
@@ -125,6 +125,15 @@ impl Account {
         Ok(self.token.read(&call, Tag::Finalized).await?.kind != 0)
     }
 
+    /// What the asset kept of the final withdrawal under `reference`. The code of 0.2.0 records no fee.
+    pub async fn fee_of(&self, reference: &str) -> Result<u64, Error> {
+        let call = feeOfCall { account: self.owner.address(), key: keccak256(reference) };
+        match self.sender.rpc().call(self.token.address(), &call, Tag::Finalized).await {
+            Err(RpcError::Reverted(_)) => Ok(0),
+            fee => Ok(fee?),
+        }
+    }
+
     /// What was wrapped for good under `reference`, if anything was.
     pub async fn wrapped_under(&self, reference: &str) -> Result<Option<u64>, Error> {
         let earlier = tokio::time::timeout(self.token.timeout, self.sender.wait_for_earlier()).await;
@@ -216,29 +225,54 @@ impl Attempt<'_> {
         if has < amount {
             return Err(Error::TooLittle { has });
         }
-        let allowed = rpc.call(asset, &allowanceCall { owner, spender }, block).await?;
+        let mut nonce = rpc.nonce(owner, Tag::Head).await?;
+        let allowed = rpc.call(asset, &allowanceCall { owner, spender }, Tag::Head).await?;
         if allowed < U256::from(amount) {
             // Some assets change an allowance only from zero.
             for amount in (!allowed.is_zero()).then_some(U256::ZERO).into_iter().chain([U256::from(amount)]) {
                 let approve = async {
                     Ok(account.send(asset, data(approveCall { spender, amount })).await?.included().await?)
                 };
-                approve.await.map_err(|error| match error {
-                    Error::Send(SendError::Reverted(_)) => Error::ApprovalRefused(asset),
-                    other => other,
-                })?;
+                match approve.await {
+                    Err(Error::Send(SendError::Reverted(_))) => {
+                        return self.unless_raced(nonce, Error::ApprovalRefused(asset)).await;
+                    }
+                    sent => nonce = sent.map(|_| nonce + 1)?,
+                }
             }
         }
         let call = match self.colleagues {
             Some(_) => data(depositCall { key, to, amount }),
             None => data(wrapCall { key, to, amount }),
         };
-        let pending = account.send(spender, call).await?;
-        self.is_open = true;
-        let outcome = pending.finalized().await;
-        // Another process may have made the same deposit, and only one of the two has done it now.
-        self.is_open = !matches!(outcome, Err(SendError::Reverted(_)));
-        Ok(outcome.map(drop)?)
+        let outcome = match account.send(spender, call).await {
+            Ok(pending) => {
+                (self.is_open, nonce) = (true, nonce + 1);
+                let outcome = pending.finalized().await;
+                // Another process may have made the same deposit, and only one of the two has done it now.
+                self.is_open = !matches!(outcome, Err(SendError::Reverted(_)));
+                outcome.map(drop).map_err(Error::from)
+            }
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Err(Error::Send(SendError::Reverted(revert))) if revert.is::<AssetRefused>() => {
+                self.unless_raced(nonce, SendError::Reverted(revert).into()).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// All of an owner's deposits share one allowance. So a refusal counts only if no other transaction of the owner's
+    /// came in between, which leaves its next `nonce` as this attempt has counted it.
+    async fn unless_raced(&self, nonce: u64, refusal: Error) -> Result<(), Error> {
+        let Account { sender, owner, .. } = self.account;
+        if sender.rpc().nonce(owner.address(), Tag::Head).await? == nonce {
+            return Err(refusal);
+        }
+        // Each waits for another time, or they would meet again.
+        tokio::time::sleep(RETRY_PAUSE.mul_f64(8.0 * rand::random::<f64>())).await;
+        Ok(())
     }
 
     /// First takes in what is pending, needed or not, so that the ledger shows nothing of the amount.

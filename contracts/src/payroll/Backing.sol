@@ -37,10 +37,8 @@ abstract contract Backing is State {
     }
 
     function _setPayees(address[PAYEES] memory next) internal {
-        for (uint256 i; i < PAYEES; ++i) {
-            _checkPayee(next[i]);
-        }
         _payees = next;
+        _checkPayees();
         emit PayeesChanged(next);
     }
 
@@ -49,11 +47,10 @@ abstract contract Backing is State {
     function _handOver(Officers calldata next) internal {
         (address old, address heir) = (_purseOf(_officers), _purseOf(next));
         if (!_isBacked() || heir == old) return;
-        address[PAYEES] memory payees = _payees;
         for (uint256 i; i < PAYEES; ++i) {
-            if (payees[i] == old) payees[i] = heir;
+            if (_payees[i] == old) _checkPayee(_payees[i] = heir);
         }
-        _setPayees(payees);
+        emit PayeesChanged(_payees);
         _callOffWithdrawal();
     }
 
@@ -69,6 +66,12 @@ abstract contract Backing is State {
         ++_duesVersion;
         emit WithdrawalCalledOff(_withdrawal.idempotencyKey, _treasury);
         delete _withdrawal;
+    }
+
+    function _checkPayees() internal view {
+        for (uint256 i; i < PAYEES; ++i) {
+            _checkPayee(_payees[i]);
+        }
     }
 
     function _checkPayee(address payee) internal view {

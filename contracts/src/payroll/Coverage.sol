@@ -40,6 +40,7 @@ abstract contract Coverage is Debts {
     event CoverProved(eint indexed pay, eint indexed limit, uint16 share, uint16 netRate);
 
     error UnknownClaim();
+    error CoverMissing(address account);
 
     /// @notice Has a claim about a worker's terms checked. A false one publishes something of them, so
     /// only the employer or its reader may make one, or the worker about its present salary.
@@ -84,6 +85,17 @@ abstract contract Coverage is Debts {
     /// @notice The basis points of `limit` that `pay` is known to cover at `netRate`.
     function shareCovered(eint pay, eint limit, uint16 netRate) external view returns (uint256) {
         return _shareCovered(pay, limit, netRate);
+    }
+
+    /// @notice Reverts if one of these workers has a debt of which its pay is not proved to cover any
+    /// share, be it zero. A step begins with it, so that no pay passes over an advance that is new.
+    function checkCovers(address[] calldata accounts, eint[] calldata pays) external view {
+        require(accounts.length == pays.length, LengthMismatch());
+        for (uint256 i; i < accounts.length; ++i) {
+            Worker storage worker = _workers[accounts[i]];
+            bool isKnown = worker.advances == 0 || _covers[pays[i]][worker.drawnUnder].netRate != 0;
+            require(isKnown, CoverMissing(accounts[i]));
+        }
     }
 
     /// @dev Counts a worker's requests against what the firm's quota pays for, if that has room.

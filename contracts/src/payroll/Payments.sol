@@ -135,6 +135,8 @@ abstract contract Payments is Posting, Debts {
             batch.books = _recallBooks(batch.run);
         } else {
             require(_runCount - _fundedRuns < MAX_DUE_RUNS || !_isBacked(), TooManyRunsDue());
+            // A wallet may have been created at a payee's address since it was named.
+            if (_isBacked()) _checkPayees();
             Run storage run = _runs[batch.run = latest[batch.isItemised] = ++_runCount];
             (run.rates, _heldAt[batch.run]) = (_rates, NOT_HELD);
             (run.year, run.isItemised, run.label) = (_year, batch.isItemised, label);

@@ -3,9 +3,10 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
 import {Signatures} from "../lib/Signatures.sol";
+import {Token} from "../token/Token.sol";
 import {Backing} from "./Backing.sol";
 import {Bindings} from "./Bindings.sol";
-import {SECRET_LIMBS, Worker} from "./Types.sol";
+import {PAYEES, SECRET_LIMBS, Worker} from "./Types.sol";
 
 /// @title A worker's keys, and moving to another after losing one
 /// @notice History, debts and tokens move only to an address that the worker named beforehand. The
@@ -41,7 +42,12 @@ abstract contract WorkerKeys is Backing {
         require(sender == worker.recovery, NotTheWorker(sender));
         address former = _ownerOf(account);
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
-        if (_accountOf(sender) == address(0)) _recovered[sender] = account;
+        if (_accountOf(sender) == address(0)) {
+            _recovered[sender] = account;
+            if (_isBacked() && _token.confidentialBalanceOf(sender).isInitialized()) {
+                _isStandIn[sender] = true;
+            }
+        }
         (worker.owner, worker.recovery) = (sender, address(0));
         _voidRequests(worker);
         _setReader(account, reader, consent);
@@ -54,7 +60,7 @@ abstract contract WorkerKeys is Backing {
     /// @param end As for `Token.handOver`.
     function recoverTokens(address account, address former, uint256 end) external backed {
         _own(account);
-        require(_isFormerKey(account, former), InvalidKey(former));
+        require(canRecoverTokens(account, former), InvalidKey(former));
         _token.handOver(former, _checkCanSpend(account), end);
     }
 
@@ -71,16 +77,28 @@ abstract contract WorkerKeys is Backing {
         }
     }
 
+    /// @notice Whether `recoverTokens` may take from a key. Never from one that is in use again. Where
+    /// earlier code made the recovery, nothing tells a stand-in, so only from the key that was hired.
+    function canRecoverTokens(address account, address former) public view returns (bool) {
+        if (!_isBacked() || !_isFormerKey(account, former)) return false;
+        Token.Fate fate = _token.fateOf(former);
+        return fate == Token.Fate.HandedOver || fate == Token.Fate.Kept && former == account;
+    }
+
     /// @notice What `keepSecret` has kept. Unset before that.
     function secretOf(address account) external view returns (eint[2] memory) {
         return _workerSecrets[account];
     }
 
     /// @dev Whether a key was this worker's own, and so has itself named the next. A wallet's reader
-    /// named nobody, and a colleague who stood in keeps its tokens.
+    /// named nobody. A colleague, an officer, a payee or a relative who stood in keeps its own tokens.
     function _isFormerKey(address account, address key) private view returns (bool) {
-        return
-            _accountOf(key) == account && key != _ownerOf(account) && key != _recipientOf(account);
+        if (key == _ownerOf(account) || key == _recipientOf(account)) return false;
+        if (key == account) return true;
+        for (uint256 i; i < PAYEES; ++i) {
+            if (key == _payees[i]) return false;
+        }
+        return _recovered[key] == account && !_isStandIn[key] && _rolesOf(key) == 0;
     }
 
     function _setReader(address account, address reader, bytes calldata consent) private {

@@ -40,6 +40,14 @@ contract Token is Upgradeable {
         Unwrap
     }
 
+    /// @notice What has become of a key.
+    enum Fate {
+        Kept,
+        HandedOver,
+        /// @dev Its owner has taken credits in since a handover, so it is not lost.
+        InUseAgain
+    }
+
     /// @notice That a spend leaves no less than zero.
     struct Proof {
         /// @dev The balance that was opened. A proof that met another would publish a difference.
@@ -97,6 +105,9 @@ contract Token is Upgradeable {
     /// @notice Whether `deposit` has taken effect with these arguments.
     mapping(address to => mapping(bytes32 key => mapping(uint64 amount => bool))) public
         isDeposited;
+    mapping(address account => Fate) public fateOf;
+    /// @notice How much of an unwrap did not arrive, because the asset has begun to take a fee.
+    mapping(address account => mapping(bytes32 key => uint64)) public feeOf;
 
     bool private transient _isCallingAsset;
     /// @dev For whom the token is calling itself.
@@ -177,6 +188,7 @@ contract Token is Upgradeable {
         address owner = _owner();
         (eint balance, uint64 deposited) = (confidentialBalanceOf[owner], _deposited[owner]);
         if (deposited == 0 && credits.length == 0) return;
+        if (fateOf[owner] == Fate.HandedOver) fateOf[owner] = Fate.InUseAgain;
 
         Program memory p;
         Term sum = p.load(balance);
@@ -252,7 +264,8 @@ contract Token is Upgradeable {
 
         totalSupply -= movement.shown;
         emit ConfidentialTransfer(from, address(0), movement.amount);
-        _payOut(movement.to, movement.shown);
+        uint64 fee = _payOut(movement.to, movement.shown);
+        if (fee != 0) feeOf[from][spend.key] = fee;
     }
 
     /// @notice Hands a firm all that was wrapped for it, and its latest credits, as many as one call
@@ -277,6 +290,7 @@ contract Token is Upgradeable {
     /// available balance, all that was wrapped, and 12 credits.
     /// @param end The credits are those before this position, or the latest if it is past them all.
     function handOver(address from, address to, uint256 end) external onlyFirm {
+        fateOf[from] = Fate.HandedOver;
         uint64 deposited = _deposited[from];
         _deposited[from] = 0;
         _deposited[to] += deposited;
@@ -390,12 +404,14 @@ contract Token is Upgradeable {
         return value.allowThis().allowReadForever(reader);
     }
 
-    /// @dev Some assets pay, and yet return false.
-    function _payOut(address to, uint64 amount) private {
-        if (amount == 0) return;
-        uint256 held = asset.balanceOf(address(this));
+    /// @dev Some assets pay, and yet return false. Refusing a fee here would lock all the money in.
+    function _payOut(address to, uint64 amount) private returns (uint64 fee) {
+        if (amount == 0) return 0;
+        (uint256 held, uint256 had) = (asset.balanceOf(address(this)), asset.balanceOf(to));
         bool isConfirmed = _callAsset(abi.encodeCall(IERC20.transfer, (to, amount)));
         require(isConfirmed || asset.balanceOf(address(this)) + amount == held, AssetRefused());
+        uint256 has = asset.balanceOf(to);
+        if (has >= had && has - had < amount) return amount - uint64(has - had);
     }
 
     /// @dev Whether the asset says that it has done so. Some return nothing where the standard says `true`.

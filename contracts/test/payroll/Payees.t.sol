@@ -1,7 +1,9 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
+import {Backing} from "../../src/payroll/Backing.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
+import {Officers} from "../../src/payroll/Types.sol";
 import {Payees} from "../../src/payroll/Payees.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
@@ -40,6 +42,15 @@ contract FirmPayeesTest is BackedOffice {
         _send(remit);
         _fails(OUTSIDER, remit, Payees.NotRemittable.selector);
         vm.assertTrue(_tokens(_payee(0)) == 2 * FEDERAL && _tokens(_payee(6)) == 2 * FEDERAL);
+    }
+
+    function test_aPayeeThatBecomesAWalletStopsPayUntilItIsReplacedAndStopsNoHandover() public {
+        vm.etch(_payee(3), hex"00");
+        _refuse(_paying(_day(0), _bonus(_day(0), BOB, 0)), Backing.InvalidPayee.selector);
+        _do(_handover(Officers(vm.addr(77), address(0), address(this)), [uint256(77), 0]));
+        signers[0] = 77;
+        _do(abi.encodeCall(Founding.setPayees, (_payees(6))));
+        vm.assertEq(_pay(0, BOB, 0).length, 15);
     }
 
     function test_theEmployerItselfAndThePayeesOfAFirmOfOneWaitForNothing() public {

@@ -72,6 +72,31 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertTrue(_tokens(reader) == 5 && _tokens(BOB) == 5);
     }
 
+    function test_whoeverStandsInKeepsItsOwnTokensAndASpareThatIsLostInTurnDoesNot() public {
+        address[3] memory keys = [OUTSIDER, BOSS, SPARE];
+        address owner = ANN;
+        for (uint256 i; i < keys.length; ++i) {
+            token.wrap(_newKey(), keys[i], 5);
+            if (i == 0) Tokens.applyAll(token, OUTSIDER);
+            _recover(ANN, owner, keys[i]);
+            owner = keys[i];
+        }
+        _recover(ANN, SPARE, vm.addr(9));
+        vm.assertTrue(_tokens(OUTSIDER) == 5 && _tokens(BOSS) == 5 && _tokens(vm.addr(9)) == 5);
+        vm.assertFalse(firm.canRecoverTokens(ANN, OUTSIDER) || firm.canRecoverTokens(ANN, BOSS));
+    }
+
+    function test_aKeyThatIsInUseAgainKeepsWhatItGets() public {
+        _recover(ANN, ANN, SPARE);
+        token.wrap("found", ANN, 5);
+        Tokens.applyAll(token, ANN);
+        _fails(
+            SPARE,
+            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, ANN, 12)),
+            WorkerKeys.InvalidKey.selector
+        );
+    }
+
     function test_aChoiceThatARelayerHeldUpDoesNotReplaceALaterOne() public {
         bytes memory held =
             _relayed(ANN, ANN_KEY, abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, OUTSIDER, "")));

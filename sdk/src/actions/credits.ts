@@ -50,9 +50,7 @@ export async function readPending(
       if (page.length < CREDITS_PER_PAGE) return { deposited, credits, needsRelease: false }
     }
   } catch (error) {
-    const isRevert = (cause: unknown) =>
-      cause instanceof ContractFunctionRevertedError || cause instanceof ExecutionRevertedError
-    if (!(error instanceof BaseError && error.walk(isRevert))) throw error
+    if (!isRevert(error)) throw error
     const sums = await readContract(ledger, {
       ...token,
       abi: earlierAbi,
@@ -62,6 +60,13 @@ export async function readPending(
     return { deposited: 0n, credits: sums, needsRelease: true }
   }
 }
+
+/** As when a token's earlier code lacks a view. */
+export const isRevert = (error: unknown) =>
+  error instanceof BaseError &&
+  error.walk(
+    (it) => it instanceof ContractFunctionRevertedError || it instanceof ExecutionRevertedError,
+  ) !== null
 
 /** The arguments of the `applyPending` that takes in the most money, unless it would take nothing in. */
 export function pickCredits(

@@ -25,6 +25,7 @@ import {
 import {
   getCode,
   getTransaction,
+  getTransactionCount,
   readContract,
   simulateContract,
   writeContract,
@@ -51,7 +52,7 @@ import { codeHashOf, codeName } from '../platform.ts'
 import { waitForReceipt } from '../receipts.ts'
 import { type Send, transact } from '../transact.ts'
 import { type App, deployApp, verifyApp } from './apps.ts'
-import { pickCredits, readPending } from './credits.ts'
+import { isRevert, pickCredits, readPending } from './credits.ts'
 import { decrypt } from './decrypt.ts'
 import { decryptPublic } from './decryptPublic.ts'
 import { encryptWitness } from './encryptCarries.ts'
@@ -147,7 +148,7 @@ export async function moveTokens(
   context: Context,
   { token, kind, amount, reference, relay, to = ownerOf(context).address }: MoveTokensParameters,
   wait: Wait,
-): Promise<{ wasDoneBefore: boolean }> {
+): Promise<{ wasDoneBefore: boolean; fee?: bigint }> {
   // Plain JavaScript can pass anything.
   if (!Object.hasOwn(KINDS, kind))
     throw new TokenRefusedError(
@@ -160,18 +161,20 @@ export async function moveTokens(
   const order = { token, kind, amount, to, relay, key: keccak256(stringToHex(reference)) }
   await untilItIsFinal(context, token, wait)
   const sent: Sent = { count: 0 }
-  let [balance, idleSteps]: [Handle | undefined, number] = [undefined, 0]
+  let [balance, idleSteps]: [Handle | bigint | undefined, number] = [undefined, 0]
   try {
     for (;;) {
       const state = await wait.forLedger(() => finalState(context, token, order.key))
       if (state.done.kind !== 0) {
         const isSame = await isAsOrdered(context, order, state, wait)
-        if (isSame) return { wasDoneBefore: sent.count === 0 }
+        if (isSame)
+          return { wasDoneBefore: sent.count === 0, ...(state.fee !== 0n && { fee: state.fee }) }
         sent.count = 0
         throw new TokenRefusedError('this reference was used for another amount, recipient or kind')
       }
-      idleSteps = state.available[0] === balance ? idleSteps + 1 : 0
-      balance = state.available[0]
+      const now = kind === 'wrap' ? state.plain : state.available[0]
+      idleSteps = now === balance ? idleSteps + 1 : 0
+      balance = now
       if (idleSteps > MAX_IDLE_STEPS) throw new TransactionFailedError()
       const step = kind === 'wrap' ? wrap : spend
       await step(context, order, state, wait, sent).catch((error: unknown) => {
@@ -200,16 +203,19 @@ async function finalState(context: Context, { address, asset }: Token, key: Hex)
   const { hash: blockHash } = await getNewestBlock(ledger, 'finalized')
   const token = { address, abi: tokenAbi, blockHash }
   const erc20 = { address: asset, abi: erc20Abi, blockHash }
-  const [balance, pending, done, plain, allowed] = await untilFound(() =>
+  const [balance, pending, done, fee, plain, allowed] = await untilFound(() =>
     Promise.all([
       readContract(ledger, { ...token, functionName: 'confidentialBalanceOf', args: [owner] }),
       readPending(ledger, token, owner),
       readContract(ledger, { ...token, functionName: 'movementOf', args: [owner, key] }),
+      readContract(ledger, { ...token, functionName: 'feeOf', args: [owner, key] }).catch(
+        (error: unknown) => (isRevert(error) ? 0n : Promise.reject(error)),
+      ),
       readContract(ledger, { ...erc20, functionName: 'balanceOf', args: [owner] }),
       readContract(ledger, { ...erc20, functionName: 'allowance', args: [owner, address] }),
     ]),
   )
-  return { available: balance === zeroHash ? [] : [balance], pending, done, plain, allowed }
+  return { available: balance === zeroHash ? [] : [balance], pending, done, fee, plain, allowed }
 }
 
 async function isAsOrdered(context: Context, order: Order, { done }: State, wait: Wait) {
@@ -227,10 +233,23 @@ async function wrap(
   sent: Sent,
 ) {
   if (plain < amount) throw new TokenRefusedError('the balance is too small')
-  // Some assets change an allowance only from zero.
-  for (const next of allowed >= amount ? [] : allowed === 0n ? [amount] : [0n, amount])
-    await send(context, token.asset, 'approve', [token.address, next], wait)
-  await send(context, token.address, 'wrap', [key, to, amount], wait, sent)
+  const nextNonce = () =>
+    wait.forLedger(() => getTransactionCount(context.ledger, ownerOf(context)))
+  let nonce = await nextNonce()
+  try {
+    // Some assets change an allowance only from zero.
+    for (const next of allowed >= amount ? [] : allowed === 0n ? [amount] : [0n, amount]) {
+      await send(context, token.asset, 'approve', [token.address, next], wait)
+      nonce++
+    }
+    await send(context, token.address, 'wrap', [key, to, amount], wait, sent)
+  } catch (error) {
+    // All of an owner's deposits share one allowance, so a refusal counts only if none came in between.
+    if (!(isRevert(error) || isOvertaken(error)) || (await nextNonce()) === nonce) throw error
+    // Each waits for another number of rounds, or they would meet again.
+    for (let rounds = Math.floor(3 * Math.random()); rounds > 0; rounds--)
+      await wait.forChain(untilHeadIsFinal(context.ledger, wait.signal))
+  }
 }
 
 /** First takes in what is pending, needed or not, so that the ledger shows nothing of the amount. */

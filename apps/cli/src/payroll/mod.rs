@@ -11,7 +11,7 @@ mod money;
 mod office;
 mod officers;
 mod outsiders;
-mod party;
+pub mod party;
 mod paying;
 mod periods;
 pub mod results;

@@ -92,15 +92,22 @@ impl Party {
         Ok(self.host().await?.client())
     }
 
-    /// Once something has taken effect, no exit code may say that nothing has.
     pub fn conclude(&self, outcome: Result<()>) -> Result<()> {
-        outcome.map_err(|error| match exit_in(&error) {
-            Some(Exit::Down | Exit::Delayed) if self.host.get().is_some_and(Native::has_changed) => Exit::Unknown.because(
-                format!("only a part is known to be done ({error:#}). Run the same command again; nothing is done twice"),
-            ),
-            _ => error,
-        })
+        match self.host.get() {
+            Some(host) => conclude(host, outcome),
+            None => outcome,
+        }
     }
+}
+
+/// Once something has taken effect, no exit code may say that nothing has.
+pub fn conclude(host: &Native, outcome: Result<()>) -> Result<()> {
+    outcome.map_err(|error| match exit_in(&error) {
+        Some(Exit::Down | Exit::Delayed) if host.has_changed() => Exit::Unknown.because(format!(
+            "only a part is known to be done ({error:#}). Run the same command again; nothing is done twice"
+        )),
+        _ => error,
+    })
 }
 
 impl AtFirm {

@@ -108,6 +108,15 @@ async fn a_deposit_fails_at_once_if_the_asset_refuses_its_approval() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn deposits_of_one_owner_that_share_its_allowance_all_go_through() {
+    let market = Market::open().await;
+    let deposit =
+        async |dollars| market.run(0, &format!("deposit {dollars} --reference {dollars}")).await.succeeded();
+    join_all([400, 300, 200, 100].map(deposit)).await;
+    assert_eq!(market.balance(0).await, ["1000.00", "999000.00"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn spends_of_one_owner_that_overtake_each_other_all_go_through() {
     let market = Market::open().await;
     market.run(0, "deposit 100 --reference a").await.succeeded();

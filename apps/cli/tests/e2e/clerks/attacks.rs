@@ -101,6 +101,28 @@ async fn a_pay_that_loses_the_ledger_after_any_transaction_never_says_that_nothi
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_spend_that_loses_the_ledger_after_collecting_never_says_that_nothing_happened() {
+    let (desk, _) = Desk::backed().await;
+    for line in ["fund 10000", "hire staff.csv", "pay pay.csv --period 2027-01"] {
+        desk.boss(line).await.succeeded();
+    }
+    desk.net.fund(&[desk.party("bob")]).await.unwrap();
+    let (office, has_sent) = (Office::from(desk), Arc::new(AtomicBool::new(false)));
+    route(&office, "failing.toml", move |method, params| {
+        let is_of_the_spend =
+            params.to_string().contains(&hex::encode(veilpay_token::abi::Token::movementOfCall::SELECTOR));
+        match has_sent.fetch_or(method == "eth_sendRawTransaction", SeqCst) && is_of_the_spend {
+            true => Handling::ForwardThenFail(-32000, "words that no client knows"),
+            false => Handling::Forward,
+        }
+    })
+    .await;
+    run_on(&office, "failing.toml", "bob", "token withdraw 10 --reference a --timeout 30")
+        .await
+        .failed(8, "same");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_name_note_or_amount_is_in_the_clear_and_a_proxy_of_other_code_is_no_firm() {
     let desk = Desk::open().await;
     let ann = desk.party("ann");

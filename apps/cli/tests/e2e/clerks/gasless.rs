@@ -33,6 +33,8 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     let desk = after_payday().await;
     let [ann, shop, spare] = ["ann", "shop", "spare"].map(|name| desk.party(name));
     desk.run("ann", "advance 300").await.succeeded();
+    let slip = desk.line("ann", "token balance").replace(&desk.payroll, &shop.to_string());
+    veilpay(desk.dir(), &slip).await.failed(3, &shop.to_string());
     // The advance would do for these. Were the pay left alone, the ledger would show that.
     let send = async |turn| desk.run("ann", &format!("token send 10 --to {shop} --reference {turn}")).await;
     for ran in join_all([0, 1, 2].map(send)).await {
