@@ -21,7 +21,7 @@ pub fn units(dollars: &str) -> Result<u64> {
 }
 
 /// Nobody has the key of a mistyped address. One that is all in one case has no checksum.
-pub fn recipient(text: &str) -> Result<Address> {
+pub fn checksummed(text: &str) -> Result<Address> {
     let (address, digits): (Address, _) = (text.parse()?, text.trim_start_matches("0x"));
     ensure!(
         [digits.to_lowercase(), digits.to_uppercase(), address.to_checksum(None).split_off(2)]
@@ -29,6 +29,11 @@ pub fn recipient(text: &str) -> Result<Address> {
             .any(|spelling| spelling == digits),
         "it fails its checksum, so it was probably mistyped"
     );
+    Ok(address)
+}
+
+pub fn recipient(text: &str) -> Result<Address> {
+    let address = checksummed(text)?;
     ensure!(!veilpay_token::is_keyless(address), "nobody has its key");
     Ok(address)
 }

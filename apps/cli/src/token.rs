@@ -177,9 +177,15 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Create { asset, party, .. } => return output.result(&create(asset, &party, output).await?),
         Command::Balance(at) => {
             let Holder { token, owner, worker, .. } = at.open().await?;
-            let balance = token.balance(&owner).await.map_err(of_token)?;
+            let held = async || token.balance(&owner).await.map_err(of_token);
+            let (balance, uncollected) = match &worker {
+                Some(it) => {
+                    it.between_collections(async || anyhow::Ok((held().await?, Some(uncollected(it).await?))))
+                        .await?
+                }
+                None => (held().await?, None),
+            };
             let (balance, plain) = (shown(balance.confidential), Micros(balance.plain.saturating_to()));
-            let uncollected = OptionFuture::from(worker.as_ref().map(uncollected)).await.transpose()?;
             if uncollected == Some(None) {
                 output.warn("you also have uncollected pay. `veilpay collect` shows how much");
             }

@@ -29,7 +29,11 @@ impl Step {
 /// All that a second approver needs, beside the job, to make the very same steps. Whoever has it can read the
 /// job's amounts and the firm's names, so pass it on as you would the pay file.
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Proposal {
+    /// A file of release 0.2.0 names none, and so fits no firm.
+    #[serde(default)]
+    pub(crate) firm: Address,
     pub(crate) root: B256,
     /// What it was checked against. Compare it with the version that a review saw.
     pub terms_version: u64,

@@ -1,7 +1,7 @@
 use alloy_primitives::Address;
 use alloy_sol_types::SolInterface;
 use jiff::civil::Date;
-use veilpay_payroll_rules::{AmountError, Cents, Micros, sheet::SheetError};
+use veilpay_payroll_rules::{AmountError, Cents, Micros, Period, sheet::SheetError};
 
 use crate::{Funds, HostError, Progress, abi::Contract::ContractErrors as Refusal};
 
@@ -35,6 +35,20 @@ pub enum Error {
         "that proposal is not for this file, or it has expired, or the firm has changed since it was made"
     )]
     OtherProposal,
+    #[error("that proposal is for the firm {0}")]
+    ProposalOfOtherFirm(Address),
+    #[error("that proposal would last over four days, so it is not as the employer's program wrote it")]
+    ProposalTooLong,
+    #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]
+    Indescribable,
+    #[error("{0} has no key, so it could never spend or act")]
+    DeadEnd(Address),
+    #[error("that is the address that you use now. Name one with another key")]
+    OwnSpare,
+    #[error("a firm that began in the same way exists at {firm}, and is called \"{name}\"")]
+    OtherFirmExists { firm: Address, name: String },
+    #[error("this reference was used for {0}. Pay for other days needs a new one")]
+    ReferenceOfOtherDays(Period),
     #[error("the payments are due, but not paid: the treasury lacks {0}")]
     TreasuryShort(Micros),
     #[error("{asked} is more than the treasury, which is {funds}")]

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use veilpay_payroll_rules::{Cents, Micros};
 
 use crate::{
-    Error, Host, HostError, Message, Names, Network, Opening, PayPeriod,
+    Error, Host, HostError, Message, Names, Network, Opening, PayPeriod, PaymentId,
     abi::{Contract, Contract::ContractErrors as Refusal, Holds, Rates, Run, Views, network, token},
     bindings,
     secret::Secret,
@@ -119,6 +119,12 @@ impl<H: Host> Firm<H> {
         self.send(Contract::remitCall { payee }).await.map(|_| true)
     }
 
+    /// Whether its creation is final. An address without code answers every call with nothing.
+    pub(crate) async fn exists(&self) -> Result<bool, Error> {
+        let call = Contract::summaryCall {}.abi_encode().into();
+        Ok(!self.host.view(self.address, vec![call]).await?[0].is_empty())
+    }
+
     /// Everyone who was ever hired.
     pub async fn members(&self) -> Result<Vec<Views::Member>, Error> {
         let firsts = (0..self.summary().await?.members.to()).step_by(ACCOUNTS_PER_CALL);
@@ -149,6 +155,20 @@ impl<H: Host> Firm<H> {
     /// The run of a worker's first payment in a year, if it has any.
     pub async fn first_run_in(&self, account: Address, year: u16) -> Result<Option<u32>, Error> {
         Ok(self.view(Contract::entriesOfCall { account, year }).await?.entries.first().map(|it| it.run.to()))
+    }
+
+    /// A worker's payments in a year, oldest first, each with whether it was reversed.
+    pub async fn payments_in(&self, account: Address, year: u16) -> Result<Vec<(PaymentId, bool)>, Error> {
+        let year = self.view(Contract::entriesOfCall { account, year }).await?;
+        let ids = (0..).zip(&year.entries).map(|(index, it)| PaymentId { run: it.run.to(), index });
+        Ok(ids.zip(year.areReversed).collect())
+    }
+
+    /// Those of them that stand, and are not paid yet.
+    pub async fn payments_due(&self, account: Address, year: u16) -> Result<Vec<PaymentId>, Error> {
+        let funded: u32 = self.summary().await?.fundedRuns.to();
+        let payments = self.payments_in(account, year).await?.into_iter();
+        Ok(payments.filter(|(it, is_reversed)| it.run > funded && !is_reversed).map(|(it, _)| it).collect())
     }
 
     /// Every run with its number, oldest first.
@@ -257,7 +277,7 @@ impl<H: Host> Firm<H> {
         if signer == self.host.sender() {
             return self.send(call).await;
         }
-        let (call, expires_at) = (Bytes::from(call.abi_encode()), self.host.now() + VALIDITY_S);
+        let (call, expires_at) = (Bytes::from(call.abi_encode()), self.host.now().await? + VALIDITY_S);
         loop {
             let nonce = self.view(Contract::nonceOfCall { signer }).await?;
             let message =

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::SolEvent;
 
 use crate::{
-    Error, Firm, Host, HostError, PayPeriod,
+    Error, Firm, Host, HostError, PayPeriod, PaymentId,
     abi::{Contract, network::ProgramRan},
     bindings,
     firm::events,
@@ -21,6 +21,8 @@ pub struct Posting {
     pub(crate) index: u16,
     pub(crate) payslip: Vec<B256>,
     pub(crate) note: Bytes,
+    /// The later reversals of payments that its sums include.
+    pub(crate) undone: Vec<Posting>,
     previous_block: u64,
     transaction: B256,
 }
@@ -34,6 +36,21 @@ impl Posting {
     /// The list that its worker was granted.
     pub fn handles(&self) -> &[B256] {
         &self.payslip
+    }
+
+    /// The payment that it makes, or takes back.
+    pub fn id(&self) -> PaymentId {
+        PaymentId { run: self.run, index: self.index }
+    }
+
+    /// Whether it is a reversal, or a payment that has one.
+    pub fn is_taken_back(&self) -> bool {
+        self.is_reversal || self.undone.iter().any(|it| it.id() == self.id())
+    }
+
+    /// How many later reversals have changed its year to date.
+    pub fn corrections(&self) -> usize {
+        self.undone.len()
     }
 
     /// The worker's eight sums after it.
@@ -65,6 +82,7 @@ impl<H: Host> Firm<H> {
                 index: event.index,
                 payslip: event.payslip,
                 note: event.note,
+                undone: Vec::new(),
                 previous_block: event.previousPaidAt.to(),
                 transaction: it.transaction_hash,
             }));
@@ -80,11 +98,17 @@ impl<H: Host> Firm<H> {
         is_enough: impl Fn(&[Posting]) -> bool,
     ) -> Result<Vec<Posting>, Error> {
         let mut block: u64 = self.view(Contract::workerOfCall { account }).await?.worker.paidAt.to();
-        let mut found = Vec::new();
+        let (mut found, mut undone) = (Vec::new(), Vec::<Posting>::new());
         while block >= since.max(1) && !is_enough(&found) {
             let postings = self.postings_in(block, Some(account)).await?;
             block = Some(postings[0].previous_block).filter(|&it| it < block).ok_or(HostError::Pruned)?;
-            found.extend(postings.into_iter().rev());
+            for posting in postings.into_iter().rev() {
+                found.push(Posting { undone: undone.clone(), ..posting.clone() });
+                match posting.is_reversal {
+                    true => undone.push(posting),
+                    false => undone.retain(|it| it.id() != posting.id()),
+                }
+            }
         }
         Ok(found)
     }

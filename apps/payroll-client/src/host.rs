@@ -19,8 +19,11 @@ pub trait Host: Clone {
         self.sender()
     }
 
-    /// Unix seconds.
-    fn now(&self) -> u64;
+    /// Every contract that the network's file names.
+    fn contracts(&self) -> Vec<Address>;
+
+    /// The time of the ledger's newest block, in Unix seconds. Contracts judge by that, whatever this machine's clock says.
+    async fn now(&self) -> Result<u64, HostError>;
 
     /// Secret random bytes.
     fn random(&self) -> B256;
@@ -30,6 +33,9 @@ pub trait Host: Clone {
 
     /// Whether the registry made `address` as a proxy for the code that this network has released as "payroll".
     async fn is_firm(&self, address: Address) -> Result<bool, HostError>;
+
+    /// The code of each account, in the newest block.
+    async fn codes(&self, accounts: &[Address]) -> Result<Vec<Bytes>, HostError>;
 
     /// The output of each call, all at one final block.
     async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError>;

@@ -52,10 +52,10 @@ pub enum Job {
     Pay(Payday),
     /// Takes back a payment that is still due.
     Reverse {
-        /// What it was for.
-        period: PayPeriod,
         /// Who got it.
         worker: Address,
+        /// The very one. Its period may have been paid anew since somebody looked.
+        payment: PaymentId,
         /// What the worker is told.
         note: String,
     },
@@ -97,6 +97,15 @@ pub struct Withdrawal {
     pub cents: Cents,
     pub to: Address,
     pub reference: String,
+}
+
+/// One of a worker's payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaymentId {
+    /// The contract's number for its run.
+    pub run: u32,
+    /// Its place among the worker's payments in that run's year.
+    pub index: u16,
 }
 
 /// A pay file, and what it is for.

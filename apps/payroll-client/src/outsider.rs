@@ -20,7 +20,8 @@ impl<H: Host> Firm<H> {
         let (books, record) = (self.open_copies(auditor, &grant.figures).await?, self.run(run).await?);
         // A grant shows books that were final, so a change in its own block came after it.
         let is_outdated = record.bookedAt.to::<u64>() >= block;
-        Ok(Totals { payments: grant.payments, is_outdated, ..self.totals_of(run, &record, &books).await? })
+        let totals = self.totals_of(run, &record, &books).await?;
+        Ok(Totals { payments: grant.payments, is_outdated: is_outdated || totals.is_outdated, ..totals })
     }
 
     /// Opens the latest copy of a worker's year that was made for `authority`.
@@ -31,18 +32,22 @@ impl<H: Host> Firm<H> {
         let grant = grants.iter().rfind(|grant| grant.year == year).ok_or(Error::NotDisclosed)?;
         let figures = self.open_copies(authority, &grant.figures).await?;
         let [gross, federal, state, social] = std::array::from_fn(|i| Micros(figures[i]));
+        // In this order, a reversal meanwhile makes the copy outdated if it no longer makes it due.
+        let due = self.payments_due(worker, year).await?;
         let since = self.postings(worker, block, |_| false).await?;
         let runs = in_parallel(since.iter().map(|posting| self.run(posting.run))).await?;
         let outdated_by = since.iter().zip(runs).rfind(|(_, run)| run.year == year).map(|(it, _)| it.run);
-        Ok(Taxes { gross, federal, state, social, block, outdated_by })
+        let is_due = due.iter().any(|due| since.iter().all(|it| it.id() != *due));
+        Ok(Taxes { gross, federal, state, social, block, outdated_by, is_due })
     }
 
     pub(crate) async fn totals_of(&self, run: u32, record: &Run, books: &[i128]) -> Result<Totals, Error> {
         Ok(Totals {
             period: PayPeriod::of(record),
             payments: record.payments,
-            is_outdated: false,
+            // In this order, books that are neither due nor outdated are all that the run will ever have.
             is_due: run > self.summary().await?.fundedRuns.to(),
+            is_outdated: self.run(run).await?.books != record.books,
             lines: Lines::new(&books[..6], &books[7..]),
             treasury: Micros(books[6]),
         })

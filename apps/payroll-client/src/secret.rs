@@ -30,7 +30,7 @@ pub(crate) fn excess_bytes(value: &impl Serialize) -> usize {
     serde_json::to_vec(value).expect("it is made of strings").len().saturating_sub(MAX_TEXT)
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Secret(B128);
 
 impl Secret {
@@ -107,6 +107,15 @@ mod tests {
         assert_ne!(short[..NONCE], long[..NONCE]);
         assert_eq!(ann.unseal(&short), Some("Al".to_owned()));
         assert_eq!([bob, firm].map(|other| other.unseal::<String>(&short)), [None, None]);
+    }
+
+    #[test]
+    fn a_key_allows_no_guess_without_the_secret() {
+        for reference in ["", "may"] {
+            let [own, guess] =
+                [b"a", b"b"].map(|it| Secret::derive(it).idempotency_key("restart", Cents(1), reference));
+            assert!(own[..16] != guess[..16] && own[16..] != guess[16..]);
+        }
     }
 
     #[test]

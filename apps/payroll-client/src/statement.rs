@@ -1,6 +1,6 @@
 //! Opened figures, and where the contract's lists have each (`Types.sol`).
 
-use std::ops::Add;
+use std::ops::{Add, Sub};
 
 use alloy_primitives::Address;
 use serde::Serialize;
@@ -29,8 +29,22 @@ impl Add for Lines {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
+        self.plus(1, other)
+    }
+}
+
+impl Sub for Lines {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.plus(-1, other)
+    }
+}
+
+impl Lines {
+    fn plus(self, sign: i128, other: Self) -> Self {
         let [gross, federal, state, social, retirement, garnishment, deductions, reimbursement, repaid, net] =
-            std::array::from_fn(|i| Micros(self.named()[i].1.0 + other.named()[i].1.0));
+            std::array::from_fn(|i| Micros(self.named()[i].1.0 + sign * other.named()[i].1.0));
         Self {
             gross,
             federal,
@@ -44,9 +58,7 @@ impl Add for Lines {
             net,
         }
     }
-}
 
-impl Lines {
     /// Each with the name of its field, in the order of a payslip.
     pub fn named(&self) -> [(&'static str, Micros); 10] {
         [
@@ -126,7 +138,7 @@ pub struct Payslip {
     pub lines: Lines,
     /// How much of the gross is a bonus.
     pub bonus: Micros,
-    /// The year up to it. `None` if that went to a former key of the worker.
+    /// The year up to it, without what was reversed since. `None` if that went to a former key of the worker.
     pub to_date: Option<Lines>,
     /// The year's bonuses up to it. `None` likewise.
     pub bonus_to_date: Option<Micros>,
@@ -143,7 +155,7 @@ pub struct Totals {
     pub period: PayPeriod,
     /// The payments that these figures cover.
     pub payments: u32,
-    /// The run has changed since an auditor's copy was made.
+    /// The run has changed since these figures were read, or an auditor's copy was made.
     pub is_outdated: bool,
     /// The firm has not funded it yet.
     pub is_due: bool,
@@ -160,6 +172,8 @@ pub struct RegisterLine {
     pub worker: Address,
     pub name: String,
     pub run: u32,
+    /// With the run, it makes a [`PaymentId`](crate::PaymentId).
+    pub index: u16,
     /// What the pay file said.
     pub amounts: Amounts,
     pub lines: Lines,
@@ -177,4 +191,6 @@ pub struct Taxes {
     pub block: u64,
     /// The run of the first payment or reversal that has changed the year since.
     pub outdated_by: Option<u32>,
+    /// It includes pay that the firm has not funded yet, and may still reverse.
+    pub is_due: bool,
 }

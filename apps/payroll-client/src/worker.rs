@@ -1,10 +1,12 @@
-//! A worker's payslips, credit and keys.
+//! A worker's pay, credit and keys.
+
+mod payslips;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use veilpay_payroll_rules::{Cents, Micros, Rate};
 
 use crate::{
-    Error, Firm, Host, HostError, Lines, Message, PayPeriod, Payslip, Posting,
+    Error, Firm, Host, HostError, Message, Posting,
     abi::{self, Contract, Contract::ContractErrors as Refusal, Credit::AdvanceRequest},
     bindings,
     cover::Claim,
@@ -15,8 +17,6 @@ use crate::{
     secret::Secret,
 };
 
-/// The length of a regular payslip. An itemised one goes on with three extras, and their sums.
-const REGULAR: usize = 15;
 /// As in `Sums.sol` and `Collecting.sol`.
 const MOST_UNSUMMED: u16 = 32;
 const SUMMED_PER_CALL: u16 = 48;
@@ -38,87 +38,6 @@ impl<H: Host> Worker<H> {
         Ok(Self { account: firm.account_of(address).await?, opened_as: address, firm })
     }
 
-    /// The latest `count` payments and reversals, newest first.
-    pub async fn postings(&self, count: usize) -> Result<Vec<Posting>, Error> {
-        let mut postings = self.firm.postings(self.account, 0, |found| found.len() >= count).await?;
-        postings.truncate(count);
-        Ok(postings)
-    }
-
-    /// The latest payment or reversal in any of these runs.
-    pub async fn latest_in(&self, runs: &[u32]) -> Result<Option<Posting>, Error> {
-        let is_wanted = |it: &Posting| runs.contains(&it.run);
-        let is_enough = |found: &[Posting]| runs.is_empty() || found.iter().any(is_wanted);
-        Ok(self.firm.postings(self.account, 0, is_enough).await?.into_iter().find(is_wanted))
-    }
-
-    /// Opens one of them. One that went to a former key is first granted anew, which takes a transaction.
-    pub async fn payslip(&self, posting: &Posting) -> Result<Payslip, Error> {
-        let firm = &self.firm;
-        let (worker, run, summary) =
-            futures::try_join!(self.record(), firm.run(posting.run), firm.summary())?;
-        let figures = async {
-            if !firm.has_granted(worker.reader, &posting.payslip).await? {
-                return Ok((self.reissued(&worker, posting, run.year).await?, None, None));
-            }
-            let slip = firm.open_list(worker.reader, &posting.payslip).await?;
-            let extras = match slip.get(REGULAR + 3..) {
-                Some(extras) => Some(extras.to_vec()),
-                None => self.extras_before(&worker, posting, run.year).await?,
-            };
-            let to_date = extras.map(|extras| Lines::new(&slip[7..13], &extras));
-            Ok((own_lines(&slip), to_date, Some((Micros(slip[6]), Micros::from_cents(slip[13])))))
-        };
-        let ((own, to_date, sums), profile) =
-            futures::try_join!(figures, firm.profile(worker.reader, self.account))?;
-        Ok(Payslip {
-            note: profile.as_ref().and_then(|(secret, _)| secret.unseal(&posting.note)).unwrap_or_default(),
-            names: profile.map(|(_, names)| names).unwrap_or_default(),
-            period: PayPeriod::of(&run),
-            year: run.year,
-            is_due: posting.run > summary.fundedRuns.to(),
-            is_reversal: posting.is_reversal,
-            lines: Lines::new(&own[..6], &own[7..]),
-            bonus: Micros::from_cents(own[6]),
-            to_date,
-            bonus_to_date: sums.map(|(_, bonuses)| bonuses),
-            balance: sums.map(|(balance, _)| balance),
-        })
-    }
-
-    /// The sums of a whole year as they now stand, whichever keys its payslips went to. If those are former keys,
-    /// it takes a transaction.
-    pub async fn year(&self, year: u16) -> Result<Lines, Error> {
-        let (firm, account, worker) = (&self.firm, self.account, self.record().await?);
-        let (sums, _) = firm.year_of(account, year).await?;
-        let is_last = |it: &Posting| it.sums() == sums;
-        match firm.postings(account, 0, |found| found.iter().any(is_last)).await {
-            Ok(postings) => {
-                if let Some(last) = postings.iter().find(|it| is_last(it))
-                    && firm.has_granted(worker.reader, &last.payslip).await?
-                    && let Some(to_date) = self.payslip(last).await?.to_date
-                {
-                    return Ok(to_date);
-                }
-            }
-            Err(Error::Host(HostError::Pruned)) => {}
-            Err(error) => return Err(error),
-        }
-        loop {
-            let (sums, extras) = firm.year_of(account, year).await?;
-            if firm.has_granted(worker.reader, &sums).await?
-                && firm.has_granted(worker.reader, &extras).await?
-            {
-                let (sums, extras) = futures::try_join!(
-                    firm.open_list(worker.reader, &sums),
-                    firm.open_list(worker.reader, &extras)
-                )?;
-                return Ok(Lines::new(&sums[1..7], &extras));
-            }
-            firm.send_as(worker.owner, Contract::reissueYearCall { account, year }).await?;
-        }
-    }
-
     /// The net pay that a backed firm has paid, and that [`collect`](Self::collect) has not moved into its token yet.
     pub async fn uncollected(&self) -> Result<Micros, Error> {
         let (firm, account, reader) = (&self.firm, self.account, self.record().await?.reader);
@@ -138,6 +57,22 @@ impl<H: Host> Worker<H> {
         };
         let (funded, collected) = futures::try_join!(open(it.funded), open(it.collected))?;
         Ok(Micros(funded - collected))
+    }
+
+    /// Runs `read` until no pay was collected while it ran. So what it finds in the token and in the firm adds up.
+    pub async fn between_collections<T, E: From<Error>>(
+        &self,
+        read: impl AsyncFn() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let collected = async || {
+            self.firm.view(Contract::uncollectedOfCall { account: self.account }).await.map(|it| it.collected)
+        };
+        loop {
+            let (before, found) = (collected().await?, read().await?);
+            if collected().await? == before {
+                return Ok(found);
+            }
+        }
     }
 
     /// Moves all of that into the token, where it can be spent. Gives what this call moved.
@@ -252,7 +187,14 @@ impl<H: Host> Worker<H> {
 
     /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
     pub async fn set_keys(&self, reader: Address, recovery: Option<Address>) -> Result<(), Error> {
-        let (owner, recovery) = (self.record().await?.owner, recovery.unwrap_or_default());
+        let now = self.record().await?;
+        if let Some(spare) = recovery.filter(|it| *it != now.recovery) {
+            if spare == now.owner {
+                return Err(Error::OwnSpare);
+            }
+            self.firm.refuse_dead_ends(&[spare]).await?;
+        }
+        let (owner, recovery) = (now.owner, recovery.unwrap_or_default());
         let consent = self.consent_of(reader, owner).await?;
         self.firm
             .send_as(owner, Contract::setKeysCall { account: self.account, reader, recovery, consent })
@@ -356,45 +298,4 @@ impl<H: Host> Worker<H> {
         let claims = limits.map(|it| Claim { account, pay, limit: (it, cents[&it]), net_rate, net: None });
         Ok((worker, claims.collect()))
     }
-
-    async fn reissued(&self, worker: &abi::Worker, posting: &Posting, year: u16) -> Result<Vec<i128>, Error> {
-        let (lines, account, index) = (own_lines(&posting.payslip), self.account, posting.index);
-        if !self.firm.has_granted(worker.reader, &lines).await? {
-            let inputs = self.firm.inputs_of(account, posting.run, index).await?;
-            let payment = abi::Posting::Payment { account, inputs, sums: Vec::new(), note: Bytes::new() };
-            self.firm.send_as(worker.owner, Contract::reissueCall { year, index, payment }).await?;
-        }
-        self.firm.open_list(worker.reader, &lines).await
-    }
-
-    /// A regular payment leaves the sums of the extras as the year's last itemised posting before it had them.
-    async fn extras_before(
-        &self,
-        worker: &abi::Worker,
-        posting: &Posting,
-        year: u16,
-    ) -> Result<Option<Vec<i128>>, Error> {
-        let now = self.firm.view(Contract::extrasOfCall { account: self.account, year }).await?;
-        if bindings::is_start(now[0]) {
-            return Ok(Some(Vec::new()));
-        }
-        let find = |found: &[Posting]| {
-            let mut earlier = found.iter().skip_while(|it| it.payslip != posting.payslip);
-            earlier.find(|it| it.payslip.len() > REGULAR).cloned()
-        };
-        match find(&self.firm.postings(self.account, 0, |found| find(found).is_some()).await?) {
-            Some(it) if self.firm.run(it.run).await?.year == year => {
-                if !self.firm.has_granted(worker.reader, &it.payslip).await? {
-                    return Ok(None);
-                }
-                Ok(Some(self.firm.open_list(worker.reader, &it.payslip).await?.split_off(REGULAR + 3)))
-            }
-            _ => Ok(Some(Vec::new())),
-        }
-    }
-}
-
-/// A payslip without its sums: the six amounts, the bonus and any extras.
-fn own_lines<T: Copy>(slip: &[T]) -> Vec<T> {
-    slip[..6].iter().chain(slip[REGULAR - 1..].iter().take(4)).copied().collect()
 }

@@ -1,8 +1,8 @@
 //! What the employer's page can ask of a firm.
 
 use alloy_primitives::Address;
-use serde::Deserialize;
-use serde_json::{from_str, json};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, from_str, from_value, json};
 use veilpay_payroll_client::{
     Backing, Employer, Firm, Founding, Host, Job, PayPeriod, Prepared, Progress, Proposal,
     abi::{Contract, Rates},
@@ -40,7 +40,7 @@ enum Request {
 }
 
 /// A job, or what a second approver could not read in one: its bare calls.
-#[derive(Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Order {
     Rates(Percents),
@@ -50,7 +50,7 @@ enum Order {
     Job(Job),
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Percents([String; 4]);
 
 impl Percents {
@@ -70,6 +70,19 @@ impl Order {
             Self::Job(job) => job,
         })
     }
+}
+
+/// Reads the file that carries an order to a second approver and back, and says what it does.
+#[wasm_bindgen]
+pub fn read_request(file: &str) -> Json {
+    let mut fields: Map<_, _> = from_str(file)?;
+    let written = fields.remove("order").unwrap_or_default();
+    let (order, proposal): (_, Proposal) =
+        (Order::deserialize(&written)?, from_value(Value::Object(fields))?);
+    if json!(order) != written {
+        return Err(JsError::new("its order has something that this page would not have written"));
+    }
+    json(json!({ "order": written, "proposal": proposal, "description": order.job()?.describe()? }))
 }
 
 /// Answers one request of an officer, or of somebody who is to become one.
@@ -94,7 +107,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Revoke(outsider) => json(employer.revoke(outsider).await?),
         Request::Apply(order, reviewed) => {
             let (job, is_alone) =
-                (order.job()?, employer.firm().summary().await?.officers.approver.is_zero());
+                (order.clone().job()?, employer.firm().summary().await?.officers.approver.is_zero());
             let prepared =
                 employer.prepare(&job, if is_alone { APPROVAL_VALID_S } else { Proposal::VALID_S }).await?;
             // Read afterwards, so that the approval is for no later version than this one.
@@ -105,7 +118,9 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
                 ));
             }
             if !is_alone && prepared.steps() != 0 {
-                return json(json!({ "steps": prepared.steps(), "proposal": prepared.proposal }));
+                return json(
+                    json!({ "steps": prepared.steps(), "proposal": prepared.proposal, "order": order }),
+                );
             }
             send(&page, &employer, &job, &prepared).await
         }

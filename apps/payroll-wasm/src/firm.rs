@@ -49,7 +49,13 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
             }))
         }
         Request::Runs(()) => json(Vec::from_iter(firm.runs().await?.iter().map(|(run, it)| {
-            json!({ "run": run, "period": PayPeriod::of(it), "year": it.year, "is_itemised": it.isItemised })
+            json!({
+                "run": run,
+                "period": PayPeriod::of(it),
+                "year": it.year,
+                "is_itemised": it.isItemised,
+                "booked_at": it.bookedAt.to::<u64>(),
+            })
         }))),
         Request::Unpaid(period) => json(firm.unpaid(&period).await?),
         Request::Granted(()) => json(granted(&firm, sender).await?),

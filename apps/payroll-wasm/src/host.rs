@@ -57,10 +57,6 @@ impl Page {
         self.at_once("visitor", NONE)
     }
 
-    pub async fn codes_of(&self, accounts: Vec<Address>) -> Result<Vec<Bytes>, HostError> {
-        self.later("codesOf", [accounts]).await
-    }
-
     pub fn report(&self, progress: Progress) {
         self.at_once("report", [progress])
     }
@@ -85,8 +81,16 @@ impl Host for Page {
         self.at_once("sender", NONE)
     }
 
-    fn now(&self) -> u64 {
-        self.at_once("now", NONE)
+    fn contracts(&self) -> Vec<Address> {
+        self.at_once("contracts", NONE)
+    }
+
+    async fn codes(&self, accounts: &[Address]) -> Result<Vec<Bytes>, HostError> {
+        self.later("codesOf", [accounts]).await
+    }
+
+    async fn now(&self) -> Result<u64, HostError> {
+        self.later("now", NONE).await
     }
 
     fn random(&self) -> B256 {

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use serde_json::{Value, from_str, json};
-use veilpay_payroll_client::{Employer, Error, Firm, Job, PayPeriod, Payday};
+use veilpay_payroll_client::{Employer, Error, Firm, Host, Job, PayPeriod, Payday};
 use veilpay_payroll_rules::{Review, is_contract, sheet::Layout};
 use wasm_bindgen::prelude::*;
 
@@ -58,7 +58,7 @@ async fn hire(
     let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
     employer.check(&job).await?;
     let mut review = employer.review_hire(&sheet).await?;
-    let codes = page.codes_of(sheet.rows.iter().map(|row| row.worker).collect()).await?;
+    let codes = page.codes(&Vec::from_iter(sheet.rows.iter().map(|row| row.worker))).await?;
     let contracts =
         sheet.rows.iter().zip(codes).filter(|(_, code)| is_contract(code)).map(|(row, _)| row.worker);
     review.doubt_contracts(&sheet.rows, &Vec::from_iter(contracts));

@@ -71,7 +71,14 @@ pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
             let postings = worker.postings(count).await?;
             let runs = try_join_all(postings.iter().map(|it| firm.run(it.run))).await?;
             json(Vec::from_iter(postings.iter().zip(runs).map(|(it, run)| {
-                json!({ "run": it.run, "is_reversal": it.is_reversal, "net": it.net(), "period": PayPeriod::of(&run) })
+                json!({
+                    "run": it.run,
+                    "is_reversal": it.is_reversal,
+                    "is_taken_back": it.is_taken_back(),
+                    "corrections": it.corrections(),
+                    "net": it.net(),
+                    "period": PayPeriod::of(&run),
+                })
             })))
         }
         Request::Payslip { place, net, is_reversal } => {

@@ -135,7 +135,7 @@ impl Firm {
         let as_of = i64::try_from(block.timestamp).ok().and_then(|at| Timestamp::from_second(at).ok());
         let as_of = as_of.unwrap_or(Timestamp::MAX);
         let outdated_by_run = self.first_run_since(block.number, worker, year).await?;
-        Ok(Taxes { worker, year, as_of, outdated_by_run, gross, federal, state, social })
+        Ok(Taxes { worker, year, as_of, outdated_by_run, is_due: false, gross, federal, state, social })
     }
 
     /// The first final payment of a year to this worker from a grant's block on. A grant shows sums that were opened,

@@ -6,10 +6,10 @@ use std::{
         Arc, LazyLock, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
-use alloy_primitives::{Address, B256, Bytes, Log, hex};
+use alloy_primitives::{Address, B256, Bytes, Log, U256, hex};
 use alloy_sol_types::SolValue;
 use futures::{TryFutureExt, future::try_join_all};
 use parking_lot::Mutex;
@@ -48,6 +48,8 @@ const TRANSACTIONS_IN_POOL: usize = 32;
 const SPARE_GAS: u64 = 500_000;
 /// The longest that a read of the ledger is tried again.
 const OUTAGE: Duration = Duration::from_secs(15);
+/// One ether pays for five million gas at the default cap on fees, which is more than any command of a worker takes.
+const PLENTY_WEI: u64 = 10u64.pow(18);
 const CODES_PER_QUERY: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -72,11 +74,17 @@ struct Shared {
     timeout: Duration,
     /// Only whoever sends transactions has to follow the ledger's blocks.
     sender: OnceCell<Sender>,
-    /// The URL of whoever sends in its place.
-    relayer: OnceLock<String>,
+    relayer: OnceLock<Fallback>,
     pool: Semaphore,
     has_changed: AtomicBool,
     snapshot: Mutex<Option<Snapshot>>,
+}
+
+/// The relayer that sends what a worker cannot pay for.
+#[derive(Clone)]
+struct Fallback {
+    url: String,
+    has_gas: bool,
 }
 
 /// One final block, and what was read from it.
@@ -132,24 +140,26 @@ impl Native {
         *self.0.snapshot.lock() = Some(Snapshot::default());
     }
 
-    /// From now on the network's relayer sends a worker's calls, if there is one and this key has no gas.
+    /// From now on the network's relayer, if there is one, sends each of a worker's calls that this key cannot pay for.
     pub async fn relay_without_gas(&self) -> Result<(), Error> {
-        if let (Some(url), None) = (&self.client().network().registrar_url, &self.0.keys.payer)
-            && self.patiently(|| self.client().rpc().balance(self.sender(), Tag::Head)).await?.is_zero()
-        {
-            self.0.relayer.get_or_init(|| url.clone());
+        let (Some(url), None) = (&self.client().network().registrar_url, &self.0.keys.payer) else {
+            return Ok(());
+        };
+        let (rpc, own) = (self.client().rpc(), self.0.keys.own.address());
+        let wei = self.patiently(|| rpc.balance(own, Tag::Head)).await?;
+        if wei < U256::from(PLENTY_WEI) {
+            self.0.relayer.get_or_init(|| Fallback { url: url.clone(), has_gas: !wei.is_zero() });
         }
         Ok(())
     }
 
     /// The relayer's way to `token` for a worker who is paid in it, after [`relay_without_gas`](Self::relay_without_gas).
     pub fn token_relayer(&self, token: Address, worker: Employee) -> Option<Relayer> {
-        let (host, url) = (self.clone(), self.0.relayer.get()?.clone());
+        let (host, relayer) = (self.clone(), self.0.relayer.get()?.clone());
         Some(Box::new(move |data| {
-            let (host, url) = (host.clone(), url.clone());
+            let (host, relayer) = (host.clone(), relayer.clone());
             Box::pin(async move {
-                let sent =
-                    relayed::send(host.client().rpc(), &url, token, data, Some(worker), host.0.timeout);
+                let sent = host.pay_or_relay(&relayer, token, data, Some(worker));
                 sent.await.map_err(|error| match error {
                     Error::Refused(revert) => SendError::Reverted(revert).into(),
                     Error::NoRelayer => TokenError::NoRelayer,
@@ -217,8 +227,25 @@ impl Native {
         Ok(logs)
     }
 
-    async fn relay(&self, url: &str, to: Address, data: Bytes) -> Result<Vec<Log>, Error> {
-        match relayed::send(self.client().rpc(), url, to, data, None, self.0.timeout).await {
+    /// For a call that anyone may send. Only the ledger knows whether this key's gas is enough for it.
+    async fn pay_or_relay(
+        &self,
+        relayer: &Fallback,
+        to: Address,
+        data: Bytes,
+        worker: Option<Employee>,
+    ) -> Result<Vec<Log>, Error> {
+        if relayer.has_gas {
+            match self.transact(call_to(to, data.clone())).await {
+                Err(Error::NoGas) => {}
+                sent => return sent,
+            }
+        }
+        relayed::send(self.client().rpc(), &relayer.url, to, data, worker, self.0.timeout).await
+    }
+
+    async fn relay(&self, relayer: &Fallback, to: Address, data: Bytes) -> Result<Vec<Log>, Error> {
+        match self.pay_or_relay(relayer, to, data, None).await {
             // Anyone can still settle an advance that was requested.
             Err(error @ Error::NoRelayer) if self.has_changed() => Err(Error::Unknown(error.to_string())),
             sent => sent.inspect(|_| self.note_change()),
@@ -296,8 +323,13 @@ impl Host for Native {
         if self.0.relayer.get().is_some() { Address::ZERO } else { self.sending_key().address() }
     }
 
-    fn now(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    fn contracts(&self) -> Vec<Address> {
+        let network = self.client().network();
+        network.contracts.addresses().chain(network.token).collect()
+    }
+
+    async fn now(&self) -> Result<u64, HostError> {
+        Ok(self.patiently(|| self.client().rpc().header(Tag::Latest)).await.map_err(failure)?.timestamp)
     }
 
     fn random(&self) -> B256 {
@@ -326,6 +358,10 @@ impl Host for Native {
             .replace("{_releases}", &hex::encode(contracts.releases.abi_encode()))
             .replace("{_name}", &hex::encode(code_name("payroll")));
         Ok(hex::encode(code) == genuine)
+    }
+
+    async fn codes(&self, accounts: &[Address]) -> Result<Vec<Bytes>, HostError> {
+        self.patiently(|| codes(self.client().rpc(), accounts)).await.map_err(failure)
     }
 
     async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError> {
@@ -358,11 +394,10 @@ impl Host for Native {
     }
 
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
-        if let Some(url) = self.0.relayer.get() {
-            return self.relay(url, to, data).await.map_err(failure);
+        if let Some(relayer) = self.0.relayer.get() {
+            return self.relay(relayer, to, data).await.map_err(failure);
         }
-        let tx = Tx::raw(to, data).known_widths().spare_gas(SPARE_GAS);
-        self.transact(gas.into_iter().fold(tx, Tx::gas)).await.map_err(failure)
+        self.transact(gas.into_iter().fold(call_to(to, data), Tx::gas)).await.map_err(failure)
     }
 
     async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {
@@ -411,17 +446,26 @@ impl Host for Native {
     }
 }
 
+fn call_to(to: Address, data: Bytes) -> Tx {
+    Tx::raw(to, data).known_widths().spare_gas(SPARE_GAS)
+}
+
 /// Those of a file's workers whose code is a contract's.
 pub(crate) async fn contracts_among<T>(rpc: &Rpc, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
+    let workers: Vec<_> = rows.iter().map(|row| row.worker).collect();
+    let found = codes(rpc, &workers).await?.into_iter().zip(workers);
+    Ok(found.filter_map(|(code, worker)| is_contract(&code).then_some(worker)).collect())
+}
+
+async fn codes(rpc: &Rpc, accounts: &[Address]) -> Result<Vec<Bytes>, RpcError> {
     let mut found = Vec::new();
-    for rows in rows.chunks(CODES_PER_QUERY) {
-        let questions = rows.iter().map(|row| json!([row.worker, Tag::Latest])).collect();
-        let codes = rpc.batch::<Bytes>("eth_getCode", questions).await?;
-        for (row, code) in rows.iter().zip(codes) {
-            found.extend(is_contract(&code.ok_or(RpcError::Missing)?).then_some(row.worker));
-        }
+    for some in accounts.chunks(CODES_PER_QUERY) {
+        found.extend(
+            rpc.batch::<Bytes>("eth_getCode", some.iter().map(|it| json!([it, Tag::Latest])).collect())
+                .await?,
+        );
     }
-    Ok(found)
+    found.into_iter().collect::<Option<_>>().ok_or(RpcError::Missing)
 }
 
 /// What payroll's client needs to know of a network.

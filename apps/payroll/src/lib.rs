@@ -38,7 +38,7 @@ pub use host::{Keys, Native, network_of};
 pub use idempotency::When;
 pub use payslips::Payslips;
 pub use relayed::Employee;
-pub use statement::{LatestRun, Payslip, Split, Summary, Taxes, Totals, write_row};
+pub use statement::{DUE, LatestRun, Payslip, Split, Summary, Taxes, Totals, write_row};
 pub use veilpay_payroll_rules::{
     AmountError, Cents, Micros, Period, PeriodName, Rate, Review, Verdict, sheet,
 };

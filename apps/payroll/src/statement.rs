@@ -105,8 +105,11 @@ pub struct Taxes {
     pub year: u16,
     /// When the employer granted these figures. They do not follow later pay.
     pub as_of: Timestamp,
-    /// The first run that paid the worker in this year after that, if any did.
+    /// The first run that changed the worker's year after that, if any did.
     pub outdated_by_run: Option<u32>,
+    /// It includes pay that is not paid for good. A firm of the first release has none.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_due: bool,
     pub gross: Micros,
     pub federal: Micros,
     pub state: Micros,
@@ -142,6 +145,9 @@ pub struct LatestRun {
     pub unpaid_in_latest_run: u32,
     pub is_latest_run_abandoned: bool,
 }
+
+/// The mark on sums that include held or unfunded pay.
+pub const DUE: &str = "DUE: some of these payments are not paid yet, and may still be reversed.";
 
 /// One line of a statement's table.
 pub fn write_row(
@@ -240,8 +246,11 @@ impl fmt::Display for Taxes {
         if let Some(run) = self.outdated_by_run {
             writeln!(
                 f,
-                "OUT OF DATE: this leaves out the year's pay from run {run} on. Ask the employer for a new grant."
+                "OUT OF DATE: the year's pay has changed from run {run} on. Ask the employer for a new grant."
             )?;
+        }
+        if self.is_due {
+            writeln!(f, "{DUE}")?;
         }
         let amounts = [self.gross, self.federal, self.state, self.social];
         LABELS.into_iter().zip(amounts).try_for_each(|(label, amount)| write_row(f, label, [amount]))

@@ -134,15 +134,6 @@ impl Account {
         }
     }
 
-    /// What was wrapped for good under `reference`, if anything was.
-    pub async fn wrapped_under(&self, reference: &str) -> Result<Option<u64>, Error> {
-        let earlier = tokio::time::timeout(self.token.timeout, self.sender.wait_for_earlier()).await;
-        earlier.map_err(|_| Error::Unknown("time ran out".into()))??;
-        let call = movementOfCall { account: self.owner.address(), key: keccak256(reference) };
-        let done = self.token.read(&call, Tag::Finalized).await?;
-        Ok((done.kind == Movement::Wrap as u8).then_some(done.shown))
-    }
-
     async fn send(&self, to: Address, call: Bytes) -> Result<Pending, Error> {
         Ok(self.sender.send(Tx::raw(to, call).spare_gas(SPARE_GAS).known_widths()).await?)
     }

@@ -213,7 +213,7 @@ test('off-cycle pay has no salary and happens once, and a paid bonus is recovere
   await see(page, 'This is off-cycle pay, with the reference "spot"')
   await press(page, 'Cancel')
   expect(await pay(page, '2027-02', bonus, 'spot')).toContain('final and due')
-  expect(await pay(page, '2027-03', bonus, 'spot')).toContain('Nothing was sent')
+  expect(await pay(page, '2027-02', bonus, 'spot')).toContain('Nothing was sent')
   expect(await act(page, 'Treasury', 'Release what is due')).toContain('is paid')
   const lowered = ['address,gross,federal,net,bonus', `${zoe.address},750,112.50,637.50,-250`]
   expect(await pay(page, '2027-03', lowered)).toContain('final and due')

@@ -29,6 +29,20 @@ pub struct Contracts {
     pub founding: Option<Founding>,
 }
 
+impl Contracts {
+    /// All of them, with those of the first release.
+    pub fn addresses(&self) -> impl Iterator<Item = Address> + use<> {
+        let Self { factory, releases, committees, checkpoints, executor, decryption, app_registry, .. } =
+            *self;
+        let founding = self.founding.into_iter().flat_map(|it| {
+            [it.factory, it.committees, it.key_generation, it.checkpoints, it.decryption, it.app_registry]
+        });
+        [factory, releases, committees, checkpoints, executor, decryption, app_registry]
+            .into_iter()
+            .chain(founding)
+    }
+}
+
 /// The contracts with which a network of the first release began. Its executor is still the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use veilpay_payroll::{Error as HostError, Micros, Native};
-use veilpay_payroll_client::{Employer, Firm, Lines, Totals as Books};
+use veilpay_payroll_client::{Employer, Firm, Lines, PayPeriod, Totals as Books, abi::Run};
 use veilpay_protocol::Address;
 
 use super::{
@@ -43,19 +43,23 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
         Some(employer) => Some(employer.treasury().await?),
         None => None,
     };
+    // Totals take long to open, and more of the period may have landed since. The runs are read last, so they show it.
+    let workers_unpaid = firm.unpaid(&found.period).await?.len();
+    let mut now = firm.runs().await?;
+    now.retain(|(_, run)| PayPeriod::of(run).is_same(&found.period));
+    let is_unseen = |(number, run): &(u32, Run)| {
+        found.runs.iter().all(|(it, seen)| it != number || seen.books != run.books)
+    };
     output.result(&Totals {
         run,
         period: found.period,
         workers_paid,
-        workers_unpaid: firm.unpaid(&found.period).await?.len(),
-        workers_paid_since: found
-            .runs
-            .iter()
-            .map(|(_, it)| it.payments)
-            .sum::<u32>()
-            .saturating_sub(workers_paid),
+        workers_unpaid,
+        workers_paid_since: now.iter().map(|(_, it)| it.payments).sum::<u32>().saturating_sub(workers_paid),
         is_due: books.iter().any(|it| it.is_due),
-        is_outdated: books.len() < found.runs.len() || books.iter().any(|it| it.is_outdated),
+        is_outdated: books.len() < now.len()
+            || now.iter().any(is_unseen)
+            || books.iter().any(|it| it.is_outdated),
         amounts: books.iter().fold(Lines::default(), |sum, it| sum + it.lines),
         treasury: books[books.len() - 1].treasury,
         treasury_now,
@@ -115,6 +119,12 @@ impl Office<'_> {
         self.output.result(&table)
     }
 
+    pub fn warn_of_due_pay(&self, year: u16) {
+        if self.summary.fundedRuns < self.summary.runs && year == self.summary.year {
+            self.output.warn("these sums include payments that are due, and not yet paid");
+        }
+    }
+
     /// Of a worker's pay before a move, the employer may read only the gross and the taxes.
     pub async fn statements(&self, year: Option<u16>) -> Result<()> {
         let year = year.unwrap_or(self.summary.year);
@@ -122,9 +132,7 @@ impl Office<'_> {
         if !self.summary.predecessor.is_zero() {
             before = self.predecessor().await?.taxes_of_all(year).await?;
         }
-        if self.summary.fundedRuns < self.summary.runs && year == self.summary.year {
-            self.output.warn("these sums include payments that are due, and not yet paid");
-        }
+        self.warn_of_due_pay(year);
         if !before.is_empty() {
             self.output.warn(
                 "the firm moved in this year. Those whom it paid before have only their gross and taxes",

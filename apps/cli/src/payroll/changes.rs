@@ -9,11 +9,18 @@ use veilpay_payroll_client::{
 use veilpay_protocol::Address;
 
 use super::{founding::new_rates, office::Office, results::Done};
+use crate::exit::Exit;
 
 impl Office<'_> {
     pub async fn deposit(&self, cents: Cents, is_whole: bool, reference: &str) -> Result<()> {
         if !self.summary.token.is_zero() {
-            return self.deposit_tokens(cents, is_whole, reference).await;
+            if is_whole {
+                return Err(Exit::BadInput.because(
+                    "nothing was sent: this firm's deposits are your own money, so they take no --restart. `veilpay \
+                     payroll treasury` shows the treasury, `fund` adds to it, and `withdraw` takes from it",
+                ));
+            }
+            return self.deposit_tokens(cents, reference).await;
         }
         let when = match self.apply(&Job::Deposit { cents, reference: reference.into(), is_whole }).await {
             Ok(None) => return Ok(()),

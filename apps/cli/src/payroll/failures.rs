@@ -25,7 +25,9 @@ fn exit_of_firm(error: &FirmError) -> Exit {
             Exit::BadInput
         }
         PaidBeyond { .. } | MovedWithOtherDay => Exit::BadInput,
-        DebtsBeforeMove(_) => Exit::Refused,
+        ProposalOfOtherFirm(_) | ProposalTooLong | Indescribable => Exit::BadInput,
+        OwnSpare | OtherFirmExists { .. } | ReferenceOfOtherDays(_) => Exit::BadInput,
+        DeadEnd(_) | DebtsBeforeMove(_) => Exit::Refused,
         NeedsApprover(_) | OtherProposal | NeedsReference { .. } => Exit::BadInput,
         Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {
             Exit::Refused

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use veilpay_client::Client;
 use veilpay_payroll::contract::Rates;
-use veilpay_payroll_client::{Backing, Error, Firm, Founding, Host, abi};
+use veilpay_payroll_client::{Backing, Employer, Error, Firm, Founding, Host, abi};
 use veilpay_protocol::Address;
 use veilpay_token::Token;
 
@@ -48,6 +48,11 @@ pub async fn create(
             found => founding.backing = found.map(|_| None)?,
         }
     }
+    Employer::refuse_twin(host, &founding, name).await.map_err(|error| match error {
+        Error::OtherFirmExists { .. } => Exit::BadInput
+            .because(format!("nothing was sent: {error}. For a second firm, give a new --reference")),
+        other => other.into(),
+    })?;
     match find(&founding).await {
         Ok(_) => output.progress(format!("This firm was created before. {HOW_TO_REPEAT}")),
         Err(Error::NotAFirm(_)) => output.progress("Creating the firm, and waiting for finality"),

@@ -75,6 +75,12 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 }
 
 async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, output: Output) -> Result<()> {
+    if let Some(flag) = command.flag_of_first_release() {
+        return Err(Exit::BadInput.because(format!(
+            "nothing was sent: {flag} is only for a firm of the first release, so leave it out. This firm pays each \
+             worker once for a day. Giving a period again pays its rest, and --off-cycle pays beside it"
+        )));
+    }
     let office = async || Office::open(firm.clone(), at, output).await;
     match command {
         Command::Create { .. } | Command::Move { .. } => {
@@ -102,8 +108,8 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         }
         Command::New(NewCommand::Cancel { file, .. }) => office().await?.cancel(file).await,
         Command::New(NewCommand::Release { .. }) => office().await?.release().await,
-        Command::New(NewCommand::Reverse { worker, which, note, .. }) => {
-            office().await?.reverse(*worker, which, note).await
+        Command::New(NewCommand::Reverse { worker, which, payment, note, .. }) => {
+            office().await?.reverse(*worker, which, payment.get(), note).await
         }
         Command::New(NewCommand::Withdraw { amount, to, reference, .. }) => {
             office().await?.withdraw(*amount, *to, reference).await
@@ -142,6 +148,17 @@ async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
 }
 
 impl Command {
+    fn flag_of_first_release(&self) -> Option<&'static str> {
+        match self {
+            Self::Hire { batch, .. } | Self::Pay { batch, .. } if batch.batch.is_some() => Some("--batch"),
+            Self::Pay { old, .. } => old.unfit_for_new_firm(),
+            Self::Change(Change::Year { despite_run, .. }) if !despite_run.is_empty() => {
+                Some("--despite-run")
+            }
+            _ => None,
+        }
+    }
+
     /// A bad file or bad rates are named at once, also while the network is away.
     fn check_files(&self) -> Result<()> {
         use veilpay_payroll::sheet::Layout;

@@ -47,21 +47,17 @@ impl Office<'_> {
     }
 
     /// The money is the caller's own, so it takes no approval.
-    pub async fn deposit_tokens(&self, cents: Cents, is_whole: bool, reference: &str) -> Result<()> {
+    pub async fn deposit_tokens(&self, cents: Cents, reference: &str) -> Result<()> {
         let (party, client, firm) = (&self.at.party, self.host.client(), self.firm().address());
-        // A script for the first release gets the network's token unasked, and may restart its treasury.
-        if is_whole && client.network().token != Some(self.summary.token) || self.at.proposal.is_some() {
+        if self.at.proposal.is_some() {
             return Err(Exit::BadInput.because(
-                "nothing was sent: this firm's deposits are your own money, so they take no --restart or --proposal",
+                "nothing was sent: this firm's deposits are your own money, so they take no --proposal",
             ));
         }
-        let units = |micros: i128| {
-            u64::try_from(micros).map_err(|_| Exit::BadInput.because(format!("no token can hold {cents}")))
-        };
-        let mut amount = units(Micros::from(cents).0)?;
-        // The token counts references for each sender, who may have several firms.
+        let amount = u64::try_from(Micros::from(cents).0)
+            .map_err(|_| Exit::BadInput.because(format!("no token can hold {cents}")))?;
+        // Its hash is public, so it may hold nothing that the deposit does not show anyway.
         let once = match reference {
-            _ if is_whole => format!("restart of {firm} at {amount}: {reference}"),
             "" => format!("deposit of {amount} at {firm}"),
             _ => format!("deposit at {firm}: {reference}"),
         };
@@ -69,45 +65,34 @@ impl Office<'_> {
             Token::open(client, self.summary.token).await.map_err(of_token)?.with_timeout(party.timeout());
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
-        if is_whole {
-            amount = match account.wrapped_under(&once).await.map_err(of_token)? {
-                Some(before) => before,
-                None => units(self.lack_after_cutting_to(cents, &once).await?)?,
-            };
-        }
         let outcome = account.make(Movement::Wrap, firm, amount, &once).await.map_err(of_token)?;
-        let when = match outcome {
-            Outcome::Done => When::Now,
-            Outcome::DoneBefore if !reference.is_empty() => When::Before,
-            Outcome::DoneBefore => {
-                return Err(Exit::BadInput.because(format!(
-                    "an equal amount was deposited before. If you mean that one, it is done. {HOW_TO_REPEAT}"
-                )));
-            }
-        };
         self.employer.take_deposits().await.map_err(|error| {
             Exit::Unknown.because(format!(
                 "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"
             ))
         })?;
         self.fund_limits().await;
-        self.output.result(&Done::of_deposit(cents, is_whole, when))
-    }
-
-    /// Withdraws what the treasury has above `cents`, or gives the micro-dollars that it lacks.
-    async fn lack_after_cutting_to(&self, cents: Cents, reference: &str) -> Result<i128> {
-        self.employer.take_deposits().await?;
-        let lack = Micros::from(cents).0 - self.employer.treasury().await?.0;
-        if let Ok(excess @ 1..) = u64::try_from(-lack / Micros::from_cents(1).0) {
-            let (to, reference) = (self.summary.officers.employer, reference.into());
-            self.pay_out(Withdrawal { cents: Cents(excess), to, reference }).await?;
-        }
-        Ok(lack.max(0))
+        let when = match outcome {
+            Outcome::Done => When::Now,
+            Outcome::DoneBefore if !reference.is_empty() => When::Before,
+            // Having taken it in, this run has finished one that was interrupted.
+            Outcome::DoneBefore if self.host.has_changed() => {
+                return Err(Exit::Refused.because(format!(
+                    "an equal amount was deposited before, and is now in the treasury. {HOW_TO_REPEAT}"
+                )));
+            }
+            Outcome::DoneBefore => {
+                return Err(Exit::BadInput.because(format!(
+                    "an equal amount was deposited before. If you mean that one, it is done. {HOW_TO_REPEAT}"
+                )));
+            }
+        };
+        self.output.result(&Done::of_deposit(cents, false, when))
     }
 
     pub async fn withdraw(&self, cents: Cents, to: Option<Address>, reference: &str) -> Result<()> {
         self.require_token()?;
-        let to = to.unwrap_or(self.summary.officers.employer);
+        let to = to.unwrap_or(self.firm().employers_purse().await?);
         let when = self.pay_out(Withdrawal { cents, to, reference: reference.into() }).await?;
         let done = match when {
             None => return Ok(()),
@@ -164,7 +149,10 @@ impl Office<'_> {
                  zero. If you mean that, give --yes"
             )));
         }
-        let payees = payees.over([self.summary.officers.employer; 6]);
+        let payees = payees.over(match present {
+            Some(_) => self.firm().view(Contract::payeesCall {}).await?,
+            None => [self.firm().employers_purse().await?; 6],
+        });
         let done =
             format!("The firm now pays in the ERC-20 {asset}. Deposit some with `veilpay payroll fund`.");
         self.change(&Job::AdoptToken(Backing { token, payees }), done).await

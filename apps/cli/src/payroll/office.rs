@@ -161,7 +161,7 @@ impl<'a> Office<'a> {
             match self.employer.resume(job, proposal).await {
                 Ok(prepared) if !prepared.proposal.countersignature.is_empty() => return Ok(prepared),
                 Ok(prepared) => earlier = Some(prepared),
-                Err(Error::OtherProposal) => {}
+                Err(Error::OtherProposal | Error::ProposalOfOtherFirm(_)) => {}
                 Err(error) => return Err(error.into()),
             }
         }

@@ -75,6 +75,7 @@ pub async fn taxes(
         year,
         as_of: Timestamp::from_second(granted.timestamp.try_into()?)?,
         outdated_by_run,
+        is_due: own.is_due,
         gross: sum(own.gross, |it| it.gross),
         federal: sum(own.federal, |it| it.federal),
         state: sum(own.state, |it| it.state),
@@ -111,6 +112,7 @@ impl Office<'_> {
 
     pub async fn grant_taxes(&self, authority: Address, file: &FileArgs, year: Option<u16>) -> Result<()> {
         let (all, year) = (file.read(Layout::workers)?, year.unwrap_or(self.summary.year));
+        self.warn_of_due_pay(year);
         let mut earlier = Vec::new();
         if !self.summary.predecessor.is_zero() {
             let predecessor = self.at.party.old_firm(self.summary.predecessor).await?;

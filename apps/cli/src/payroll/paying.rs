@@ -1,9 +1,13 @@
 //! Paying a file, and what can be done while its payments are due.
 
+use alloy_primitives::aliases::U24;
 use anyhow::{Context, Result};
 use veilpay_client::Work;
 use veilpay_payroll::{Outcome, contract::PAYMENT, sheet::Layout};
-use veilpay_payroll_client::{Amounts, Error, Job, PayPeriod, Payday};
+use veilpay_payroll_client::{
+    Amounts, Error, Job, PayPeriod, Payday,
+    abi::Contract::{self, ContractErrors as Refusal},
+};
 use veilpay_payroll_rules::{Finding, Summary};
 use veilpay_protocol::Address;
 
@@ -93,10 +97,30 @@ impl Office<'_> {
         }))
     }
 
-    pub async fn reverse(&self, worker: Address, which: &Selection, note: &str) -> Result<()> {
-        let period = which.find(self.firm()).await?.period;
-        let done = format!("{worker} now has no payment for {period}, and can be paid for it anew.");
-        self.change(&Job::Reverse { period, worker, note: note.into() }, done).await
+    /// The same words always mean the same payment, so that no repeat takes back its correction.
+    pub async fn reverse(&self, worker: Address, which: &Selection, number: usize, note: &str) -> Result<()> {
+        self.host.wait_for_earlier().await?;
+        let found = which.find(self.firm()).await?;
+        let (payments, period) = (found.payments_to(self.firm(), worker, which.run).await?, found.period);
+        let &(payment, is_reversed) = payments.get(number - 1).ok_or(Error::NoPayment(worker))?;
+        if is_reversed && let Some(place) = payments.iter().position(|(_, is_reversed)| !is_reversed) {
+            let run = U24::from(payments[place].0.run);
+            if run <= self.summary.fundedRuns {
+                return Err(Error::Refused(Refusal::NotDue(Contract::NotDue { run })).into());
+            }
+            return Err(Exit::BadInput.because(format!(
+                "nothing was sent: that payment was reversed before, and {worker} was since paid anew for {period}. To \
+                 take the new payment back too, give --payment {}",
+                place + 1
+            )));
+        }
+        let done = match is_reversed {
+            true => format!(
+                "That payment to {worker} for {period} was reversed before, and nothing was sent now."
+            ),
+            false => format!("That payment to {worker} is reversed, and {period} can be paid anew."),
+        };
+        self.change(&Job::Reverse { worker, payment, note: note.into() }, done).await
     }
 
     pub async fn abandon(&self) -> Result<()> {

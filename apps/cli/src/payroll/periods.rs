@@ -3,7 +3,8 @@
 use anyhow::Result;
 use clap::Args;
 use veilpay_payroll::{Native, Period, PeriodName};
-use veilpay_payroll_client::{Firm, PayPeriod, abi::Run};
+use veilpay_payroll_client::{Firm, PayPeriod, PaymentId, abi::Run};
+use veilpay_protocol::Address;
 
 use super::failures::needs_move;
 use crate::exit::Exit;
@@ -39,6 +40,29 @@ pub struct Runs {
 impl Runs {
     pub fn numbers(&self) -> Vec<u32> {
         self.runs.iter().map(|(number, _)| *number).collect()
+    }
+
+    /// A worker's payments in them, oldest first, each with whether it was reversed. If a run with the label `only` has
+    /// any, it gives just those.
+    pub async fn payments_to(
+        &self,
+        firm: &Firm<Native>,
+        worker: Address,
+        only: Option<u32>,
+    ) -> Result<Vec<(PaymentId, bool)>> {
+        let (account, mut all, mut labelled) = (firm.account_of(worker).await?, Vec::new(), Vec::new());
+        for run @ (number, record) in &self.runs {
+            let mut payments = firm.payments_in(account, record.year).await?;
+            payments.retain(|(it, _)| it.run == *number);
+            if only == Some(label(run)) {
+                labelled.extend(&payments);
+            }
+            all.extend(payments);
+        }
+        let mut payments = if labelled.is_empty() { all } else { labelled };
+        // Two due runs may have been paid into by turns. One that stands is always the latest.
+        payments.sort_by_key(|(it, is_reversed)| (!is_reversed, it.index));
+        Ok(payments)
     }
 }
 

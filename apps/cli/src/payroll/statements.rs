@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::Result;
 use serde::{Serialize, Serializer};
-use veilpay_payroll::{Micros, Native, Rate, write_row};
+use veilpay_payroll::{DUE, Micros, Native, Rate, write_row};
 use veilpay_payroll_client::{Firm, Lines, Names, PayPeriod, abi::Contract};
 use veilpay_protocol::Address;
 
@@ -65,6 +65,7 @@ impl Payslip {
 #[derive(Serialize)]
 pub struct Year {
     pub year: u16,
+    pub is_due: bool,
     pub amounts: Lines,
 }
 
@@ -75,7 +76,7 @@ pub struct Totals {
     pub workers_paid: u32,
     /// The present staff who lack pay for these days.
     pub workers_unpaid: usize,
-    /// Those who were paid after an auditor's copy was made.
+    /// Those who were paid after these figures were read, or an auditor's copy was made.
     pub workers_paid_since: u32,
     pub is_due: bool,
     pub is_outdated: bool,
@@ -217,6 +218,12 @@ impl fmt::Display for Payslip {
         } else if self.is_due {
             writeln!(f, "DUE: this is not paid yet, and your employer may still correct it.")?;
         }
+        if self.year_to_date.is_none() {
+            writeln!(
+                f,
+                "The year to date went to your former key. It shows again once you have opened each later payslip."
+            )?;
+        }
         note_fractions(f, &columns)
     }
 }
@@ -225,6 +232,9 @@ impl fmt::Display for Year {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write_row(f, "Tax year", [self.year])?;
         write_lines(f, &[self.amounts])?;
+        if self.is_due {
+            writeln!(f, "{DUE}")?;
+        }
         note_fractions(f, &[self.amounts])
     }
 }
@@ -240,14 +250,16 @@ impl fmt::Display for Totals {
         write_lines(f, &[self.amounts])?;
         write_row(f, "Treasury after it", [self.treasury])?;
         self.treasury_now.map_or(Ok(()), |now| write_row(f, "Treasury now", [now]))?;
-        if self.is_outdated {
+        if self.is_outdated && self.treasury_now.is_some() {
+            writeln!(f, "OUT OF DATE: the run has changed while these figures were opened. Run this again.")?;
+        } else if self.is_outdated {
             writeln!(
                 f,
                 "OUT OF DATE: the run has changed since this copy was granted. Ask the employer for a new grant."
             )?;
         }
         if self.is_due {
-            writeln!(f, "DUE: some of these payments are not paid yet, and may still be reversed.")?;
+            writeln!(f, "{DUE}")?;
         }
         writeln!(f, "The net includes any part of this pay that was handed out early, as an advance.")?;
         note_fractions(f, &[self.amounts])

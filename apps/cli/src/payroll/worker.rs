@@ -81,14 +81,10 @@ impl WorkerArgs {
         self.at.party.host().await
     }
 
+    /// Even a payslip may take a call, after a recovery.
     async fn firm(&mut self) -> Result<Option<Firm<Native>>> {
         self.host().await?;
-        self.at.firm().await
-    }
-
-    /// The same for a command that sends calls.
-    async fn firm_to_call(&mut self) -> Result<Option<Firm<Native>>> {
-        let firm = self.firm().await?;
+        let firm = self.at.firm().await?;
         if firm.is_some() {
             self.host().await?.relay_without_gas().await?;
         }
@@ -138,11 +134,13 @@ async fn open_payslip(
     let (worker, predecessor) = (who.worker(firm, output).await?, firm.summary().await?.predecessor);
     let before_move = async |year| earlier_part(&who.at, &worker, predecessor, year, output).await;
     if let &Some(year) = year {
+        let has_due = async || firm.payments_due(worker.account(), year).await.map(|it| !it.is_empty());
+        let was_due = has_due().await?;
         let amounts = match (worker.year(year).await, before_move(year).await?) {
             (Err(Error::NoPayment(_)), Some((earlier, _))) => earlier,
             (own, earlier) => own? + earlier.unwrap_or_default().0,
         };
-        return output.result(&Year { year, amounts });
+        return output.result(&Year { year, is_due: was_due || has_due().await?, amounts });
     }
 
     let posting = match which.is_empty() {
@@ -214,7 +212,7 @@ async fn earlier_part(
 }
 
 pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {
-    let (firm, at) = (args.who.firm_to_call().await?, &args.who.at);
+    let (firm, at) = (args.who.firm().await?, &args.who.at);
     match firm {
         Some(firm) => at.party.conclude(draw(&firm, &args, output).await),
         None => first_release::worker::advance(at, args.amount, &args.reference.reference, output).await,
@@ -257,7 +255,7 @@ async fn is_repeat(host: &Native, worker: &Worker<Native>, block: u64) -> Result
 }
 
 pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
-    let firm = who.firm_to_call().await?.ok_or_else(needs_move)?;
+    let firm = who.firm().await?.ok_or_else(needs_move)?;
     let collect = async {
         let worker = who.worker(&firm, output).await?;
         let (collected, token) = (worker.collect().await?, firm.summary().await?.token);
@@ -268,7 +266,7 @@ pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
 
 pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()> {
     let (RecoveryCommand::Set { who, .. } | RecoveryCommand::Use { who, .. }) = &mut command;
-    let firm = who.firm_to_call().await?.ok_or_else(needs_move)?;
+    let firm = who.firm().await?.ok_or_else(needs_move)?;
     let (RecoveryCommand::Set { who, .. } | RecoveryCommand::Use { who, .. }) = &command;
     let done = async {
         let done = match command {

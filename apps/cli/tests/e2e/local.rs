@@ -82,10 +82,8 @@ async fn a_network_keeps_its_data_across_down_and_up() {
     let second = veilpay(dir, "up --json --block-ms 200 --pad-scale 0").await.json();
     assert_eq!(second["payroll"], payroll);
     assert_eq!(veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json(), payslip);
-    let pay = format!(
-        "payroll pay .veilpay/sample/pay.csv --run 2 --period 2027-02 --again {}",
-        as_sample("employer")
-    );
+    let pay =
+        format!("payroll pay .veilpay/sample/pay.csv --run 2 --period 2027-02 {}", as_sample("employer"));
     let paid = veilpay(dir, &pay).await;
     assert_eq!((paid.code, paid.stderr.as_str()), (0, ""), "the sample firm has a quota");
     let next = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json();
@@ -122,13 +120,15 @@ async fn the_first_releases_commands_give_the_same_figures_and_pay_money() {
         assert_eq!(run("ann", "token balance").await["plain"], "2731.80");
     };
     let employer = async {
-        for (asked, treasury) in [(700, "700.00"), (900, "900.00"), (700, "900.00")] {
-            run("boss", &format!("payroll fund {asked} --restart --reference at-{asked}")).await;
+        for (asked, treasury) in
+            [("withdraw 94950", "700.00"), ("fund 200", "900.00"), ("withdraw 94950", "900.00")]
+        {
+            run("boss", &format!("payroll {asked} --reference once")).await;
             assert_eq!(run("boss", "payroll treasury").await["treasury"], treasury);
         }
     };
     tokio::join!(worker, employer);
-    // What the restart gave back, and what was withheld.
+    // What was withdrawn, and what was withheld.
     assert_eq!(run("boss", "token balance").await["balance"], "96568.20");
 }
 

@@ -13,6 +13,7 @@ mod paying;
 mod register;
 mod reviews;
 mod steps;
+mod vetting;
 mod years;
 
 use std::cell::Cell;
@@ -59,13 +60,31 @@ impl<H: Host> Employer<H> {
     /// Creates a firm whose employer is the host's sender, or finds the one that was created in the same way.
     pub async fn create(host: H, founding: &Founding, name: &str) -> Result<Self, Error> {
         let (address, creation) = founding.creation(&host.network(), host.sender());
+        Self::refuse_twin(&host, founding, name).await?;
         // Sent even if the firm exists, because that creation may not be final.
         host.send(host.network().app_registry, creation, None).await?;
         let employer = Self::new(Firm::open(host, address).await?);
         if !employer.has_secret().await? {
             employer.apply(&Job::Name(name.into()), |_| ()).await?;
+        } else {
+            // The other may not have been final at the first look.
+            Self::refuse_twin(&employer.firm.host, founding, name).await?;
         }
         Ok(employer)
+    }
+
+    /// A firm's address cannot follow from its name, which is secret. So another company may have this one's.
+    pub async fn refuse_twin(host: &H, founding: &Founding, name: &str) -> Result<(), Error> {
+        let firm = Firm { host: host.clone(), address: founding.creation(&host.network(), host.sender()).0 };
+        if name.is_empty() || founding.predecessor.is_some() || !firm.exists().await? {
+            return Ok(());
+        }
+        match firm.profile(founding.reader, firm.address).await? {
+            Some((_, names)) if names.firm != name => {
+                Err(Error::OtherFirmExists { firm: firm.address, name: names.firm })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The firm.
@@ -83,16 +102,20 @@ impl<H: Host> Employer<H> {
     pub async fn prepare(&self, job: &Job, valid_s: u64) -> Result<Prepared, Error> {
         // The version is read first, so that any change during the checks voids the approval.
         let (host, summary) = (&self.firm.host, self.firm.summary().await?);
-        let (secret, names) =
-            match (self.firm.profile(summary.officers.reader, self.firm.address()).await?, job) {
-                (Some(profile), _) => profile,
-                (None, Job::Name(_)) => (Secret::derive(host.random().as_slice()), Default::default()),
-                (None, _) => return Err(Error::Unnamed),
-            };
+        let profile = match job.needs_secret() {
+            true => self.firm.profile(summary.officers.reader, self.firm.address()).await?,
+            false => Some(Default::default()),
+        };
+        let (secret, names) = match (profile, job) {
+            (Some(profile), _) => profile,
+            (None, Job::Name(_)) => (Secret::derive(host.random().as_slice()), Default::default()),
+            (None, _) => return Err(Error::Unnamed),
+        };
         let mut proposal = Proposal {
+            firm: self.firm.address(),
             root: B256::ZERO,
             terms_version: summary.termsVersion,
-            expires_at: host.now() + valid_s,
+            expires_at: host.now().await? + valid_s,
             seed: host.random(),
             secret,
             firm_name: names.firm,
@@ -100,6 +123,7 @@ impl<H: Host> Employer<H> {
             countersignature: Bytes::new(),
         };
         self.check(job).await?;
+        self.vet(job).await?;
         proposal.evidence = self.evidence(job).await?;
         let steps = self.steps(job, &proposal).await?;
         proposal.root = Tree::new(&steps).root();
@@ -108,10 +132,8 @@ impl<H: Host> Employer<H> {
 
     /// Makes the steps of a proposal again. It fails unless they do just what `job` says, and can still be sent.
     pub async fn resume(&self, job: &Job, proposal: Proposal) -> Result<Prepared, Error> {
-        let is_current = self.firm.summary().await?.termsVersion == proposal.terms_version;
-        if !is_current || proposal.expires_at < self.firm.host.now() {
-            return Err(Error::OtherProposal);
-        }
+        self.vet_proposal(job, &proposal).await?;
+        self.vet(job).await?;
         let steps = self.steps(job, &proposal).await?;
         if Tree::new(&steps).root() != proposal.root {
             return Err(Error::OtherProposal);
@@ -156,6 +178,7 @@ impl<H: Host> Employer<H> {
 
     /// Voids whatever of a proposal is not sent yet.
     pub async fn cancel(&self, proposal: &Proposal) -> Result<(), Error> {
+        self.vet_firm(proposal)?;
         self.send_as_officer(Contract::cancelCall { id: self.message(proposal).digest }).await
     }
 
@@ -295,6 +318,16 @@ impl Job {
     /// One call that takes no input, such as `startYear` or `closeDebt`.
     pub fn call(call: impl SolCall) -> Self {
         Self::Call(call.abi_encode().into())
+    }
+
+    /// Whoever has the secret reads every name and note, so a proposal carries it only for steps that follow from it.
+    /// And a wallet's new signer, who cannot open it, must be able to name itself the reader.
+    pub(crate) fn needs_secret(&self) -> bool {
+        use Job::*;
+        matches!(
+            self,
+            Name(_) | Deposit { .. } | Withdraw(_) | Hire { .. } | SetTerms(_) | Pay(_) | Reverse { .. }
+        )
     }
 }
 

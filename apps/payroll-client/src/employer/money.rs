@@ -50,7 +50,12 @@ impl<H: Host> Employer<H> {
         let members = if now.token == token { now.unreserved } else { now.members.to::<u32>().max(1) };
         let gas = Some(ADOPTION_GAS + RESERVE_GAS * u64::from(members.min(RESERVES_PER_CALL)));
         let step = |_| Step::of(Contract::adoptTokenCall { token, payees }, gas);
-        Ok((0..members.div_ceil(RESERVES_PER_CALL)).map(step).collect())
+        let mut steps: Vec<_> = (0..members.div_ceil(RESERVES_PER_CALL)).map(step).collect();
+        // Only the first `adoptToken` takes the payees.
+        if now.token == token && self.firm.view(Contract::payeesCall {}).await? != payees {
+            steps.push(Step::of(Contract::setPayeesCall { next: payees }, None));
+        }
+        Ok(steps)
     }
 
     pub(super) async fn withdrawal_steps(

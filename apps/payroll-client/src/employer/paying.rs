@@ -51,6 +51,7 @@ impl<H: Host> Employer<H> {
         if period.offCycle.is_zero() && period.first < summary.firstDay {
             return Err(Error::Refused(Refusal::PaidByPredecessor((summary.firstDay,).into())));
         }
+        self.vet_reference(&payday.period).await?;
         let accounts = self.accounts(&payday.rows).await?;
         let workers = self.firm.workers(&accounts).await?;
         let unpaid =

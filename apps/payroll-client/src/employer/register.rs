@@ -49,6 +49,9 @@ impl<H: Host> Employer<H> {
         let staff = self.staff().await?;
         let standings =
             self.firm.standings(period, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
+        let indexes = BTreeMap::from_iter(
+            staff.iter().zip(&standings).map(|(it, standing)| (it.worker, standing.index)),
+        );
         let mut paid: Vec<_> = staff.into_iter().zip(standings.into_iter().map(|it| it.entry)).collect();
         paid.retain(|(_, entry)| !entry.run.is_zero());
         let amounts = self.amounts_of(paid.iter().map(|(_, entry)| entry)).await?;
@@ -81,7 +84,7 @@ impl<H: Host> Employer<H> {
             paid.into_iter().zip(salaries).map(|((StaffMember { worker, name, .. }, entry), salary)| {
                 let amounts = amounts[&entry.inputs];
                 let lines = Lines::of(&amounts, cents[&salary], &rates[&entry.run]);
-                RegisterLine { worker, name, run: entry.run.to(), amounts, lines }
+                RegisterLine { worker, name, run: entry.run.to(), index: indexes[&worker], amounts, lines }
             });
         Ok(lines.collect())
     }

@@ -31,12 +31,9 @@ impl<H: Host> Employer<H> {
         let employed = self.employed().await?;
         let new = sheet.rows.iter().filter(|row| !employed.contains_key(&row.worker));
         self.refuse_long_names(new.map(|row| (row, &row.value.name))).await?;
-        let on = self.firm.host.network();
         let mut contracts =
-            vec![self.firm.address(), on.executor, on.decryption, on.app_registry, on.releases];
-        // Ledgers keep their precompiles at the lowest addresses.
-        let lowest = sheet.rows.iter().map(|row| row.worker).filter(|it| it.starts_with(&[0; 18]));
-        contracts.extend(lowest.filter(|it| !it.is_zero()));
+            self.firm.dead_ends(&Vec::from_iter(sheet.rows.iter().map(|row| row.worker))).await?;
+        contracts.retain(|it| !it.is_zero());
         let facts = HireFacts {
             employed: employed.keys().copied().collect(),
             contracts,

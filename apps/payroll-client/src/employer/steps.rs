@@ -8,7 +8,7 @@ use veilpay_payroll_rules::{Cents, sheet::Row};
 
 use super::Employer;
 use crate::{
-    Error, Host, HostError, Job, Names, NewTerms, PayPeriod, Payday, Proposal,
+    Error, Host, HostError, Job, Names, NewTerms, Payday, PaymentId, Proposal,
     abi::{Contract, Officers, Period, Posting::Payment, Staffing},
     approval::Step,
     bindings::{self, plaintexts},
@@ -105,7 +105,7 @@ impl<H: Host> Employer<H> {
             }
             Job::AdoptToken(backing) => self.adoption_steps(*backing).await,
             Job::Pay(payday) => self.pay_steps(payday, on).await,
-            Job::Reverse { period, worker, note } => self.reversal_steps(period, *worker, note, on).await,
+            Job::Reverse { worker, payment, note } => self.reversal_steps(*worker, *payment, note, on).await,
             Job::GrantAuditor { auditor, runs } => self.audit_steps(*auditor, runs, &on.evidence).await,
             Job::GrantTaxes { authority, year, workers } => {
                 self.tax_steps(*authority, *year, workers, &on.evidence).await
@@ -225,39 +225,23 @@ impl<H: Host> Employer<H> {
 
     async fn reversal_steps(
         &self,
-        period: &PayPeriod,
         worker: Address,
+        id: PaymentId,
         note: &str,
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
-        let account = self.resolve(&[worker]).await?[0];
-        let standing = self.firm.standings(period, &[account]).await?.remove(0);
-        if standing.entry.run.is_zero() {
-            return if self.was_reversed(period, account).await? {
-                Ok(Vec::new())
-            } else {
-                Err(Error::NoPayment(worker))
-            };
+        let (account, year) = (self.resolve(&[worker]).await?[0], self.firm.run(id.run).await?.year);
+        let found = self.firm.payments_in(account, year).await?.into_iter().find(|(it, _)| *it == id);
+        if let (_, true) = found.ok_or(Error::NoPayment(worker))? {
+            return Ok(Vec::new());
         }
         let payment = Payment {
             account,
-            inputs: self.firm.inputs_of(account, standing.entry.run.to(), standing.index).await?,
+            inputs: self.firm.inputs_of(account, id.run, id.index).await?,
             sums: self.hints(&[account]).await?.remove(0),
             note: on.secret.of_worker(account).seal(on.seed, &note)?,
         };
-        Ok(vec![Step::of(Contract::reverseCall { index: standing.index, payment }, None)])
-    }
-
-    async fn was_reversed(&self, period: &PayPeriod, account: Address) -> Result<bool, Error> {
-        for (number, run) in
-            self.firm.runs().await?.iter().filter(|(_, run)| PayPeriod::of(run).is_same(period))
-        {
-            let year = self.firm.view(Contract::entriesOfCall { account, year: run.year }).await?;
-            if year.entries.iter().any(|it| it.run.to::<u32>() == *number) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(vec![Step::of(Contract::reverseCall { index: id.index, payment }, None)])
     }
 
     /// Each worker's sums. The contract can work them out, but at 28,000 gas for each payment of the year, so it is

@@ -12,7 +12,7 @@ import { Opener } from './opener.ts'
 import { callAt } from './refusals.ts'
 import { needsRelayer } from './relayer.ts'
 import { Sender } from './sender.ts'
-import type { Backing, OfAnyone, OfEmployer, OfWorker, Plan, Purpose } from './types.ts'
+import type { Backing, OfAnyone, OfEmployer, OfWorker, Plan, Purpose, Request } from './types.ts'
 
 async function answer<T>(call: () => Promise<string> | string): Promise<T> {
   await loadRules()
@@ -67,6 +67,8 @@ export const asSigner = (session: Session) =>
     keysOf(session),
     session.firm,
   )
+
+export const readRequest = (file: string) => answer<Request>(() => wasm.read_request(file))
 
 /** One signature gives the key that reads for a wallet. It is kept in memory only. */
 export const deriveReader = async (visitor: Visitor): Promise<LocalAccount> =>

@@ -14,6 +14,7 @@ import {
   concat,
   type Hash,
   type Hex,
+  isAddress,
   isAddressEqual,
   type LocalAccount,
   type TypedDataDefinition,
@@ -70,6 +71,11 @@ function replyTo(error: unknown) {
   if (error instanceof UnknownOutcomeError) return { unknown: reasonOf(error.cause) }
   const reverted = revertDataOf(error)
   return reverted ? { reverted } : { other: explain(error).replace(/\.$/, '') }
+}
+
+function addressesIn(value: unknown): Address[] {
+  if (typeof value === 'string') return isAddress(value) ? [value] : []
+  return Object.values(value ?? {}).flatMap(addressesIn)
 }
 
 const toJson = (value: unknown) =>
@@ -129,7 +135,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
     }),
     visitor: () => visitor.address,
     sender: () => from,
-    now: () => Math.floor(Date.now() / 1000),
+    contracts: () => addressesIn([network.contracts, network.token]),
     random: () => toHex(crypto.getRandomValues(new Uint8Array(32))),
     carries: (limbs: string[], bound: string) => carryInputs(limbs.map(BigInt), BigInt(bound)),
     report(steps: Steps) {
@@ -140,6 +146,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
   }
   const later = {
     ...keys.predecessor,
+    now: async () => Number((await ledger.getBlock()).timestamp),
     isFirm: (address: Address) => isFirm(visitor, address),
     async codesOf(accounts: Address[]) {
       const codes: Hex[] = []

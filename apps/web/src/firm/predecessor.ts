@@ -126,5 +126,5 @@ export async function withTaxesBeforeMove(
     !own && 'This lacks any pay since the firm moved, of which none was granted to you.',
   ]
   const gap = gaps.filter(Boolean).join(' ')
-  return { ...addTaxes(copy.micros, own), is_outdated: own?.is_outdated ?? false, gap }
+  return { outdated_by: null, is_due: false, ...own, ...addTaxes(copy.micros, own), gap }
 }

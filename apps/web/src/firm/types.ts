@@ -54,7 +54,14 @@ export type Summary = {
   /** Members whose limits are from before the token, and not set aside yet. */
   unreserved: number
 }
-export type Run = { run: number; period: PayPeriod; year: number; is_itemised: boolean }
+export type Run = {
+  run: number
+  period: PayPeriod
+  year: number
+  is_itemised: boolean
+  booked_at: number
+}
+export type PaymentId = { run: number; index: number }
 export type StaffMember = { worker: Address; name: string; is_employed: boolean; owes: boolean }
 export type Totals = {
   period: PayPeriod
@@ -67,9 +74,9 @@ export type Totals = {
 export type WorkerLines = { worker: Address; name: string; lines: Lines }
 /** Somebody who was paid before a move has only the gross and the taxes. */
 export type YearLine = Omit<WorkerLines, 'lines'> & { lines: Partial<Lines> & TaxLines }
-export type RegisterLine = WorkerLines & { run: number }
+export type RegisterLine = WorkerLines & PaymentId
 export type TaxLines = Pick<Lines, 'gross' | 'federal' | 'state' | 'social'>
-export type Taxes = TaxLines & { is_outdated: boolean }
+export type Taxes = TaxLines & { outdated_by: number | null; is_due: boolean }
 
 export type WorkerRecord = {
   /** The address that was hired. */
@@ -86,7 +93,15 @@ export type WorkerRecord = {
   credit_version: number
   paid_at: number
 }
-export type Posting = { run: number; is_reversal: boolean; net: Handle; period: PayPeriod }
+export type Posting = {
+  run: number
+  is_reversal: boolean
+  is_taken_back: boolean
+  /** How many later reversals have changed its year to date. */
+  corrections: number
+  net: Handle
+  period: PayPeriod
+}
 export type Payslip = {
   names: { firm: string; worker: string }
   period: PayPeriod
@@ -112,7 +127,7 @@ export type Job =
   | { set_terms: Row<NewTerms>[] }
   | { dismiss: Address[] }
   | { pay: { period: PayPeriod; rows: Row<Pay>[] } }
-  | { reverse: { period: PayPeriod; worker: Address; note: string } }
+  | { reverse: { worker: Address; payment: PaymentId; note: string } }
   | { grant_auditor: { auditor: Address; runs: number[] } }
   | { grant_taxes: { authority: Address; year: number; workers: Address[] } }
   | {
@@ -129,6 +144,8 @@ export type Order =
 
 /** It has more fields, which only the client reads. */
 export type Proposal = { expires_at: number; countersignature: Hex }
+export type Description = { words: string; rows: [Address, [column: string, cell: string][]][] }
+export type Request = { order: Order; proposal: Proposal; description: Description }
 
 export type Purpose =
   | { hire: { takes_back: boolean } }
@@ -139,7 +156,7 @@ export type Purpose =
 export type Plan = { job?: Job; review?: Review; version?: number; problems: Problem[] }
 
 /** With no steps, all of it had been done before. With a proposal, nothing was sent yet. */
-type Applied = { steps: number; proposal?: Proposal }
+type Applied = { steps: number; proposal?: Proposal; order?: Order }
 
 /** Each request's argument and answer. */
 export type OfEmployer = {

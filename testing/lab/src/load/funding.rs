@@ -138,8 +138,16 @@ impl Host for Clerk {
         self.native.sender()
     }
 
-    fn now(&self) -> u64 {
-        self.native.now()
+    fn contracts(&self) -> Vec<Address> {
+        self.native.contracts()
+    }
+
+    async fn codes(&self, accounts: &[Address]) -> Result<Vec<Bytes>, HostError> {
+        self.native.codes(accounts).await
+    }
+
+    async fn now(&self) -> Result<u64, HostError> {
+        self.native.now().await
     }
 
     fn random(&self) -> B256 {

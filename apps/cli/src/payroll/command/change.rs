@@ -2,7 +2,10 @@ use clap::Subcommand;
 use veilpay_protocol::Address;
 
 use super::options::{FIRST_RELEASE, RateArgs, SampleArg, TermArgs, YearArg};
-use crate::payroll::{file::FileArgs, party::AtFirm, periods::Selection};
+use crate::{
+    money_arg::{checksummed, recipient},
+    payroll::{file::FileArgs, party::AtFirm, periods::Selection},
+};
 
 /// Commands that make one change and have nothing to show but that it is final.
 #[derive(Subcommand)]
@@ -65,6 +68,7 @@ pub enum Change {
     /// Let an auditor read a run's totals
     GrantAuditor {
         /// The auditor's address
+        #[arg(value_parser = recipient)]
         auditor: Address,
         #[command(flatten)]
         which: Selection,
@@ -76,6 +80,7 @@ pub enum Change {
     /// Let a tax authority read workers' gross pay and taxes for a year, as they now stand
     GrantTax {
         /// The authority's address
+        #[arg(value_parser = recipient)]
         authority: Address,
         #[command(flatten)]
         file: FileArgs,
@@ -89,6 +94,7 @@ pub enum Change {
     /// Withdraw all that an auditor or a tax authority was granted, and void any grant that is on its way
     Revoke {
         /// Their address
+        #[arg(value_parser = checksummed)]
         reader: Address,
         #[command(flatten)]
         at: AtFirm,

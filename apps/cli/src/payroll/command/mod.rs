@@ -68,7 +68,7 @@ pub enum Command {
         // after 130,000 payments, and in 251 s after 150 million. Why off: it discards the present balance.
         // Turn on: at least once in every 19 million payments. See journal/admitted-and-suspected.md and
         // journal/bugs/gateway-times-the-pay.md.
-        /// Make this the whole treasury, instead of adding to it
+        /// Make this the whole treasury, instead of adding to it. Only in a firm that keeps books and has no token
         #[arg(long)]
         restart: bool,
         #[command(flatten)]

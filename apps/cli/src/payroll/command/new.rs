@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::{num::NonZeroUsize, path::PathBuf};
 
 use clap::Subcommand;
 use veilpay_payroll::Cents;
@@ -6,7 +6,7 @@ use veilpay_protocol::Address;
 
 use super::options::{OfficerArgs, PayeeArgs, YearArg};
 use crate::{
-    money_arg::recipient,
+    money_arg::{checksummed, recipient},
     payroll::{file::FileArgs, party::AtFirm, periods::Selection, review::ReviewArgs},
 };
 
@@ -24,6 +24,9 @@ pub enum NewCommand {
         worker: Address,
         #[command(flatten)]
         which: Selection,
+        /// Which of the worker's payments for that period, if it was paid anew after a reversal
+        #[arg(long, default_value = "1", value_name = "NUMBER")]
+        payment: NonZeroUsize,
         /// What the worker is told
         #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
         note: String,
@@ -97,7 +100,7 @@ pub enum NewCommand {
     /// Have another account's quota pay for the firm, once that account agrees with `veilpay quota sponsor`
     Sponsor {
         /// Such as a new employer
-        #[arg(value_name = "ADDRESS")]
+        #[arg(value_name = "ADDRESS", value_parser = checksummed)]
         sponsor: Address,
         #[command(flatten)]
         at: AtFirm,

@@ -74,7 +74,7 @@ pub struct SampleArg {
     pub yes: bool,
 }
 
-/// A new firm needs none of these, since its contract knows who is paid for which days.
+/// A new firm takes only `--rest-of`, since its contract knows who is paid for which days.
 #[derive(Args)]
 pub struct OldPayArgs {
     // Off by default. Gain: the same file pays just those whom an abandoned run left unpaid. Not
@@ -111,6 +111,19 @@ pub struct OldPayArgs {
     pub despite_change: bool,
 }
 
+impl OldPayArgs {
+    /// The first that is given, of those that mean nothing in a new firm.
+    pub fn unfit_for_new_firm(&self) -> Option<&'static str> {
+        let given = [
+            ("--rest", self.rest),
+            ("--again", self.again),
+            ("--despite-run", !self.despite_run.is_empty()),
+            ("--despite-change", self.despite_change),
+        ];
+        given.into_iter().find_map(|(flag, is_given)| is_given.then_some(flag))
+    }
+}
+
 #[derive(Args)]
 pub struct TermArgs {
     /// The worker's address
@@ -143,8 +156,14 @@ pub struct QuotaArg {
 pub struct BatchArg {
     /// Workers in one transaction. The default fits Ethereum's cap on a transaction's gas
     #[arg(help_heading = FIRST_RELEASE)]
-    #[arg(long, default_value_t = DEFAULT_BATCH as u8, value_parser = value_parser!(u8).range(1..=MAX_BATCH as i64))]
-    pub batch: u8,
+    #[arg(long, value_parser = value_parser!(u8).range(1..=MAX_BATCH as i64))]
+    pub batch: Option<u8>,
+}
+
+impl BatchArg {
+    pub fn size(&self) -> usize {
+        self.batch.map_or(DEFAULT_BATCH, usize::from)
+    }
 }
 
 #[derive(Args)]

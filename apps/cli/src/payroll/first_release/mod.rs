@@ -75,7 +75,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Hire { file, rehire, review, quota, batch, at } => {
             let sheet = file.read(Layout::hires)?;
             let rows = &sheet.rows;
-            let employer = at.employer().await?.with_batch_size(batch.batch.into());
+            let employer = at.employer().await?.with_batch_size(batch.size());
             if quota.check_quota && !rehire {
                 employer.refuse_rehire(rows).await?;
             }
@@ -104,7 +104,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let run = run
                 .ok_or_else(|| Exit::BadInput.because("this firm needs a number for each run: give --run"))?;
             let sheet = file.read(Layout::bonuses)?;
-            let employer = at.employer().await?.with_batch_size(batch.batch.into());
+            let employer = at.employer().await?.with_batch_size(batch.size());
             let rest = rest || rest_of.is_some();
             let options =
                 PayOptions { period, rest, rest_of, again, despite_runs: despite_run, despite_change };

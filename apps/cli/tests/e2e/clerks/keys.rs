@@ -10,19 +10,19 @@ use veilpay_protocol::Address;
 use super::{Desk, assert_shows};
 
 impl Desk {
-    async fn consent(&self, party: &str, officers: &str) -> String {
+    pub(super) async fn consent(&self, party: &str, officers: &str) -> String {
         format!("--consent {}", self.text(party, &format!("payroll consent {officers}")).await.trim())
     }
 
     /// The employer proposes, the approver approves, and the employer sends.
-    async fn both(&self, arguments: &str) {
+    pub(super) async fn both(&self, arguments: &str) {
         let line = format!("payroll {arguments} --proposal job.json");
         self.run("boss", &line).await.failed(5, "waits for");
         self.run("cfo", &line).await.succeeded();
         self.run("boss", &line).await.succeeded();
     }
 
-    async fn wallet_of(&self, party: &str) -> Address {
+    pub(super) async fn wallet_of(&self, party: &str) -> Address {
         let code = hex::decode(include_str!("../../../../../contracts/artifacts/Wallet.bin")).unwrap();
         let boss =
             Sender::new(self.net.watcher(), Arc::new(identity_file::read(&self.dir().join("boss")).unwrap()));

@@ -1,6 +1,7 @@
 //! A firm on the command line, as docs/command-line.md describes it. No command here gets a yes unless it says so.
 
 mod attacks;
+mod figures;
 mod gasless;
 mod guards;
 mod keys;
@@ -8,10 +9,12 @@ mod money;
 mod months;
 mod moving;
 mod outsiders;
+mod proposals;
 mod quotas;
 mod relayed;
 mod release;
 mod reviews;
+mod slips;
 
 use std::{fs, path::Path};
 

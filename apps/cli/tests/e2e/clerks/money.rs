@@ -26,7 +26,7 @@ impl Desk {
         (desk, token)
     }
 
-    async fn give_dollars(&self) -> Address {
+    pub(super) async fn give_dollars(&self) -> Address {
         let boss = self.party("boss");
         let fund = format!("fund {boss} --dollars 20000 --key funder.key --network network.toml --json");
         veilpay(self.net.plan().dir(), &fund).await.json()["token"].as_str().unwrap().parse().unwrap()

@@ -5,7 +5,6 @@ import { parseAddress } from '../../format.ts'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Books } from './books.ts'
-import { describeAdoption } from './describe.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { PayeeFields, payeesOf } from './Payees.tsx'
 
@@ -25,7 +24,9 @@ export function AdoptCard({ office, summary }: Books) {
       const { asset } = await wallet.verifyToken({ address: token })
       if (
         !summary.token &&
-        !confirm(`${describeAdoption(token)} The token wraps the ERC-20 ${asset}.`)
+        !confirm(
+          `Pay in the token ${token} from now on, for good. The treasury starts at zero. The token wraps the ERC-20 ${asset}.`,
+        )
       )
         throw new Error('Nothing was sent.')
       return carryOut(office, order, watch, 'The firm now pays money. Deposit some under Pay.')

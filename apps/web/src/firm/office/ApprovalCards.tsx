@@ -8,24 +8,19 @@ import { download, downloadCsv } from '../../ui/download.ts'
 import { useTask } from '../../ui/hooks.ts'
 import { Paged } from '../../ui/Paged.tsx'
 import { Card, Failure } from '../../ui/parts.tsx'
-import { asSigner } from '../client.ts'
+import { asSigner, readRequest } from '../client.ts'
 import type { Watch } from '../host.ts'
-import type { Order, Proposal } from '../types.ts'
+import type { Description, Request } from '../types.ts'
 import type { Books, Visit } from './books.ts'
-import { type Description, describe } from './describe.ts'
 import { JobState, type Outcome, useJob } from './job.tsx'
-
-type Request = Description & { order: Order; proposal: Proposal }
 
 /** Room for a file of the largest size, as JSON. */
 const MAX_BYTES = 128 << 20
 
-async function readRequest(file: File): Promise<Request> {
+async function read(file: File): Promise<Request> {
   try {
     if (file.size > MAX_BYTES) throw new Error('It is too large.')
-    const { order, ...proposal } = JSON.parse(await file.text())
-    if (typeof proposal.expires_at !== 'number') throw new Error('It has no proposal.')
-    return { order, proposal, ...describe(order) }
+    return await readRequest(await file.text())
   } catch (cause) {
     throw new Error(`${file.name} is not a request that this page has saved.`, { cause })
   }
@@ -45,12 +40,12 @@ function RequestCard({ title, label, action, act }: Props) {
   const pick = ({ currentTarget: input }: { currentTarget: HTMLInputElement }) => {
     const [file] = input.files ?? []
     job.reset()
-    if (file) reading.start(() => readRequest(file))
+    if (file) reading.start(() => read(file))
     input.value = ''
   }
   const go = (request: Request) => {
     reading.reset()
-    job.start((watch) => act(request, watch), request.rows?.length)
+    job.start((watch) => act(request, watch), request.description.rows.length)
   }
   return (
     <Card title={title}>
@@ -58,10 +53,10 @@ function RequestCard({ title, label, action, act }: Props) {
       <Failure error={reading.error} />
       {request && (
         <>
-          <p>
-            <strong>{request.words}</strong>
+          <p class="breakable">
+            <strong>{request.description.words}</strong>
           </p>
-          {request.rows && <Rows rows={request.rows} />}
+          {request.description.rows.length > 0 && <Rows {...request.description} />}
           <p class="muted">
             It expires on {new Date(request.proposal.expires_at * 1000).toLocaleString()}, or when
             the staff or the terms change.
@@ -87,24 +82,24 @@ function RequestCard({ title, label, action, act }: Props) {
   )
 }
 
-function Rows({ rows }: Required<Pick<Description, 'rows'>>) {
-  const columns = [...new Set(rows.flatMap(Object.keys))].filter((it) => it !== 'worker')
+function Rows({ rows }: Description) {
+  const columns = [...new Set(rows.flatMap(([, cells]) => cells.map(([column]) => column)))]
   const save = () =>
     downloadCsv('request.csv', [
       ['address', ...columns],
-      ...rows.map((row) => [getAddress(row.worker), ...columns.map((it) => row[it] ?? '')]),
+      ...rows.map(([worker, cells]) => [
+        getAddress(worker),
+        ...columns.map((it) => new Map(cells).get(it) ?? ''),
+      ]),
     ])
-  const isGiven = (cell: unknown) => Boolean(cell) && Number(cell) !== 0
   return (
     <>
-      <Paged items={rows} textOf={(row) => Object.values(row).join(' ')} label="Search its lines">
-        {(row) => (
-          <li key={row.worker}>
+      <Paged items={rows} textOf={(row) => row.flat(2).join(' ')} label="Search its lines">
+        {([worker, cells]) => (
+          <li key={worker}>
             <span class="grow">
-              <code>{getAddress(row.worker)}</code>
-              <div class="muted">
-                {columns.flatMap((it) => (isGiven(row[it]) ? `${it} ${row[it]}` : [])).join(', ')}
-              </div>
+              <code>{getAddress(worker)}</code>
+              <div class="muted">{cells.map((it) => it.join(' ')).join(', ')}</div>
             </span>
           </li>
         )}

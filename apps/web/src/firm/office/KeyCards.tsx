@@ -29,7 +29,7 @@ function parseCode(code: string): Officers {
   return { employer, approver: approver === NOBODY ? null : approver, reader, consents }
 }
 
-export const describeOfficers = ({ employer, approver }: Officers): string =>
+const describeOfficers = ({ employer, approver }: Officers): string =>
   `${getAddress(employer)} is the employer, and ${approver ? `${getAddress(approver)} is the second approver` : 'there is no second approver'}`
 
 export function ConsentCard({ session, summary }: Visit) {

@@ -40,7 +40,7 @@ export function OutsiderView(visit: Visit) {
 
 function AuditCard({ ask, summary }: Visit) {
   const granted = usePoll(() => ask('granted', null), 2 * POLL_MS, [ask])
-  const all = useLoad(() => ask('runs', null), [summary.runs])
+  const all = useLoad(() => ask('runs', null), [summary.treasury])
   const [chosen, setChosen] = useState<number>()
   const blocks = new Map(granted.data)
   const runs = all.result?.filter(({ run }) => blocks.has(run)) ?? []
@@ -49,7 +49,13 @@ function AuditCard({ ask, summary }: Visit) {
     <Card title="Totals" aside={run && <RunChooser runs={runs} run={run} onChoose={setChosen} />}>
       <Failure error={granted.error ?? all.error} />
       {run ? (
-        <Audit key={`${run} ${blocks.get(run)}`} run={run} ask={ask} />
+        <Audit
+          key={`${run} ${blocks.get(run)}`}
+          run={run}
+          ask={ask}
+          isDue={run > summary.funded_runs}
+          isOutdated={runs.some((it) => it.run === run && it.booked_at >= (blocks.get(run) ?? 0))}
+        />
       ) : (
         <p class="muted">
           {granted.data && all.result
@@ -61,10 +67,15 @@ function AuditCard({ ask, summary }: Visit) {
   )
 }
 
+type AuditProps = Pick<Visit, 'ask'> & { run: number; isDue: boolean; isOutdated: boolean }
+
 /** Each read is a request on the ledger, so none is made unasked. */
-function Audit({ ask, run }: Pick<Visit, 'ask'> & { run: number }) {
+function Audit({ ask, run, isDue, isOutdated }: AuditProps) {
   const { result, error, busy, status, start } = useTask<Totals, Progress>()
-  if (result) return <RunFigures run={run} totals={result} />
+  if (result) {
+    const marks = { is_due: result.is_due && isDue, is_outdated: result.is_outdated || isOutdated }
+    return <RunFigures run={run} totals={{ ...result, ...marks }} />
+  }
   if (busy) return <DecryptionSteps progress={status} />
   const open = () => start((onProgress, signal) => ask('audit', run, { onProgress, signal }))
   return (
@@ -114,8 +125,11 @@ function TaxCard({ session, ask, summary }: Visit) {
       {result && (
         <>
           <code>{result.heading}</code>
-          {result.is_outdated && (
+          {result.outdated_by !== null && (
             <Notice tone="warn">This worker's year has changed since this copy was granted.</Notice>
+          )}
+          {result.is_due && (
+            <Notice tone="warn">This includes pay that is due, and may still be reversed.</Notice>
           )}
           {result.gap && <Notice tone="warn">{result.gap}</Notice>}
           <Statement columns={columnsOf(result)} />

@@ -32,10 +32,19 @@ type Props = { run: number; totals: Totals; isUpdating?: boolean }
 export function RunFigures({ run, totals, isUpdating }: Props) {
   const { period, payments, lines, is_due, is_outdated, treasury } = totals
   const { first, last } = period.dates
+  const state = [is_due ? 'due' : 'paid', is_outdated && 'outdated'].filter(Boolean).join(' and ')
   const save = () =>
     downloadCsv(`totals-run-${run}.csv`, [
-      ['run', 'first_day', 'last_day', 'reference', 'payments', ...EXPORTED],
-      [run, first, last, period.off_cycle ?? '', payments, ...EXPORTED.map((it) => lines[it])],
+      ['run', 'first_day', 'last_day', 'reference', 'payments', ...EXPORTED, 'state'],
+      [
+        run,
+        first,
+        last,
+        period.off_cycle ?? '',
+        payments,
+        ...EXPORTED.map((it) => lines[it]),
+        state,
+      ],
     ])
   return (
     <>
@@ -47,9 +56,7 @@ export function RunFigures({ run, totals, isUpdating }: Props) {
           {isUpdating ? 'Updating…' : is_due ? 'Due' : 'Paid'}
         </Badge>
       </div>
-      {is_outdated && (
-        <Notice tone="warn">This run has changed since this copy was granted.</Notice>
-      )}
+      {is_outdated && <Notice tone="warn">This run has changed since this copy was made.</Notice>}
       <Statement columns={columnsOf(lines)} />
       <div class="row apart">
         <p class="muted grow">

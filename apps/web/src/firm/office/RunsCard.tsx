@@ -7,7 +7,7 @@ import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { tableOf } from '../figures.ts'
 import type { PayPeriod, RegisterLine } from '../types.ts'
 import type { Books } from './books.ts'
-import { carryOut, JobState, useJob } from './job.tsx'
+import { carryOut, JobState, type Outcome, useJob } from './job.tsx'
 import { Action, nameOf, People } from './People.tsx'
 import { RunChooser, RunFigures } from './RunFigures.tsx'
 
@@ -51,7 +51,7 @@ function Run({ run, hasRegister, onRegister, ...books }: RunProps) {
   return (
     <>
       <RunFigures run={run} totals={totals.result} isUpdating={totals.busy} />
-      {run === books.runs?.length && !totals.busy && <Unpaid {...books} period={period} />}
+      {!totals.busy && <Unpaid {...books} period={period} />}
       {hasRegister ? (
         <Register {...books} period={period} />
       ) : (
@@ -86,19 +86,29 @@ function Unpaid({ ask, staff, summary, period }: Books & { period: PayPeriod }) 
   )
 }
 
-function Register({ office, summary, period }: Books & { period: PayPeriod }) {
+const REVERSED_BEFORE: Outcome = {
+  tone: 'bad',
+  words: 'Nothing was sent: that payment was reversed meanwhile. Any that replaces it stands.',
+}
+
+function Register({ office, summary, staff, period }: Books & { period: PayPeriod }) {
   const { result, error, busy } = useLoad(
     (signal) => office.ask('register', period, { signal }),
-    [summary.treasury],
+    [summary.treasury, summary.terms_version],
   )
   const job = useJob()
   const reverse = (line: RegisterLine) => {
-    const gross = formatMicros(microsOf(line.lines.gross))
-    const note = prompt(`Take back ${gross} from ${nameOf(line)}? Tell them why:`)
+    const { worker, run, index, lines } = line
+    const sum = formatMicros(microsOf(lines.gross) + microsOf(lines.reimbursement))
+    const hasLeft = staff?.some((it) => it.worker === worker && !it.is_employed)
+    const warning = hasLeft
+      ? ' They were dismissed, and cannot be paid again unless you take them back.'
+      : ''
+    const note = prompt(`Take back ${sum} from ${nameOf(line)}?${warning} Tell them why:`)
     if (note === null) return
-    const done = `The payment of ${gross} to ${nameOf(line)} is reversed.`
-    const order = { job: { reverse: { period, worker: line.worker, note } } }
-    job.start((watch) => carryOut(office, order, watch, done))
+    const done = `The payment of ${sum} to ${nameOf(line)} is reversed.`
+    const order = { job: { reverse: { worker, payment: { run, index }, note } } }
+    job.start((watch) => carryOut(office, order, watch, done, { doneBefore: REVERSED_BEFORE }))
   }
   const { first, last } = period.dates
   const save = () =>

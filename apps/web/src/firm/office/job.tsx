@@ -92,9 +92,13 @@ export async function carryOut(
   done: string,
   { doneBefore = DONE_BEFORE, reviewed }: { doneBefore?: Outcome; reviewed?: number } = {},
 ): Promise<Outcome> {
-  const { steps, proposal } = await office.ask('apply', [order, reviewed ?? null], watch)
+  const { steps, proposal, ...request } = await office.ask(
+    'apply',
+    [order, reviewed ?? null],
+    watch,
+  )
   if (!proposal) return steps > 0 ? done : doneBefore
-  download('request.json', JSON.stringify({ ...proposal, order }), 'application/json')
+  download('request.json', JSON.stringify({ ...proposal, ...request }), 'application/json')
   return {
     tone: 'info',
     words:

@@ -15,6 +15,8 @@ import type { Lines, Payslip, Posting } from '../types.ts'
 import type { Account } from './account.ts'
 
 const PAYSLIPS_PER_STEP = 12
+const NO_SUMS =
+  'The year to date went to your former key. It shows again once you have opened each later payslip.'
 
 const idOf = ({ net, is_reversal }: Posting) => `${net} ${is_reversal}`
 
@@ -48,7 +50,7 @@ export function PayslipCard(account: Account) {
           {postings.map((it) => (
             <option key={idOf(it)} value={idOf(it)}>
               {it.period.off_cycle ?? it.period.dates.first} · run {it.run}
-              {it.is_reversal && ' · reversal'}
+              {it.is_reversal ? ' · reversal' : it.is_taken_back && ' · taken back'}
             </option>
           ))}
         </select>
@@ -60,15 +62,13 @@ export function PayslipCard(account: Account) {
       )}
     </div>
   )
-  const since = postings.slice(0, place + 1)
   return (
     <Card title="Payslip" aside={chooser}>
       <Slip
-        key={idOf(posting)}
+        key={`${idOf(posting)} ${posting.corrections}`}
         {...account}
         posting={posting}
         place={place}
-        isTakenBack={since.some((it) => it.is_reversal && it.run === posting.run)}
       />
     </Card>
   )
@@ -77,10 +77,11 @@ export function PayslipCard(account: Account) {
 /** `gap` says what the year to date lacks. */
 type Opened = Payslip & { gap?: string }
 
-type SlipProps = Account & { posting: Posting; place: number; isTakenBack: boolean }
+type SlipProps = Account & { posting: Posting; place: number }
 
 function Slip(props: SlipProps) {
-  const { session, ask, summary, record, posting, place, isTakenBack } = props
+  const { session, ask, summary, record, posting, place } = props
+  const isTakenBack = posting.is_taken_back
   const task = useTask<Opened, Progress>()
   const [netAlone, setNetAlone] = useState<bigint>()
   const [isOnPaper, setIsOnPaper] = useState(false)
@@ -92,7 +93,8 @@ function Slip(props: SlipProps) {
       const first = { handle: net, onValue: setNetAlone }
       const slip = await ask('payslip', { place, net, is_reversal }, { onProgress, signal, first })
       const [{ year, to_date: toDate }, gap] = [slip, beforeTheMove(summary, slip.year)]
-      if (!gap || !toDate || !summary.predecessor) return slip
+      if (!toDate) return { ...slip, gap: NO_SUMS }
+      if (!gap || !summary.predecessor) return slip
       // After a recovery, only the lost key could read the old firm.
       if (!isAddressEqual(record.account, session.address)) return { ...slip, gap }
       const sums = { year, toDate, signal }

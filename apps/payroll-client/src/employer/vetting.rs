@@ -1,0 +1,83 @@
+//! The checks that need only what is public, so that a second approver makes them as the employer does.
+
+use alloy_sol_types::SolCall;
+
+use super::{Employer, refuse};
+use crate::{Error, Host, Job, Names, PayPeriod, Proposal, abi::Contract};
+
+/// By so much the employer's endpoint may be ahead of the approver's.
+const LAG_S: u64 = 600;
+
+impl<H: Host> Employer<H> {
+    pub(super) async fn vet(&self, job: &Job) -> Result<(), Error> {
+        const DEAD_END: &str = "has no key, so its pay could never be collected";
+        match job {
+            Job::Hire { rows, takes_back } => {
+                let is_dead_end = self.firm.dead_end_test().await?;
+                let records = self.firm.workers(&self.accounts(rows).await?).await?;
+                // A move copies whomever the old firm has hired.
+                let is_moving = self.firm.summary().await?.isMoving;
+                Ok(refuse(rows.iter().zip(records).map(|(row, it)| {
+                    let returns = !takes_back && !it.worker.isEmployed && it.worker.salaries != 0;
+                    let lost = (!is_moving && is_dead_end(row.worker)).then_some(DEAD_END);
+                    (row, lost.or(returns.then_some("was dismissed")).map(String::from))
+                }))?)
+            }
+            Job::Pay(payday) => {
+                self.vet_reference(&payday.period).await?;
+                let is_dead_end = self.firm.dead_end_test().await?;
+                Ok(refuse(
+                    payday.rows.iter().map(|row| (row, is_dead_end(row.worker).then(|| DEAD_END.into()))),
+                )?)
+            }
+            Job::Withdraw(withdrawal) => self.firm.refuse_dead_ends(&[withdrawal.to]).await,
+            Job::AdoptToken(backing) => self.firm.refuse_dead_ends(&backing.payees).await,
+            Job::Call(call) => match Contract::setPayeesCall::abi_decode(call) {
+                Ok(call) => self.firm.refuse_dead_ends(&call.next).await,
+                Err(_) => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+
+    /// The contract knows off-cycle pay by its reference alone, and would skip or misdate that of other days.
+    pub(super) async fn vet_reference(&self, period: &PayPeriod) -> Result<(), Error> {
+        if period.off_cycle.is_none() {
+            return Ok(());
+        }
+        let runs = self.firm.runs().await?;
+        match runs.iter().map(|(_, run)| PayPeriod::of(run)).rfind(|it| it.is_same(period)) {
+            Some(used) if used.dates != period.dates => Err(Error::ReferenceOfOtherDays(used.dates)),
+            _ => Ok(()),
+        }
+    }
+
+    /// All that a proposal says beside its steps. The employer wrote it, and is the one whom the approver checks.
+    pub(super) async fn vet_proposal(&self, job: &Job, proposal: &Proposal) -> Result<(), Error> {
+        self.vet_firm(proposal)?;
+        let (summary, now) = (self.firm.summary().await?, self.firm.host.now().await?);
+        if summary.termsVersion != proposal.terms_version || proposal.expires_at < now {
+            return Err(Error::OtherProposal);
+        }
+        if proposal.expires_at > now + Proposal::VALID_S + LAG_S {
+            return Err(Error::ProposalTooLong);
+        }
+        if job.needs_secret() {
+            // Under another secret a reference would count anew. Only the true one opens the firm's profile.
+            let accounts = vec![self.firm.address()];
+            let profile = self.firm.view(Contract::profilesOfCall { accounts }).await?.remove(0);
+            if proposal.secret.unseal::<Names>(&profile.text).is_none_or(|it| it.firm != proposal.firm_name) {
+                return Err(Error::OtherProposal);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn vet_firm(&self, proposal: &Proposal) -> Result<(), Error> {
+        match proposal.firm {
+            firm if firm == self.firm.address() => Ok(()),
+            firm if firm.is_zero() => Err(Error::OtherProposal),
+            firm => Err(Error::ProposalOfOtherFirm(firm)),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! A worker's payslips, and its year's sums.
+
+use alloy_primitives::{B256, Bytes};
+use veilpay_payroll_rules::Micros;
+
+use super::Worker;
+use crate::{
+    Error, Host, HostError, Lines, PayPeriod, Payslip, Posting,
+    abi::{self, Contract},
+    bindings,
+};
+
+/// The length of a regular payslip. An itemised one goes on with three extras, and their sums.
+const REGULAR: usize = 15;
+
+/// What a payment adds to a worker's sums, or those sums.
+#[derive(Clone, Copy)]
+struct Figures {
+    lines: Lines,
+    bonus: Micros,
+    /// All net pay, also that of earlier years.
+    balance: Micros,
+}
+
+impl Figures {
+    /// From [`own_lines`].
+    fn of_payment(own: &[i128]) -> Self {
+        let lines = Lines::new(&own[..6], &own[7..]);
+        Self { lines, bonus: Micros::from_cents(own[6]), balance: lines.net }
+    }
+
+    /// From the eight sums, and those of the extras or none.
+    fn of_sums(sums: &[i128], extras: &[i128]) -> Self {
+        Self {
+            lines: Lines::new(&sums[1..7], extras),
+            bonus: Micros::from_cents(sums[7]),
+            balance: Micros(sums[0]),
+        }
+    }
+
+    fn less(self, other: Self) -> Self {
+        let (bonus, balance) =
+            (Micros(self.bonus.0 - other.bonus.0), Micros(self.balance.0 - other.balance.0));
+        Self { lines: self.lines - other.lines, bonus, balance }
+    }
+}
+
+impl<H: Host> Worker<H> {
+    /// The latest `count` payments and reversals, newest first.
+    pub async fn postings(&self, count: usize) -> Result<Vec<Posting>, Error> {
+        let mut postings = self.firm.postings(self.account, 0, |found| found.len() >= count).await?;
+        postings.truncate(count);
+        Ok(postings)
+    }
+
+    /// The latest payment or reversal in any of these runs.
+    pub async fn latest_in(&self, runs: &[u32]) -> Result<Option<Posting>, Error> {
+        let is_wanted = |it: &Posting| runs.contains(&it.run);
+        let is_enough = |found: &[Posting]| runs.is_empty() || found.iter().any(is_wanted);
+        Ok(self.firm.postings(self.account, 0, is_enough).await?.into_iter().find(is_wanted))
+    }
+
+    /// Opens one of them. One that went to a former key is first granted anew, which takes transactions.
+    pub async fn payslip(&self, posting: &Posting) -> Result<Payslip, Error> {
+        let firm = &self.firm;
+        let (worker, run, summary) =
+            futures::try_join!(self.record(), firm.run(posting.run), firm.summary())?;
+        let figures = async {
+            let (own, slip) = self.payment(&worker, posting, run.year).await?;
+            match self.sums_on(&worker, posting, slip, run.year).await? {
+                Some(sums) => Ok((own, Some(sums))),
+                None => Ok((own, self.sums_backwards(&worker, posting, run.year).await?)),
+            }
+        };
+        let ((own, sums), profile) = futures::try_join!(figures, firm.profile(worker.reader, self.account))?;
+        Ok(Payslip {
+            note: profile.as_ref().and_then(|(secret, _)| secret.unseal(&posting.note)).unwrap_or_default(),
+            names: profile.map(|(_, names)| names).unwrap_or_default(),
+            period: PayPeriod::of(&run),
+            year: run.year,
+            is_due: posting.run > summary.fundedRuns.to(),
+            is_reversal: posting.is_taken_back(),
+            lines: own.lines,
+            bonus: own.bonus,
+            to_date: sums.map(|it| it.lines),
+            bonus_to_date: sums.map(|it| it.bonus),
+            balance: sums.map(|it| it.balance),
+        })
+    }
+
+    /// The sums of a whole year as they now stand, whichever keys its payslips went to. If those are former keys,
+    /// it takes a transaction.
+    pub async fn year(&self, year: u16) -> Result<Lines, Error> {
+        let (firm, account, worker) = (&self.firm, self.account, self.record().await?);
+        let (sums, _) = firm.year_of(account, year).await?;
+        let is_last = |it: &Posting| it.sums() == sums;
+        match firm.postings(account, 0, |found| found.iter().any(is_last)).await {
+            Ok(postings) => {
+                if let Some(last) = postings.iter().find(|it| is_last(it))
+                    && let Some(sums) =
+                        self.sums_on(&worker, last, self.slip(&worker, last).await?, year).await?
+                {
+                    return Ok(sums.lines);
+                }
+            }
+            Err(Error::Host(HostError::Pruned)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(self.reissued_year(&worker, year).await?.0.lines)
+    }
+
+    /// `None` if it went to a former key.
+    async fn slip(&self, worker: &abi::Worker, posting: &Posting) -> Result<Option<Vec<i128>>, Error> {
+        match self.firm.has_granted(worker.reader, &posting.payslip).await? {
+            true => self.firm.open_list(worker.reader, &posting.payslip).await.map(Some),
+            false => Ok(None),
+        }
+    }
+
+    /// A posting's own figures, and its [`slip`](Self::slip).
+    async fn payment(
+        &self,
+        worker: &abi::Worker,
+        posting: &Posting,
+        year: u16,
+    ) -> Result<(Figures, Option<Vec<i128>>), Error> {
+        if let Some(slip) = self.slip(worker, posting).await? {
+            return Ok((Figures::of_payment(&own_lines(&slip)), Some(slip)));
+        }
+        let (lines, account, index) = (own_lines(&posting.payslip), self.account, posting.index);
+        if !self.firm.has_granted(worker.reader, &lines).await? {
+            let inputs = self.firm.inputs_of(account, posting.run, index).await?;
+            let payment = abi::Posting::Payment { account, inputs, sums: Vec::new(), note: Bytes::new() };
+            self.firm.send_as(worker.owner, Contract::reissueCall { year, index, payment }).await?;
+        }
+        Ok((Figures::of_payment(&self.firm.open_list(worker.reader, &lines).await?), None))
+    }
+
+    /// The sums that a payslip was posted with, less what of them was reversed since. `None` if a former key has a part.
+    async fn sums_on(
+        &self,
+        worker: &abi::Worker,
+        posting: &Posting,
+        slip: Option<Vec<i128>>,
+        year: u16,
+    ) -> Result<Option<Figures>, Error> {
+        let Some(slip) = slip else { return Ok(None) };
+        let extras = match slip.get(REGULAR + 3..) {
+            Some(extras) => Some(extras.to_vec()),
+            None => self.extras_before(worker, posting, year).await?,
+        };
+        let Some(extras) = extras else { return Ok(None) };
+        let mut sums = Figures::of_sums(&slip[6..14], &extras);
+        for reversal in &posting.undone {
+            sums = sums.less(self.payment(worker, reversal, year).await?.0);
+        }
+        Ok(Some(sums))
+    }
+
+    /// The year's sums as they now stand, less the payments since. `None` if one of those would take a transaction of its
+    /// own, so the payslips of a former key get their sums back from the newest to the oldest.
+    async fn sums_backwards(
+        &self,
+        worker: &abi::Worker,
+        posting: &Posting,
+        year: u16,
+    ) -> Result<Option<Figures>, Error> {
+        let (firm, is_it) = (&self.firm, |it: &Posting| it.payslip == posting.payslip);
+        let (mut sums, handles) = self.reissued_year(worker, year).await?;
+        let postings = firm.postings(self.account, 0, |found| found.iter().any(is_it)).await?;
+        let since: Vec<_> =
+            postings.iter().skip_while(|it| it.sums() != handles).take_while(|it| !is_it(it)).collect();
+        let is_reversed = |paid: &Posting| since.iter().any(|it| it.is_reversal && it.id() == paid.id());
+        for later in since.iter().filter(|it| !is_reversed(it)) {
+            let lists = [later.payslip.clone(), own_lines(&later.payslip)];
+            if !firm.have_granted(worker.reader, lists).await?.contains(&true) {
+                return Ok(None);
+            }
+            sums = sums.less(self.payment(worker, later, year).await?.0);
+        }
+        Ok(Some(sums))
+    }
+
+    /// With the handles of the eight sums.
+    async fn reissued_year(&self, worker: &abi::Worker, year: u16) -> Result<(Figures, Vec<B256>), Error> {
+        let (firm, account) = (&self.firm, self.account);
+        loop {
+            let (sums, extras) = firm.year_of(account, year).await?;
+            if !firm.have_granted(worker.reader, [sums.clone(), extras.clone()]).await?.contains(&false) {
+                let (values, extras) = futures::try_join!(
+                    firm.open_list(worker.reader, &sums),
+                    firm.open_list(worker.reader, &extras)
+                )?;
+                return Ok((Figures::of_sums(&values, &extras), sums));
+            }
+            firm.send_as(worker.owner, Contract::reissueYearCall { account, year }).await?;
+        }
+    }
+
+    /// A regular payment leaves the sums of the extras as the year's last itemised posting before it had them.
+    async fn extras_before(
+        &self,
+        worker: &abi::Worker,
+        posting: &Posting,
+        year: u16,
+    ) -> Result<Option<Vec<i128>>, Error> {
+        let now = self.firm.view(Contract::extrasOfCall { account: self.account, year }).await?;
+        if bindings::is_start(now[0]) {
+            return Ok(Some(Vec::new()));
+        }
+        let find = |found: &[Posting]| {
+            let mut earlier = found.iter().skip_while(|it| it.payslip != posting.payslip);
+            earlier.find(|it| it.payslip.len() > REGULAR).cloned()
+        };
+        match find(&self.firm.postings(self.account, 0, |found| find(found).is_some()).await?) {
+            Some(it) if self.firm.run(it.run).await?.year == year => {
+                Ok(self.slip(worker, &it).await?.map(|mut slip| slip.split_off(REGULAR + 3)))
+            }
+            _ => Ok(Some(Vec::new())),
+        }
+    }
+}
+
+/// A payslip without its sums: the six amounts, the bonus and any extras.
+fn own_lines<T: Copy>(slip: &[T]) -> Vec<T> {
+    slip[..6].iter().chain(slip[REGULAR - 1..].iter().take(4)).copied().collect()
+}
