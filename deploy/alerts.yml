@@ -75,6 +75,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} cannot read an old block. Its log says where, and what to do."
+      - alert: KeyNodeKeysAtRisk
+        expr: veilpay_keynode_keys_at_risk > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has no second copy of a dealing key, or cannot make a fresh one. Its log says why."
       - alert: OperatorBehindLedger
         expr: scalar(max(veilpay_operator_finalized)) - veilpay_operator_finalized > 30
         for: 2m

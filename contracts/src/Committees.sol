@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {CodeStore} from "./lib/CodeStore.sol";
+import {Restores} from "./lib/Restores.sol";
 import {Signatures} from "./lib/Signatures.sol";
 import {Releases} from "./upgrades/Releases.sol";
 import {Upgradeable} from "./upgrades/Upgradeable.sol";
@@ -17,6 +18,9 @@ interface IFoundingKey {
 ///
 /// New key nodes get their shares in a ceremony: sitting ones deal to every new seat, whether it is
 /// present or not, and the epoch begins once a threshold of the new ones confirm the same keys.
+///
+/// A restore of the ledger voids every approval, and the change under way, which a lost block may
+/// have called off. A ceremony that had ended in a lost block is brought back by `reseat`.
 contract Committees is Upgradeable {
     using CodeStore for address[];
 
@@ -70,6 +74,20 @@ contract Committees is Upgradeable {
         bytes publicKeys;
     }
 
+    /// @notice The proof that a ceremony has ended, which key nodes keep outside the ledger.
+    struct Handover {
+        /// @dev Its dealers are only those whose dealings count.
+        Ceremony ceremony;
+        uint64 mark;
+        bytes[] dealings;
+        /// @dev Of a quorum of those who handed the key over, and of those who took it.
+        bytes[2] signatures;
+        /// @dev The new members'. Nobody signs them, and each member can register another.
+        string[] urls;
+    }
+
+    bytes32 private constant HANDOVER_TYPE =
+        keccak256("KeyHandover(bytes32 seats,bytes32 outcome)");
     uint256 public constant MAX_OPERATORS = 64;
     /// @notice A dealing to more would not fit Ethereum's cap on a transaction's gas.
     uint256 public constant MAX_KEY_NODES = 32;
@@ -82,10 +100,8 @@ contract Committees is Upgradeable {
     /// @notice How many changes have been approved.
     uint32 public serial;
     uint32 private _keyEpoch;
-    /// @notice From when the latest change can be executed. Zero once it has been.
-    uint64 public readyAt;
-    /// @notice Whether the ceremony numbered `serial` is under way.
-    bool public isDealing;
+    uint64 private _readyAt;
+    bool private _isDealing;
     Change private _latest;
     Roster private _operators;
     mapping(address account => Role) public roleOf;
@@ -95,6 +111,11 @@ contract Committees is Upgradeable {
     mapping(uint32 serial => mapping(address keyNode => bytes32 keysHash)) public confirmationOf;
     mapping(uint32 serial => Ceremony) private _ceremonies;
     mapping(uint32 serial => mapping(uint8 dealer => address[])) private _dealings;
+    /// @notice The `Restores.mark` under which a change was approved.
+    mapping(uint32 serial => uint64) public markOf;
+    /// @notice A signature for a `Handover`, which whoever uses it must check.
+    mapping(uint32 serial => mapping(address keyNode => mapping(bool isOfOutcome => bytes))) public
+        endorsementOf;
 
     event Registered(address indexed account, bytes32 dealingKey, string url);
     event Approved(address indexed keyNode, bytes32 indexed id, Change change);
@@ -124,6 +145,7 @@ contract Committees is Upgradeable {
     error DealingsMissing();
     error MalformedPublicKeys();
     error AnotherKey();
+    error NotLost();
     error MalformedSignatures();
     error TooFewSignatures(uint256 given, uint256 needed);
     error SignersNotAscending();
@@ -133,8 +155,8 @@ contract Committees is Upgradeable {
 
     /// @notice Anyone may. A ceremony deals to the key that each seat had when it began.
     function register(bytes32 dealingKey, string calldata url) external {
-        require(bytes(url).length <= MAX_URL_BYTES, UrlTooLong());
-        cardOf[msg.sender] = Card(dealingKey, url);
+        cardOf[msg.sender].dealingKey = dealingKey;
+        _setUrl(cardOf[msg.sender], url);
         emit Registered(msg.sender, dealingKey, url);
     }
 
@@ -154,8 +176,9 @@ contract Committees is Upgradeable {
         bool isRefresh = change.role == Role.KeyNode && change.threshold == keyNodes.threshold
             && keccak256(abi.encode(change.members)) == keccak256(abi.encode(keyNodes.members));
         _latest = change;
-        (readyAt, isDealing) = (uint64(block.timestamp + (isRefresh ? 0 : delay)), false);
-        emit Scheduled(++serial, id, readyAt);
+        (_readyAt, _isDealing) = (uint64(block.timestamp + (isRefresh ? 0 : delay)), false);
+        markOf[++serial] = Restores.mark();
+        emit Scheduled(serial, id, _readyAt);
     }
 
     /// @notice Takes back an approval of a change that has not reached the threshold.
@@ -166,9 +189,9 @@ contract Committees is Upgradeable {
 
     /// @notice Anyone may, once the delay has passed and every newcomer has registered.
     function execute() external {
-        require(readyAt != 0, NothingToExecute());
-        require(block.timestamp >= readyAt, TooEarly(readyAt));
-        readyAt = 0;
+        require(readyAt() != 0, NothingToExecute());
+        require(block.timestamp >= _readyAt, TooEarly(_readyAt));
+        _readyAt = 0;
         emit Executed(serial);
 
         Change memory change = _latest;
@@ -189,14 +212,25 @@ contract Committees is Upgradeable {
         }
     }
 
-    /// @notice It is another once any change has been approved, or either committee has changed.
+    /// @notice It is another once any change has been approved, either committee has changed, or the
+    /// ledger has been restored.
     function idOf(Change calldata change) public view returns (bytes32) {
-        return keccak256(abi.encode(serial, _operators.epoch, _keyEpoch, change));
+        return keccak256(abi.encode(serial, _operators.epoch, _keyEpoch, change, Restores.mark()));
     }
 
     /// @notice All that says whether a node has something to do, as of one block.
     function progress() external view returns (uint32, uint64, bool) {
-        return (serial, readyAt, isDealing);
+        return (serial, readyAt(), isDealing());
+    }
+
+    /// @notice From when the latest change can be executed. Zero once it has been, or is void.
+    function readyAt() public view returns (uint64) {
+        return _isVoid() ? 0 : _readyAt;
+    }
+
+    /// @notice Whether the ceremony numbered `serial` is under way.
+    function isDealing() public view returns (bool) {
+        return _isDealing && !_isVoid();
     }
 
     /// @notice The change numbered `serial`.
@@ -238,8 +272,40 @@ contract Committees is Upgradeable {
         emit Confirmed(serial_, msg.sender, keysHash);
         if (!_agree(next, confirmationOf[serial_], keysHash)) return;
         _assignRoles(Role.KeyNode, next);
-        (_keyEpoch, isDealing) = (serial_, false);
+        (_keyEpoch, _isDealing) = (serial_, false);
         ceremony.publicKeys = publicKeys_;
+    }
+
+    /// @notice Publishes a signature for a `Handover`. Dealers sign who gets the key, before they
+    /// leave. New members also sign the outcome, and only once it is final that they sit.
+    function endorse(uint32 serial_, bool isOfOutcome, bytes calldata signature) external {
+        require(signature.length == Signatures.LENGTH, MalformedSignatures());
+        endorsementOf[serial_][msg.sender][isOfOutcome] = signature;
+    }
+
+    /// @notice Seats those to whom the sitting key nodes had handed the key in blocks that a restore
+    /// has lost. Anyone may. Those who left may have destroyed their keys, so nothing else could.
+    function reseat(Handover calldata handover) external {
+        Ceremony calldata ceremony = handover.ceremony;
+        uint32 epoch = ceremony.roster.epoch;
+        require(handover.mark < Restores.mark() && ceremony.previous == _keyEpoch, NotLost());
+        bytes32 seats = _hashOfSeats(handover.mark, ceremony);
+        _takeEndorsements(epoch, seats, 0, handover.signatures[0]);
+        bool isTrusted = roleOf[msg.sender] == Role.KeyNode;
+
+        Ceremony memory copy = ceremony;
+        _assignRoles(Role.KeyNode, copy.roster);
+        _ceremonies[epoch] = copy;
+        (_keyEpoch, markOf[epoch], _readyAt, _isDealing) = (epoch, handover.mark, 0, false);
+        if (serial < epoch) serial = epoch;
+        _takeEndorsements(epoch, seats, _takeDealings(handover), handover.signatures[1]);
+
+        isTrusted = isTrusted || roleOf[msg.sender] == Role.KeyNode;
+        for (uint256 seat; seat < ceremony.dealingKeys.length; ++seat) {
+            Card storage card = cardOf[ceremony.roster.members[seat]];
+            card.dealingKey = ceremony.dealingKeys[seat];
+            if (isTrusted && bytes(card.url).length == 0) _setUrl(card, handover.urls[seat]);
+        }
     }
 
     /// @notice An upgraded network's epoch 0 has no dealers: the founding contracts have its dealings.
@@ -271,7 +337,7 @@ contract Committees is Upgradeable {
 
     /// @notice Reverts unless a quorum of distinct, sitting members of one committee signed `digest`.
     /// @param signatures Concatenated in ascending order of signer, which rules out repeats.
-    function checkQuorum(Role role, bytes32 digest, bytes calldata signatures) external view {
+    function checkQuorum(Role role, bytes32 digest, bytes calldata signatures) public view {
         require(signatures.length % Signatures.LENGTH == 0, MalformedSignatures());
         uint256 given = signatures.length / Signatures.LENGTH;
         uint256 needed = _rosterOf(role).threshold;
@@ -311,7 +377,7 @@ contract Committees is Upgradeable {
         _assignRoles(Role.KeyNode, roster);
         _beginCeremony(roster, keys);
         if (!hasKey) return;
-        (_ceremonies[0].publicKeys, isDealing) = (founders.foundingKey.publicKeys(), false);
+        (_ceremonies[0].publicKeys, _isDealing) = (founders.foundingKey.publicKeys(), false);
         require(publicKeys().length != 0, NoFoundingKey());
     }
 
@@ -320,7 +386,52 @@ contract Committees is Upgradeable {
     function _beginCeremony(Roster memory roster, bytes32[] memory dealingKeys) private {
         uint32 dealers = _ceremonies[_keyEpoch].publicKeys.length == 0 ? serial : _keyEpoch;
         _ceremonies[serial] = Ceremony(roster, dealers, dealingKeys, new uint8[](0), "");
-        isDealing = true;
+        _isDealing = true;
+    }
+
+    function _takeDealings(Handover calldata handover) private returns (bytes32 outcome) {
+        Ceremony calldata ceremony = handover.ceremony;
+        bytes memory dealers = new bytes(ceremony.dealers.length);
+        bytes32 dealings;
+        for (uint256 i; i < dealers.length; ++i) {
+            uint8 dealer = ceremony.dealers[i];
+            dealers[i] = bytes1(dealer);
+            dealings = keccak256(abi.encode(dealings, keccak256(handover.dealings[i])));
+            delete _dealings[ceremony.roster.epoch][dealer];
+            _dealings[ceremony.roster.epoch][dealer].write(handover.dealings[i]);
+        }
+        return keccak256(abi.encode(keccak256(dealers), keccak256(ceremony.publicKeys), dealings));
+    }
+
+    function _hashOfSeats(uint64 mark, Ceremony calldata next) private view returns (bytes32) {
+        return keccak256(
+            abi.encode(mark, next.previous, keccak256(publicKeys()), next.roster, next.dealingKeys)
+        );
+    }
+
+    /// @dev Checks that the sitting key nodes gave them, and publishes them again for later members.
+    function _takeEndorsements(
+        uint32 epoch,
+        bytes32 seats,
+        bytes32 outcome,
+        bytes calldata signatures
+    ) private {
+        bytes32 digest = Signatures.digest(keccak256(abi.encode(HANDOVER_TYPE, seats, outcome)));
+        checkQuorum(Role.KeyNode, digest, signatures);
+        for (uint256 start; start < signatures.length; start += Signatures.LENGTH) {
+            bytes calldata signature = signatures[start:start + Signatures.LENGTH];
+            endorsementOf[epoch][Signatures.signer(digest, signature)][outcome != 0] = signature;
+        }
+    }
+
+    function _setUrl(Card storage card, string calldata url) private {
+        require(bytes(url).length <= MAX_URL_BYTES, UrlTooLong());
+        card.url = url;
+    }
+
+    /// @dev The making of the key goes on, since there is nothing to guard yet.
+    function _isVoid() private view returns (bool) {
+        return markOf[serial] != Restores.mark() && _ceremonies[_keyEpoch].publicKeys.length != 0;
     }
 
     function _seatOperators(Roster memory roster) private {
@@ -400,7 +511,7 @@ contract Committees is Upgradeable {
 
     function _underWay(uint32 serial_) private view returns (Ceremony storage) {
         require(serial_ == serial, StaleSerial(serial));
-        require(isDealing, NoCeremony());
+        require(isDealing(), NoCeremony());
         return _ceremonies[serial_];
     }
 

@@ -54,15 +54,16 @@ macro_rules! check {
 
 #[test]
 fn every_call_takes_and_returns_what_its_contract_does() {
-    check!(check_call, Executor::ExecutorCalls: canReadCall canUseCall appThatGrantedCall deployedAtCall setQuotaCall
-        offerQuotaCall setPricesCall setSponsorshipCall sponsorOfCall quotaOfCall pricesCall);
+    check!(check_call, Executor::ExecutorCalls: allowCall allowReadCall revokeCall canReadCall canUseCall
+        appThatGrantedCall deployedAtCall
+        setQuotaCall offerQuotaCall setPricesCall setSponsorshipCall sponsorOfCall quotaOfCall pricesCall);
     check!(check_call, Create2Factory::Create2FactoryCalls: createCall);
     check!(check_call, AppRegistry::AppRegistryCalls: createCall originOfCall);
     check!(check_call, Decryption::DecryptionCalls: submitCall mayReadCall requestedAtCall);
     check!(check_call, Checkpoints::CheckpointsCalls: recordCall rootOfCall carryCall uncarriedCall sinceCall seedCall);
     check!(check_call, Committees::CommitteesCalls: registerCall cardOfCall approveCall withdrawCall executeCall
         idOfCall approvalOfCall latestChangeCall progressCall dealCall confirmCall ceremonyOfCall dealingOfCall
-        confirmationOfCall publicKeysCall epochsCall sittingCall);
+        confirmationOfCall endorseCall reseatCall markOfCall endorsementOfCall publicKeysCall epochsCall sittingCall);
 }
 
 #[test]

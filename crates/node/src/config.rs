@@ -119,6 +119,14 @@ impl NodeConfig {
         }
     }
 
+    /// A process that starts itself again sets this to its `url`, if it has seen that on the ledger.
+    pub const REGISTERED_URL: &str = "VEILPAY_REGISTERED_URL";
+
+    /// A node registers its `url` once. If it did at every change, it would undo a move to another machine.
+    pub fn url_to_register(&self) -> Option<&String> {
+        self.url.as_ref().filter(|&url| std::env::var(Self::REGISTERED_URL).ok().as_ref() != Some(url))
+    }
+
     /// Reads the file as it is written, with its paths still relative.
     pub fn read(path: &Path) -> Result<Self> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;

@@ -43,6 +43,9 @@ sol! {
         event Revoked(bytes32 handle, address account, address grantor);
         event MadePublic(bytes32 handle);
 
+        function allow(bytes32 handle, address account) external;
+        function allowRead(bytes32 handle, address account) external;
+        function revoke(bytes32 handle, address account) external;
         function canRead(bytes32 handle, address account) external view returns (bool);
         function canUse(bytes32 handle, address account) external view returns (bool);
         function appThatGranted(address reader, bytes32[] list) external view returns (address);
@@ -143,6 +146,14 @@ sol! {
             bytes publicKeys;
         }
 
+        struct Handover {
+            Ceremony ceremony;
+            uint64 mark;
+            bytes[] dealings;
+            bytes[2] signatures;
+            string[] urls;
+        }
+
         function register(bytes32 dealingKey, string url) external;
         function cardOf(address account) external view returns (bytes32 dealingKey, string url);
 
@@ -159,6 +170,11 @@ sol! {
         function ceremonyOf(uint32 serial) external view returns (Ceremony);
         function dealingOf(uint32 serial, uint8 dealer) external view returns (bytes);
         function confirmationOf(uint32 serial, address keyNode) external view returns (bytes32);
+
+        function endorse(uint32 serial, bool isOfOutcome, bytes signature) external;
+        function reseat(Handover handover) external;
+        function markOf(uint32 serial) external view returns (uint64);
+        function endorsementOf(uint32 serial, address keyNode, bool isOfOutcome) external view returns (bytes);
 
         function publicKeys() external view returns (bytes);
         function epochs() external view returns (uint32 operators, uint32 keyNodes);

@@ -20,6 +20,7 @@ pub mod frames;
 pub mod gateway;
 mod grant;
 mod handle;
+mod handover;
 mod identity;
 mod network;
 mod platform;

@@ -78,7 +78,13 @@ struct NetworkFile {
 }
 
 impl From<NetworkFile> for Network {
-    fn from(file: NetworkFile) -> Self {
+    fn from(mut file: NetworkFile) -> Self {
+        let operators = file.operators.iter_mut().map(|node| (node.address, &mut node.url));
+        for (address, url) in
+            operators.chain(file.key_nodes.iter_mut().map(|node| (node.address, &mut node.url)))
+        {
+            file.urls.get(&address).inspect(|own| url.clone_from(own));
+        }
         let NetworkFile {
             chain_id, ledger, deployed_at, registrar, registrar_url, contracts, gateways, ..
         } = file;

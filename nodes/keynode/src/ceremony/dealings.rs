@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::Bytes;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use tokio::task::spawn_blocking;
@@ -14,6 +15,8 @@ use veilpay_protocol::abi::Committees::{Ceremony, ceremonyOfCall, dealingOfCall}
 pub struct Dealings {
     pub sharing: Arc<Sharing>,
     valid: Vec<VerifiedDealing>,
+    /// The same as the ledger has them, with their dealers.
+    sources: Vec<(u8, Bytes)>,
     judged: usize,
 }
 
@@ -36,7 +39,7 @@ impl Dealings {
             dealing_keys: ceremony.dealingKeys.iter().map(|key| key.0).collect(),
             previous,
         };
-        Ok(Self { sharing: Arc::new(sharing), valid: Vec::new(), judged: 0 })
+        Ok(Self { sharing: Arc::new(sharing), valid: Vec::new(), sources: Vec::new(), judged: 0 })
     }
 
     /// The dealings that count, once these `dealers` have made enough valid ones. Each is verified only once.
@@ -52,22 +55,31 @@ impl Dealings {
                 return Ok(None);
             }
             self.judged += verdicts.len();
-            self.valid.extend(verdicts.into_iter().flatten());
+            for (dealing, source) in verdicts.into_iter().flatten() {
+                self.valid.push(dealing);
+                self.sources.push(source);
+            }
         }
     }
 
+    /// Each dealer that [`Self::chosen`] has taken, with its dealing.
+    pub fn into_chosen(self) -> Vec<(u8, Bytes)> {
+        self.sources
+    }
+
     /// `None` for a dealing that is wrong.
-    async fn verify(&self, rpc: &Rpc, dealer: u8) -> Result<Option<VerifiedDealing>> {
+    async fn verify(&self, rpc: &Rpc, dealer: u8) -> Result<Option<(VerifiedDealing, (u8, Bytes))>> {
         let (sharing, serial) = (self.sharing.clone(), self.sharing.serial);
         let bytes =
             rpc.call(sharing.contract.into(), &dealingOfCall { serial, dealer }, Tag::Finalized).await?;
         ensure!(bytes.len() == sharing.dealing_len(), "the ledger lacks the dealing of key node {dealer}");
+        let source = (dealer, bytes.clone());
         match spawn_blocking(move || sharing.verify(dealer, &bytes)).await? {
             Err(Error::BadDealing { .. }) => {
                 tracing::warn!(serial, dealer, "passing over a dealing that is wrong");
                 Ok(None)
             }
-            verdict => Ok(Some(verdict?)),
+            verdict => Ok(Some((verdict?, source))),
         }
     }
 }

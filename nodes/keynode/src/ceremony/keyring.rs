@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result};
+use parking_lot::Mutex;
 use veilpay_cipher::DealingKey;
 use veilpay_node::{Context, identity_file};
 use veilpay_protocol::{B256, Identity};
@@ -19,6 +20,8 @@ pub struct Keyring {
     first: DealingKey,
     own: PathBuf,
     backup: Option<PathBuf>,
+    /// The same for every try, so that a disk which refuses it fills no other with keys.
+    fresh: Mutex<Option<Identity>>,
 }
 
 impl Keyring {
@@ -29,33 +32,68 @@ impl Keyring {
             first: DealingKey::from_seed(&ctx.identity.dealing_seed()),
             own: ctx.config().identity.with_file_name(&name),
             backup: ctx.config().backup.as_ref().map(|folder| folder.join(&name)),
+            fresh: Mutex::default(),
         }
     }
 
+    /// It looks at the backup only if it has to.
     pub fn find(&self, public: B256) -> Option<DealingKey> {
-        let stored = self
-            .folders()
-            .filter_map(|folder| identity_file::read(&folder.join(format!("{public}.key"))).ok());
-        let stored = stored.map(|secret| DealingKey::from_seed(&secret.dealing_seed()));
-        std::iter::once(self.first.clone()).chain(stored).find(|key| key.public() == public)
+        if self.first.public() == public {
+            return Some(self.first.clone());
+        }
+        self.folders().find_map(|folder| read(folder, public)).map(|secret| key_of(&secret))
+    }
+
+    /// Why [`Self::find`] fails.
+    pub fn explain_lack(&self, public: B256) -> String {
+        let explain = |path: PathBuf| match identity_file::read(&path) {
+            Ok(_) => format!("{} is damaged", path.display()),
+            Err(error) => format!("{error:#}"),
+        };
+        Vec::from_iter(self.folders().map(|folder| explain(path_of(folder, public)))).join("; ")
+    }
+
+    /// Whether a node that makes fresh keys has to replace the one that is `registered`.
+    pub fn is_spent(&self, registered: B256, in_use: Option<B256>) -> bool {
+        self.backup.is_some() && (in_use == Some(registered) || registered == self.first.public())
     }
 
     /// The key for the next ceremony, given the one that is `registered` and the one that holds the present share.
     pub fn next(&self, registered: B256, in_use: Option<B256>) -> Result<B256> {
-        let is_spent = in_use == Some(registered) || registered == self.first.public();
-        if self.find(registered).is_some() && !(is_spent && self.backup.is_some()) {
-            return Ok(registered);
-        }
         if self.backup.is_none() {
             return Ok(self.first.public().into());
         }
-        let secret = Identity::generate(&mut rand::rngs::OsRng);
-        let public = B256::new(DealingKey::from_seed(&secret.dealing_seed()).public());
-        for folder in self.folders().rev() {
-            create_folder(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-            identity_file::write(&folder.join(format!("{public}.key")), &secret)?;
+        if !self.is_spent(registered, in_use) && self.find(registered).is_some() {
+            return Ok(registered);
         }
-        Ok(public)
+        let secret = {
+            let mut fresh = self.fresh.lock();
+            fresh.take_if(|secret| in_use == Some(key_of(secret).public().into()));
+            fresh.get_or_insert_with(|| Identity::generate(&mut rand::rngs::OsRng)).clone()
+        };
+        self.write_to_both(&secret)
+    }
+
+    /// Puts each key back where one of its two copies is lost or damaged. Says whether all outlast the node's own disk.
+    pub fn refill(&self, in_use: &[B256]) -> Result<bool> {
+        let stored =
+            in_use.iter().filter_map(|&public| self.folders().find_map(|folder| read(folder, public)));
+        let written = stored.map(|secret| self.write_to_both(&secret)).collect::<Result<Vec<_>>>()?;
+        Ok(self.backup.is_some() || written.is_empty())
+    }
+
+    /// A disk that fails does not keep the key from the other.
+    fn write_to_both(&self, secret: &Identity) -> Result<B256> {
+        let public = B256::new(key_of(secret).public());
+        let write = |folder: &PathBuf| {
+            let path = path_of(folder, public);
+            create_folder(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+            // It has this key's name, so it can only be a bad copy of it.
+            _ = fs::remove_file(&path);
+            identity_file::write(&path, secret).and_then(|()| identity_file::read(&path)).map(drop)
+        };
+        let written = self.folders().filter(|folder| read(folder, public).is_none()).map(write);
+        Vec::from_iter(written).into_iter().collect::<Result<()>>().map(|()| public)
     }
 
     /// Erases each key that has not been among those `in_use` for 30 days. An empty file notes since when.
@@ -77,9 +115,21 @@ impl Keyring {
         Ok(())
     }
 
-    fn folders(&self) -> impl DoubleEndedIterator<Item = &PathBuf> {
+    fn folders(&self) -> impl Iterator<Item = &PathBuf> {
         std::iter::once(&self.own).chain(&self.backup)
     }
+}
+
+fn key_of(secret: &Identity) -> DealingKey {
+    DealingKey::from_seed(&secret.dealing_seed())
+}
+
+fn path_of(folder: &Path, public: B256) -> PathBuf {
+    folder.join(format!("{public}.key"))
+}
+
+fn read(folder: &Path, public: B256) -> Option<Identity> {
+    identity_file::read(&path_of(folder, public)).ok().filter(|secret| key_of(secret).public() == public)
 }
 
 /// Its parent must exist, since a missing one may be a disk that is not mounted.
@@ -96,6 +146,7 @@ mod tests {
             first: DealingKey::from_seed(&[1; 32]),
             own: dir.join("own"),
             backup: backup.map(|it| dir.join(it)),
+            fresh: Mutex::default(),
         }
     }
 
@@ -117,10 +168,52 @@ mod tests {
     }
 
     #[test]
+    fn a_node_whose_backup_is_taken_away_goes_back_to_the_key_of_its_identity() {
+        let dir = tempfile::tempdir().unwrap();
+        let fresh = keyring(dir.path(), Some("backup")).next(B256::ZERO, None).unwrap();
+        let alone = keyring(dir.path(), None);
+        assert_eq!(alone.next(fresh, None).unwrap(), alone.first.public());
+        assert!(!alone.refill(&[fresh]).unwrap() && alone.refill(&[alone.first.public().into()]).unwrap());
+    }
+
+    #[test]
+    fn a_copy_that_is_lost_or_damaged_is_made_again_from_the_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let keyring = keyring(dir.path(), Some("backup"));
+        let key = keyring.next(B256::ZERO, None).unwrap();
+        fs::remove_dir_all(dir.path().join("backup")).unwrap();
+        assert!(keyring.refill(&[key]).unwrap());
+        fs::write(path_of(&keyring.own, key), "1".repeat(64)).unwrap();
+        assert!(keyring.refill(&[key]).unwrap());
+        assert!(keyring.folders().all(|folder| read(folder, key).is_some()));
+    }
+
+    #[test]
+    fn a_disk_that_refuses_the_next_key_leaves_only_one_on_the_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let keyring = Keyring { own: dir.path().join("gone/own"), ..keyring(dir.path(), Some("backup")) };
+        (0..3).for_each(|_| assert!(keyring.next(B256::ZERO, None).is_err()));
+        assert_eq!(fs::read_dir(dir.path().join("backup")).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_key_that_others_may_read_is_named_with_its_cure() {
+        use std::os::unix::fs::PermissionsExt;
+        let dir = tempfile::tempdir().unwrap();
+        let keyring = keyring(dir.path(), Some("backup"));
+        let key = keyring.next(B256::ZERO, None).unwrap();
+        let copy = path_of(&dir.path().join("backup"), key);
+        fs::set_permissions(&copy, fs::Permissions::from_mode(0o640)).unwrap();
+        fs::remove_dir_all(&keyring.own).unwrap();
+        assert!(keyring.explain_lack(key).contains(&format!("chmod 600 {}", copy.display())));
+    }
+
+    #[test]
     fn a_key_is_erased_only_after_thirty_days_in_a_row_without_use() {
         let (dir, start) = (tempfile::tempdir().unwrap(), SystemTime::now());
         let keyring = keyring(dir.path(), Some("backup"));
-        let [old, new] = [(); 2].map(|()| keyring.next(B256::ZERO, None).unwrap());
+        let [old, new] =
+            [(); 2].map(|()| self::keyring(dir.path(), Some("backup")).next(B256::ZERO, None).unwrap());
         for (day, in_use, is_kept) in [
             (0, &[new][..], true),
             (29, &[old, new], true),

@@ -4,33 +4,37 @@
 //! there. The share is never written to disk. Every start rebuilds it, so recovery from a lost disk is not a special
 //! path that is tried for the first time on the worst day.
 
+mod contract;
 mod dealings;
 mod founding;
+mod handovers;
 mod keyring;
+mod registration;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context as _, Error, Result, ensure};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
-use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Rpc, Tag};
 use veilpay_cipher::{KeyShare, PublicKeys};
 use veilpay_node::Context;
+use veilpay_protocol::B256;
 use veilpay_protocol::abi::Committees::{
-    Ceremony, cardOfCall, ceremonyOfCall, confirmCall, confirmationOfCall, dealCall, executeCall,
-    progressCall, registerCall, sittingCall,
+    Ceremony, confirmCall, confirmationOfCall, dealCall, executeCall, progressCall,
 };
-use veilpay_protocol::{Address, B256};
 
+use contract::Contract;
 use dealings::Dealings;
+use handovers::Handovers;
 use keyring::Keyring;
+pub use registration::KeyTrouble;
+use registration::Registration;
 
 const BUSY_POLL: Duration = Duration::from_millis(100);
 const IDLE_POLL: Duration = Duration::from_secs(1);
-const ERASE_EVERY: Duration = Duration::from_secs(3600);
-const INCLUSION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Whoever happens to confirm last also pays for seating the committee.
 const SEATING_GAS_PER_KEY_NODE: u64 = 70_000;
 
@@ -38,39 +42,53 @@ const SEATING_GAS_PER_KEY_NODE: u64 = 70_000;
 pub type Key = (PublicKeys, Arc<KeyShare>);
 
 /// Runs until the node has to halt. It sends this node's share of its view's epoch, once that is final.
-pub async fn attend(ctx: &Context, rpc: &Rpc, on_key: oneshot::Sender<Key>) -> Error {
-    let mut member = Member {
-        ctx,
-        rpc,
-        contract: ctx.network.contracts.committees,
-        seat: ctx.network.key_node_index(ctx.identity.address()).map(|seat| seat as u8),
-        keyring: Keyring::new(ctx),
-        on_key: Some(on_key),
-        share: None,
-        round: None,
-        next_key: None,
-        is_registered: false,
-        erased_at: None,
-        sender: None,
+pub async fn attend(ctx: &Context, rpc: &Rpc, on_key: oneshot::Sender<Key>, trouble: KeyTrouble) -> Error {
+    let (contract, keyring) = (&Contract::new(ctx, rpc), Arc::new(Keyring::new(ctx)));
+    let mut registration = Registration::new(contract, keyring.clone(), trouble);
+    let mut handovers = Handovers::new(contract);
+    let seat = ctx.network.key_node_index(ctx.identity.address()).map(|seat| seat as u8);
+    let mut member =
+        Member { ctx, rpc, contract, seat, keyring, on_key: Some(on_key), share: None, round: None };
+
+    // A node that cannot do one of these, or waits for a disk in it, still does the others.
+    let ceremonies = async {
+        let (mut round_of_share, mut problems) = (None, Problems::default());
+        loop {
+            let outcomes = [member.obtain_share(&mut round_of_share).await, member.take_part().await];
+            if let Some(alarm) = ctx.alarm() {
+                return Error::from(alarm);
+            }
+            problems.note_and_pause(outcomes).await;
+        }
     };
-    let (mut round_of_share, mut last_problems) = (None, Vec::new());
-    loop {
-        // A node that cannot do one of these still does the others.
-        let outcomes = [
-            member.obtain_share(&mut round_of_share).await,
-            member.take_part().await,
-            member.keep_keys().await,
-        ];
+    let keys = async {
+        let mut problems = Problems::default();
+        loop {
+            problems.note_and_pause([registration.attend().await.map(|()| Pace::Idle)]).await;
+        }
+    };
+    let proofs = async {
+        let mut problems = Problems::default();
+        loop {
+            problems.note_and_pause([handovers.attend().await.map(|()| Pace::Idle)]).await;
+        }
+    };
+    tokio::select! { alarm = ceremonies => alarm, never = keys => never, never = proofs => never }
+}
+
+/// Logs each only when it begins.
+#[derive(Default)]
+struct Problems(Vec<String>);
+
+impl Problems {
+    async fn note_and_pause<const N: usize>(&mut self, outcomes: [Result<Pace>; N]) {
         let is_busy = outcomes.iter().any(|outcome| matches!(outcome, Ok(Pace::Busy)));
         let problems: Vec<_> =
             outcomes.into_iter().filter_map(|outcome| Some(format!("{:#}", outcome.err()?))).collect();
-        if let Some(alarm) = ctx.alarm() {
-            return alarm.into();
-        }
-        for problem in problems.iter().filter(|problem| !last_problems.contains(*problem)) {
+        for problem in problems.iter().filter(|problem| !self.0.contains(*problem)) {
             warn!(problem, "its part in the committee is held up; trying again");
         }
-        last_problems = problems;
+        self.0 = problems;
         tokio::time::sleep(if is_busy { BUSY_POLL } else { IDLE_POLL }).await;
     }
 }
@@ -83,19 +101,14 @@ enum Pace {
 struct Member<'a> {
     ctx: &'a Context,
     rpc: &'a Rpc,
-    contract: Address,
+    contract: &'a Contract<'a>,
     /// In the epoch of the node's view.
     seat: Option<u8>,
-    keyring: Keyring,
+    keyring: Arc<Keyring>,
     on_key: Option<oneshot::Sender<Key>>,
     share: Option<Arc<KeyShare>>,
     /// Of the latest ceremony that it has seen under way.
     round: Option<Round>,
-    next_key: Option<B256>,
-    is_registered: bool,
-    erased_at: Option<Instant>,
-    /// It follows the chain for itself, so it is made only if there is something to send.
-    sender: Option<Sender>,
 }
 
 /// What is too dear to work out at each look at a ceremony.
@@ -129,13 +142,21 @@ impl Round {
         rpc: &Rpc,
         ceremony: &Ceremony,
         seat: u8,
-        keyring: &Keyring,
+        keyring: &Arc<Keyring>,
     ) -> Result<Option<Key>> {
         if self.key.is_none() {
             let public = ceremony.dealingKeys[usize::from(seat)];
-            let secret = keyring.find(public).with_context(|| {
-                format!("it has no share, since it lacks the dealing key {public}; restore that, or have the shares refreshed")
-            })?;
+            let keyring = keyring.clone();
+            let find = move || {
+                keyring.find(public).with_context(|| {
+                    format!(
+                        "it has no share, since it lacks the dealing key {public} ({}); restore that, or have the \
+                         shares refreshed",
+                        keyring.explain_lack(public)
+                    )
+                })
+            };
+            let secret = spawn_blocking(find).await??;
             let Some(chosen) = self.dealings.chosen(rpc, &ceremony.dealers).await? else { return Ok(None) };
             let sharing = self.dealings.sharing.clone();
             let open = move || {
@@ -153,7 +174,7 @@ impl Member<'_> {
     async fn obtain_share(&mut self, round: &mut Option<Round>) -> Result<Pace> {
         let Some(seat) = self.seat.filter(|_| self.share.is_none()) else { return Ok(Pace::Idle) };
         let epoch = self.ctx.network.key_nodes.epoch;
-        let ceremony = self.ceremony(epoch, Tag::Finalized).await?;
+        let ceremony = self.contract.ceremony(epoch, Tag::Finalized).await?;
         if ceremony.publicKeys.is_empty() {
             return Ok(Pace::Busy);
         }
@@ -184,42 +205,43 @@ impl Member<'_> {
 
     /// The head only says what need not be sent again. Whom to deal to and what to confirm is read from final blocks.
     async fn take_part(&mut self) -> Result<Pace> {
-        let newest = self.rpc.call(self.contract, &progressCall, Tag::Latest).await?;
+        let newest = self.contract.call(&progressCall, Tag::Latest).await?;
         if newest.readyAt != 0 {
             return self.execute().await;
         }
         if !newest.isDealing {
             return Ok(Pace::Idle);
         }
-        let settled = self.rpc.call(self.contract, &progressCall, Tag::Finalized).await?;
+        let settled = self.contract.call(&progressCall, Tag::Finalized).await?;
         if settled.isDealing && settled.serial == newest.serial {
-            let ceremony = self.ceremony(settled.serial, Tag::Finalized).await?;
+            let ceremony = self.contract.ceremony(settled.serial, Tag::Finalized).await?;
             let dealt = self.deal(&ceremony).await;
-            self.confirm(&ceremony).await.and(dealt)?;
+            let endorsed = self.endorse(&ceremony).await;
+            self.confirm(&ceremony).await.and(dealt).and(endorsed)?;
         }
         Ok(Pace::Busy)
     }
 
     async fn execute(&mut self) -> Result<Pace> {
-        let tx = Tx::call(self.contract, &executeCall);
         // It reverts until the delay has passed and the newcomers have registered.
-        if self.rpc.call(self.contract, &executeCall, Tag::Latest).await.is_err() {
+        if self.contract.call(&executeCall, Tag::Latest).await.is_err() {
             return Ok(Pace::Idle);
         }
         // Every key node tries, and all but the first are too late.
-        let sent = self.send(tx).await;
-        let is_done = self.rpc.call(self.contract, &progressCall, Tag::Head).await?.readyAt == 0;
+        let sent = self.contract.send(&executeCall, 0).await;
+        let is_done = self.contract.call(&progressCall, Tag::Head).await?.readyAt == 0;
         if is_done { Ok(Pace::Busy) } else { sent.map(|()| Pace::Busy) }
     }
 
     async fn deal(&mut self, ceremony: &Ceremony) -> Result<()> {
         let serial = ceremony.roster.epoch;
         let seat = match ceremony.previous == serial {
-            true => self.seat_in(ceremony),
+            true => self.contract.seat_in(ceremony),
             false => self.seat.filter(|_| ceremony.previous == self.ctx.network.key_nodes.epoch),
         };
         let Some(seat) = seat else { return Ok(()) };
-        if ceremony.dealers.contains(&seat) || self.ceremony(serial, Tag::Head).await?.dealers.contains(&seat)
+        if ceremony.dealers.contains(&seat)
+            || self.contract.ceremony(serial, Tag::Head).await?.dealers.contains(&seat)
         {
             return Ok(());
         }
@@ -235,86 +257,32 @@ impl Member<'_> {
         };
         let dealing = round.own_dealing.insert(dealing).clone().into();
         info!(serial, "dealing");
-        self.send(Tx::call(self.contract, &dealCall { serial, dealing })).await
+        self.contract.send(&dealCall { serial, dealing }, 0).await
+    }
+
+    /// One who leaves may never run again, so it signs its part of the proof now.
+    async fn endorse(&self, ceremony: &Ceremony) -> Result<()> {
+        let hands_over = self.seat.is_some() && ceremony.previous != ceremony.roster.epoch;
+        if hands_over { handovers::endorse(self.contract, ceremony, B256::ZERO).await } else { Ok(()) }
     }
 
     /// A node confirms only a share that it holds, so an epoch begins with a threshold that can answer.
     async fn confirm(&mut self, ceremony: &Ceremony) -> Result<()> {
         let (serial, own) = (ceremony.roster.epoch, self.ctx.identity.address());
-        let Some(seat) = self.seat_in(ceremony) else { return Ok(()) };
+        let Some(seat) = self.contract.seat_in(ceremony) else { return Ok(()) };
         let round = Round::enter(&mut self.round, self.ctx, self.rpc, ceremony).await?;
         let Some((keys, _)) = round.key(self.rpc, ceremony, seat, &self.keyring).await? else {
             return Ok(());
         };
-        if !self
-            .rpc
-            .call(self.contract, &confirmationOfCall { serial, keyNode: own }, Tag::Head)
-            .await?
-            .is_zero()
-        {
+        if !self.contract.call(&confirmationOfCall { serial, keyNode: own }, Tag::Head).await?.is_zero() {
             return Ok(());
         }
         info!(serial, "confirming");
         let spare_gas = SEATING_GAS_PER_KEY_NODE
             * (ceremony.roster.members.len() + self.ctx.network.key_nodes.len()) as u64;
         let call = confirmCall { serial, publicKeys: keys.to_bytes().into() };
-        let sent = self.send(Tx::call(self.contract, &call).spare_gas(spare_gas)).await;
+        let sent = self.contract.send(&call, spare_gas).await;
         // Those after the threshold are too late.
-        if self.rpc.call(self.contract, &progressCall, Tag::Head).await?.isDealing { sent } else { Ok(()) }
-    }
-
-    /// Registers the key for the next ceremony, once for each start, and erases those that are long out of use.
-    async fn keep_keys(&mut self) -> Result<Pace> {
-        if self.is_registered && self.erased_at.is_some_and(|at| at.elapsed() < ERASE_EVERY) {
-            return Ok(Pace::Idle);
-        }
-        let (own, tag) = (self.ctx.identity.address(), Tag::Finalized);
-        // A key moves through these three in this order, so none is missed.
-        let card = self.rpc.call(self.contract, &cardOfCall { account: own }, tag).await?;
-        let latest =
-            self.ceremony(self.rpc.call(self.contract, &progressCall, tag).await?.serial, tag).await?;
-        let sitting = self.rpc.call(self.contract, &sittingCall, tag).await?.keyNodes;
-        let [latest, sitting] =
-            [latest, sitting].map(|it| self.seat_in(&it).map(|seat| it.dealingKeys[usize::from(seat)]));
-
-        let key = match self.next_key {
-            Some(key) => key,
-            None => *self.next_key.insert(self.keyring.next(card.dealingKey, sitting)?),
-        };
-        let url = self.ctx.config().url.clone().unwrap_or_else(|| card.url.clone());
-        self.is_registered |= (key, &url) == (card.dealingKey, &card.url);
-        if self.is_registered {
-            let in_use = [Some(key), Some(card.dealingKey), latest, sitting];
-            self.erased_at = Some(Instant::now());
-            self.keyring.erase_unused(&Vec::from_iter(in_use.into_iter().flatten()), SystemTime::now())?;
-            return Ok(Pace::Idle);
-        }
-        let newest = self.rpc.call(self.contract, &cardOfCall { account: own }, Tag::Head).await?;
-        if (key, &url) != (newest.dealingKey, &newest.url) {
-            info!(%key, url, "registering");
-            self.send(Tx::call(self.contract, &registerCall { dealingKey: key, url })).await?;
-        }
-        Ok(Pace::Idle)
-    }
-
-    fn seat_in(&self, ceremony: &Ceremony) -> Option<u8> {
-        let own = self.ctx.identity.address();
-        ceremony.roster.members.iter().position(|&member| member == own).map(|seat| seat as u8)
-    }
-
-    async fn ceremony(&self, serial: u32, tag: Tag) -> Result<Ceremony> {
-        Ok(self.rpc.call(self.contract, &ceremonyOfCall { serial }, tag).await?)
-    }
-
-    async fn send(&mut self, tx: Tx) -> Result<()> {
-        let sender = match &self.sender {
-            Some(sender) => sender,
-            None => self
-                .sender
-                .insert(Sender::new(&Watcher::start(self.rpc.clone()).await?, self.ctx.identity.clone())),
-        };
-        let pending = sender.send(tx.known_widths()).await?;
-        tokio::time::timeout(INCLUSION_TIMEOUT, pending.included()).await??;
-        Ok(())
+        if self.contract.call(&progressCall, Tag::Head).await?.isDealing { sent } else { Ok(()) }
     }
 }

@@ -50,10 +50,10 @@ pub async fn run(ctx: Context) -> Result<()> {
     let mut bounds: Bounds = ctx.settings()?;
     bounds.cores = bounds.cores.or_else(|| std::thread::available_parallelism().ok()?.try_into().ok());
     let rpc = own_ledger(&ctx).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
-    let (on_key, key) = oneshot::channel();
+    let ((on_key, key), trouble) = (oneshot::channel(), ceremony::KeyTrouble::default());
     let committee = async {
         wait_until_verified(&rpc, &ctx.network).await?;
-        Err(ceremony::attend(&ctx, &rpc, on_key).await)
+        Err(ceremony::attend(&ctx, &rpc, on_key, trouble.clone()).await)
     };
     let Some(index) = ctx.network.key_node_index(ctx.identity.address()) else {
         return tokio::select! {
@@ -63,7 +63,7 @@ pub async fn run(ctx: Context) -> Result<()> {
     };
     let disk = Arc::new(Disk::open(&ctx.data_dir, &ctx.network));
     let service = Arc::new(OnceLock::new());
-    let front = Front::new(ctx.clone(), index, disk.clone(), service.clone());
+    let front = Front::new(ctx.clone(), index, disk.clone(), service.clone(), trouble.clone());
 
     let work = async {
         let (keys, share) = key.await?;

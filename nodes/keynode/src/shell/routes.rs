@@ -18,6 +18,7 @@ use super::disk::Disk;
 use super::machines::Serving;
 use super::service::Service;
 use super::streams::{self, caller_of};
+use crate::ceremony::KeyTrouble;
 use crate::{Bounds, Stats};
 
 /// Claims are open to anyone, so they get few threads, and none of those that serve shares.
@@ -38,6 +39,9 @@ pub struct Status {
     pub operators_up: usize,
     /// The operators against which `GET /v1/evidence` has a signed wrong vote.
     pub liars: BTreeSet<usize>,
+    /// What is wrong with its dealing keys or their backup. It answers all the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trouble: Option<String>,
     #[serde(flatten)]
     pub stats: Stats,
 }
@@ -48,12 +52,19 @@ pub struct Front {
     disk: Arc<Disk>,
     /// Empty until the node has its key share.
     service: Arc<OnceLock<Arc<Service>>>,
+    trouble: KeyTrouble,
 }
 
 impl Front {
-    pub fn new(ctx: Context, index: usize, disk: Arc<Disk>, service: Arc<OnceLock<Arc<Service>>>) -> Self {
+    pub fn new(
+        ctx: Context,
+        index: usize,
+        disk: Arc<Disk>,
+        service: Arc<OnceLock<Arc<Service>>>,
+        trouble: KeyTrouble,
+    ) -> Self {
         metrics::gauge!("veilpay_keynode_seat", "key_node" => index.to_string()).set(1);
-        Self { ctx, index, disk, service }
+        Self { ctx, index, disk, service, trouble }
     }
 
     pub fn router(self, bounds: Bounds) -> Router {
@@ -134,6 +145,7 @@ impl Front {
             ready: self.ctx.is_ready(),
             operators_up,
             liars: self.disk.evidence().iter().map(|exhibit| exhibit.operator).collect(),
+            trouble: self.trouble.get(),
             stats,
         }
     }

@@ -1,0 +1,202 @@
+//! Keeps the proof of each ceremony on disk, and gives it back to a ledger that a restore has taken to before it.
+//!
+//! Such a ledger has dealings only for the members of its time, who may have left and destroyed their keys. A proof
+//! holds no secret: it has the dealings as the ledger showed them, and the signatures of both committees.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use alloy_sol_types::SolValue;
+use anyhow::{Context as _, Result};
+use tokio::task::spawn_blocking;
+use tracing::{info, warn};
+use veilpay_chain::{RpcError, Tag};
+use veilpay_node::whole_file;
+use veilpay_protocol::abi::Committees::{
+    Ceremony, Handover, cardOfCall, endorseCall, endorsementOfCall, epochsCall, markOfCall, reseatCall,
+};
+use veilpay_protocol::{B256, Digest, Signature};
+
+use super::contract::Contract;
+use super::dealings::Dealings;
+
+/// Those who have left sign no more, so some proofs are never finished.
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+pub struct Handovers<'a> {
+    contract: &'a Contract<'a>,
+    folder: PathBuf,
+    /// The epochs whose proofs are on disk, each with the one before it. `None` until the folder has been read.
+    kept: Option<BTreeMap<u32, u32>>,
+    /// Those that still lack signatures.
+    open: BTreeMap<u32, Handover>,
+    started_at: Instant,
+    /// `None` once there is nothing left to do.
+    next_look: Option<Instant>,
+}
+
+impl<'a> Handovers<'a> {
+    pub fn new(contract: &'a Contract<'a>) -> Self {
+        // The data folder is emptied after a restore, which is just when these are needed.
+        let name = format!("handovers-{}", contract.ctx.network.contracts.committees);
+        let (folder, now) = (contract.ctx.config().identity.with_file_name(name), Instant::now());
+        Self { contract, folder, kept: None, open: BTreeMap::new(), started_at: now, next_look: Some(now) }
+    }
+
+    /// A node starts again with each epoch and after a restore, so all of this is done once in a process.
+    pub async fn attend(&mut self) -> Result<()> {
+        if self.next_look.is_none_or(|at| Instant::now() < at) {
+            return Ok(());
+        }
+        let (folder, epoch) = (self.folder.clone(), self.contract.ctx.network.key_nodes.epoch);
+        let kept = match &self.kept {
+            Some(kept) => kept,
+            None => self.kept.insert(spawn_blocking(move || list(&folder)).await?),
+        };
+        if let Some((&lost, _)) = kept.iter().rfind(|(_, previous)| **previous == epoch) {
+            return self.give_back(lost).await;
+        }
+        self.next_look = Some(Instant::now() + LONGEST_PAUSE.min(self.started_at.elapsed() / 8));
+        if self.keep_all(epoch).await? {
+            self.next_look = None;
+        }
+        Ok(())
+    }
+
+    async fn give_back(&self, epoch: u32) -> Result<()> {
+        let is_seated =
+            async || anyhow::Ok(self.contract.call(&epochsCall, Tag::Head).await?.keyNodes >= epoch);
+        if is_seated().await? {
+            return Ok(());
+        }
+        let handover = self.read(epoch).await?.context("its proof of a ceremony is gone")?;
+        // Every key node tries, and all but the first are too late.
+        let sent = self.contract.send(&reseatCall { handover }, 0).await;
+        match is_seated().await? {
+            true => {
+                warn!(epoch, "the ledger had lost a ceremony, and has it back");
+                Ok(())
+            }
+            false => sent
+                .with_context(|| format!("the ledger has lost epoch {epoch}, and cannot be given it back")),
+        }
+    }
+
+    /// Says whether every proof up to this epoch is on disk. A backup may be of any age.
+    async fn keep_all(&mut self, mut epoch: u32) -> Result<bool> {
+        let mut has_all = true;
+        while epoch != 0 {
+            let ceremony = self.contract.ceremony(epoch, Tag::Finalized).await?;
+            if ceremony.previous == epoch {
+                break;
+            }
+            if self.read(epoch).await?.is_none_or(|kept| kept.ceremony.publicKeys != ceremony.publicKeys) {
+                has_all &= self.keep(&ceremony).await?;
+            }
+            epoch = ceremony.previous;
+        }
+        Ok(has_all)
+    }
+
+    /// Signs where it may, and writes the proof if enough have.
+    async fn keep(&mut self, ceremony: &Ceremony) -> Result<bool> {
+        let (contract, epoch) = (self.contract, ceremony.roster.epoch);
+        let Some(mark) = mark_of(contract, epoch).await? else { return Ok(false) };
+        let handover = match self.open.remove(&epoch) {
+            Some(handover) => handover,
+            None => unsigned(contract, ceremony, mark).await?,
+        };
+        let handover = self.open.entry(epoch).or_insert(handover);
+        let (previous, mut quorums) =
+            (contract.ceremony(ceremony.previous, Tag::Finalized).await?, Vec::new());
+        for (signers, outcome) in [(&previous, B256::ZERO), (ceremony, handover.outcome())] {
+            if contract.seat_in(signers).is_some() {
+                // A node without gas still keeps what the others have signed.
+                let endorsed = endorse(contract, ceremony, outcome).await;
+                endorsed
+                    .unwrap_or_else(|error| warn!(epoch, "cannot sign the proof of a ceremony: {error:#}"));
+            }
+            let (network, members) = (&contract.ctx.network, &signers.roster.members);
+            let hash = network.handover_hash(mark, ceremony, &previous, outcome);
+            let ask =
+                |&node| endorsementOfCall { serial: epoch, keyNode: node, isOfOutcome: !outcome.is_zero() };
+            let calls: Vec<_> = members.iter().map(ask).collect();
+            let found = contract.rpc.call_each(network.contracts.committees, &calls, Tag::Head).await?;
+            let valid = members.iter().zip(found).filter_map(|(&member, bytes)| {
+                let signature = Signature(bytes[..].try_into().ok()?);
+                (signature.signer(hash) == Some(member)).then_some((member, signature))
+            });
+            let valid: Vec<_> = valid.collect();
+            quorums.extend(
+                (valid.len() >= signers.roster.threshold.into()).then(|| Signature::concatenate(valid)),
+            );
+        }
+        let Ok(signatures) = quorums.try_into() else { return Ok(false) };
+        let (bytes, folder) = (Handover { signatures, ..handover.clone() }.abi_encode(), self.folder.clone());
+        let write = move || {
+            veilpay_node::folder::create_whole(&folder, |draft| fs::create_dir(draft))?;
+            let checked = [&Digest::of(&bytes).0[..], &bytes].concat();
+            whole_file::replace(&folder.join(epoch.to_string()), whole_file::PUBLIC, &checked)
+        };
+        spawn_blocking(write).await?.with_context(|| format!("cannot write to {}", self.folder.display()))?;
+        info!(epoch, "kept the proof of a ceremony, so the key outlasts a restore to before it");
+        self.open.remove(&epoch);
+        Ok(true)
+    }
+
+    async fn read(&self, epoch: u32) -> Result<Option<Handover>> {
+        let path = self.folder.join(epoch.to_string());
+        Ok(spawn_blocking(move || read(&path)).await?)
+    }
+}
+
+/// Puts this node's signature on the ledger: a dealer's with no `outcome`, or a new member's.
+pub async fn endorse(contract: &Contract<'_>, ceremony: &Ceremony, outcome: B256) -> Result<()> {
+    let (ctx, serial, is_of_outcome) = (contract.ctx, ceremony.roster.epoch, !outcome.is_zero());
+    let Some(mark) = mark_of(contract, serial).await? else { return Ok(()) };
+    let previous = contract.ceremony(ceremony.previous, Tag::Finalized).await?;
+    let signature = ctx.identity.sign(ctx.network.handover_hash(mark, ceremony, &previous, outcome)).0;
+    let known = endorsementOfCall { serial, keyNode: ctx.identity.address(), isOfOutcome: is_of_outcome };
+    if contract.call(&known, Tag::Head).await?[..] == signature[..] {
+        return Ok(());
+    }
+    contract.send(&endorseCall { serial, isOfOutcome: is_of_outcome, signature: signature.into() }, 0).await
+}
+
+/// `None` while the network runs code that takes no proofs.
+async fn mark_of(contract: &Contract<'_>, serial: u32) -> Result<Option<u64>, RpcError> {
+    match contract.call(&markOfCall { serial }, Tag::Finalized).await {
+        Err(RpcError::Reverted(_)) => Ok(None),
+        mark => mark.map(Some),
+    }
+}
+
+async fn unsigned(contract: &Contract<'_>, ceremony: &Ceremony, mark: u64) -> Result<Handover> {
+    let network = &contract.ctx.network;
+    let mut found = Dealings::of(contract.rpc, network, ceremony).await?;
+    found.chosen(contract.rpc, &ceremony.dealers).await?.context("the ledger lacks dealings")?;
+    let (dealers, dealings) = found.into_chosen().into_iter().unzip();
+    let cards: Vec<_> = ceremony.roster.members.iter().map(|&account| cardOfCall { account }).collect();
+    let cards = contract.rpc.call_each(network.contracts.committees, &cards, Tag::Finalized).await?;
+    Ok(Handover {
+        ceremony: Ceremony { dealers, ..ceremony.clone() },
+        mark,
+        dealings,
+        signatures: Default::default(),
+        urls: cards.into_iter().map(|card| card.url).collect(),
+    })
+}
+
+fn list(folder: &Path) -> BTreeMap<u32, u32> {
+    let proofs = fs::read_dir(folder).into_iter().flatten().filter_map(|file| read(&file.ok()?.path()));
+    proofs.map(|it| (it.ceremony.roster.epoch, it.ceremony.previous)).collect()
+}
+
+/// `None` if it is missing or damaged. It is then made again from the ledger.
+fn read(path: &Path) -> Option<Handover> {
+    let checked = fs::read(path).ok()?;
+    let (checksum, bytes) = checked.split_first_chunk::<32>()?;
+    Handover::abi_decode(bytes).ok().filter(|_| Digest::of(bytes).0 == *checksum)
+}
