@@ -1,10 +1,13 @@
 //! How a node is configured.
 
+use std::env;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU8, NonZeroU32};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use alloy_primitives::Address;
+use clap::builder::{OsStr, Resettable};
 use clap::{Parser, value_parser};
 use reqwest::Url;
 
@@ -21,6 +24,11 @@ pub struct Args {
     /// Folder for the block log and its index.
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
+
+    /// Where a lone node notes how far it has got, so that it refuses an old copy of its folder. Keep it out of every
+    /// copy and snapshot of that folder.
+    #[arg(long, value_name = "DIR", default_value = Resettable::from(default_state_dir()))]
+    pub state_dir: Option<PathBuf>,
 
     /// Where to serve JSON-RPC, over HTTP and WebSocket.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8545")]
@@ -68,7 +76,7 @@ pub struct Args {
     // had a payslip p99 of 8.62 s (journal/early-figures/round-2.md), where it had been 30 s before the ledger had them
     // (single runs, of different code). Why off: it takes three nodes and a shared secret, and a block is
     // shown only once it is committed. Turn on: from the first block of any ledger that payday depends on,
-    // since a lone node's chain cannot be given replicas later. See journal/replicating-the-ledger.md.
+    // since a lone node's chain gets replicas later only by a restore. See journal/replicating-the-ledger.md.
     /// Be one of these replicas. All must have the same list, and the same genesis options.
     #[arg(long, value_name = "URL,URL,URL", value_delimiter = ',', requires_all = ["seat", "secret_file"])]
     pub replicas: Vec<Url>,
@@ -109,6 +117,14 @@ pub struct Args {
     pub buffered_mb: u32,
 }
 
+fn default_state_dir() -> Option<OsStr> {
+    static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
+        let named = env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+        Some(named.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("veilpay"))
+    });
+    FOLDER.as_ref().map(|folder| folder.as_os_str().into())
+}
+
 impl Args {
     pub(crate) fn is_alone(&self) -> bool {
         self.replicas.is_empty() && self.mirror_of.is_empty()
@@ -124,10 +140,11 @@ impl Args {
         self.min_free_mb.saturating_mul(1 << 20)
     }
 
-    /// A lone node on a free loopback port, with every default.
+    /// A lone node on a free loopback port, with every default. It keeps nothing outside its folder.
     pub fn local(data: impl Into<PathBuf>) -> Self {
         Self {
             data: data.into(),
+            state_dir: None,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             tls_certificate: None,
             tls_key: None,

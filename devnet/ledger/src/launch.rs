@@ -18,13 +18,12 @@ use veilpay_node::{Alarm, BadConfig, Limits, Server, TlsFiles};
 
 use crate::block::Block;
 use crate::chain::Chain;
-use crate::finality::Rules;
 use crate::mirror::Mirror;
 use crate::node::Node;
 use crate::parts::Parts;
 use crate::producer::{self, Fate, Reorg};
 use crate::replica::{self, Replica};
-use crate::{Args, genesis, lanes, rpc, store};
+use crate::{Args, genesis, lanes, mending, rpc, store};
 
 /// How long a stopping node waits for its last blocks to be written, and then for its files to close.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -89,11 +88,20 @@ fn check_options(args: &Args) -> anyhow::Result<(Block, Option<(u64, B256)>)> {
 /// others, so wait for [`Ledger::ready`].
 pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
     let (mut genesis, membership) = check_options(&args).context(BadConfig)?;
-    let mirror = Mirror::of(&args).context(BadConfig)?.map(Arc::new);
+    let mirror = Mirror::of(&args).context(BadConfig)?;
     if let Some(mirror) = &mirror {
-        (Rules { chain_id: args.chain_id, depth: args.finality_depth }, genesis) =
-            mirror.fetch_genesis().await;
+        genesis = mirror.adopt_genesis(&mut args).await?;
     }
+    start_on(args, genesis, membership, mirror).await
+}
+
+/// The part of a start that waits for no other node.
+pub(crate) async fn start_on(
+    args: Args,
+    genesis: Block,
+    membership: Option<(u64, B256)>,
+    mirror: Option<Arc<Mirror>>,
+) -> anyhow::Result<Ledger> {
     let (alone, stop) = (args.is_alone(), CancellationToken::new());
     let _also_when_dropped = stop.clone().drop_guard();
     let recover = {
@@ -104,7 +112,8 @@ pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
     let chain = Chain::new(view);
     let parts = Arc::new(Parts::new(chain.clone(), args.execution_thread_count()));
-    let mut node = Node { parts, replica: None, mirror, read_index: Default::default() };
+    let (read_index, restore_mark) = Default::default();
+    let mut node = Node { parts, replica: None, mirror, read_index, restore_mark };
     let mut tasks = JoinSet::new();
     tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if let Some((seat, secret)) = membership {
@@ -127,7 +136,8 @@ pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
     tasks.spawn(store::keep_written(chain.clone(), disk, alone));
     tasks.spawn(store::keep_indexed(chain.clone(), index, args.clone()));
     tasks.spawn(store::check_index(chain.clone(), node.shutdown.clone()));
-    tasks.spawn(store::report_damage(chain.clone(), alone, node.shutdown.clone()));
+    tasks.spawn(store::keep_witnessed(chain.clone(), args.clone()));
+    tasks.spawn(mending::keep_whole(chain.clone(), Mirror::of_peers(&args), node.shutdown.clone()));
     tasks.spawn(node.clone().keep_confirming());
     let replica_routes = node.replica.clone().map(replica::routes).unwrap_or_default();
     tasks.spawn(serve(server, rpc::routes().merge(replica_routes), node.clone()));

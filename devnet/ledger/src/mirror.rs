@@ -3,12 +3,14 @@
 //! It has no vote and no secret, so it can neither harm the chain nor hold it up. Like a replica, it answers only once
 //! it has caught up, and marks its replies while it is out of touch.
 
+use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use alloy_consensus::Header;
 use alloy_primitives::{B256, U64};
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
@@ -18,13 +20,13 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use veilpay_node::{Alarm, cleartext, endpoints::take_preferred};
+use veilpay_node::{Alarm, BadConfig, KeyedSemaphore, cleartext, endpoints::take_preferred};
 
 use crate::Args;
 use crate::block::Block;
 use crate::finality::Rules;
 use crate::parts::Parts;
-use crate::store::LogEndFile;
+use crate::store::{LogEndFile, first_block_in};
 use crate::view::View;
 
 /// Marks a reply that may not be of the present.
@@ -37,12 +39,14 @@ const SOURCE_STALE_AFTER: Duration = Duration::from_secs(1);
 /// Longer than a replica waits for a leader.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FORWARDED_CALLS: usize = 64;
+/// Of those, for one address. To the source all are of one caller, so they wait behind each other there too.
+const MAX_FORWARDED_PER_CALLER: usize = 16;
 const MAX_REPLY_BYTES: usize = 1 << 30;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Asks for what follows the newest block of the locator that the source has. An empty one asks for block 0.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct FeedRequest {
     pub sequence: u64,
     pub locator: Vec<(u64, B256)>,
@@ -88,11 +92,15 @@ pub struct Mirror {
     /// Apart, so that the feed need not try each of these connections after a link has silently died.
     forwarding_client: Client,
     forwarded_calls: Semaphore,
+    callers: KeyedSemaphore<IpAddr>,
+    /// Of the reply that is being received.
+    received_bytes: AtomicUsize,
+    finalized_at_source: AtomicU64,
 }
 
 impl Mirror {
     /// `None` for any other kind of node.
-    pub fn of(args: &Args) -> anyhow::Result<Option<Self>> {
+    pub fn of(args: &Args) -> anyhow::Result<Option<Arc<Self>>> {
         if args.mirror_of.is_empty() {
             return Ok(None);
         }
@@ -105,9 +113,15 @@ impl Mirror {
             ensure!(matches!(url.scheme(), "http" | "https"), "a mirror's source must be an HTTP URL");
             cleartext::check(url, "the blocks that a mirror believes")?;
         }
-        let mut sources = args.mirror_of.clone();
+        Ok(Self::of_peers(args).map(Arc::new))
+    }
+
+    /// Reads from a mirror's sources, or from the other replicas. `None` for a lone node.
+    pub fn of_peers(args: &Args) -> Option<Self> {
+        let replicas = (0..).zip(&args.replicas).filter(|(seat, _)| Some(*seat) != args.seat);
+        let mut sources: Vec<_> = replicas.map(|(_, url)| url).chain(&args.mirror_of).cloned().collect();
         let first = take_preferred(&mut sources).unwrap_or(rand::random::<u16>().into());
-        Ok(Some(Self {
+        (!sources.is_empty()).then(|| Self {
             sources,
             current: first.into(),
             failures_in_a_row: 0.into(),
@@ -116,7 +130,20 @@ impl Mirror {
             feed_client: veilpay_node::http::client(),
             forwarding_client: veilpay_node::http::client(),
             forwarded_calls: Semaphore::new(MAX_FORWARDED_CALLS),
-        }))
+            callers: KeyedSemaphore::new(MAX_FORWARDED_PER_CALLER),
+            received_bytes: 0.into(),
+            finalized_at_source: 0.into(),
+        })
+    }
+
+    /// Shows that a slow link is at work, while no block is whole yet.
+    pub fn bytes_on_their_way(&self) -> usize {
+        self.received_bytes.load(Relaxed)
+    }
+
+    /// The highest of this mirror's blocks that a source has called final.
+    pub fn finalized_at_source(&self) -> u64 {
+        self.finalized_at_source.load(Relaxed)
     }
 
     /// For how long the chain may have been moving on, or to another fork, without this mirror.
@@ -125,11 +152,12 @@ impl Mirror {
     }
 
     /// Passes a JSON-RPC call on. It is tried once, since a second source's refusal would prove nothing.
-    pub async fn forward(&self, call: String) -> anyhow::Result<Bytes> {
+    pub async fn forward(&self, caller: IpAddr, call: String) -> anyhow::Result<Bytes> {
+        let _turn = timeout(FORWARD_TIMEOUT, self.callers.acquire(caller)).await?;
         let _permit = timeout(FORWARD_TIMEOUT, self.forwarded_calls.acquire()).await??;
         let request =
             self.forwarding_client.post(self.source().clone()).header(CONTENT_TYPE, "application/json");
-        download(request.body(call), FORWARD_TIMEOUT).await
+        download(request.body(call), FORWARD_TIMEOUT, drop).await
     }
 
     /// No node has called a higher block final before this call, since the source confirms its own answer.
@@ -138,21 +166,48 @@ impl Mirror {
             json!({"jsonrpc": "2.0", "id": 0, "method": "eth_getHeaderByNumber", "params": ["finalized"]});
         let response = self.feed_client.post(self.source().clone()).json(&call).send().await?;
         ensure!(!response.headers().contains_key(STALE_HEADER), "it is out of touch itself");
-        let reply: Value = serde_json::from_slice(&read_body(response, PATIENCE).await?)?;
+        let reply: Value = serde_json::from_slice(&read_body(response, PATIENCE, drop).await?)?;
         Ok(U64::deserialize(&reply["result"]["number"])?.to())
     }
 
-    /// Waits until a source answers.
-    pub async fn fetch_genesis(&self) -> (Rules, Block) {
+    /// Waits until a source answers, takes its rules into `args`, and gives block 0. That block is fetched only if the
+    /// folder lacks it, since the source may have lost its oldest ones.
+    pub async fn adopt_genesis(&self, args: &mut Args) -> anyhow::Result<Block> {
+        let folder = args.data.clone();
+        let mut own = spawn_blocking(move || first_block_in(&folder)).await?;
+        // No chain has the block that this locator names, so the reply has only the rules and the hash.
+        let request = FeedRequest { sequence: 0, locator: own.iter().map(|_| (0, B256::ZERO)).collect() };
         loop {
-            let fetched = self.ask(&FeedRequest::default()).await.and_then(|(reply, mut blocks)| {
-                Ok((reply.rules, blocks.pop().and_then(Arc::into_inner).context("it sent no block 0")?))
+            let fetched = self.ask(&request).await.and_then(|(reply, mut blocks)| {
+                let genesis = own.take().or_else(|| blocks.pop().and_then(Arc::into_inner));
+                Ok((reply, genesis.context("it sent no block 0")?))
             });
             match fetched {
-                Ok(genesis) => return genesis,
+                Ok((reply, genesis)) => {
+                    let another = || anyhow!("{} holds another chain than its source", args.data.display());
+                    ensure!(reply.genesis == Some(genesis.hash), another().context(BadConfig));
+                    Rules { chain_id: args.chain_id, depth: args.finality_depth } = reply.rules;
+                    return Ok(genesis);
+                }
                 Err(error) => self.leave_source(&error).await,
             }
         }
+    }
+
+    /// The block with this header, from the first source that can read it.
+    pub async fn fetch_again(&self, header: &Header) -> anyhow::Result<Arc<Block>> {
+        let parent = header.number.checked_sub(1).map(|number| (number, header.parent_hash));
+        let request = FeedRequest { sequence: 0, locator: parent.into_iter().collect() };
+        for _ in &self.sources {
+            let fetched = self.ask(&request).await.and_then(|(_, blocks)| {
+                blocks.into_iter().find(|block| block.header == *header).context("it lacks a block")
+            });
+            match fetched {
+                Ok(block) => return Ok(block),
+                Err(error) => self.leave_source(&error).await,
+            }
+        }
+        bail!("no other node gives block {}", header.number)
     }
 
     /// Ends only if the source has other final blocks.
@@ -186,6 +241,7 @@ impl Mirror {
 
         let Tip { number, hash, .. } = reply.tip;
         if node.chain.view().is_recent(number, hash) {
+            self.finalized_at_source.fetch_max(reply.finalized, Relaxed);
             if !node.is_ready() {
                 // It must not show less as final than it did before a restart.
                 node.chain.when(|view| view.finalized() + view.rules().depth >= number).await;
@@ -206,7 +262,8 @@ impl Mirror {
     async fn ask(&self, request: &FeedRequest) -> anyhow::Result<(FeedReply, Vec<Arc<Block>>)> {
         let patience = PATIENCE * (1 << (self.failures_in_a_row.load(Relaxed) / self.sources.len()).min(2));
         let url = format!("{}{FEED_PATH}", self.source().as_str().trim_end_matches('/'));
-        let body = download(self.feed_client.post(url).body(postcard::to_stdvec(request)?), patience).await?;
+        let request = self.feed_client.post(url).body(postcard::to_stdvec(request)?);
+        let body = download(request, patience, |bytes| self.received_bytes.store(bytes, Relaxed)).await?;
         let decode = move || {
             let (reply, mut rest): (FeedReply, _) = postcard::take_from_bytes(&body)?;
             let records =
@@ -237,17 +294,46 @@ impl Mirror {
 }
 
 /// The time-out is on silence, since a full block on a slow link must still arrive.
-async fn download(request: RequestBuilder, patience: Duration) -> anyhow::Result<Bytes> {
-    read_body(timeout(patience, request.send()).await??, patience).await
+async fn download(
+    request: RequestBuilder,
+    patience: Duration,
+    on_length: impl Fn(usize),
+) -> anyhow::Result<Bytes> {
+    read_body(timeout(patience, request.send()).await??, patience, on_length).await
 }
 
-async fn read_body(response: Response, patience: Duration) -> anyhow::Result<Bytes> {
+async fn read_body(
+    response: Response,
+    patience: Duration,
+    on_length: impl Fn(usize),
+) -> anyhow::Result<Bytes> {
     let mut response = response.error_for_status()?;
     let mut body =
         Vec::with_capacity(response.content_length().map_or(0, |it| it as usize).min(MAX_REPLY_BYTES));
     while let Some(chunk) = timeout(patience, response.chunk()).await?? {
         ensure!(body.len() + chunk.len() <= MAX_REPLY_BYTES, "the reply is too long");
         body.extend_from_slice(&chunk);
+        on_length(body.len());
     }
     Ok(body.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_address_leaves_others_most_of_the_calls_that_can_be_passed_on() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mirror_of = vec![format!("http://{}", silent.local_addr().unwrap()).parse().unwrap()];
+        let mirror = Mirror::of_peers(&Args { mirror_of, ..Args::local("") }).unwrap();
+        let calls = (0..MAX_FORWARDED_CALLS).map(|_| mirror.forward([10, 0, 0, 1].into(), String::new()));
+        let mut flood = pin!(tokio::task::unconstrained(join_all(calls)));
+        assert!(futures::poll!(&mut flood).is_pending());
+        assert!(mirror.forwarded_calls.available_permits() > MAX_FORWARDED_CALLS / 2);
+    }
 }

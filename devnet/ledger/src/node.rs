@@ -1,13 +1,15 @@
 //! A running node, as its callers see it.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crate::mirror::Mirror;
 use crate::parts::Parts;
 use crate::read_index::ReadIndex;
 use crate::replica::Replica;
+use crate::state::State;
+use crate::store::StoreError;
 
 pub struct Node {
     pub parts: Arc<Parts>,
@@ -15,6 +17,7 @@ pub struct Node {
     pub replica: Option<Arc<Replica>>,
     pub mirror: Option<Arc<Mirror>>,
     pub read_index: ReadIndex,
+    pub restore_mark: OnceLock<u64>,
 }
 
 impl Deref for Node {
@@ -29,6 +32,15 @@ impl Node {
     pub fn out_of_touch_for(&self) -> Duration {
         let of_mirror = self.mirror.as_deref().map(Mirror::out_of_touch_for);
         self.replica.as_deref().map(Replica::out_of_touch_for).or(of_mirror).unwrap_or_default()
+    }
+
+    /// Zero unless the chain was ever restored. It cannot change once the node is ready.
+    pub fn restore_mark(&self) -> Result<u64, StoreError> {
+        if let Some(&mark) = self.restore_mark.get() {
+            return Ok(mark);
+        }
+        let mark = State::latest(&self.chain.view()).nonce_floor()?;
+        Ok(*self.restore_mark.get_or_init(|| mark))
     }
 
     /// Waits until it holds final all that any node does, and says whether it got there.

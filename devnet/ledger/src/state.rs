@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use revm::DatabaseRef;
 use revm::state::{AccountInfo, Bytecode};
 
-use crate::nonce_floor;
+use crate::restore::nonce_floor;
 use crate::state_diff::{Account, StateDiff};
 use crate::store::StoreError;
 use crate::view::View;

@@ -6,6 +6,7 @@ use alloy_eips::Decodable2718;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use revm::context::TxEnv;
 use revm::interpreter::gas::calculate_initial_tx_gas_for_tx;
+use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
 use crate::limits::{
     BASE_FEE_WEI, MAX_LOG_BYTES, MAX_PRECOMPILE_GAS, MAX_RUN_TIME, MAX_TRANSACTION_GAS, SPEC,
@@ -56,6 +57,8 @@ pub enum Rejection {
     TooSlow,
     #[error("exceeds the limit of {MAX_LOG_BYTES} bytes of logs")]
     TooManyLogs,
+    #[error("max initcode size exceeded: a creation may have {MAX_INITCODE_SIZE} bytes")]
+    TooMuchCode,
 }
 
 impl Transaction {
@@ -78,6 +81,9 @@ impl Transaction {
         }
         if envelope.gas_limit() > MAX_TRANSACTION_GAS {
             return Err(Rejection::TooMuchGas);
+        }
+        if envelope.is_create() && envelope.input().len() > MAX_INITCODE_SIZE {
+            return Err(Rejection::TooMuchCode);
         }
         let intrinsic = calculate_initial_tx_gas_for_tx(tx.env(), SPEC, None);
         if envelope.gas_limit() < intrinsic.initial_total_gas().max(intrinsic.floor_gas()) {

@@ -3,9 +3,11 @@
 //! A view is cheap to copy, and never changes once it is shared. Each request is answered from one view,
 //! so it cannot see half of a reorganization.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use alloy_consensus::Header;
 use alloy_primitives::{Address, B256, Bloom};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,7 +18,7 @@ use crate::block_reader::BlockReader;
 use crate::finality::{Progress, Rules};
 use crate::record;
 use crate::state_diff::Account;
-use crate::store::{IndexSnapshot, LogReader, StoreError};
+use crate::store::{IndexSnapshot, Location, LogEnd, LogReader, StoreError};
 use crate::thread_pool::SERVING;
 
 /// Final blocks that stay in memory, for followers that are a little late and for calls at their state.
@@ -162,6 +164,29 @@ impl View {
             Some(block) => block.encode().map(Some),
             None => self.index.header(number)?.map(|(_, at)| self.log.read(at).map(Bytes::from)).transpose(),
         }
+    }
+
+    /// Where the block's record ends, once it is in the log.
+    pub fn end_of(&self, block: &Block) -> Option<LogEnd> {
+        block.location.get().map(|location| self.log.end_after(*location))
+    }
+
+    /// The block whose record begins at this byte of the log, unless it has been replaced.
+    pub fn header_at_byte(&self, offset: u64) -> Result<Option<(Header, Location)>, StoreError> {
+        let mut heights = 0..self.progress.written + 1;
+        while !heights.is_empty() {
+            let middle = heights.start.midpoint(heights.end);
+            let found = match self.recent_block(middle) {
+                Some(block) => block.location.get().map(|location| (block.header.clone(), *location)),
+                None => self.index.header(middle)?,
+            };
+            match found.as_ref().map(|(_, location)| location.offset().cmp(&offset)) {
+                Some(Ordering::Less) => heights.start = middle + 1,
+                Some(Ordering::Greater) => heights.end = middle,
+                _ => return Ok(found),
+            }
+        }
+        Ok(None)
     }
 
     /// The blocks from the head down to the finalized one, by which another node tells what this one lacks.

@@ -134,6 +134,9 @@ pub struct Plan {
     pub(crate) controls: Vec<SocketAddr>,
     pub(crate) registrar: Option<RegistrarPlan>,
     ports: Mutex<Ports>,
+    /// Whether a lone ledger notes its progress in the user's own state folder, and so refuses an old copy of its data.
+    /// A network that is thrown away afterward leaves nothing there.
+    pub is_lasting: bool,
 }
 
 impl Plan {
@@ -173,8 +176,17 @@ impl Plan {
             let account = keep_identity(&dir, IDENTITY_FILE)?.address();
             registrar = Some(RegistrarPlan { dir, account, listen: ports.take()? });
         }
-        let mut plan =
-            Self { dir, options, earlier, nodes, funder, controls, registrar, ports: Mutex::new(ports) };
+        let mut plan = Self {
+            dir,
+            options,
+            earlier,
+            nodes,
+            funder,
+            controls,
+            registrar,
+            ports: Mutex::new(ports),
+            is_lasting: false,
+        };
         for role in [Role::Operator, Role::Key] {
             while plan.dir.join(plan.next_id(role).to_string()).join(CONFIG_FILE).exists() {
                 plan.add_newcomer(role)?;
@@ -209,7 +221,10 @@ impl Plan {
         let newcomers = self.nodes().filter(|node| self.is_newcomer(node.id));
         let urls = newcomers
             .map(|node| (node.identity.address(), detours.get(&node.id).unwrap_or(&node.url).clone()));
-        let token = self.test_dollars(&deployment.contracts).map(|it| it.token);
+        // The file's owner may have put these there.
+        let urls = self.earlier.iter().flat_map(|old| old.urls.clone()).chain(urls);
+        let token = self.earlier.as_ref().and_then(|old| old.token);
+        let token = token.or(self.test_dollars(&deployment.contracts).map(|it| it.token));
         Network { urls: urls.collect(), token, ..self.committee(detours).on(&self.ledger_url(), deployment) }
     }
 

@@ -84,6 +84,7 @@ impl Shape {
     /// An operator keeps the costs in its `node.toml`, unless `--pad-scale` is given.
     pub fn plan(&self, dir: &Path) -> Result<Plan> {
         let mut plan = Plan::new(dir, self.options(dir)?)?;
+        plan.is_lasting = true;
         if self.pad_scale.is_some() {
             let Options { operators, pad, .. } = *plan.options();
             let costs = [("add_ms", pad.add_ms), ("mul_ms", pad.mul_ms), ("input_ms", pad.input_ms)];

@@ -359,3 +359,37 @@ fn a_firm_on_a_busy_machine_has_a_batch_in_every_wave() {
         }
     }
 }
+
+#[test]
+fn a_sender_that_uses_all_that_is_forgiven_leaves_another_twenty_transactions_a_second() {
+    let patterns: [&[u64]; 5] = [&[39], &[79], &[0, 400], &[0, 0, 0, 149], &[0, 400, 149]];
+    for times_ms in patterns {
+        let (mut rig, mut hostile) = (Rig::new(100_000), times_ms.iter().cycle());
+        for nonce in 0..12_000 {
+            rig.add(tx(1, nonce, 100)).and(rig.add(tipping(2, nonce, 30_000_000, 0))).unwrap();
+        }
+        for block in 1..=10 {
+            let (before, mut passed) = (rig.nonces[1], Duration::ZERO);
+            while passed < Duration::from_secs(1) {
+                let nonces = rig.nonces;
+                let nonce_of = |sender: Address| Ok::<_, Infallible>(nonces[usize::from(sender[19])]);
+                let first = rig.pool.take(false, |_| true, nonce_of).unwrap().unwrap();
+                let second = rig.pool.take_beside(&first, |_| true, nonce_of).unwrap();
+                let run = |attempt: Attempt| {
+                    let sender = usize::from(attempt.tx.sender[19]);
+                    let needs = Duration::from_millis(if sender == 1 { 1 } else { *hostile.next().unwrap() });
+                    let (ends, time) = (needs <= attempt.time_limit, needs.min(attempt.time_limit));
+                    rig.nonces[sender] += u64::from(ends);
+                    let outcome = if ends { Outcome::Included } else { Outcome::OutOfTime };
+                    rig.pool.settle(&attempt, outcome, Cost { time, ..Cost::default() });
+                    time
+                };
+                passed += [first].into_iter().chain(second).map(run).max().unwrap();
+            }
+            let included = rig.nonces[1] - before;
+            println!("FIG {times_ms:?} {included}");
+            assert!(included >= 20, "only {included} in block {block}, beside runs of {times_ms:?} ms");
+            rig.seal(block);
+        }
+    }
+}

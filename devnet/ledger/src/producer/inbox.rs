@@ -26,6 +26,7 @@ use crate::view::ExtendError;
 /// Anyone may have a sender's transactions listed, and a sender may hold a large part of the pool.
 const MAX_LISTED_BYTES: usize = 4 << 20;
 const POOL_BYTES: usize = 512 << 20;
+const MAX_NOTE_BYTES: usize = 64;
 const NOTE_TIME_EVERY: Duration = Duration::from_secs(10);
 
 pub(super) struct ReorgOrder {
@@ -88,10 +89,14 @@ impl Inbox {
     /// Takes up what the last process in `folder` believed the time to be. The future does the same for the next.
     pub fn keep_time(self: Arc<Self>, folder: &Path) -> impl Future<Output = anyhow::Result<()>> + use<> {
         let path = folder.join(CLOCK_FILE);
-        self.clock.lock().recall(&fs::read(&path).unwrap_or_default());
+        let found = fs::read(&path).unwrap_or_default();
+        self.clock.lock().recall(&found);
+        // No note is text, so that would be somebody's own file of this name.
+        let is_own = found.iter().all(|byte| *byte == 0)
+            || (found.len() <= MAX_NOTE_BYTES && str::from_utf8(&found).is_err());
         // It is not synced, since it means nothing after a power cut. A node that lacks it believes its clock.
         let write_note = move || {
-            let note = self.clock.lock().note();
+            let note = self.clock.lock().note().filter(|_| is_own);
             _ = note.map(|note| fs::write(&path, note));
         };
         write_note();

@@ -111,7 +111,7 @@ fn open_block(inbox: &Inbox, view: &View, ticks: &Ticks) -> OpenBlock {
     open_child(view.head(), view.rules().depth, due.as_secs())
 }
 
-fn open_child(parent: &Block, depth: u64, timestamp_s: u64) -> OpenBlock {
+pub fn open_child(parent: &Block, depth: u64, timestamp_s: u64) -> OpenBlock {
     let floor = parent.stamp.floor.max((parent.number() + 1).saturating_sub(depth));
     OpenBlock::new(parent, Stamp { sequence: parent.stamp.sequence + 1, floor }, timestamp_s)
 }

@@ -10,6 +10,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use alloy_primitives::B256;
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -113,26 +114,41 @@ impl LogFiles {
 
     /// `None` if the file is missing or damaged.
     fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
-        let bytes = match fs::read(self.folder.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            read => read?,
-        };
-        let intact =
-            bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
-        match intact {
-            Some(([FORMAT_VERSION, value @ ..], _)) => {
-                match postcard::from_bytes::<(B256, T)>(value).map_err(io::Error::other)? {
-                    (genesis, value) if genesis == self.genesis => Ok(Some(value)),
-                    _ => Err(io::Error::other(
-                        "it is that of another chain; start this replica on an empty folder",
-                    )),
-                }
+        match read(&self.folder.join(name))? {
+            Some((genesis, _)) if genesis != self.genesis => {
+                Err(io::Error::other("it is that of another chain; start this replica on an empty folder"))
             }
-            Some(([_, ..], _)) => {
-                Err(io::Error::other("it is in another version's format; delete the files in it"))
-            }
-            _ => Ok(None),
+            found => Ok(found.map(|(_, value)| value)),
         }
+    }
+}
+
+/// Changes nothing.
+pub fn stored_state(folder: &Path) -> Option<HardState> {
+    Some(read(&folder.join(STATE)).ok()??.1)
+}
+
+/// With the chain that the file names.
+fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<(B256, T)>> {
+    let is_bad_sector = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::IO);
+    // One such error may be a passing one.
+    let bytes = match fs::read(path).or_else(|_| fs::read(path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if is_bad_sector(&error) => {
+            tracing::warn!(%error, "{} cannot be read, and counts as lost", path.display());
+            return Ok(None);
+        }
+        read => read?,
+    };
+    let intact = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
+    match intact {
+        Some(([FORMAT_VERSION, value @ ..], _)) => {
+            postcard::from_bytes(value).map(Some).map_err(io::Error::other)
+        }
+        Some(([_, ..], _)) => {
+            Err(io::Error::other("it is in another version's format; delete the files in it"))
+        }
+        _ => Ok(None),
     }
 }
 
@@ -160,5 +176,17 @@ mod tests {
         let snapshot = Snapshot { last_applied: id(2, 2), head_sequence: 1 };
         files.apply(&Change::State(HardState { snapshot, ..HardState::genesis() })).unwrap();
         assert!(open().2.keys().eq(&[1]));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_file_that_the_disk_cannot_read_is_forgotten() {
+        let folder = tempfile::tempdir().unwrap();
+        for name in [STATE, "1"] {
+            // Nothing is mapped at address 0, so reading this gives EIO.
+            std::os::unix::fs::symlink("/proc/self/mem", folder.path().join(name)).unwrap();
+            assert!(LogFiles::open(folder.path(), B256::ZERO).unwrap().2.is_empty());
+            assert!(!folder.path().join(name).is_symlink());
+        }
     }
 }

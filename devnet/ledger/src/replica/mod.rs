@@ -42,7 +42,8 @@ use crate::Args;
 use crate::lanes::Lanes;
 use crate::parts::Parts;
 use crate::producer::Inbox;
-use crate::store::LOG_FILE;
+use crate::restore::LOST_FILE;
+use crate::store::{LOG_FILE, LogEndFile};
 use crate::view::View;
 use copies::Copies;
 use log_store::LogStore;
@@ -86,6 +87,8 @@ pub struct Replica {
     level_at: Mutex<Instant>,
     /// Whether this replica's block was long overdue, when it last led.
     is_stalled: AtomicBool,
+    /// See [`Self::await_the_restore`].
+    awaits_a_restore: AtomicBool,
     folder: PathBuf,
     lender: seeding::Lender,
     fetching: tokio::sync::Mutex<()>,
@@ -96,9 +99,11 @@ pub struct Replica {
 pub fn check_folder(args: &Args) -> anyhow::Result<()> {
     let folder = args.data.join(FOLDER);
     let refuse = |reason: &str| Err(anyhow!("{reason}").context(BadConfig));
+    let is_restored =
+        args.data.join(LOST_FILE).try_exists()? && !LogEndFile::in_folder(&args.data).exists()?;
     match (args.replicas.is_empty(), folder.try_exists()?) {
         (true, true) => refuse("it is a replica's folder, and cannot run alone"),
-        (false, false) if args.data.join(LOG_FILE).try_exists()? => refuse(&format!(
+        (false, false) if args.data.join(LOG_FILE).try_exists()? && !is_restored => refuse(&format!(
             "it is a lone node's folder, and cannot join replicas; \
              if it is a replica's that has lost {FOLDER}/, make that folder again, empty"
         )),
@@ -109,6 +114,18 @@ pub fn check_folder(args: &Args) -> anyhow::Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Whether a replica has ever opened its engine's files in this data folder.
+pub fn has_run(data: &Path) -> std::io::Result<bool> {
+    Ok(fs::read_dir(data.join(FOLDER))?.next().is_some())
+}
+
+/// The engine's folder, and the sequence of a block that it knows the block log to have had, or zero.
+pub fn written_sequence(data: &Path) -> (PathBuf, u64) {
+    let folder = data.join(FOLDER);
+    let state = log_files::stored_state(&folder);
+    (folder, state.map_or(0, |state| state.snapshot.head_sequence))
 }
 
 /// A replica's seat and secret, or `None` for a lone node.
@@ -158,6 +175,7 @@ impl Replica {
             heard_of,
             level_at,
             is_stalled,
+            awaits_a_restore: args.data.join(LOST_FILE).try_exists()?.into(),
             folder: args.data.clone(),
             lender,
             fetching,
@@ -167,6 +185,7 @@ impl Replica {
     }
 
     pub async fn run(self: Arc<Self>, node: Arc<Parts>, interval: Duration) -> anyhow::Result<()> {
+        self.await_the_restore().await?;
         let logs = self.rejoin().await?;
         *self.heard_of.lock() = Some(logs);
         for peer in self.peers.0.clone() {

@@ -10,10 +10,11 @@
 //! The longest log may end in an entry that was never committed, and vanish with its disk. So a replica whose
 //! log falls short goes on asking, which is as safe as starting again.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use futures::future::try_join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
@@ -25,6 +26,7 @@ use super::Replica;
 use super::peer::{Peer, QUICK, Request};
 use super::state_machine::Raft;
 use super::types::{LogId, Mark, Snapshot, Vote};
+use crate::restore::remove_lost_file;
 use crate::store::StoreError;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -63,7 +65,8 @@ pub struct Status {
 }
 
 impl Replica {
-    pub(super) fn status(&self, askers_finalized: u64) -> Result<Status, StoreError> {
+    pub(super) fn status(&self, askers_finalized: u64) -> anyhow::Result<Status> {
+        ensure!(!self.awaits_a_restore.load(Relaxed), "it was restored, and waits for seat 0");
         let view = self.inbox.chain().view();
         let number = askers_finalized.min(view.finalized());
         // The log first: the vote that is read after it is at least that of the log's last leader.
@@ -89,6 +92,28 @@ impl Replica {
         // Damage may have ended the log before the snapshot, where the engine will resume it.
         let last = last.max(snapshot.last_applied);
         Logs { last, last_applied, written: Mark::of(view.last_written()) }
+    }
+
+    /// Only seat 0 appends the blocks that follow a restore. Another replica that is restored waits until one with more
+    /// blocks answers. It gives no status meanwhile, or empty replicas would go on from its copy and void nothing.
+    pub(super) async fn await_the_restore(&self) -> anyhow::Result<()> {
+        let own = self.own_log().written;
+        for (attempts, peer) in self.peers.0.iter().cycle().enumerate() {
+            if !self.awaits_a_restore.load(Relaxed) {
+                break;
+            }
+            let status: anyhow::Result<Status> = peer.call(&Request::Status(0), QUICK).await;
+            if status.is_ok_and(|status| status.logs.written.sequence > own.sequence) {
+                remove_lost_file(&self.folder)?;
+                self.awaits_a_restore.store(false, Relaxed);
+            } else if attempts % 200 == 40 {
+                tracing::error!(
+                    "this folder is restored; restore the same backup for seat 0, and start that"
+                );
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     /// Adopts the highest vote, and returns how far the logs go. This replica must help to elect nobody

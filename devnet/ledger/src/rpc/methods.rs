@@ -103,7 +103,8 @@ async fn use_sources_pool(node: &Node, mirror: &Mirror, caller: IpAddr, call: &C
             return Ok(found);
         }
     }
-    let ask = async { anyhow::Ok(serde_json::from_slice(&mirror.forward(call.to_request()?).await?)?) };
+    let ask =
+        async { anyhow::Ok(serde_json::from_slice(&mirror.forward(caller, call.to_request()?).await?)?) };
     let Verdict { result, error } = ask
         .await
         .map_err(|_| RpcError::internal("the mirror's source did not answer; the outcome is unknown"))?;

@@ -20,7 +20,7 @@ use axum::body::{Body, to_bytes};
 use axum::extract::{ConnectInfo, Extension, Request, State};
 use axum::http::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::response::Builder;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::middleware::map_request;
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -35,6 +35,8 @@ use crate::producer::Deposed;
 use envelope::{Answer, Call, Reply, answer, respond};
 use error::RpcError;
 
+/// Lets a client see that one of its endpoints has gone on from a backup, and the others have not.
+const RESTORED_HEADER: &str = "ledger-restored";
 const MAX_REQUEST_BYTES: usize = 32 << 20;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(7_200);
@@ -91,6 +93,10 @@ async fn call(
     if was_stale || is_stale(&node) {
         response.headers_mut().insert(STALE_HEADER, 1.into());
     }
+    match node.restore_mark().map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)? {
+        0 => {}
+        mark => _ = response.headers_mut().insert(RESTORED_HEADER, mark.into()),
+    }
     Ok(response)
 }
 
@@ -135,13 +141,14 @@ fn send_chunks(node: &Node, response: Builder, chunks: Option<Vec<Bytes>>) -> Re
     response.header(CONTENT_LENGTH, size).body(body).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }
 
-async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, &'static str) {
+/// `/readyz?alone` leaves old blocks out, for whoever starts nodes one after another.
+async fn readiness(State(node): State<Arc<Node>>, uri: Uri) -> (StatusCode, &'static str) {
     let view = node.chain.view();
     let trouble = if node.replica.as_ref().is_some_and(|replica| !replica.has_joined()) {
         "waiting to hear from every replica\n"
     } else if !node.is_ready() {
         "catching up\n"
-    } else if view.log().is_damaged() {
+    } else if view.log().is_damaged() && uri.query() != Some("alone") {
         "the block log is damaged\n"
     } else if !view.may_seal() && node.replica.is_none() {
         "waiting for the disk\n"

@@ -3,6 +3,7 @@
 //! They are free, and nobody can tell beforehand how long one will take. So each gets a short first try, and
 //! one that needs more starts again in another queue, where it holds up only its like.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use alloy_rpc_types_eth::{self as eth, TransactionRequest};
 use revm::context::TxEnv;
 use revm::context::result::ExecutionResult;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use super::envelope::{Answer, Call, answer};
@@ -61,6 +63,11 @@ fn carry_out(view: &View, now_s: u64, call: &Call, allowance: Duration) -> Answe
         let mut simulation = Simulation::new(view, now_s, request, at, allowance)?;
         simulation.header = next_header(tags::state(view, at)?.0, now_s);
         return answer([simulation.block()?]);
+    }
+    for overrides in [2, 3] {
+        if call.param::<Option<BTreeMap<String, IgnoredAny>>>(overrides)?.is_some_and(|it| !it.is_empty()) {
+            return Err(RpcError::invalid_params("overrides of the state or the block are not supported"));
+        }
     }
     let request = call.param(0)?;
     if call.method == "eth_call" {

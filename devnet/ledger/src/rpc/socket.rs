@@ -3,6 +3,8 @@
 //! Nothing is queued for a subscriber. Each connection compares the chain with what it last told its
 //! client, a block at a time, and one that has fallen too far behind to be told everything is closed. That happens
 //! at once, however busy the connection is, or each could keep other blocks in memory.
+//!
+//! No message can be marked as stale. So a node that is out of touch answers none, and before long closes its sockets.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -22,7 +24,7 @@ use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::Role;
@@ -33,7 +35,7 @@ use veilpay_node::{Hold, Meter, caller_at};
 
 use super::envelope::{Answer, Call, answer, respond};
 use super::error::RpcError;
-use super::{logs, methods, render, require_ready};
+use super::{UNREADY_AFTER, is_stale, logs, methods, render, require_ready};
 use crate::block::Block;
 use crate::block_reader::BlockReader;
 use crate::node::Node;
@@ -125,6 +127,9 @@ pub async fn upgrade(
     mut request: Request,
 ) -> Result<Response, StatusCode> {
     require_ready(&node)?;
+    if is_stale(&node) {
+        return Err(StatusCode::SERVICE_UNAVAILABLE);
+    }
     let caller = caller_at(from.ip());
     let response = create_response_with_body(&request, Body::empty).map_err(|_| StatusCode::BAD_REQUEST)?;
     let upgraded = request.extensions_mut().remove::<OnUpgrade>().ok_or(StatusCode::UPGRADE_REQUIRED)?;
@@ -139,10 +144,18 @@ pub async fn upgrade(
                 tracing::debug!(%error, "closed a WebSocket");
             },
             () = cut_off => {}
+            () = lose_touch(&node) => {}
             () = node.shutdown.cancelled() => {}
         }
     });
     Ok(response)
+}
+
+/// Subscriptions outlast an election.
+async fn lose_touch(node: &Node) {
+    while let Some(left) = UNREADY_AFTER.checked_sub(node.out_of_touch_for()) {
+        sleep(left).await;
+    }
 }
 
 struct Connection {
@@ -196,6 +209,7 @@ impl Connection {
             match call.method.as_str() {
                 "eth_subscribe" => subscriptions.lock().subscribe(&call, meter.hold()),
                 "eth_unsubscribe" => subscriptions.lock().unsubscribe(&call),
+                _ if is_stale(node) => Err(RpcError::internal("this node is out of touch with the ledger")),
                 _ => methods::handle(node.clone(), caller, call, meter.hold()).await,
             }
         });

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::log::Log;
 use super::log_end::LogEndFile;
-use super::{Index, StoreError, how_to_mend_the_log};
+use super::{Index, StoreError};
 use crate::Args;
 use crate::block::Block;
 use crate::chain::Chain;
@@ -36,6 +36,8 @@ pub struct Disk {
     pub(super) end_file: Option<LogEndFile>,
     pub(super) folder: PathBuf,
     pub(super) min_free_bytes: u64,
+    /// For the one empty block that a lone node must write before it answers anyone.
+    pub(super) may_use_reserve: bool,
     pub(super) _lock: File,
 }
 
@@ -43,8 +45,11 @@ impl Disk {
     fn write(&mut self, blocks: &[Arc<Block>]) -> anyhow::Result<()> {
         for block in blocks.iter().filter(|block| block.location.get().is_none()) {
             // The log survives a failed write, but the index must then be opened again. Stopping early spares it.
-            check_free_space(&self.folder, self.min_free_bytes)?;
+            if !self.may_use_reserve {
+                check_free_space(&self.folder, self.min_free_bytes)?;
+            }
             let location = self.log.append(&block.encode()?)?;
+            self.may_use_reserve = false;
             block.location.get_or_init(|| location);
         }
         Ok(self.end_file.iter_mut().try_for_each(|file| file.write(self.log.end()))?)
@@ -65,9 +70,7 @@ pub async fn wait_for_room(args: &Args) -> anyhow::Result<()> {
         let try_writing = move || {
             fs::create_dir_all(&folder)?;
             check_free_space(&folder, min_free_bytes)?;
-            let path = folder.join("trial");
-            let mut file = File::create(&path)?;
-            fs::remove_file(path)?;
+            let mut file = tempfile::tempfile_in(&folder)?;
             file.write_all(&vec![1; TRIAL_BYTES])?;
             anyhow::Ok(file.sync_data()?)
         };
@@ -82,8 +85,11 @@ pub async fn wait_for_room(args: &Args) -> anyhow::Result<()> {
 /// nothing more becomes final, and the producer soon pauses. A replica stops, so that another can lead.
 pub async fn keep_written(chain: Chain, mut disk: Disk, is_alone: bool) -> anyhow::Result<()> {
     loop {
-        let blocks: Vec<_> =
+        let mut blocks: Vec<_> =
             chain.when(|view| view.unwritten().next().is_some()).await.unwritten().cloned().collect();
+        if disk.may_use_reserve {
+            blocks.truncate(1);
+        }
         let chain = chain.clone();
         let write = move || {
             let written = disk.write(&blocks);
@@ -148,17 +154,4 @@ pub async fn check_index(chain: Chain, stop: CancellationToken) -> anyhow::Resul
     };
     checker.found_damage.run_until_cancelled(check_all).await;
     Err(StoreError::IndexDamaged.into())
-}
-
-/// Reads the records that the start did not, so that damage is known while other copies are still whole. Then
-/// waits for any read to meet some.
-pub async fn report_damage(chain: Chain, is_alone: bool, stop: CancellationToken) -> anyhow::Result<()> {
-    let view = chain.view();
-    let (log, last) = (view.log().clone(), view.last_written().location.get().copied());
-    drop(view);
-    let reader = log.clone();
-    spawn_blocking(move || last.map(|last| reader.check_through(last, &stop))).await?;
-    let offset = log.damaged_at().await;
-    tracing::error!("the block log is damaged at byte {offset}; {}", how_to_mend_the_log(is_alone));
-    std::future::pending().await
 }

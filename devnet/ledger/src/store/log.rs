@@ -6,19 +6,21 @@
 //! Telling the two apart means searching a torn record for later ones, and a record holds strangers' calldata.
 //! So each header is tied to its offset, and to a random salt that no client sees.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{BufWriter, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use alloy_primitives::keccak256;
 use serde::{Deserialize, Serialize};
-use tokio::sync::SetOnce;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+use veilpay_node::whole_file;
 
 use super::StoreError;
+use super::archive::Archive;
 use super::log_end::{LogEnd, Salt};
 use super::segments::Segments;
 
@@ -30,6 +32,8 @@ const SHORTEST_RECORD_BYTES: u64 = 2 * HEADER_BYTES;
 /// The file begins with its format's name and version, and then its salt.
 const FORMAT: &[u8; 8] = b"vpblog\0\x01";
 const PREAMBLE_BYTES: usize = size_of::<Salt>();
+/// A copy of that beginning, for a start at which the first file is on a disk that is away.
+const PREAMBLE_FILE: &str = "blocks.salt";
 
 type RecordHeader = [u8; HEADER_BYTES as usize];
 
@@ -40,6 +44,10 @@ pub struct Location {
 }
 
 impl Location {
+    pub fn offset(self) -> u64 {
+        self.offset
+    }
+
     /// Where the next record starts.
     pub fn end(self) -> u64 {
         self.offset + HEADER_BYTES + self.payload_bytes.max(1).next_multiple_of(HEADER_BYTES)
@@ -50,8 +58,8 @@ impl Location {
 pub struct LogReader {
     file: Arc<Segments>,
     preamble: Salt,
-    /// Where a read first failed to find a record that had been written.
-    damaged_at: Arc<SetOnce<u64>>,
+    /// The first record that a read has failed to find, until [`Self::check`] finds it.
+    damaged_at: watch::Sender<Option<u64>>,
 }
 
 impl LogReader {
@@ -83,31 +91,73 @@ impl LogReader {
 
     fn note(&self, location: Location, error: &StoreError) {
         if error.is_damage() {
-            self.damaged_at.set(location.offset).ok();
+            self.damaged_at
+                .send_modify(|first| *first = Some(first.unwrap_or(u64::MAX).min(location.offset)));
         }
+    }
+
+    pub fn damage(&self) -> Option<u64> {
+        *self.damaged_at.borrow()
     }
 
     pub fn is_damaged(&self) -> bool {
-        self.damaged_at.initialized()
+        self.damage().is_some()
     }
 
     pub async fn damaged_at(&self) -> u64 {
-        *self.damaged_at.wait().await
+        let found = self.damaged_at.subscribe().wait_for(Option::is_some).await.ok().and_then(|first| *first);
+        found.expect("the sender is borrowed, so it is alive")
     }
 
-    /// Reads every record up to `last`, or up to the first damage.
-    pub fn check_through(&self, last: Location, stop: &CancellationToken) {
-        let mut offset = PREAMBLE_BYTES as u64;
-        while offset <= last.offset && !stop.is_cancelled() {
-            let payload_bytes =
-                self.header_at(offset).ok().and_then(|header| payload_bytes(&self.preamble, offset, &header));
-            // If the header is damaged, no length matches it.
-            let location = Location { offset, payload_bytes: payload_bytes.unwrap_or(0) };
+    pub fn end_after(&self, location: Location) -> LogEnd {
+        LogEnd { salt: self.preamble, bytes: location.end() }
+    }
+
+    pub fn file_at(&self, offset: u64) -> PathBuf {
+        self.file.file_at(offset).0
+    }
+
+    /// The link that stands for the file with this byte, if that has moved to another disk.
+    pub fn archived_file_at(&self, offset: u64) -> Option<PathBuf> {
+        Some(self.file_at(offset)).filter(|path| path.is_symlink())
+    }
+
+    /// Reads every record in these bytes, which begin with the log or with a record. Gives the first that it cannot.
+    pub fn check(&self, bytes: Range<u64>, stop: &CancellationToken) -> Option<u64> {
+        let mut offset = bytes.start.max(PREAMBLE_BYTES as u64);
+        while offset < bytes.end && !stop.is_cancelled() {
+            let location = self.location_at(offset);
             if self.read(location).is_err() {
-                return;
+                return Some(offset);
             }
+            self.damaged_at.send_if_modified(|first| first.take_if(|first| *first == offset).is_some());
             offset = location.end();
         }
+        None
+    }
+
+    /// If the header is damaged, no length matches it.
+    fn location_at(&self, offset: u64) -> Location {
+        let length =
+            self.header_at(offset).ok().and_then(|header| payload_bytes(&self.preamble, offset, &header));
+        Location { offset, payload_bytes: length.unwrap_or(0) }
+    }
+
+    /// Writes a damaged record again. It touches no other, and makes no file where one is missing.
+    pub fn rewrite(&self, location: Location, payload: &[u8]) -> Result<(), StoreError> {
+        if payload.len() as u64 != location.payload_bytes {
+            return Err(StoreError::corrupt("the other node has stored that block in another form"));
+        }
+        let (path, start) = self.file.file_at(location.offset);
+        let file = File::options().write(true).open(path)?;
+        file.write_all_at(&self.record_of(location, payload)?, location.offset - start)?;
+        Ok(file.sync_data()?)
+    }
+
+    fn record_of(&self, location: Location, payload: &[u8]) -> Result<Vec<u8>, StoreError> {
+        let mut record = [&header_for(&self.preamble, location.offset, payload)?, payload].concat();
+        record.resize((location.end() - location.offset) as usize, 0);
+        Ok(record)
     }
 
     pub(super) fn read_if_intact(&self, location: Location) -> Result<Option<Vec<u8>>, StoreError> {
@@ -218,7 +268,7 @@ impl Log {
         for folder in path.with_file_name(".").canonicalize()?.ancestors().take(2) {
             File::open(folder)?.sync_all()?;
         }
-        let reader = LogReader { file: Arc::new(file), preamble, damaged_at: Arc::default() };
+        let reader = LogReader { file: Arc::new(file), preamble, damaged_at: watch::Sender::default() };
         Ok(Self { reader, end: PREAMBLE_BYTES as u64, synced_bytes, segment_bytes: u64::MAX })
     }
 
@@ -275,9 +325,9 @@ impl Log {
         // A failed sync leaves pages that look written and are not, so a retry starts from scratch.
         self.cut()?;
         let location = Location { offset: self.end, payload_bytes: payload.len() as u64 };
-        let mut record = [&header_for(&self.reader.preamble, self.end, payload)?, payload].concat();
-        record.resize((location.end() - location.offset) as usize, 0);
+        let record = self.reader.record_of(location, payload)?;
         if self.end - self.reader.file.last().0 >= self.segment_bytes {
+            copy_preamble(&self.reader.file, self.reader.preamble)?;
             self.reader.file.begin_another(self.end)?;
         }
         let (start, file) = self.reader.file.last();
@@ -287,7 +337,13 @@ impl Log {
         Ok(location)
     }
 
-    fn cut(&self) -> Result<(), StoreError> {
+    /// For a copy of a log, of which only the beginning is wanted.
+    pub fn drop_after(self, last: Location) -> Result<(), StoreError> {
+        Ok(self.reader.file.truncate(last.end())?)
+    }
+
+    /// Drops all that follows the cursor.
+    pub fn cut(&self) -> Result<(), StoreError> {
         if self.end < self.synced_bytes {
             return Err(lost_end(self.end, self.synced_bytes));
         }
@@ -309,7 +365,14 @@ fn read_or_write_preamble(file: &Segments) -> Result<Salt, StoreError> {
         file.last().1.write_all_at(&preamble, 0)?;
         return Ok(preamble);
     }
+    let first = file.file_at(0).0;
     match file.read_exact_at(&mut preamble, 0) {
+        Err(error) if first.is_symlink() => {
+            let copy = fs::read(first.with_file_name(PREAMBLE_FILE)).ok().and_then(|it| it.try_into().ok());
+            let advice =
+                format!("cannot read {}; see that the disk to which it leads works", first.display());
+            preamble = copy.ok_or_else(|| std::io::Error::new(error.kind(), advice))?;
+        }
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
             return Err(damaged(0));
         }
@@ -318,7 +381,31 @@ fn read_or_write_preamble(file: &Segments) -> Result<Salt, StoreError> {
     if !preamble.starts_with(FORMAT) {
         return Err(StoreError::corrupt("the block log is damaged at its start, or has another format"));
     }
+    if file.last().0 > 0 {
+        copy_preamble(file, preamble)?;
+    }
     Ok(preamble)
+}
+
+fn copy_preamble(file: &Segments, preamble: Salt) -> std::io::Result<()> {
+    let path = file.file_at(0).0.with_file_name(PREAMBLE_FILE);
+    if fs::read(&path).is_ok_and(|copy| copy == preamble) {
+        return Ok(());
+    }
+    whole_file::replace(&path, whole_file::PUBLIC, &preamble)
+}
+
+/// Changes nothing, and so needs no lock on the folder.
+pub(super) fn first_record(path: &Path) -> Option<Vec<u8>> {
+    let (archive, offset) = (Archive::default(), PREAMBLE_BYTES as u64);
+    let (mut salt, mut header) = (Salt::default(), RecordHeader::default());
+    archive
+        .read_exact_at(path, &mut salt, 0)
+        .and_then(|()| archive.read_exact_at(path, &mut header, offset))
+        .ok()?;
+    let mut payload = vec![0; payload_bytes(&salt, offset, &header)? as usize];
+    archive.read_exact_at(path, &mut payload, offset + HEADER_BYTES).ok()?;
+    (header_for(&salt, offset, &payload).ok()? == header).then_some(payload)
 }
 
 fn lost_end(intact_bytes: u64, synced_bytes: u64) -> StoreError {

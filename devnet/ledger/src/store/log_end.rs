@@ -6,8 +6,6 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-const NAME: &str = "blocks.end";
-
 /// A log's whole preamble, which no two share.
 pub type Salt = [u8; 32];
 
@@ -41,7 +39,20 @@ pub struct LogEndFile {
 
 impl LogEndFile {
     pub fn in_folder(folder: &Path) -> Self {
-        Self { path: folder.join(NAME), file: None, stored: None }
+        Self::at(folder.join("blocks.end"))
+    }
+
+    /// Says where the last final block of a backup ends.
+    pub fn of_backup(folder: &Path) -> Self {
+        Self::at(folder.join("blocks.final"))
+    }
+
+    pub fn at(path: PathBuf) -> Self {
+        Self { path, file: None, stored: None }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn exists(&self) -> io::Result<bool> {
@@ -68,7 +79,7 @@ impl LogEndFile {
             file.write_all_at(&end.encode(), 0)?;
             file.sync_data()?;
         } else {
-            let draft = self.path.with_extension("end.unfinished");
+            let draft = self.path.with_added_extension("unfinished");
             let file = File::create(&draft)?;
             file.write_all_at(&end.encode(), 0)?;
             file.sync_all()?;

@@ -1,14 +1,17 @@
 //! What is on disk: the block log, which is the truth, and an index that can be rebuilt from it.
 
+mod archive;
 mod index;
 mod keeper;
 mod known_slots;
 mod log;
+mod log_copy;
 mod log_end;
 mod ranges;
 mod recovery;
 mod segments;
 pub mod snapshot;
+mod witness;
 
 use std::error::Error;
 use std::io;
@@ -16,11 +19,13 @@ use std::io;
 use rustix::io::Errno;
 
 pub use index::{Index, IndexSnapshot};
-pub use keeper::{MustReopen, check_index, keep_indexed, keep_written, report_damage, wait_for_room};
+pub use keeper::{MustReopen, check_index, keep_indexed, keep_written, wait_for_room};
 pub use log::{Location, LogReader};
-pub use log_end::LogEndFile;
-pub use recovery::{LOST_FILE, last_block_in, recover};
+pub use log_copy::LogCopy;
+pub use log_end::{LogEnd, LogEndFile};
+pub use recovery::{first_block_in, recover};
 pub use segments::Segments;
+pub use witness::keep_witnessed;
 
 pub const LOG_FILE: &str = "blocks.log";
 const INDEX_FOLDER: &str = "index";
@@ -64,20 +69,36 @@ pub fn is_index_damaged(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| matches!(cause.downcast_ref(), Some(StoreError::IndexDamaged)))
 }
 
+/// By kind, since a library that adds a path to an error hides its number.
 pub fn is_out_of_room(error: &(dyn Error + 'static)) -> bool {
-    is_caused_by(error, &[Errno::NOSPC, Errno::DQUOT, Errno::FBIG])
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    io_causes(error).any(|cause| matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge))
 }
 
 fn is_caused_by(error: &(dyn Error + 'static), codes: &[Errno]) -> bool {
-    let causes = std::iter::successors(Some(error), |error| (*error).source());
-    causes.filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?)).any(|code| codes.contains(&code))
+    io_causes(error).filter_map(Errno::from_io_error).any(|code| codes.contains(&code))
 }
 
-fn how_to_mend_the_log(is_alone: bool) -> &'static str {
+fn io_causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a io::Error> {
+    std::iter::successors(Some(error), |error| (*error).source()).filter_map(|cause| cause.downcast_ref())
+}
+
+pub fn how_to_mend_the_log(is_alone: bool) -> &'static str {
     if is_alone {
         "copy that part of the log back from a backup of this folder's own files, where it is at the same place. \
          One that `ledger backup` made has other bytes: bring it up to date if this node runs, and restore it"
     } else {
-        "start this replica on an empty folder, and keep this one until it has copied the chain"
+        "start this replica, mirror or backup on an empty folder, and keep this one until it has copied the chain"
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_no_damage_even_if_a_library_has_reworded_the_error() {
+        let error = StoreError::Index(io::Error::new(io::ErrorKind::StorageFull, "at some path").into());
+        assert!(is_out_of_room(&error) && !error.is_damage());
     }
 }

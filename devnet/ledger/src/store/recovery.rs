@@ -4,35 +4,32 @@
 //! |---|---|---|
 //! | Anything in the index | Rebuilds it from the log | The same |
 //! | The log has lost its end | Refuses to start | Takes the blocks from its engine, or from the others |
-//! | Only the log is left, as after a restore | Puts empty blocks in the place of those that were lost, and voids their transactions | The same as above |
+//! | Only the log is left, as after a restore | Puts empty blocks in the place of those that were lost, and voids what they held | The same in seat 0. The others take its blocks |
 //! | A record that it must replay is damaged | Refuses to start | The same |
-//! | An older record is damaged | Finds that in the background, and reports it | The same |
+//! | An older record is damaged | Finds that in the background, and reports it | Also fetches it again |
 
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use alloy_primitives::{B256, U256};
+use alloy_primitives::B256;
 use anyhow::{Context, anyhow, ensure};
 use tokio_util::sync::CancellationToken;
 use veilpay_node::BadConfig;
 
 use super::keeper::Disk;
-use super::log::Log;
+use super::log::{self, Log};
 use super::log_end::LogEndFile;
-use super::{INDEX_FOLDER, Index, LOG_FILE, Location, StoreError, snapshot};
+use super::{INDEX_FOLDER, Index, LOG_FILE, Location, StoreError, snapshot, witness};
 use crate::Args;
 use crate::block::Block;
 use crate::finality::Rules;
-use crate::nonce_floor;
 use crate::producer::empty_child;
-use crate::state::State;
+use crate::restore::{LOST_FILE, remove_lost_file, void_the_past};
 use crate::thread_pool::NEW_BLOCKS;
 use crate::view::View;
 
-/// A person writes into it how high the chain had got, when its newest blocks are lost.
-pub const LOST_FILE: &str = "blocks.lost";
 /// Some thousands of empty blocks share a sync.
 const REPLAY_BATCH_BYTES: usize = 1 << 20;
 const LOCK_TRIES: u32 = 100;
@@ -46,28 +43,46 @@ const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files
 pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
     let (folder, is_alone) = (&args.data, args.is_alone());
     let lock = lock(folder)?;
-    snapshot::install(folder)?;
+    if let Some(file) = Index::foreign_file(&folder.join(INDEX_FOLDER))? {
+        let why = anyhow!(
+            "{} is not the ledger's, and lies where its index goes; move it, or name another folder",
+            file.display()
+        );
+        return Err(why.context(BadConfig));
+    }
+    if !args.replicas.is_empty() {
+        snapshot::install(folder)?;
+    }
     let mut end_file = is_alone.then(|| LogEndFile::in_folder(folder));
     let log = match &mut end_file {
         Some(end_file) => open_lone_log(folder, end_file),
         None => Log::open(&folder.join(LOG_FILE), 0),
     };
     let mut log = log.map_err(|error| advise(error.into(), is_alone))?;
+    if let Some(end_file) = &mut end_file {
+        witness::check(args, end_file.read()?)?;
+    }
     args.segment_mb.inspect(|mb| log.limit_segments(u64::from(mb.get()) << 20));
     let (view, index) =
         replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| advise(it, is_alone))?;
     let min_free_bytes = args.min_free_bytes();
-    Ok((view, Disk { log, end_file, folder: folder.clone(), min_free_bytes, _lock: lock }, index))
+    Ok((
+        view,
+        Disk {
+            log,
+            end_file,
+            folder: folder.clone(),
+            min_free_bytes,
+            may_use_reserve: is_alone,
+            _lock: lock,
+        },
+        index,
+    ))
 }
 
-/// Checks a copy of a log, and cuts off a record that was being written when it was made.
-pub fn last_block_in(folder: &Path) -> Result<Arc<Block>, StoreError> {
-    let (mut log, mut last) = (Log::open(&folder.join(LOG_FILE), 0)?, None);
-    while let Some(record) = log.next_record()? {
-        last = Some(record);
-    }
-    let (location, record) = last.ok_or_else(|| StoreError::corrupt("the block log is empty"))?;
-    located(location, &record)
+/// Block 0, if the folder has it.
+pub fn first_block_in(folder: &Path) -> Option<Block> {
+    crate::record::decode(&log::first_record(&folder.join(LOG_FILE))?, &NEW_BLOCKS).ok()
 }
 
 /// It tries for a second, since a node that has just stopped may still be closing its files.
@@ -117,13 +132,17 @@ fn replay(
     stop: &CancellationToken,
 ) -> anyhow::Result<(View, Index)> {
     let (path, genesis_hash) = (args.data.join(INDEX_FOLDER), genesis.hash);
+    // Replicas must all have the same blocks, so only one of them appends those that follow a restore.
+    let leads_a_restore = args.seat == Some(0) && !crate::replica::has_run(&args.data)?;
     let kept = if path.try_exists()? { Some(open_index(&path, log, end_file.is_some(), stop)) } else { None };
     let (index, first) = match kept {
         Some(Ok(kept)) => kept,
         Some(Err(error)) if !error.is_damage() => return Err(error).context("opening the index"),
         unusable => {
             let (first, last) = check_whole_log(log, genesis, stop)?;
-            if end_file.as_ref().is_some_and(|file| file.is_unknown()) {
+            if end_file.as_ref().is_some_and(|file| file.is_unknown())
+                || (leads_a_restore && args.data.join(LOST_FILE).try_exists()?)
+            {
                 fill_lost_heights(args, log, last, stop)?;
             }
             if let Some(Err(error)) = unusable {
@@ -141,7 +160,7 @@ fn replay(
     let mut view = View::new(rules, first, index.snapshot(), log.reader());
     check_chain(view.hash_of(0)?, genesis_hash)?;
     let mut batch_bytes = 0;
-    while let Some((location, record)) = log.next_record()? {
+    while let Some((location, record)) = next_to_replay(args, log)? {
         ensure!(!stop.is_cancelled(), StoreError::Stopped);
         let block = located(location, &record)?;
         batch_bytes += record.len() + block.size_bytes();
@@ -151,18 +170,33 @@ fn replay(
             batch_bytes = 0;
         }
     }
-    let was_restored = check_lost_heights(args, view.head().number())?;
-    if was_restored && end_file.is_some() {
-        void_lost_transactions(log, &mut view)?;
+    let was_restored = match check_lost_heights(args, view.head().number()) {
+        Err(_) if args.seat > Some(0) => false,
+        verdict => verdict?,
+    };
+    if was_restored && (end_file.is_some() || leads_a_restore) {
+        void_the_past(&mut view, |view, block| {
+            let record = block.encode()?;
+            adopt(view, located(log.append(&record)?, &record)?)
+        })?;
     }
     catch_up(&index, &mut view)?;
     end_file.iter_mut().try_for_each(|file| file.write(log.end()))?;
     if was_restored {
-        // Only now that it has been heeded, and so that it does not answer for the next loss too.
-        fs::remove_file(args.data.join(LOST_FILE))?;
-        File::open(&args.data)?.sync_all()?;
+        remove_lost_file(&args.data)?;
     }
     Ok((view, index))
+}
+
+/// A mirror drops the few blocks beyond its index from a damaged one on, and takes them from its source again.
+fn next_to_replay(args: &Args, log: &mut Log) -> Result<Option<(Location, Vec<u8>)>, StoreError> {
+    match log.next_record() {
+        Err(error @ StoreError::Corrupt(_)) if !args.mirror_of.is_empty() => {
+            tracing::warn!(%error, "the newest blocks are fetched again");
+            log.cut().map(|()| None)
+        }
+        read => read,
+    }
 }
 
 /// Puts a block that is in the log on the chain.
@@ -180,21 +214,6 @@ fn catch_up(index: &Index, view: &mut View) -> Result<(), StoreError> {
     Ok(())
 }
 
-/// Appends a block that raises the floor for nonces, and enough empty ones to make it final.
-fn void_lost_transactions(log: &mut Log, view: &mut View) -> anyhow::Result<()> {
-    let floor =
-        nonce_floor::after(State::latest(view).nonce_floor()?, UNIX_EPOCH.elapsed().unwrap_or_default())?;
-    let (depth, mut raised) = (view.rules().depth, Some((nonce_floor::SLOT, U256::from(floor))));
-    for _ in 0..=depth {
-        let mut block = empty_child(view.head(), depth);
-        block.state.storage.extend(raised.take());
-        let record = block.encode()?;
-        adopt(view, located(log.append(&record)?, &record)?)?;
-    }
-    tracing::warn!(floor, "every transaction that was signed before the restore is void");
-    Ok(())
-}
-
 /// Says whether there is a `blocks.lost`, and fails if it names a height that has not been filled.
 fn check_lost_heights(args: &Args, head: u64) -> anyhow::Result<bool> {
     let path = args.data.join(LOST_FILE);
@@ -202,9 +221,8 @@ fn check_lost_heights(args: &Args, head: u64) -> anyhow::Result<bool> {
     if exists {
         ensure!(
             fs::read_to_string(&path)?.trim().parse::<u64>().is_ok_and(|reached| reached <= head),
-            "the log ends at block {head}, and {LOST_FILE} does not name that or a lower one. Only a lone node fills \
-             lost heights, and only if blocks.end and index/ are deleted. Replicas that have all lost final blocks \
-             need a new deployment"
+            "the log ends at block {head}, and {LOST_FILE} does not name that or a lower one. Lost heights are filled \
+             only on a folder that `veilpay ledger restore` has made, by a lone node or the replica in seat 0"
         );
     }
     Ok(exists)

@@ -10,10 +10,13 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 
+use super::archive::Archive;
+
 pub struct Segments {
     first: PathBuf,
     /// Where each file begins, ascending, and the last file.
     files: RwLock<(Vec<u64>, Arc<File>)>,
+    archive: Archive,
 }
 
 impl Segments {
@@ -21,7 +24,11 @@ impl Segments {
     pub fn open(first: &Path) -> io::Result<Self> {
         let starts = starts(first)?;
         let last = open_to_write(&path_of(first, starts[starts.len() - 1]))?;
-        Ok(Self { first: first.into(), files: RwLock::new((starts, last.into())) })
+        Ok(Self {
+            first: first.into(),
+            files: RwLock::new((starts, last.into())),
+            archive: Archive::default(),
+        })
     }
 
     /// In order.
@@ -58,8 +65,27 @@ impl Segments {
             (starts[next - 1], starts[next])
         };
         let (here, rest) = bytes.split_at_mut(bytes.len().min((end - offset) as usize));
-        File::open(path_of(&self.first, start))?.read_exact_at(here, offset - start)?;
+        match path_of(&self.first, start) {
+            link if link.is_symlink() => self.archive.read_exact_at(&link, here, offset - start)?,
+            path => File::open(path)?.read_exact_at(here, offset - start)?,
+        }
         if rest.is_empty() { Ok(()) } else { self.read_exact_at(rest, end) }
+    }
+
+    /// The file that holds this byte, and the offset at which it begins.
+    pub fn file_at(&self, offset: u64) -> (PathBuf, u64) {
+        let starts = &self.files.read().0;
+        let start = starts[starts.partition_point(|start| *start <= offset) - 1];
+        (path_of(&self.first, start), start)
+    }
+
+    /// Deletes all from `end` on. Nothing may be read or written afterward.
+    pub fn truncate(&self, end: u64) -> io::Result<()> {
+        let (path, start) = self.file_at(end - 1);
+        for &later in self.files.read().0.iter().filter(|later| **later > start) {
+            fs::remove_file(path_of(&self.first, later))?;
+        }
+        open_to_write(&path)?.set_len(end - start)
     }
 
     /// `end` must be that of the last file, which must be synced. After an error, nothing more may be written to that.

@@ -9,14 +9,15 @@ use std::thread;
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use veilpay_node::folder::create_whole;
+use veilpay_node::folder::{create_whole, discard_draft};
 
 use super::index::Row;
 use super::ranges::{Digest, Ranges};
 use super::{INDEX_FOLDER, Index, IndexSnapshot, LOG_FILE, LogReader, StoreError, log};
 
-/// Within the data folder. It is there only when it is whole, and until the next start.
-const FOLDER: &str = "snapshot";
+/// Within the data folder. It is there only when it is whole, and until the next start. It then replaces the store,
+/// so its name is one that no person gives to a copy.
+const FOLDER: &str = ".incoming-snapshot";
 const PIECE_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -99,7 +100,7 @@ pub fn save(
             copier.join().unwrap_or_else(|_| Err(StoreError::corrupt("copying the log panicked")))
         })
     });
-    saved.inspect_err(|_| discard_draft(folder))
+    saved.inspect_err(|_| _ = discard_draft(&path))
 }
 
 /// What is left of a piece, and the source of the next.
@@ -124,16 +125,12 @@ fn checked_rows(mut bytes: &[u8], expected: Digest) -> Result<Vec<Row>, StoreErr
     if digest == expected { Ok(rows) } else { Err(StoreError::corrupt("the source's index is damaged")) }
 }
 
-/// It may be as large as the chain.
-fn discard_draft(folder: &Path) {
-    fs::remove_dir_all(folder.join(FOLDER).with_extension("unfinished")).ok();
-}
-
 /// Puts a saved snapshot, if there is one, in the place of the store, which had only block 0. If that is cut short,
 /// the next start does the rest.
 pub(super) fn install(folder: &Path) -> io::Result<()> {
-    discard_draft(folder);
     let saved = folder.join(FOLDER);
+    // It may be as large as the chain.
+    discard_draft(&saved)?;
     if !saved.try_exists()? {
         return Ok(());
     }

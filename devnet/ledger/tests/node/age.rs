@@ -15,7 +15,7 @@ use veilpay_ledger::{Args, BackupArgs, RestoreArgs, back_up, restore};
 use crate::harness::*;
 use crate::network::Network;
 
-fn bulky(nonce: u64) -> TxEip1559 {
+pub fn bulky(nonce: u64) -> TxEip1559 {
     let mut input = vec![0; 600_000];
     rand::thread_rng().fill_bytes(&mut input);
     TxEip1559 { input: input.into(), gas_limit: 30_000_000, ..count(nonce) }
@@ -161,7 +161,10 @@ async fn an_empty_replica_takes_a_snapshot_unless_both_others_are_damaged_and_th
     }
     network.start(2);
     assert_has_all(&network.clients[2]).await;
-    assert!(!took_a_snapshot(&network, 2) && !network.site.path("2/snapshot.unfinished").exists());
+    assert!(
+        !took_a_snapshot(&network, 2)
+            && !network.site.path("2/.veilpay..incoming-snapshot.unfinished").exists()
+    );
 }
 
 /// Such a snapshot leaves the replica as empty as it was.
@@ -183,8 +186,9 @@ async fn an_empty_replica_joins_a_young_chain_whose_block_0_alone_is_worth_a_sna
 #[tokio::test]
 async fn a_stored_log_with_a_block_in_chunks_stays_readable() {
     let (site, sender) = (Site::new(), Wallet(0).address());
-    let from = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/frozen").into();
-    restore(RestoreArgs { from, data: site.path("ledger"), block_ms: None, reached: Some(40) }).unwrap();
+    // `restore` would leave block 2 out, since the log ends before that is final.
+    copy_folder(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/frozen").as_ref(), &site.path("ledger"));
+    fs::write(site.path("ledger/blocks.lost"), "40").unwrap();
     let (_ledger, client) =
         start(Args { genesis: None, fund: vec![sender], ..site.args("ledger", 20) }).await;
     for nonce in 0..3 {

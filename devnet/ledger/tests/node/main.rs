@@ -1,6 +1,7 @@
 //! The node as its clients see it: over its ports, and across crashes.
 
 mod age;
+mod backups;
 #[cfg(target_os = "linux")]
 mod bad_disks;
 #[cfg(target_os = "linux")]
@@ -21,7 +22,9 @@ mod read_index;
 mod refusals;
 mod reorgs;
 mod replicas;
+mod restores;
 mod rpc;
+mod side_disks;
 mod stuffing;
 mod tools;
 mod wallets;

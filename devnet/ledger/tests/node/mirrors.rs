@@ -82,3 +82,16 @@ async fn a_mirror_passes_verdicts_on_says_when_it_is_out_of_touch_and_halts_if_f
     eventually("the mirror to halt", async || client.get("/healthz").await.is_none().then_some(())).await;
     assert!(mirror.stop().await.unwrap_err().is::<veilpay_node::Alarm>());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_that_is_cut_off_closes_its_websockets_and_takes_no_more() {
+    use futures::StreamExt;
+    let site = Site::new();
+    let (source, client) = site.start(20).await;
+    let (mirror, _) = start_ready(mirror_of(&site, "mirror", &[client])).await;
+    let connect = async || tokio_tungstenite::connect_async(format!("ws://{}", mirror.addr())).await.ok();
+    let (mut socket, _) = eventually("a socket", connect).await;
+    source.stop().await.unwrap();
+    let last = tokio::time::timeout(30 * A_WHILE, socket.next()).await.expect("it stays open");
+    assert!(!matches!(last, Some(Ok(_))) && connect().await.is_none());
+}

@@ -197,3 +197,21 @@ async fn nobody_can_order_a_reorganization_unless_a_control_port_is_asked_for_on
     assert_eq!(order(client).await.unwrap_err()["code"], -32601, "the public port knows the method");
     order(Client::new(control)).await.unwrap();
 }
+
+#[tokio::test]
+async fn what_the_node_would_not_carry_out_is_refused() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(20).await;
+    let (call, overrides) = (json!({"to": COUNTER}), json!({COUNTER.to_string(): {"balance": "0x1"}}));
+    for method in ["eth_call", "eth_estimateGas"] {
+        assert_eq!(client.error(method, json!([call, "latest", overrides])).await["code"], -32602);
+        client.call::<Value>(method, json!([call, "latest", {}, null])).await;
+    }
+    let creation = |bytes| {
+        let input = vec![0; bytes].into();
+        Wallet(0).sign(TxEip1559 { to: None.into(), input, gas_limit: 9_000_000, ..count(0) })
+    };
+    let refusal = client.error("eth_sendRawTransaction", json!([creation(49_153)])).await;
+    assert!(refusal["message"].as_str().unwrap().contains("max initcode size"), "{refusal}");
+    client.included(client.send(creation(49_152)).await).await;
+}

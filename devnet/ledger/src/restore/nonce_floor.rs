@@ -3,15 +3,21 @@
 //! A restore takes nonces back with the chain, so anyone who kept the lost transactions could send some of them
 //! again. So it sets a floor, and a sender whose nonce is lower counts as being at the floor, even one that has no
 //! account yet. Contracts keep their nonces, and with them the addresses of what they create.
+//!
+//! Contracts that take signatures read the floor through `Restores.sol`, as the mark of a restore.
 
 use std::time::Duration;
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, Bytes, U256, bytes, keccak256};
 use anyhow::ensure;
+
+use crate::state_diff::{Account, StateDiff};
 
 /// Where the state holds the floor. No key or contract can be found for this address, so no transaction writes there.
 pub const SLOT: (Address, U256) = (Address::new(*b"veilpay: nonce floor"), U256::ZERO);
 
+/// Returns slot 0 to any call.
+const CODE: Bytes = bytes!("5f545f5260205ff3");
 /// More transactions than one account ever sends.
 const STRIDE: u64 = 1 << 32;
 /// JavaScript's clients keep a nonce in a double.
@@ -24,6 +30,15 @@ pub fn after(previous: u64, unix_time: Duration) -> anyhow::Result<u64> {
     let floor = micros.max(previous.saturating_add(STRIDE + micros % STRIDE));
     ensure!(floor <= MAX_FLOOR, "this machine's clock is centuries ahead; set it, and start again");
     Ok(floor)
+}
+
+/// `holder` is the account of [`SLOT`].
+pub fn set(holder: Account, floor: u64) -> StateDiff {
+    let (mut state, code_hash) = (StateDiff::default(), keccak256(CODE));
+    state.accounts.insert(SLOT.0, Account { code_hash, ..holder });
+    state.code.insert(code_hash, CODE);
+    state.storage.insert(SLOT, U256::from(floor));
+    state
 }
 
 #[cfg(test)]

@@ -1,0 +1,172 @@
+//! Revokes every revocable right to read, since nobody can tell which of them a lost block revoked.
+//!
+//! Key nodes release whatever the executor allows, and its code can never change. So the ledger itself calls `revoke`
+//! in each grantor's name, by transactions that nobody has signed. This is all that it knows of Veilpay's contracts.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_eips::Encodable2718;
+use alloy_primitives::map::AddressMap;
+use alloy_primitives::{Address, B256, BloomInput, Signature, U256, hex};
+use alloy_sol_types::{SolCall, SolEvent};
+use anyhow::{Context, ensure};
+use revm::bytecode::opcode::{CALLCODE, DELEGATECALL, PUSH0, PUSH1, PUSH32};
+use veilpay_protocol::abi::Executor::{Granted, Revoked, allowCall, allowReadCall, revokeCall};
+
+use crate::block::Block;
+use crate::evm::Mode;
+use crate::producer::open_child;
+use crate::record::fingerprint;
+use crate::state::State;
+use crate::store::StoreError;
+use crate::transaction::Transaction;
+use crate::view::View;
+
+pub const PER_BLOCK: usize = 2_000;
+const REVOCATION_GAS: u64 = 500_000;
+/// A revocation does not loop, so this is never reached.
+const TIME_LIMIT: Duration = Duration::from_secs(3_600);
+/// In hex, with each immutable as its `{name}`. It is the same in every release.
+const EXECUTOR_CODE: &str = include_str!("../../../../contracts/artifacts/Executor.runtime");
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Grant {
+    executor: Address,
+    handle: B256,
+    account: Address,
+    grantor: Address,
+}
+
+/// A contract's right to compute is left out. It cannot read, and the value may be money that it alone holds. So are
+/// the grants of an app that never revokes, which may have no way to give them again.
+pub fn in_force(view: &View) -> anyhow::Result<Vec<Grant>> {
+    let (state, topics) = (State::latest(view), [Granted::SIGNATURE_HASH, Revoked::SIGNATURE_HASH]);
+    let (mut kinds, mut grants) = (AddressMap::default(), BTreeSet::new());
+    let mut kind_of = |address| -> Result<Kind, StoreError> {
+        if let Some(&kind) = kinds.get(&address) {
+            return Ok(kind);
+        }
+        Ok(*kinds.entry(address).or_insert(Kind::of(&state.code(state.account(address)?.code_hash)?)))
+    };
+    for number in 0..=view.head().number() {
+        let (bloom, _) = view.summary_of(number)?.context("a block is missing")?;
+        if !topics.iter().any(|topic| bloom.contains_input(BloomInput::Raw(&topic[..]))) {
+            continue;
+        }
+        let block = view.reader(number)?.context("a block is missing")?;
+        for part in block.parts(|chunk| topics.iter().any(|topic| chunk.may_log(&fingerprint(&topic[..])))) {
+            for executed in part?.1.iter() {
+                for log in executed.receipt()?.logs() {
+                    let executor = log.address;
+                    if !log.topics().first().is_some_and(|topic| topics.contains(topic))
+                        || kind_of(executor)? != Kind::Executor
+                    {
+                        continue;
+                    }
+                    if let Ok(Granted { handle, account, grantor, readOnly }) = Granted::decode_log_data(log)
+                    {
+                        let grant = Grant { executor, handle, account, grantor };
+                        match account != grantor
+                            && kind_of(grantor)? != Kind::NeverRevokes
+                            && (readOnly || kind_of(account)? == Kind::Key)
+                        {
+                            true => grants.insert(grant),
+                            false => grants.remove(&grant),
+                        };
+                    } else {
+                        let Revoked { handle, account, grantor } = Revoked::decode_log_data(log)?;
+                        grants.remove(&Grant { executor, handle, account, grantor });
+                    }
+                }
+            }
+        }
+    }
+    Ok(grants.into_iter().collect())
+}
+
+/// The next block. `mark` makes its transactions differ from those of any other restore.
+pub fn revoke(view: &View, grants: &[Grant], mark: u64) -> anyhow::Result<Block> {
+    let mut block = open_child(view.head(), view.rules().depth, view.head().header.timestamp);
+    for &Grant { executor, handle, account, grantor } in grants {
+        let call = TxEip1559 {
+            chain_id: view.rules().chain_id,
+            gas_limit: REVOCATION_GAS,
+            to: executor.into(),
+            input: revokeCall { handle, account }.abi_encode().into(),
+            ..TxEip1559::default()
+        };
+        let stand_in = Signature::new(grantor.into_word().into(), U256::from(mark), false);
+        let tx = Transaction::trusted(
+            TxEnvelope::from(call.into_signed(stand_in)).encoded_2718().into(),
+            grantor,
+        )?;
+        let run = block.run(view, &tx, Mode::Simulation, TIME_LIMIT)?;
+        ensure!(block.include(view, &tx, run)??.receipt()?.status(), "cannot revoke a grant to {account}");
+    }
+    let mut block = block.seal();
+    // Grantors keep their nonces, and with them the addresses of what they create.
+    block.state.accounts.clear();
+    Ok(block)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Key,
+    /// No other code may be called in a name that it has put into an event.
+    Executor,
+    NeverRevokes,
+    OtherContract,
+}
+
+impl Kind {
+    fn of(code: &[u8]) -> Self {
+        if never_revokes(code) {
+            return Self::NeverRevokes;
+        }
+        let code = hex::encode(code);
+        // Code and the names of immutables take turns.
+        let mut pieces = EXECUTOR_CODE.trim().trim_start_matches("0x").split(['{', '}']).enumerate();
+        let rest = pieces.try_fold(code.as_str(), |rest, (at, piece)| match at % 2 {
+            0 => rest.strip_prefix(piece),
+            _ => rest.get(2 * size_of::<B256>()..),
+        });
+        match rest {
+            Some("") => Self::Executor,
+            _ if code.is_empty() => Self::Key,
+            _ => Self::OtherContract,
+        }
+    }
+}
+
+/// Whether this code runs no other, and has the selector of a grant among its constants but not that of `revoke`.
+fn never_revokes(mut code: &[u8]) -> bool {
+    // Compilers shift a selector to wherever it takes the fewest bytes.
+    let unshifted = |bytes: &[u8]| U256::from_be_slice(bytes) >> U256::from_be_slice(bytes).trailing_zeros();
+    let mut constants = BTreeSet::new();
+    while let Some(&opcode) = code.split_off_first() {
+        match opcode {
+            DELEGATECALL | CALLCODE => return false,
+            PUSH1..=PUSH32 => constants.extend(code.split_off(..usize::from(opcode - PUSH0)).map(unshifted)),
+            _ => {}
+        }
+    }
+    let has = |selector: [u8; 4]| constants.contains(&unshifted(&selector));
+    (has(allowCall::SELECTOR) || has(allowReadCall::SELECTOR)) && !has(revokeCall::SELECTOR)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_app_whose_code_shows_that_it_never_revokes_keeps_its_grants() {
+        for (name, is_kept) in [("Calculator", true), ("Tally", true), ("Payroll", false), ("Proxy", false)] {
+            let path = format!("{}/../../contracts/artifacts/{name}.bin", env!("CARGO_MANIFEST_DIR"));
+            let code = hex::decode(std::fs::read(path).unwrap()).unwrap();
+            assert_eq!(never_revokes(&code), is_kept, "{name}");
+        }
+        assert!(!never_revokes(&[]));
+    }
+}

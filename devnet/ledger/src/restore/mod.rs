@@ -1,0 +1,167 @@
+//! Going on from a copy of the chain, once its newer blocks are lost.
+//!
+//! [`restore`] makes a folder with the copy's final blocks and [`LOST_FILE`]. The node that first starts on it fills the
+//! lost heights, and then [voids](void_the_past) whatever the lost blocks may have used up or taken back.
+
+mod grants;
+pub mod nonce_floor;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+use std::{fmt, io};
+
+use anyhow::{Context, anyhow, ensure};
+use clap::value_parser;
+use serde::Serialize;
+use veilpay_node::BadConfig;
+use veilpay_node::folder::create_whole;
+
+use crate::block::Block;
+use crate::producer::empty_child;
+use crate::state::State;
+use crate::store::{LOG_FILE, LogCopy, LogEndFile, Segments};
+use crate::view::View;
+
+/// Says how high the chain can have got, when its newest blocks are lost.
+pub const LOST_FILE: &str = "blocks.lost";
+/// For clocks that differ, and the block that a node seals at each start.
+const MARGIN_BLOCKS: u64 = 300;
+
+/// What to restore, and where to.
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// A backup, or any node's folder. It is only read
+    #[arg(long, value_name = "DIR")]
+    pub from: PathBuf,
+    /// The new folder of the lone node, or of the replica in seat 0. It must not exist yet
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// The lost ledger's time between blocks, which says how high it can have got since the backup
+    #[arg(long, value_parser = value_parser!(u64).range(1..), required_unless_present = "reached")]
+    pub block_ms: Option<u64>,
+    /// The highest block that the lost ledger can have reached, if you know it. Too high does no harm
+    #[arg(long, value_name = "HEIGHT")]
+    pub reached: Option<u64>,
+}
+
+/// What a restore has kept, and what it has given up.
+#[derive(Debug, Serialize)]
+pub struct Restored {
+    /// The newest final block of the copy.
+    pub through: u64,
+    /// Its Unix time.
+    pub timestamp: u64,
+    /// Empty blocks will follow up to this one.
+    pub lost_through: u64,
+}
+
+impl fmt::Display for Restored {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { through, timestamp, lost_through } = self;
+        write!(
+            f,
+            "Copied and checked every final block through {through}, which was sealed at Unix time {timestamp}. \
+             Whatever was in blocks {} to {lost_through} is lost.\n\
+             1. Start the ledger on that folder, with its old genesis options: alone, or as the replica in seat 0.\n\
+             2. Start all other nodes on empty data folders. Key nodes keep the files beside their identity keys, from \
+             which they bring back any change of key nodes that was lost.\n\
+             3. Do again all else that was paid or changed since then. All that was signed before is void.\n\
+             4. Grant auditors and tax authorities again. Every revocable grant is revoked, since its revocation may \
+             be among what is lost.",
+            through + 1
+        )
+    }
+}
+
+/// Makes the folder whole or not at all.
+pub fn restore(RestoreArgs { from, data, block_ms, reached }: RestoreArgs) -> anyhow::Result<Restored> {
+    let refuse = |path: &Path, why| anyhow!("{} {why}", path.display()).context(BadConfig);
+    ensure!(from.join(LOG_FILE).try_exists()?, refuse(&from, "holds no block log"));
+    ensure!(!data.try_exists()?, refuse(&data, "exists, and may hold newer blocks; name a new folder"));
+    let mut restored = None;
+    create_whole(&std::path::absolute(data)?, |draft| {
+        fs::create_dir_all(draft)?;
+        let in_use = File::open(draft)?;
+        in_use.try_lock().context("another process is making that folder")?;
+        let (last, kept) = copy_final_blocks(&from, draft)?;
+        let since_ms = UNIX_EPOCH.elapsed()?.as_secs().saturating_sub(last.header.timestamp) * 1_000;
+        // A quarter more, so that a second restore of this copy passes the heights that the first one filled.
+        let estimate = block_ms.map(|ms| last.number() + since_ms / ms * 5 / 4 + MARGIN_BLOCKS);
+        let lost_through = reached.max(estimate).filter(|height| *height >= last.number());
+        let lost_through = lost_through.ok_or_else(|| refuse(&from, "has blocks beyond --reached"))?;
+        restored = Some(Restored { through: kept.number(), timestamp: kept.header.timestamp, lost_through });
+        anyhow::Ok(fs::write(draft.join(LOST_FILE), lost_through.to_string())?)
+    })?;
+    restored.context("another process made the folder meanwhile")
+}
+
+/// Gives the last block that `from` has, and the last that is kept. A later one may have been replaced.
+fn copy_final_blocks(from: &Path, to: &Path) -> anyhow::Result<(Block, Block)> {
+    let lacks_blocks = |witness: &Path| {
+        format!(
+            "{} is damaged, or shows that the block log has lost its end. Put back the whole files. Or, to give up \
+             the blocks that are missing, move it away and restore again",
+            witness.display()
+        )
+    };
+    // These come first, since a node that runs writes them after the blocks that they speak of.
+    let mut notes = [LogEndFile::in_folder(from), LogEndFile::of_backup(from)];
+    let mut ends = [None, None];
+    for (note, end) in notes.iter_mut().zip(&mut ends) {
+        let exists = note.exists()?;
+        *end = note.read().with_context(|| format!("cannot read {}", note.path().display()))?;
+        ensure!(end.is_some() || !exists, lacks_blocks(note.path()));
+    }
+    let (engine, written) = crate::replica::written_sequence(from);
+
+    for path in Segments::paths(&from.join(LOG_FILE))? {
+        // `fs::copy` would keep the mode of a backup that is read-only.
+        let target = to.join(path.file_name().unwrap_or_default());
+        let copy = || io::copy(&mut File::open(&path)?, &mut File::create_new(target)?);
+        copy().with_context(|| format!("cannot copy {}", path.display()))?;
+    }
+    let log = LogCopy::check(to).with_context(|| format!("checking {}", from.display()))?;
+    let last = log.last()?;
+    for (note, end) in notes.iter().zip(ends) {
+        ensure!(end.is_none_or(|end| log.reaches(end)), lacks_blocks(note.path()));
+    }
+    ensure!(last.stamp.sequence >= written, lacks_blocks(&engine));
+
+    // A node may call one more block final than its log shows (see `finality`). A backup has noted whether it did.
+    let [_, final_end] = ends;
+    let kept = log.cut_after(|block, end| {
+        block.number() <= last.stamp.floor + u64::from(final_end.is_none_or(|it| end <= it.bytes))
+    })?;
+    Ok((last, kept))
+}
+
+/// Appends blocks that set the mark of a restore and revoke grants, and enough empty ones to make those final.
+pub fn void_the_past(
+    view: &mut View,
+    mut append: impl FnMut(&mut View, Block) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (depth, state) = (view.rules().depth, State::latest(view));
+    let floor = nonce_floor::after(state.nonce_floor()?, UNIX_EPOCH.elapsed().unwrap_or_default())?;
+    let mut marked = empty_child(view.head(), depth);
+    marked.state = nonce_floor::set(state.account(nonce_floor::SLOT.0)?, floor);
+    append(view, marked)?;
+
+    let grants = grants::in_force(view).context("looking for the grants that are in force")?;
+    for some in grants.chunks(grants::PER_BLOCK) {
+        let block = grants::revoke(view, some, floor)?;
+        append(view, block)?;
+    }
+    for _ in 0..depth {
+        let block = empty_child(view.head(), depth);
+        append(view, block)?;
+    }
+    tracing::warn!(floor, revoked_grants = grants.len(), "all that was signed before the restore is void");
+    Ok(())
+}
+
+/// Only once it has been heeded, and so that it does not answer for the next loss too.
+pub fn remove_lost_file(folder: &Path) -> io::Result<()> {
+    fs::remove_file(folder.join(LOST_FILE))?;
+    File::open(folder)?.sync_all()
+}

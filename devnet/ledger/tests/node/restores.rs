@@ -1,0 +1,100 @@
+//! A restore keeps what was final and nothing else, shows itself to contracts, and cannot be skipped.
+
+use std::fs;
+
+use alloy_primitives::{Address, U256};
+use serde_json::json;
+use veilpay_ledger::{Args, Fate};
+
+use crate::backups::{back_up, restore};
+use crate::harness::*;
+use crate::network::*;
+
+async fn mark(client: &Client) -> u64 {
+    let call = json!({"to": Address::new(*b"veilpay: nonce floor")});
+    client.call::<U256>("eth_call", json!([call, "finalized"])).await.to()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_does_not_make_a_block_final_that_may_have_been_replaced() {
+    let site = Site::new();
+    let args = |name| Args { finality_depth: 64, ..site.args(name, 1_000) };
+    let (ledger, client) = start(args("ledger")).await;
+    client.included(client.send(Wallet(0).count(0)).await).await;
+    back_up(&site, &client, "backup").await.unwrap();
+    ledger.reorg(client.height("latest").await, Fate::Drop, 0).await.unwrap();
+    restore(&site, "backup", "restored").unwrap();
+    let (_restored, client) = start(args("restored")).await;
+    assert_eq!(client.counter("latest").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored() {
+    let site = Site::new();
+    let args = Args { state_dir: Some(site.path("state")), ..site.args("ledger", 20) };
+    let run = async || {
+        let (ledger, _) = start(args.clone()).await;
+        let noted = || fs::read(fs::read_dir(site.path("state")).ok()?.next()?.ok()?.path()).ok();
+        for _ in 0..2 * DEPTH {
+            let before = noted();
+            eventually("a note", async || noted().filter(|now| Some(now) != before.as_ref())).await;
+        }
+        ledger.stop().await.unwrap();
+    };
+    run().await;
+    copy_folder(&site.path("ledger"), &site.path("copy"));
+    run().await;
+    fs::remove_dir_all(site.path("ledger")).unwrap();
+    copy_folder(&site.path("copy"), &site.path("ledger"));
+    let refusal = veilpay_ledger::start(args.clone()).await.err().expect("it started");
+    assert!(format!("{refusal:#}").contains("it is an old copy"), "{refusal:#}");
+
+    fs::remove_dir_all(site.path("ledger")).unwrap();
+    restore(&site, "copy", "ledger").unwrap();
+    run().await;
+    let (_ledger, client) = start(args).await;
+    assert_eq!(mark(&client).await, client.nonce(Wallet(0), "latest").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it started")] // Known issue: old-folder-starts-silently
+async fn a_lone_node_refuses_an_old_copy_of_its_folder_on_another_machine() {
+    let site = Site::new();
+    let on = |machine, name| Args { state_dir: Some(site.path(machine)), ..site.args(name, 20) };
+    start(on("one", "ledger")).await.0.stop().await.unwrap();
+    copy_folder(&site.path("ledger"), &site.path("copy"));
+    let (ledger, client) = start(on("one", "ledger")).await;
+    client.reach("finalized", client.height("latest").await).await;
+    ledger.stop().await.unwrap();
+    assert!(veilpay_ledger::start(on("another", "copy")).await.is_err(), "it started");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_have_all_lost_their_disks_go_on_from_a_backup_in_seat_0() {
+    let mut network = Network::new().await;
+    let client = network.clients[0].clone();
+    let receipt = client.included(client.send(Wallet(0).count(0)).await).await;
+    client.reach("finalized", receipt.block_number.unwrap()).await;
+    back_up(&network.site, &client, "backup").await.unwrap();
+
+    let mut last_mark = 0;
+    for restored in [&[1][..], &[0], &[0, 1, 2]] {
+        (0..3).for_each(|seat| network.wipe(seat));
+        let lost = restored.iter().map(|seat| restore(&network.site, "backup", &seat.to_string()).unwrap());
+        let lost_through = Vec::from_iter(lost)[0].lost_through;
+        (0..3).for_each(|seat| network.start(seat));
+        if restored == [1] {
+            tokio::time::sleep(2 * A_WHILE).await;
+            assert!(!answers(&client).await, "it goes on, and has voided nothing");
+            continue;
+        }
+        network.ready().await;
+        let floor = mark(&client).await;
+        assert!(floor > std::mem::replace(&mut last_mark, floor));
+        let sent = client.send(Wallet(0).count(floor)).await;
+        for client in &network.clients {
+            assert!(client.included(sent).await.block_number > Some(lost_through));
+            assert_eq!(client.counter("latest").await, 2);
+        }
+    }
+}
