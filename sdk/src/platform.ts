@@ -21,7 +21,7 @@ import {
   zeroHash,
 } from 'viem'
 import { call, readContract } from 'viem/actions'
-import { checkpointsAbi, firstCodes, NetworkProbe, platform } from './artifacts.ts'
+import { checkpointsAbi, committeesAbi, firstCodes, NetworkProbe, platform } from './artifacts.ts'
 import { readLasting, readNewest } from './blocks.ts'
 import { UnverifiedNetworkError } from './errors.ts'
 import { at } from './lists.ts'
@@ -234,7 +234,35 @@ export async function verifyNetwork(ledger: Client, network: Network): Promise<v
   }
   if (network.deployedAt > deployedAt)
     throw new UnverifiedNetworkError(`its \`deployed_at\` hides what followed block ${deployedAt}`)
-  if (network.founding) await verifyUpgrade(ledger, network, network.founding)
+  if (!network.founding) return
+  await verifyUpgrade(ledger, network, network.founding)
+  await checkAdoption(ledger, network)
+}
+
+/**
+ * Anyone can upgrade a network of the first release, any number of times, and an input that is made for
+ * another upgrade than the nodes' counts as zero. Founders register with theirs, and more must have than may be bad.
+ */
+export async function checkAdoption(
+  ledger: Client,
+  { contracts, keyNodes, keyThreshold }: Network,
+) {
+  const committees = { address: contracts.committees, abi: committeesAbi }
+  const isAdopted = await readLasting(ledger, 'latest', async (at) => {
+    const epochs = await readContract(ledger, { ...committees, functionName: 'epochs', ...at })
+    // Founders who have left have no more say.
+    if (epochs.some((epoch) => epoch > 0)) return true
+    const cards = await Promise.all(
+      keyNodes.map(({ address }) =>
+        readContract(ledger, { ...committees, functionName: 'cardOf', args: [address], ...at }),
+      ),
+    )
+    return cards.filter(([key]) => key !== zeroHash).length > keyNodes.length - keyThreshold
+  })
+  if (!isAdopted)
+    throw new UnverifiedNetworkError(
+      'too few key nodes have started with this file; each run of `veilpay network upgrade` makes another',
+    )
 }
 
 /** These two depend on the fork, so they are read from a final block. */

@@ -19,8 +19,10 @@ import { ledgerUrls, type Network } from './network.ts'
 const PATIENCE_MS = 2000
 /** A replica that is out of touch with the others still answers, and sets this. */
 const STALE_HEADER = 'ledger-stale'
+/** A node whose chain has gone on from a backup sets this to a number that no other restore has. */
+const RESTORED_HEADER = 'ledger-restored'
 
-/** Before such an endpoint is asked again. In an election all of them are stale for some seconds. */
+/** Before a stale endpoint is asked again. In an election all of them are stale for some seconds. */
 const STALE_PAUSE_MS = 500
 /** viem's own, for one call. */
 const DEFAULT_TIMEOUT_MS = 10_000
@@ -89,12 +91,34 @@ export function ledgerTransport(
   const urls = ledgerUrls(network)
   const queues = new Map<string, CallQueue>()
   let current = Math.floor(Math.random() * urls.length)
+  let restoreMark: string | null = null
   const leave = (index: number) => {
     if (current === index) current = (index + 1) % urls.length
   }
 
   return (parameters) => {
     const timeoutMs = parameters.timeout ?? config.timeout ?? DEFAULT_TIMEOUT_MS
+    const markAt = async (url: string) => {
+      let mark: string | null = null
+      const onFetchResponse = (response: Response) => {
+        mark = response.headers.get(RESTORED_HEADER)
+      }
+      const endpoint = http(url, { ...config, retryCount: 0, onFetchResponse })
+      await endpoint({ ...parameters, timeout: PATIENCE_MS }).request({ method: 'eth_chainId' })
+      return mark
+    }
+    // One replica that is restored and started alone has a chain of its own, on which everything seems to work.
+    const checkMark = async (index: number, mark: string | null) => {
+      const asked = await Promise.allSettled(urls.filter((_, at) => at !== index).map(markAt))
+      const marks = [mark, ...asked.flatMap((it) => (it.status === 'fulfilled' ? [it.value] : []))]
+      const agreeing = marks.filter((it) => it === mark).length
+      // Those that are silent may only be down for a moment, so their silence is not remembered.
+      if (2 * agreeing > urls.length) restoreMark = mark
+      if (2 * agreeing <= marks.length)
+        throw new Error(
+          'an endpoint differs from the others on whether the ledger was restored from a backup',
+        )
+    }
     const connect = (takesStale: boolean) =>
       urls.map((url, index) =>
         http(url, {
@@ -103,6 +127,8 @@ export function ledgerTransport(
           retryCount: 0,
           async onFetchResponse(response) {
             await config.onFetchResponse?.(response)
+            const mark = response.headers.get(RESTORED_HEADER)
+            if (response.ok && mark !== restoreMark) await checkMark(index, mark)
             if (!response.headers.has(STALE_HEADER)) return
             leave(index)
             if (takesStale) return

@@ -154,3 +154,13 @@ test('calls that are never answered hold up no other method, and give up togethe
   expect((await stuck).every(({ status }) => status === 'rejected')).toBe(true)
   expect(calls.length).toBeLessThan(200)
 }, 30_000)
+
+test('an endpoint that was restored is believed only if most that answer were', async () => {
+  const restored = reply({ result: '0x9' }, { 'ledger-restored': '1800000000000000' })
+  const height = async (...behaviours: Behaviour[]) =>
+    (await connect(...behaviours)).client.getBlockNumber()
+  expect(await height(restored, healthy, healthy)).toBe(7n)
+  expect(await height(restored, broken, healthy)).toBe(7n)
+  expect(await height(restored, restored, healthy)).toBe(9n)
+  expect(await height(restored, broken, broken)).toBe(9n)
+})

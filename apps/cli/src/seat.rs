@@ -6,7 +6,7 @@
 //! Key nodes and gateways wait until the change is final. Operators, whose view releases nothing, go by the head. Their
 //! start is the slowest, and is then over before anybody waits for it.
 
-use std::{cmp::Ordering, convert::Infallible, env, pin::pin, sync::Arc, time::Duration};
+use std::{cell::RefCell, cmp::Ordering, convert::Infallible, env, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow};
 use axum::Router;
@@ -16,7 +16,9 @@ use veilpay_localnet::{
     Role,
     changes::{role_of, same_roster},
 };
-use veilpay_node::{BadConfig, Context, Peer, cleartext::is_safe_for_credentials, process::start_again_with};
+use veilpay_node::{
+    BadConfig, Context, NodeConfig, Peer, cleartext::is_safe_for_credentials, process::start_again_with,
+};
 use veilpay_protocol::Network;
 use veilpay_protocol::abi::Committees::{cardOfCall, epochsCall, registerCall};
 
@@ -34,13 +36,15 @@ pub async fn follow(
     run: impl AsyncFnOnce(Context) -> Result<()>,
 ) -> Result<()> {
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
-    let (address, is_outdated) = (ctx.identity.address(), env::var_os(HAS_CHANGED).is_some());
-    if is_outdated
+    let address = ctx.identity.address();
+    let sits_in = |view: &Network| role == Role::Gateway || role_of(view, address) == Some(role);
+    // The file lists only the founders, so it cannot show that a node has no seat.
+    if (env::var_os(HAS_CHANGED).is_some() || (!sits_in(&ctx.network) && ctx.config().url.is_none()))
         && ctx.shutdown.clone().run_until_cancelled(read_view(&mut ctx, role, &rpc)).await.is_none()
     {
         return Ok(());
     }
-    let has_seat = role == Role::Gateway || role_of(&ctx.network, address) == Some(role);
+    let has_seat = sits_in(&ctx.network);
     if !has_seat {
         let member = if role == Role::Operator { "an operator" } else { "a key node" };
         if ctx.config().url.is_none() {
@@ -53,6 +57,7 @@ pub async fn follow(
         tracing::info!("{address} is not {member}; waiting for a seat");
     }
 
+    let registered = RefCell::new(env::var(NodeConfig::REGISTERED_URL).unwrap_or_default());
     let work = async {
         // A key node takes part in the ceremony that seats it.
         let ended = if has_seat || role == Role::Key {
@@ -67,7 +72,7 @@ pub async fn follow(
         let change = async {
             tokio::select! {
                 () = await_change(&ctx, role, &rpc) => {}
-                never = register_operator(&ctx, &rpc), if role == Role::Operator => match never {},
+                never = register_url(&ctx, role, &rpc, &registered), if role != Role::Gateway => match never {},
             }
         };
         ctx.shutdown.run_until_cancelled(change).await.is_some()
@@ -89,7 +94,8 @@ pub async fn follow(
         return Err(alarm.into());
     }
     tracing::info!("the committees have changed; starting again");
-    Err(start_again_with(&[(HAS_CHANGED, "1")])).context("cannot start again")
+    Err(start_again_with(&[(HAS_CHANGED, "1"), (NodeConfig::REGISTERED_URL, &registered.take())]))
+        .context("cannot start again")
 }
 
 async fn read_view(ctx: &mut Context, role: Role, rpc: &Rpc) {
@@ -144,24 +150,28 @@ async fn await_change(ctx: &Context, role: Role, rpc: &Rpc) {
     }
 }
 
-/// A key node registers its URL with its dealing key.
-async fn register_operator(ctx: &Context, rpc: &Rpc) -> Infallible {
+/// Notes the node's URL once it is on the ledger. A key node sends it with its dealing key, and is only waited for.
+async fn register_url(ctx: &Context, role: Role, rpc: &Rpc, registered: &RefCell<String>) -> Infallible {
     let register = async |url: &String| {
         let contract = ctx.network.contracts.committees;
         let card =
             rpc.call(contract, &cardOfCall { account: ctx.identity.address() }, Tag::Finalized).await?;
-        if card.url != *url {
+        if card.url != *url && role == Role::Operator {
             let sender = Sender::new(&Watcher::start(rpc.clone()).await?, ctx.identity.clone());
             let call = registerCall { dealingKey: card.dealingKey, url: url.clone() };
             sender.send(Tx::call(contract, &call)).await?.finalized().await?;
         }
-        anyhow::Ok(())
+        anyhow::Ok(card.url == *url || role == Role::Operator)
     };
-    while let Some(url) = &ctx.config().url
-        && let Err(error) = register(url).await
-    {
-        tracing::warn!("cannot register its URL; trying again: {error:#}");
-        sleep(REGISTER_PAUSE).await;
+    while let Some(url) = ctx.config().url_to_register().filter(|url| **url != *registered.borrow()) {
+        match register(url).await {
+            Ok(true) => registered.borrow_mut().clone_from(url),
+            Ok(false) => sleep(POLL).await,
+            Err(error) => {
+                tracing::warn!("cannot register its URL; trying again: {error:#}");
+                sleep(REGISTER_PAUSE).await;
+            }
+        }
     }
     std::future::pending().await
 }

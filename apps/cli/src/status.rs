@@ -1,16 +1,18 @@
 //! `veilpay status`: verifies a network file's contracts, and asks every node in it how it is.
 
 mod ledger;
+mod replicas;
 
 use std::{collections::BTreeSet, fmt, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures::future::{OptionFuture, join_all};
 use serde::Serialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 use veilpay_chain::{Rpc, Tag, without_logins};
 use veilpay_node::{Peer, PeerError, READY_FOR};
+use veilpay_protocol::Network;
 
 use crate::{exit::Exit, network_arg::NetworkArg, output::Output};
 use ledger::{Heights, heights, highest, verify};
@@ -20,6 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const CATCH_UP: Duration = Duration::from_secs(10);
 const MAX_VERSION_CHARS: usize = 40;
 const MAX_REASON_CHARS: usize = 80;
+const MAX_TROUBLE_CHARS: usize = 200;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -91,6 +94,10 @@ enum State {
     Silent,
     /// A node of another network, role or seat answers at its URL.
     WrongNode,
+    /// A ledger's endpoint cannot read some old block.
+    Damaged,
+    /// Its final blocks are not those of most of the other endpoints.
+    OtherChain,
     Down,
 }
 
@@ -106,9 +113,20 @@ struct Expected<'a> {
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
-    let network = args.network.read()?;
+    let (status, verdict) = survey(&args.network.read()?, args.wait).await;
+    output.result(&status).and(verdict)
+}
+
+/// Fails, with all that `status` would print, unless the network works.
+pub async fn check(network: &Network) -> Result<()> {
+    let (status, verdict) = survey(network, READY_FOR.as_secs()).await;
+    verdict.map_err(|error| anyhow!("{status}{error:#}"))
+}
+
+async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
+    let (replicas, network) = replicas::survey(file).await;
     let ask_in_turn = async {
-        let ledger = heights(&network.ledger, Duration::from_secs(args.wait)).await;
+        let ledger = heights(&network.ledger, Duration::from_secs(wait_s)).await;
         let sitting = if ledger.is_some() { self::ledger::committees(&network).await.ok() } else { None };
         let (network, change) = sitting.unwrap_or_else(|| (network.clone(), None));
         let moving = ledger.as_ref().filter(|ledger| ledger.sealing);
@@ -141,9 +159,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         }
         (ledger, operators, key_nodes, gateways, change)
     };
-    let replicas = join_all(network.ledger.split(',').map(|url| Node::ask_replica(url.trim())));
-    let ((ledger, operators, key_nodes, gateways, change), replicas, verified) =
-        tokio::join!(ask_in_turn, replicas, verify(&network));
+    let ((ledger, operators, key_nodes, gateways, change), verified) =
+        tokio::join!(ask_in_turn, verify(&network));
 
     let groups = [&operators, &key_nodes, &gateways];
     let has_ledger = ledger.is_some();
@@ -156,9 +173,9 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         && groups.iter().all(|group| group.ready >= group.needed);
     let mut nodes = groups.iter().flat_map(|group| &group.nodes).chain(&replicas);
     let running = nodes.any(|node| node.state != State::Down);
-    output.result(&Status {
+    let status = Status {
         working,
-        ledger_url: without_logins(&network.ledger),
+        ledger_url: without_logins(&file.ledger),
         ledger,
         replicas,
         contracts_verified,
@@ -166,21 +183,21 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         key_nodes,
         gateways,
         change,
-    })?;
-    if has_ledger {
-        verified?;
+    };
+    if let (true, Err(error)) = (has_ledger, verified) {
+        return (status, Err(error.into()));
     }
-    match (working, running, is_sealing) {
+    let verdict = match (working, running, is_sealing) {
         (true, ..) => Ok(()),
         (_, false, _) => Err(Exit::Down.because("the network is not running")),
         _ if !has_ledger => Err(Exit::Down.because("the ledger does not answer; everything waits until it does")),
         (.., false) => Err(Exit::Down.because("the ledger seals no blocks; everything waits until it does")),
         _ if !is_finalizing => Err(Exit::Down.because(format!(
-            "no block became final in {} s, and new payslips wait for that; if this ledger takes longer, raise --wait",
-            args.wait
+            "no block became final in {wait_s} s, and new payslips wait for that; if this ledger takes longer, raise --wait"
         ))),
         _ => Err(Exit::Down.because("too few nodes are ready; requests wait until more are")),
-    }
+    };
+    (status, verdict)
 }
 
 impl Group {
@@ -237,10 +254,6 @@ impl Node {
             }
             sleep(POLL_INTERVAL).await;
         }
-    }
-
-    async fn ask_replica(url: &str) -> Self {
-        Self::new(&without_logins(url), ledger::replica_state(url).await)
     }
 }
 
@@ -322,8 +335,14 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
         return Ok(());
     }
     for (index, node) in nodes.iter().enumerate() {
+        // A member may have registered anything.
+        let url = node.url.escape_debug();
         if !node.unreached.is_empty() {
-            writeln!(f, "  {index:>2} has no stream to the key nodes {:?} ({})", node.unreached, node.url)?;
+            writeln!(f, "  {index:>2} has no stream to the key nodes {:?} ({url})", node.unreached)?;
+        }
+        if let Some(own_words) = node.status.as_ref().and_then(|status| status["trouble"].as_str()) {
+            let shown: String = own_words.escape_debug().take(MAX_TROUBLE_CHARS).collect();
+            writeln!(f, "  {index:>2} {shown} ({url})")?;
         }
         let trouble = match node.state {
             State::Ready => continue,
@@ -337,9 +356,11 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
             }
             State::Silent => "does not say who or how it is",
             State::WrongNode => &format!("is another node: {}", node.found.as_deref().unwrap_or_default()),
+            State::Damaged => "cannot read an old block: its log is damaged, or its archive is away",
+            State::OtherChain => "has another chain than the other endpoints",
             State::Down => "is down",
         };
-        writeln!(f, "  {index:>2} {trouble} ({})", node.url)?;
+        writeln!(f, "  {index:>2} {trouble} ({url})")?;
     }
     Ok(())
 }

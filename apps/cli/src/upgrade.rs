@@ -50,9 +50,9 @@ pub struct UpgradeArgs {
     /// The account that pays. It keeps no power, which every node and client verifies
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The time from the approval of new members or code until the change. It is fixed for good
-    #[arg(long, default_value_t = default_change_delay_s(), value_name = "SECONDS")]
-    change_delay: u32,
+    /// The time from the approval of new members or code until the change. It is fixed for good [default: two days]
+    #[arg(long, value_name = "SECONDS")]
+    change_delay: Option<u32>,
     /// How long to wait for each of the two steps to be final
     #[arg(long, default_value_t = 3600, value_name = "SECONDS")]
     timeout: u64,
@@ -113,6 +113,14 @@ async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> 
         let is_its_upgrade =
             begun.as_ref().is_none_or(|new| new.label() == old.label() && !new.needs_upgrade());
         anyhow::ensure!(is_its_upgrade, "{} exists, and is not this network's upgrade", args.out.display());
+        if let Some(fixed) = begun.as_ref().map(|new| new.contracts.change_delay_s) {
+            anyhow::ensure!(
+                args.change_delay.is_none_or(|asked| asked == fixed),
+                "{} describes an upgrade with a delay of {fixed} s. If no node has started with it, delete it and \
+                 every copy of it, and run this again",
+                args.out.display()
+            );
+        }
         Ok((old, begun, identity_file::read(&args.key)?))
     };
     let (old, begun, payer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
@@ -131,10 +139,10 @@ async fn upgrade_first_release(args: UpgradeArgs, output: Output) -> Result<()> 
                 ));
             }
             output.progress("Deploying, and waiting for finality");
+            let delay_s = args.change_delay.unwrap_or_else(default_change_delay_s);
             let advice =
                 "No network file was written. Run the same command again; this try has cost only gas";
-            let network =
-                send_within(args.timeout, advice, upgrade::deploy(&payer, &old, args.change_delay)).await?;
+            let network = send_within(args.timeout, advice, upgrade::deploy(&payer, &old, delay_s)).await?;
             network_file::create(&args.out, &network)?;
             network
         }

@@ -31,4 +31,4 @@ pub use send::{
     DEFAULT_MAX_FEE_GWEI, MAX_TX_GAS, Pending, Receipt, SendError, Sender, Status, Tx, Watcher, deploy,
     set_max_fee_gwei,
 };
-pub use verify::{VerifyError, verify_network, wait_until_verified};
+pub use verify::{VerifyError, check_adoption, verify_network, wait_until_verified};

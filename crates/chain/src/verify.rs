@@ -6,6 +6,7 @@ use alloy_primitives::{B256, Bytes, hex};
 use alloy_sol_types::SolValue;
 use serde_json::json;
 use veilpay_protocol::abi::Checkpoints::{seedCall, sinceCall};
+use veilpay_protocol::abi::Committees::cardOfCall;
 use veilpay_protocol::{Founding, Network, NetworkError, Platform};
 
 use crate::{Rpc, RpcError, Tag};
@@ -30,6 +31,11 @@ pub enum VerifyError {
     LateStart { named: u64, actual: u64 },
     #[error("the file's `since` and `seed` are not those of the upgrade on the ledger")]
     WrongUpgrade,
+    #[error(
+        "too few key nodes have started with this network file. Wait until they have, with gas to register, and \
+         check that it is the very file that they got: each run of `veilpay network upgrade` makes another"
+    )]
+    NotAdopted,
     #[error(transparent)]
     Ledger(#[from] RpcError),
 }
@@ -37,7 +43,7 @@ pub enum VerifyError {
 impl VerifyError {
     /// Whether the network file is proved wrong, as opposed to not proved right yet.
     pub fn is_mismatch(&self) -> bool {
-        !matches!(self, Self::NotDeployed(_) | Self::Ledger(_))
+        !matches!(self, Self::NotDeployed(_) | Self::NotAdopted | Self::Ledger(_))
     }
 }
 
@@ -79,6 +85,20 @@ async fn verify_upgrade(rpc: &Rpc, network: &Network, named: Founding) -> Result
     let (contract, tag) = (network.contracts.checkpoints, rpc.header(Tag::Finalized).await?.tag());
     let found = tokio::try_join!(rpc.call(contract, &sinceCall, tag), rpc.call(contract, &seedCall, tag))?;
     if found == (named.since, named.seed) { Ok(()) } else { Err(VerifyError::WrongUpgrade) }
+}
+
+/// For clients. Anyone can upgrade a network of the first release, any number of times, and an input that is made for
+/// another upgrade than the nodes' counts as zero. Founders register with theirs, and more must have than may be bad.
+pub async fn check_adoption(rpc: &Rpc, network: &Network) -> Result<(), VerifyError> {
+    // Founders who have left have no more say.
+    if network.contracts.founding.is_none() || rpc.is_outdated(network.as_deployed()).await? {
+        return Ok(());
+    }
+    let founders = &network.as_deployed().key_nodes;
+    let calls: Vec<_> = founders.iter().map(|node| cardOfCall { account: node.address }).collect();
+    let cards = rpc.call_each(network.contracts.committees, &calls, Tag::Head).await?;
+    let registered = cards.iter().filter(|card| !card.dealingKey.is_zero()).count();
+    if registered > founders.len() - founders.threshold { Ok(()) } else { Err(VerifyError::NotAdopted) }
 }
 
 /// [`verify_network`] for a node, which outwaits a ledger that is down or behind. It never returns for a view that

@@ -5,7 +5,7 @@ use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::Mutex;
 use rand::{CryptoRng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use veilpay_chain::{Rpc, Tag, verify_network};
+use veilpay_chain::{Rpc, Tag, check_adoption, verify_network};
 use veilpay_cipher::{InputContext, InputKey, PublicKeys};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
@@ -59,6 +59,7 @@ impl Client {
     pub async fn connect_through(rpc: Rpc, network: impl Into<Arc<Network>>) -> Result<Self, Error> {
         let network: Arc<Network> = network.into();
         verify_network(&rpc, &network).await?;
+        check_adoption(&rpc, &network).await?;
         let finalized = rpc.header(Tag::Finalized).await?;
         if finalized.number < network.deployed_at {
             return Err(Error::NoKey);

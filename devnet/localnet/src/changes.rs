@@ -2,8 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use veilpay_chain::{Rpc, Sender, Tag, Tx};
+use veilpay_cipher::DealingKey;
 use veilpay_protocol::abi::Committees::{
-    Change, approvalOfCall, approveCall, idOfCall, latestChangeCall, progressCall,
+    Change, approvalOfCall, approveCall, cardOfCall, ceremonyOfCall, idOfCall, latestChangeCall, progressCall,
 };
 use veilpay_protocol::{Address, Network};
 
@@ -53,12 +54,23 @@ pub fn replacement(network: &Network, pairs: &[(Address, Address)]) -> Result<Ch
     Ok(change)
 }
 
-/// Whether a threshold has approved this change, and it has not ended yet.
-pub async fn is_under_way(rpc: &Rpc, network: &Network, change: &Change) -> Result<bool> {
+/// The change that a threshold has approved, and that has not ended yet, with its number. A ceremony does not count
+/// once too few of the keys that it deals to are still registered: it may never end, so it must be possible to repeat.
+pub async fn under_way(rpc: &Rpc, network: &Network) -> Result<Option<(u32, Change)>> {
     let (contract, tag) = (network.contracts.committees, rpc.header(Tag::Finalized).await?.tag());
     let progress = rpc.call(contract, &progressCall, tag).await?;
-    Ok((progress.readyAt != 0 || progress.isDealing)
-        && rpc.call(contract, &latestChangeCall, tag).await? == *change)
+    if progress.isDealing {
+        let ceremony = rpc.call(contract, &ceremonyOfCall { serial: progress.serial }, tag).await?;
+        let calls: Vec<_> = ceremony.roster.members.iter().map(|&account| cardOfCall { account }).collect();
+        let seats = rpc.call_each(contract, &calls, tag).await?.into_iter().zip(ceremony.dealingKeys);
+        let served = seats.filter(|(card, key)| card.dealingKey == *key && DealingKey::is_usable(key));
+        if served.count() < ceremony.roster.threshold.into() {
+            return Ok(None);
+        }
+    } else if progress.readyAt == 0 {
+        return Ok(None);
+    }
+    Ok(Some((progress.serial, rpc.call(contract, &latestChangeCall, tag).await?)))
 }
 
 /// Returns once the sender's approval is final, or enough others have approved. `network` is the view that the change
@@ -70,7 +82,7 @@ pub async fn approve(key_node: &Sender, network: &Network, change: &Change) -> R
         rpc.call(contract, &idOfCall { change: change.clone() }, tag).await?,
         rpc.call(contract, &progressCall, tag).await?.serial,
     );
-    if is_under_way(rpc, network, change).await? {
+    if under_way(rpc, network).await?.is_some_and(|(_, begun)| begun == *change) {
         return Ok(());
     }
     ensure!(

@@ -96,6 +96,12 @@ impl Localnet {
             created.context("the test dollars have not become final")?.context("cannot create test dollars")
         };
         tokio::try_join!(start_all(&nodes, members().filter(sits)), nodes.start_registrar(), create_token)?;
+        let adopted = async {
+            while veilpay_chain::check_adoption(&rpc, &network).await.is_err() {
+                tokio::time::sleep(POLL).await;
+            }
+        };
+        tokio::time::timeout(PATIENCE, adopted).await.context("the key nodes have not registered")?;
         Ok(Self { network: Arc::new(network), rpc, watcher, funder, nodes })
     }
 

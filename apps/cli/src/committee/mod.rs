@@ -1,11 +1,12 @@
 //! `veilpay committee`: who sits, and the key nodes' approval of changes.
 
+mod history;
 mod proposal;
 mod report;
 
 use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 use veilpay_chain::{Rpc, Sender, Tag, Tx, verify_network};
@@ -165,6 +166,9 @@ impl fmt::Display for Outcome {
 }
 
 const ADVICE: &str = "Run the same command again";
+const HOW_TO_CALL_OFF: &str =
+    "To call it off, a threshold of key nodes each run `veilpay committee refresh --yes`";
+const JUST_CHANGED: &str = "a change has just ended; `veilpay committee show` says who sits now";
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
@@ -179,6 +183,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let (sender, network) = by.connect().await?;
             let tx = Tx::call(network.contracts.committees, &withdrawCall);
             send_within(by.timeout, ADVICE, async { Ok(sender.send(tx).await?.finalized().await?) }).await?;
+            // The making of the key is number 0, and nobody has approved that.
+            if let Some((serial @ 1.., _)) = changes::under_way(sender.rpc(), &network).await? {
+                return Err(Exit::Refused.because(format!(
+                    "you now approve no further change, but change {serial} is under way, and goes on. {HOW_TO_CALL_OFF}"
+                )));
+            }
+            ensure!(!sender.rpc().is_outdated(&network).await?, Exit::Refused.because(JUST_CHANGED));
             output.result(&Outcome::Withdrawn)
         }
     }
@@ -199,6 +210,12 @@ async fn approve(proposal: Proposal, output: Output) -> Result<Outcome> {
             "nothing was sent. If you mean this, add --yes:\n  {}",
             consequences.join("\n  ")
         )));
+    }
+    for member in proposal::with_spent_keys(rpc, &network, &change).await? {
+        output.progress(format!(
+            "Warning: {member} has not registered a fresh dealing key. Unless it does first, a thief of its disk \
+             gets its new share too"
+        ));
     }
     output.progress("Approving, and waiting for finality");
     send_within(by.timeout, ADVICE, changes::approve(&sender, &network, &change)).await?;

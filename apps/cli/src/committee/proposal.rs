@@ -2,41 +2,82 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use veilpay_chain::{Rpc, Tag};
 use veilpay_cipher::DealingKey;
-use veilpay_localnet::changes::{KEY_NODE, OPERATOR, replacement, role_of, same_roster};
+use veilpay_localnet::changes::{self, KEY_NODE, OPERATOR, replacement, role_of, same_roster};
 use veilpay_localnet::{Role, release, upgrade};
-use veilpay_protocol::abi::Committees::{Change, cardOfCall, latestChangeCall, progressCall};
+use veilpay_protocol::abi::Committees::{Change, cardOfCall, ceremonyOfCall, sittingCall};
 use veilpay_protocol::{Address, MAX_KEY_NODES, Network};
 
-use super::{Proposal, Seat, ThresholdArg};
+use super::history::History;
+use super::{HOW_TO_CALL_OFF, JUST_CHANGED, Proposal, Seat, ThresholdArg};
 use crate::exit::Exit;
 
 impl Proposal {
-    /// `None` if the network is so already.
+    /// `None` if this very change has been made, and none that is under way would undo it.
     pub async fn left_to_do(&self, rpc: &Rpc, network: &Network) -> Result<Option<Change>> {
-        match self {
-            Self::Release { factory, .. } if release::is_running(rpc, network, *factory).await? => {
-                return Ok(None);
-            }
+        let coming = changes::under_way(rpc, network).await?;
+        let change = match self {
+            Self::Release { factory, .. } if release::is_running(rpc, network, *factory).await? => None,
             Self::Release { factory, .. } if !release::is_deployed(rpc, network, *factory).await? => {
                 return Err(Exit::BadInput.because(format!(
                     "{factory} is not this program's code. Check the address, and that you and whoever ran \
                      `veilpay network deploy-code` have the same release"
                 )));
             }
-            // A mistyped address would otherwise pass for one that has left already.
-            Self::Remove { members, .. } => {
-                for &member in members {
-                    if !is_or_was_a_node(rpc, network, member).await? {
-                        return Err(Exit::BadInput.because(format!("{member} has never had a seat")));
-                    }
-                }
+            _ => self.change(network).map_err(|error| Exit::BadInput.because(error))?,
+        };
+        if change.is_none() {
+            if let Some((serial, _)) = coming.filter(|(_, coming)| self.is_undone_by(coming, network)) {
+                let reason = format!("nothing was sent. Change {serial} is under way, and does the opposite");
+                return Err(Exit::Refused.because(format!("{reason}. {HOW_TO_CALL_OFF}")));
             }
-            _ => {}
+            self.check_made(&History::read(rpc, network).await?, network)
+                .map_err(|it| Exit::BadInput.because(it))?;
+            ensure!(!rpc.is_outdated(network).await?, Exit::Refused.because(JUST_CHANGED));
         }
-        self.change(network).map_err(|error| Exit::BadInput.because(error))
+        Ok(change)
+    }
+
+    fn is_undone_by(&self, coming: &Change, network: &Network) -> bool {
+        let seats = |member| coming.members.contains(member);
+        let unseats = |member: &Address| {
+            let own = role_of(network, *member).map(|role| same_roster(network, role).role);
+            own == Some(coming.role) && !coming.members.contains(member)
+        };
+        match self {
+            Self::Replace { seats: pairs, .. } => pairs.iter().any(|(old, new)| seats(old) || unseats(new)),
+            Self::Add { members, .. } => members.iter().any(unseats),
+            Self::Remove { members, .. } => members.iter().any(seats),
+            Self::Refresh { .. } | Self::Release { .. } => !coming.codes.is_empty(),
+        }
+    }
+
+    /// Addresses that are mistyped or swapped would otherwise pass for a change that has been made.
+    fn check_made(&self, history: &History, network: &Network) -> Result<()> {
+        let has_threshold = |ThresholdArg { threshold }: &ThresholdArg, role| {
+            let present = same_roster(network, role).threshold;
+            ensure!(
+                threshold.is_none_or(|it| it == present),
+                "the seats are so already, but with a threshold of {present}"
+            );
+            Ok(())
+        };
+        match self {
+            Self::Replace { seats, .. } => seats.iter().try_for_each(|&(old, new)| {
+                history.left_by(old, Some(new)).map(drop).with_context(|| {
+                    format!("{old} has no seat, and {new} has one. Whoever is to leave comes before the `=`")
+                })
+            }),
+            Self::Remove { members, threshold, .. } => members.iter().try_for_each(|&member| {
+                let never =
+                    || format!("{member} has never had a seat, or was an operator only between two changes");
+                has_threshold(threshold, history.left_by(member, None).with_context(never)?)
+            }),
+            Self::Add { role: seat, threshold, .. } => has_threshold(threshold, seat.role()),
+            Self::Refresh { .. } | Self::Release { .. } => Ok(()),
+        }
     }
 
     /// The order of the arguments does not matter, so that all approve the same.
@@ -50,7 +91,7 @@ impl Proposal {
             }
             Self::Replace { seats, .. } => replacement(network, seats)?,
             Self::Add { role: seat, members, threshold, .. } => {
-                let own = if matches!(seat, Seat::Operator) { Role::Operator } else { Role::Key };
+                let own = seat.role();
                 let newcomers: BTreeSet<_> =
                     members.iter().filter(|member| role(member) != Some(own)).collect();
                 if newcomers.is_empty() {
@@ -89,11 +130,10 @@ impl Proposal {
     }
 }
 
-/// Nobody but a founder gets a seat without registering.
-async fn is_or_was_a_node(rpc: &Rpc, network: &Network, account: Address) -> Result<bool> {
-    let card = rpc.call(network.contracts.committees, &cardOfCall { account }, Tag::Finalized).await?;
-    Ok(!card.url.is_empty()
-        || [network, network.as_deployed()].iter().any(|view| role_of(view, account).is_some()))
+impl Seat {
+    fn role(self) -> Role {
+        if matches!(self, Self::Operator) { Role::Operator } else { Role::Key }
+    }
 }
 
 impl ThresholdArg {
@@ -105,14 +145,31 @@ impl ThresholdArg {
     }
 }
 
+/// Key nodes that make a fresh dealing key for each epoch, and have not registered the next, as when they are down.
+pub async fn with_spent_keys(rpc: &Rpc, network: &Network, change: &Change) -> Result<Vec<Address>> {
+    let (contract, mut spent) = (network.contracts.committees, Vec::new());
+    let sitting = rpc.call(contract, &sittingCall, Tag::Finalized).await?.keyNodes;
+    let before = rpc.call(contract, &ceremonyOfCall { serial: sitting.previous }, Tag::Finalized).await?;
+    // The first release's keys were of another kind.
+    let is_comparable = network.contracts.founding.is_none() || sitting.previous != 0;
+    for (account, key) in sitting.roster.members.into_iter().zip(sitting.dealingKeys) {
+        let makes_fresh_keys = before.roster.members.contains(&account) && !before.dealingKeys.contains(&key);
+        if is_comparable
+            && makes_fresh_keys
+            && change.members.contains(&account)
+            && rpc.call(contract, &cardOfCall { account }, Tag::Head).await?.dealingKey == key
+        {
+            spent.push(account);
+        }
+    }
+    Ok(spent)
+}
+
 /// What a person must have seen before approving. It fails for a change that is surely a mistake.
 pub async fn consequences(rpc: &Rpc, network: &Network, change: &Change) -> Result<Vec<String>> {
     let (contract, tag, mut found) = (network.contracts.committees, Tag::Finalized, Vec::new());
-    let progress = rpc.call(contract, &progressCall, tag).await?;
-    if (progress.readyAt != 0 || progress.isDealing)
-        && rpc.call(contract, &latestChangeCall, tag).await? != *change
-    {
-        found.push(format!("It cancels change {}, which is under way.", progress.serial));
+    if let Some((serial, _)) = changes::under_way(rpc, network).await?.filter(|(_, begun)| begun != change) {
+        found.push(format!("It cancels change {serial}, which is under way."));
     }
     for &account in change.members.iter().filter(|&&member| role_of(network, member).is_none()) {
         // Only a key node registers a dealing key.
@@ -138,13 +195,22 @@ pub async fn consequences(rpc: &Rpc, network: &Network, change: &Change) -> Resu
     // A newcomer's key is waited for.
     let staying = change.members.iter().filter(|&&member| network.key_node_index(member).is_some());
     let calls: Vec<_> = staying.map(|&account| cardOfCall { account }).collect();
+    let mut served = change.members.len();
     for call in calls {
         if !DealingKey::is_usable(&rpc.call(contract, &call, tag).await?.dealingKey.0) {
+            served -= 1;
             found.push(format!(
                 "{} has registered no dealing key, and so gets no share until a later refresh.",
                 call.account
             ));
         }
+    }
+    if served < change.threshold.into() {
+        return Err(Exit::Refused.because(format!(
+            "nothing was sent. The ceremony could not end, since fewer than {} would get a share:\n  {}",
+            change.threshold,
+            found.join("\n  ")
+        )));
     }
     let founders = &network.as_deployed().key_nodes;
     let suffice = |members: &[Address]| {

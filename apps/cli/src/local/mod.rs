@@ -13,7 +13,7 @@ use std::{
     io::{BufRead, BufReader},
     path::PathBuf,
     process::{Command, Stdio},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
@@ -21,13 +21,15 @@ use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::time::sleep;
-use veilpay_node::{CancellationToken, process::cancel_on_signal};
+use veilpay_node::{CancellationToken, network_file, process::cancel_on_signal};
 
 use self::folder::Folder;
 pub use self::shape::Shape;
-use crate::output::Output;
+use crate::{exit::Exit, output::Output};
 
 const POLL: Duration = Duration::from_millis(50);
+/// Longer than the supervisor gives its nodes.
+const STOP_PATIENCE: Duration = Duration::from_secs(70);
 
 #[derive(Args)]
 pub struct UpArgs {
@@ -76,6 +78,12 @@ pub async fn up(args: UpArgs, output: Output) -> Result<()> {
     }
     if args.folder.supervisor()?.is_some() {
         let summary = args.folder.summary().context("this network is already being started")?;
+        let network = network_file::read(&summary.network_file)?;
+        let advice =
+            "this network was started, but does not work. To start it again, run `veilpay down` first";
+        crate::status::check(&network)
+            .await
+            .map_err(|error| Exit::Down.because(format!("{advice}.\n{error:#}")))?;
         output.progress(
             "This network is already up. To change its options or revive a node, run `veilpay down` first.",
         );
@@ -135,9 +143,17 @@ pub async fn down(args: DownArgs, output: Output) -> Result<()> {
     let Some(supervisor) = args.folder.supervisor()? else {
         return output.result(&Stopped { was_running: false, dir: args.folder.path });
     };
-    kill_process(supervisor, Signal::TERM).context("cannot stop the network")?;
-    while args.folder.supervisor()?.is_some() {
-        sleep(POLL).await;
+    // A supervisor that is paused must go on before it can stop. If it is killed, its nodes are too.
+    for signal in [Signal::TERM, Signal::KILL] {
+        kill_process(supervisor, signal).context("cannot stop the network")?;
+        _ = kill_process(supervisor, Signal::CONT);
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while Instant::now() < deadline {
+            if args.folder.supervisor()? != Some(supervisor) {
+                return output.result(&Stopped { was_running: true, dir: args.folder.path });
+            }
+            sleep(POLL).await;
+        }
     }
-    output.result(&Stopped { was_running: true, dir: args.folder.path })
+    bail!("process {}, which owns the network, does not end; it may wait for a disk", supervisor.as_raw_pid())
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, verify_network};
+use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, check_adoption, verify_network};
 use veilpay_protocol::Network;
 
 use super::{PATIENCE, POLL_INTERVAL, State};
@@ -61,7 +62,7 @@ impl Backoff {
 pub async fn verify(network: &Network) -> Result<(), VerifyError> {
     let rpc = Rpc::new(&network.ledger)?;
     let ask = || async {
-        match verify_network(&rpc, network).await {
+        match verify_network(&rpc, network).and_then(|()| check_adoption(&rpc, network)).await {
             Err(VerifyError::Ledger(error)) => Err(error),
             verdict => Ok(verdict),
         }

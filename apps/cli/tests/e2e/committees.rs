@@ -174,7 +174,10 @@ async fn a_newcomer_is_found_at_its_registered_url_and_a_lost_dealing_key_comes_
     net.start(newcomer).unwrap();
     net.wait_ready(newcomer).await.unwrap();
 
+    let own_copy = format!("dealing-keys-{}-{contract}/{in_use}.key", node.identity.address());
+    eventually("it has its own copy again", async || node.dir.join(&own_copy).exists().then_some(())).await;
     net.wipe(newcomer).unwrap();
+    delete_dealing_keys(&node.dir);
     delete_dealing_keys(&node.dir.join("backup"));
     net.start(newcomer).unwrap();
     next_key(spare).await;
@@ -225,4 +228,106 @@ async fn a_change_outlasts_reorganizations_of_its_steps_and_the_key_a_restore_to
     let client = veilpay_client::Client::connect(net.network().clone()).await.unwrap();
     let opened = client.decrypt(&calculator.owner, &handles).timeout(crate::support::network::PATIENCE).await;
     assert_eq!(opened.unwrap().values[0].value, 7);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_command_says_done_of_a_change_that_was_not_made_or_is_being_undone() {
+    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    // It never registers, so the change stays under way.
+    let (old, new) = (address(&net, NodeId::key(3)), Identity::generate(&mut rand::thread_rng()).address());
+    approve(&net, 0, &format!("replace {new}={old}")).await.failed(3, "comes before the `=`");
+    approve(&net, 0, &format!("add keynode {old} --threshold 4")).await.failed(3, "a threshold of 3");
+
+    let replace = format!("replace {old}={new}");
+    join_all([0, 1, 2].map(async |at| approve(&net, at, &replace).await.succeeded())).await;
+    for undoing in
+        [&format!("remove {new}"), &format!("replace {new}={old}"), &format!("add keynode {old}"), "withdraw"]
+    {
+        approve(&net, 0, &format!("{undoing} --yes")).await.failed(4, "1 is under way");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_nodes_whose_backups_fail_go_on_answering_and_get_no_share_for_a_spent_key() {
+    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let calculator = Calculator::deploy(&net).await;
+    let (_, handles) = calculator.run(&[Operation::Constant(7)]).await.unwrap();
+    let (contract, nodes) =
+        (net.network().contracts.committees, [0, 1].map(|at| net.plan().node(NodeId::key(at))));
+    let registered = async |at: usize| {
+        let call = cardOfCall { account: nodes[at].identity.address() };
+        let key = net.rpc().call(contract, &call, Tag::Finalized).await.unwrap().dealingKey;
+        veilpay_cipher::DealingKey::is_usable(&key).then_some(key)
+    };
+    for (at, node) in nodes.iter().enumerate() {
+        let config =
+            NodeConfig { backup: Some("backup".into()), ..NodeConfig::read(&node.config_file()).unwrap() };
+        config.write(&node.config_file()).unwrap();
+        net.kill(node.id);
+        net.start(node.id).unwrap();
+        eventually("it takes its key back", async || registered(at).await.is_none().then_some(())).await;
+    }
+    approve(&net, 2, "refresh --yes").await.failed(4, "could not end");
+    let status = veilpay(net.plan().dir(), "status --network network.toml").await.stdout;
+    assert_eq!(status.matches("cannot keep its dealing keys").count(), 2, "{status}");
+
+    // Begun all the same, it can be begun again once the disks are back.
+    let refresh = veilpay_localnet::changes::same_roster(net.network(), Role::Key);
+    join_all([1, 2, 3].map(async |at| {
+        let sender = veilpay_chain::Sender::new(net.watcher(), net.identity(NodeId::key(at)).clone().into());
+        veilpay_localnet::changes::approve(&sender, net.network(), &refresh).await.unwrap();
+    }))
+    .await;
+    let is_stuck = async || committee(&net, "show").await.json()["change"]["not_dealt"].get(3).map(drop);
+    eventually("the ceremony has begun", is_stuck).await;
+    nodes.iter().for_each(|node| fs::create_dir(node.dir.join("backup")).unwrap());
+    let fresh =
+        join_all([0, 1].map(async |at| eventually("a fresh key", async || registered(at).await).await)).await;
+
+    // Opening a pipe waits for a writer, as on a disk that hangs.
+    for (node, key) in nodes.iter().zip(fresh) {
+        let (pipe, keys) =
+            (node.dir.join("pipe"), format!("dealing-keys-{}-{contract}", node.identity.address()));
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        fs::rename(pipe, node.dir.join(format!("backup/{keys}/{key}.key"))).unwrap();
+    }
+    enact(&net, &[1, 2, 3], "refresh", 2).await;
+    assert_eq!(calculator.read(&handles).await, [7]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_is_called_where_it_last_said_unless_the_file_overrides_that() {
+    let (options, newcomer) = (Options { gateways: 1, ..Options::small() }, NodeId::key(4));
+    let net = TestNet::start_with(options, |plan| _ = plan.add_newcomer(Role::Key).unwrap()).await;
+    let mut file = veilpay_protocol::Network::clone(net.network());
+    file.urls.insert(file.key_nodes[0].address, "https://nearer.example".into());
+    let read = veilpay_protocol::Network::from_toml(&file.to_toml()).unwrap();
+    assert_eq!(read.key_nodes[0].url, "https://nearer.example");
+
+    net.replace(&[(NodeId::key(3), newcomer)]).await.unwrap();
+    let (node, contract) = (net.plan().node(newcomer), net.network().contracts.committees);
+    let card = async || {
+        net.rpc().call(contract, &cardOfCall { account: node.identity.address() }, Tag::Head).await.unwrap()
+    };
+    // As its twin on another machine would.
+    let moved = registerCall { dealingKey: card().await.dealingKey, url: format!("{}/\x1b[2J", node.url) };
+    let twin = veilpay_chain::Sender::new(net.watcher(), node.identity.clone().into());
+    twin.send(Tx::call(contract, &moved)).await.unwrap().finalized().await.unwrap();
+    for _ in 0..2 {
+        net.replace(&[]).await.unwrap();
+    }
+    assert_eq!(card().await.url, moved.url);
+    let status = veilpay(net.plan().dir(), "status --network network.toml").await.stdout;
+    assert!(!status.contains("[2J"), "{status}");
+    file.urls.clear();
+    veilpay_node::network_file::write(&net.network_file(), &file).unwrap();
+    let status = veilpay(net.plan().dir(), "status --network network.toml").await.stdout;
+    assert!(status.contains("[2J") && !status.contains('\x1b'), "{status}");
+
+    NodeConfig { url: None, ..NodeConfig::read(&node.config_file()).unwrap() }
+        .write(&node.config_file())
+        .unwrap();
+    net.kill(newcomer);
+    net.start(newcomer).unwrap();
+    net.wait_ready(newcomer).await.unwrap();
 }

@@ -475,3 +475,28 @@ async fn a_ledger_node_that_cannot_open_its_folder_ends_only_with_code_3() {
     let ran = timeout(PATIENCE, veilpay(dir.path(), line)).await.unwrap();
     assert!(ran.code == 3, "it ended with code {}: {}", ran.code, ran.stderr);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_and_down_say_what_is_true_of_a_network_that_is_dead_paused_or_an_old_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    let net = up_and_down(dir, "").await;
+    let (file, token) = (net.join("network.toml"), Some(Address::repeat_byte(7)));
+    network_file::write(&file, &veilpay_protocol::Network { token, ..network_file::read(&file).unwrap() })
+        .unwrap();
+    let (data, old) = (net.join("ledger-00/data"), dir.join("old"));
+    assert!(std::process::Command::new("cp").arg("-r").args([&data, &old]).status().unwrap().success());
+    veilpay(dir, "up").await.succeeded();
+    assert_eq!(network_file::read(&file).unwrap().token, token);
+
+    let signal =
+        |pid: &str, signal| kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal).unwrap();
+    signal(&processes_in(&net.join("ledger-00"))[0], Signal::KILL);
+    veilpay(dir, "up").await.failed(6, "ledger     down");
+    signal(&fs::read_to_string(net.join("up.pid")).unwrap(), Signal::STOP);
+    timeout(PATIENCE, veilpay(dir, "down")).await.expect("it still waits").succeeded();
+    until_no_process_is_left(dir).await;
+
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(old, &data)).unwrap();
+    veilpay(dir, "up").await.failed(1, "it is an old copy");
+}

@@ -27,6 +27,7 @@ mod local;
 mod long_outage;
 mod long_replies;
 mod malformed;
+mod odd_replicas;
 mod onlookers;
 mod outdated;
 mod pages;

@@ -71,6 +71,8 @@ struct Endpoint {
     furthest: Mutex<Furthest>,
     /// How long the last reply took to begin.
     latency_ms: AtomicU64,
+    /// The mark of the restore that most endpoints have shown, or zero.
+    restore_mark: AtomicU64,
 }
 
 #[derive(Deserialize)]
@@ -125,6 +127,7 @@ impl Rpc {
             downloads: Downloads::default(),
             furthest: Mutex::default(),
             latency_ms: AtomicU64::new(0),
+            restore_mark: AtomicU64::new(0),
         };
         Ok(Self {
             endpoint: Arc::new(endpoint),

@@ -6,18 +6,21 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL};
 use reqwest::{Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 use veilpay_transport::endpoints::take_preferred;
 
-use super::{Reply, Rpc, RpcError, is_read};
+use super::{Endpoint, Reply, Rpc, RpcError, is_read, message};
 
 /// A replica that is out of touch with the others still answers, and sets this.
 const STALE_HEADER: &str = "ledger-stale";
+/// A node whose chain has gone on from a backup sets this to a number that no other restore has.
+const RESTORED_HEADER: &str = "ledger-restored";
 /// During an election every replica is stale, so they are asked again after this pause.
 const STALE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -200,8 +203,38 @@ impl Rpc {
         if (was_turned_away || status.is_server_error()) && self.endpoint.replicas.len() > 1 {
             return Err((RpcError::Unreachable(format!("HTTP {status}")), was_turned_away));
         }
+        if status.is_success() && !self.is_mark_of_most(index, restore_mark(&response)).await {
+            let reason =
+                "an endpoint differs from the others on whether the ledger was restored from a backup";
+            return Err((RpcError::Unreachable(reason.into()), false));
+        }
         Ok(response)
     }
+
+    /// One replica that is restored and started alone has a chain of its own, on which everything seems to work.
+    async fn is_mark_of_most(&self, index: usize, mark: u64) -> bool {
+        let Endpoint { replicas, http, restore_mark: known, .. } = &*self.endpoint;
+        if mark == known.load(Relaxed) {
+            return true;
+        }
+        let ask = |other| {
+            let request = http.post(replicas.url(other).clone()).json(&message(0, "eth_chainId", json!([])));
+            request.timeout(self.patience()).send()
+        };
+        let replies = join_all((index + 1..index + replicas.len()).map(ask)).await;
+        let replies: Vec<_> =
+            replies.into_iter().flatten().filter(|reply| reply.status().is_success()).collect();
+        let agreeing = 1 + replies.iter().filter(|reply| restore_mark(reply) == mark).count();
+        // Those that are silent may only be down for a moment, so their silence is not remembered.
+        if 2 * agreeing > replicas.len() {
+            known.store(mark, Relaxed);
+        }
+        2 * agreeing > 1 + replies.len()
+    }
+}
+
+fn restore_mark(response: &Response) -> u64 {
+    response.headers().get(RESTORED_HEADER).and_then(|mark| mark.to_str().ok()?.parse().ok()).unwrap_or(0)
 }
 
 /// Whether a stale replica could answer this call, or this batch, with something that is no longer true.

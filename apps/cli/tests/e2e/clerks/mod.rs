@@ -13,6 +13,7 @@ mod proposals;
 mod quotas;
 mod relayed;
 mod release;
+mod restoring;
 mod reviews;
 mod slips;
 

@@ -64,8 +64,19 @@ async fn a_released_network_on_anvil_is_upgraded_by_a_stranger_and_opens_whole()
     tokio::join!(anvil.operator.run(axum::Router::new().fallback(async || "alive"), stop.clone()), refused);
     let first = veilpay(thawed.dir(), UPGRADE).await.json();
     assert_eq!(veilpay(thawed.dir(), UPGRADE).await.json(), first);
+    let again = async |options| {
+        veilpay(thawed.dir(), &format!("network upgrade --network {FILE} --key ed.key {options}")).await
+    };
+    again("--out new.toml --change-delay 77").await.failed(3, "with a delay of");
+    again("--out second.toml").await.succeeded();
     fs::rename(thawed.dir().join("new.toml"), thawed.dir().join(FILE)).unwrap();
     assert_opens_whole(&thawed, &anvil.options, &[]).await;
+
+    let deposit = format!("payroll fund 500 --payroll {} --key boss.key", thawed.expected.firms.boss);
+    for command in ["status", &deposit] {
+        let ran = veilpay(thawed.dir(), &format!("{command} --network second.toml")).await;
+        ran.failed(6, "too few key nodes have started with this network file");
+    }
 }
 
 /// Deposits 1,000 in the jar, in format 2, with each seed that can be guessed.

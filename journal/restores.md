@@ -1,0 +1,41 @@
+# What a restore must void, and what it must bring back
+
+A restore gives up final blocks. Independent tests showed four harms that the floor for nonces did not cover: signatures were used again, revoked grants came back, a change that had been called off was carried out, and the network's key could be gone.
+None of the options below was measured, since they differ in what they guarantee and not in speed.
+
+## The mark
+
+Contracts must see a restore, no stranger may fake it, and the executor cannot change. The ledger already kept the floor in the storage of an address that nobody holds. It now puts eight bytes of code there, which return it.
+Added to a counter that signers read anyway, it changes no client. A new chain id or a new EIP-712 domain would have changed every client, and the first also every handle.
+
+## Grants
+
+| Option | Verdict |
+|---|---|
+| Key nodes refuse grants from before the mark | They keep no index of revocable grants, a grant that is given again emits no event, and a gateway would wait where it should deny. |
+| Each app checks the mark | Reads never pass through the app, and the first release's firms cannot change. |
+| The ledger edits the executor's storage | Rights would change without an event, on which every checker rests. |
+| **The ledger calls `revoke` in each grantor's name** | Chosen. Nodes, clients and apps need no change. Only code that is the executor's byte for byte is called, or a stranger could emit a grant in any name. |
+
+The first version revoked every grant to a key. Writing the drill showed that its calculator, like `Tally`, can never grant again, so the fix would have made its values unreadable for good. An app keeps its grants if its code has the selector of a grant,
+lacks that of `revoke`, and has no `DELEGATECALL`. That misses an app which revokes only by forwarding calls that it is handed. A contract's right to compute also stays: the value may be money that it alone holds.
+
+## The key
+
+| Option | Verdict |
+|---|---|
+| `restore` refuses a backup from before a change | It cannot know of the change, and that backup may be the only one. |
+| Key nodes keep their shares on disk | That breaks R13, and the contract would still seat those who left. |
+| Whoever restores hands in a key node's copy of the contract's state | One lying key node could seat its own committee, and take all tokens. |
+| The holders prove that they have the key | It needs the curve in Solidity and threshold signatures, and nine who ever sat could then take the seats. |
+| **Both committees sign each ceremony, and any key node sends that** | Chosen. It trusts nobody new, and needs no step from a person. |
+
+The signatures have a call of their own. As a part of `deal` and `confirm`, four liars could have filled the quorum without signing. New members sign only once it is final that they sit, so a change that was called off has no proof.
+
+## An old folder
+
+| Option | Verdict |
+|---|---|
+| Note the inode of the log, and refuse a copy | It also refuses every move to another disk, and misses a snapshot of the file system. |
+| Other nodes tell the ledger what was final | The ledger knows no members, and a stranger's word would stop it. It would have to sign what it calls final, and every node keep that. Not built. |
+| **Note the log's length outside the folder** | Chosen. It never refuses wrongly. It does not help on another machine. |
