@@ -387,7 +387,6 @@ fn a_sender_that_uses_all_that_is_forgiven_leaves_another_twenty_transactions_a_
                 passed += [first].into_iter().chain(second).map(run).max().unwrap();
             }
             let included = rig.nonces[1] - before;
-            println!("FIG {times_ms:?} {included}");
             assert!(included >= 20, "only {included} in block {block}, beside runs of {times_ms:?} ms");
             rig.seal(block);
         }
