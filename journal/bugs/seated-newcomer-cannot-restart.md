@@ -7,6 +7,6 @@
 
 **Cause.** It judged by the founders in the network file.
 
-**Fix.** It asks the ledger first, and so waits for that.
+**Fix.** It asks the ledger first. Waiting for that without a limit hid a wrong key behind a ledger that was down, which an existing test caught. So it gives up after 20 s, unless its data folder notes that it has sat.
 
 **Test.** `a_member_is_called_where_it_last_said_unless_the_file_overrides_that`.

@@ -10,7 +10,7 @@ use std::{cell::RefCell, cmp::Ordering, convert::Infallible, env, pin::pin, sync
 
 use anyhow::{Context as _, Result, anyhow};
 use axum::Router;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use veilpay_chain::{Rpc, RpcError, Sender, Tag, Tx, Watcher};
 use veilpay_localnet::{
     Role,
@@ -18,6 +18,7 @@ use veilpay_localnet::{
 };
 use veilpay_node::{
     BadConfig, Context, NodeConfig, Peer, cleartext::is_safe_for_credentials, process::start_again_with,
+    whole_file,
 };
 use veilpay_protocol::Network;
 use veilpay_protocol::abi::Committees::{cardOfCall, epochsCall, registerCall};
@@ -27,6 +28,7 @@ const HAS_CHANGED: &str = "VEILPAY_COMMITTEES_HAVE_CHANGED";
 const POLL: Duration = Duration::from_millis(500);
 /// While a change waits for finality. Reads wait from the first nodes' restart to the last ones'.
 const CLOSE_POLL: Duration = Duration::from_millis(50);
+const STRANGERS_PATIENCE: Duration = Duration::from_secs(20);
 const REGISTER_PAUSE: Duration = Duration::from_secs(5);
 
 /// Runs an operator, key node or gateway until it is shut down.
@@ -38,13 +40,25 @@ pub async fn follow(
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
     let address = ctx.identity.address();
     let sits_in = |view: &Network| role == Role::Gateway || role_of(view, address) == Some(role);
+    let was_seated = ctx.data_dir.join(format!("seated-{address}"));
     // The file lists only the founders, so it cannot show that a node has no seat.
-    if (env::var_os(HAS_CHANGED).is_some() || (!sits_in(&ctx.network) && ctx.config().url.is_none()))
-        && ctx.shutdown.clone().run_until_cancelled(read_view(&mut ctx, role, &rpc)).await.is_none()
-    {
-        return Ok(());
+    if env::var_os(HAS_CHANGED).is_some() || (!sits_in(&ctx.network) && ctx.config().url.is_none()) {
+        // Any other is more likely to have the wrong key, which must not hide behind a ledger that is down.
+        let may_wait = env::var_os(HAS_CHANGED).is_some() || was_seated.exists();
+        let shutdown = ctx.shutdown.clone();
+        let read = timeout(
+            if may_wait { Duration::MAX } else { STRANGERS_PATIENCE },
+            read_view(&mut ctx, role, &rpc),
+        );
+        let Some(read) = shutdown.run_until_cancelled(read).await else { return Ok(()) };
+        let unknown =
+            format!("{address} is not a founder, and the ledger does not say whether it has joined since");
+        read.ok().context(unknown).context(BadConfig)?;
     }
     let has_seat = sits_in(&ctx.network);
+    if has_seat && !sits_in(ctx.network.as_deployed()) {
+        _ = whole_file::create(&was_seated, whole_file::PUBLIC, &[]);
+    }
     if !has_seat {
         let member = if role == Role::Operator { "an operator" } else { "a key node" };
         if ctx.config().url.is_none() {

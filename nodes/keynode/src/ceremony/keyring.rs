@@ -50,7 +50,7 @@ impl Keyring {
             Ok(_) => format!("{} is damaged", path.display()),
             Err(error) => format!("{error:#}"),
         };
-        Vec::from_iter(self.folders().map(|folder| explain(path_of(folder, public)))).join("; ")
+        Vec::from_iter(self.folders().rev().map(|folder| explain(path_of(folder, public)))).join("; ")
     }
 
     /// Whether a node that makes fresh keys has to replace the one that is `registered`.
@@ -115,7 +115,7 @@ impl Keyring {
         Ok(())
     }
 
-    fn folders(&self) -> impl Iterator<Item = &PathBuf> {
+    fn folders(&self) -> impl DoubleEndedIterator<Item = &PathBuf> {
         std::iter::once(&self.own).chain(&self.backup)
     }
 }
