@@ -1,6 +1,6 @@
 //! Reads the costliest files that the limits allow, and fails if one takes over 10 s or 1 GB.
 //!
-//! Each is read in a process of its own, and twice, as the command line and the page do. It needs Linux's `/proc`.
+//! Each is read in a process of its own. It needs Linux's `/proc`.
 
 #[path = "../tests/clerks/xlsx.rs"]
 mod xlsx;
@@ -40,7 +40,7 @@ const CASES: [Case; 21] = [
         book(1, &workers(50_000, &"<c><v>46000</v></c>".repeat(97)), "m/d/yy", "")
     }),
     ("cells that share a text", || {
-        book(1, &workers(50_000, &r#"<c t="s"><v>0</v></c>"#.repeat(97)), "", "in in in in in 1.25")
+        book(1, &workers(50_000, &r#"<c t="s"><v>0</v></c>"#.repeat(97)), "", "in abc in abc in 12")
     }),
     ("cells that share a long text", || {
         book(1, &workers(50_000, &r#"<c t="s"><v>0</v></c>"#.repeat(97)), "", &"in ".repeat(100))
@@ -80,11 +80,10 @@ fn measure(name: &str) -> io::Result<bool> {
     let mut file = Vec::new();
     io::stdin().read_to_end(&mut file)?;
     let began = Instant::now();
-    let read = |()| match Layout::default().payments(&file) {
+    let outcome = match Layout::default().payments(&file) {
         Ok(sheet) => format!("{} workers", sheet.rows.len()),
         Err(error) => error.0[0].reason.clone(),
     };
-    let [_, outcome] = [(); 2].map(read);
     let (seconds, status) = (began.elapsed().as_secs_f64(), fs::read_to_string("/proc/self/status")?);
     let peak =
         status.lines().find_map(|it| it.strip_prefix("VmHWM:")?.trim_end_matches("kB").trim().parse().ok());

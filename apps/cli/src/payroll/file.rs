@@ -1,6 +1,6 @@
 //! The file of workers that a command reads, and what its user says about it.
 
-use std::{fs::File, io::Read, path::PathBuf};
+use std::{any::Any, fs::File, io::Read, path::PathBuf, sync::Mutex};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -29,6 +29,8 @@ pub struct FileArgs {
     /// In a pay file, add up the bonuses of a worker who has several lines
     #[arg(long)]
     add_up: bool,
+    #[arg(skip)]
+    kept: Mutex<Option<Box<dyn Any + Send>>>,
 }
 
 fn parse_column(text: &str) -> Result<(Field, String), &'static str> {
@@ -37,7 +39,15 @@ fn parse_column(text: &str) -> Result<(Field, String), &'static str> {
 }
 
 impl FileArgs {
-    pub fn read<T>(&self, parse: fn(&Layout, &[u8]) -> Result<T, SheetError>) -> Result<T> {
+    /// Has the next [`read`](Self::read) of this kind give `parsed`, since a large file takes seconds, and a pipe can be read only once.
+    pub fn keep(&self, parsed: impl Any + Send) {
+        *self.kept.lock().unwrap() = Some(Box::new(parsed));
+    }
+
+    pub fn read<T: Any>(&self, parse: fn(&Layout, &[u8]) -> Result<T, SheetError>) -> Result<T> {
+        if let Some(Ok(kept)) = self.kept.lock().unwrap().take().map(|it| it.downcast()) {
+            return Ok(*kept);
+        }
         let (name, mut bytes) = (self.file.display(), Vec::new());
         // One byte too many is enough to have it refused.
         File::open(&self.file)

@@ -163,11 +163,15 @@ impl Command {
     fn check_files(&self) -> Result<()> {
         use veilpay_payroll::sheet::Layout;
         match self {
-            Self::Hire { file, .. } => file.read(Layout::hires).map(drop),
-            Self::Pay { file, .. } => file.read(Layout::payments).map(drop),
-            Self::Change(Change::GrantTax { file, .. }) => file.read(Layout::workers).map(drop),
-            Self::New(NewCommand::DismissFile { file, .. }) => file.read(Layout::leavers).map(drop),
-            Self::New(NewCommand::Terms { file, .. }) => file.read(Layout::new_terms).map(drop),
+            Self::Hire { file, .. } => {
+                file.read(Layout::any_hires).map(|it| it.map_or((), |it| file.keep(it)))
+            }
+            Self::Pay { file, .. } => file.read(Layout::payments).map(|it| file.keep(it)),
+            Self::Change(Change::GrantTax { file, .. }) => file.read(Layout::workers).map(|it| file.keep(it)),
+            Self::New(NewCommand::DismissFile { file, .. }) => {
+                file.read(Layout::leavers).map(|it| file.keep(it))
+            }
+            Self::New(NewCommand::Terms { file, .. }) => file.read(Layout::new_terms).map(|it| file.keep(it)),
             Self::Change(Change::Rates { rates, .. }) => rates.check().map(drop),
             _ => Ok(()),
         }

@@ -19,6 +19,7 @@ use super::{
 use crate::{AMOUNT_LIMBS, Cents};
 
 const HIRE: Form = Form { required: Some(Salary), amounts: &[Limit], texts: &[] };
+const NAMED_HIRE: Form = Form { texts: NAMES, ..HIRE };
 const REGULAR: Form = Form { required: Some(Bonus), amounts: &[], texts: &[] };
 /// Its bonus only says what part of the gross is one. That may be negative, so it is read apart.
 const ITEMISED: Form = Form {
@@ -112,9 +113,15 @@ impl Layout {
 
     /// Like [`hires`](Self::hires), with the names.
     pub fn newcomers(&self, file: &[u8]) -> Result<Sheet<Newcomer>, SheetError> {
-        self.read(&self.open(file)?, Form { texts: NAMES, ..HIRE }, |cells| {
-            Ok(Newcomer { name: name(cells), terms: terms(cells) })
-        })
+        self.read(&self.open(file)?, NAMED_HIRE, newcomer)
+    }
+
+    /// Fails only if no firm could hire from the file. `None` if just one that takes no names could.
+    pub fn any_hires(&self, file: &[u8]) -> Result<Option<Sheet<Newcomer>>, SheetError> {
+        let table = self.open(file)?;
+        self.read(&table, NAMED_HIRE, newcomer)
+            .map(Some)
+            .or_else(|_| self.read(&table, HIRE, |_| Ok(())).map(|_| None))
     }
 
     /// Reads new salaries, limits and names. An empty cell changes nothing.
@@ -179,6 +186,10 @@ impl Layout {
 
 fn terms(cells: &Cells) -> Terms {
     Terms { salary: cells.amount(Salary), limit: cells.amounts.get(&Limit).copied() }
+}
+
+fn newcomer(cells: &Cells) -> Result<Newcomer, String> {
+    Ok(Newcomer { name: name(cells), terms: terms(cells) })
 }
 
 fn name(cells: &Cells) -> String {

@@ -202,7 +202,8 @@ impl Watch {
         if self.role == Role::Approval {
             self.answered.push(line);
         }
-        if self.may_be_money(cell) {
+        let is_kept = self.may_be_money(cell);
+        if is_kept {
             self.column.numbers.push((line, clipped(text, 60).into()));
         }
         let has = |what: &str| format!("{} under {} {what}", quoted(text), quoted(&self.column.name));
@@ -212,7 +213,7 @@ impl Watch {
                 Some(Objection::Wrong(has("says that the amounts are not in dollars")))
             }
             Role::OtherParty => None,
-            _ if !on.wants_doubts => None,
+            _ if !on.wants_doubts || (is_kept && on.has_amounts) => None,
             _ if text.len() == 42 && begins_as_address(text) && !text.eq_ignore_ascii_case(on.address) => {
                 doubt("is a second address, which is not used")
             }

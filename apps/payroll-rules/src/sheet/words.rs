@@ -71,7 +71,10 @@ pub(super) fn has_other_currency(text: &str) -> bool {
 pub(super) fn says_other_unit(text: &str) -> bool {
     let (mut before, mut count) = ("", 0);
     for word in words(text) {
-        if before.eq_ignore_ascii_case("in") && (is_among(word, CURRENCIES) || is_among(word, UNITS)) {
+        if before.eq_ignore_ascii_case("in")
+            && word.len() > 2
+            && (is_among(word, CURRENCIES) || is_among(word, UNITS))
+        {
             return true;
         }
         (before, count) = (word, count + 1);
