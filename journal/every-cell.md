@@ -31,8 +31,13 @@ We compared the two on the 102 workbooks in calamine's own tests. That found thr
 | `ironcalc` | A whole spreadsheet engine, for the page to load. Not tried. |
 | **Our own, for digits, literals, currencies, dates and times** | Any other format is named. An amount must be both shown and held, so a mistake in applying a format cannot change it. |
 
+## Bounds
+
+Of the 21 files in `payroll-rules/examples/bounds.rs`, the slowest took 6.5 s and the largest 848 MB (one run, in a release build, on one core of a busy machine). The page was not measured, and reads a file twice.
+
 ## Wrong guesses
 
+- We took reading a file twice, once to check it and once to use it, for harmless. That made the costliest workbook take 19 s.
 - Leaving hidden rows out looked like "what its author sees". But a filter that was left on would then drop workers from a script's run, with only a warning.
 - A Check for a wrong name in a file of dismissals is none, since that command always has `--yes`.
 

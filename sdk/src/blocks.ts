@@ -13,6 +13,7 @@ import {
   RpcRequestError,
 } from 'viem'
 import { getBlock } from 'viem/actions'
+import { mayLackTheBlock, mayLackTheMethod } from './verdict.ts'
 
 /** The longest fork that a ledger is assumed ever to abandon. */
 export const MAX_FORK_BLOCKS = 256n
@@ -20,9 +21,6 @@ const HEADERS_AT_ONCE = 64n
 const REMEMBERED_HEADERS = 4096
 const RETRIES = 12
 const RETRY_PAUSE_STEP_MS = 2
-const BLOCK_NOT_FOUND_CODE = -32001
-const BLOCK_NOT_FOUND_WORDS =
-  /header (for hash )?not found|unknown block|beyond current head|BlockOutOfRange/
 
 export type BlockId = { number: bigint; hash: Hash }
 
@@ -32,20 +30,10 @@ export async function untilFound<T>(read: () => Promise<T>): Promise<T> {
     try {
       return await read()
     } catch (error) {
-      if (retry === RETRIES || !isMissing(error)) throw error
+      if (retry === RETRIES || !mayLackTheBlock(error)) throw error
       await new Promise((resolve) => setTimeout(resolve, retry * RETRY_PAUSE_STEP_MS))
     }
   }
-}
-
-function isMissing(error: unknown): boolean {
-  if (!(error instanceof Error)) return false
-  return (
-    error instanceof BlockNotFoundError ||
-    ('code' in error && error.code === BLOCK_NOT_FOUND_CODE) ||
-    BLOCK_NOT_FOUND_WORDS.test(error.message) ||
-    isMissing(error.cause)
-  )
 }
 
 /**
@@ -112,7 +100,8 @@ export async function getFinalHash(ledger: Client, number: bigint): Promise<Hash
     return (await ledger.request<{ ReturnType: Hash | null }>(call)) ?? undefined
   } catch (error) {
     // Any other ledger refuses the method, some with a code that viem has no class for.
-    if (!(error instanceof RpcError || error instanceof RpcRequestError)) throw error
+    if (!(error instanceof RpcError || error instanceof RpcRequestError || mayLackTheMethod(error)))
+      throw error
   }
   const finalized = await getBlock(ledger, { blockTag: 'finalized' })
   if (number > finalized.number) return undefined

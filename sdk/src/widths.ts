@@ -25,14 +25,13 @@ import type { Context } from './context.ts'
 import { WrongWidthError } from './errors.ts'
 import { INPUT_WIDTHS } from './handle.ts'
 import { inputsIn } from './program.ts'
+import { mayLackTheMethod } from './verdict.ts'
 
 type Call = { account?: Account | Address | null; to?: Address | null; data?: Hex; value?: bigint }
 type Simulated = { calls: { logs?: Log[] | null; returnData?: Hex | null }[] }[]
 
 const WRONG_WIDTH = toFunctionSelector('WrongWidth(uint8,uint8)')
 /** JSON-RPC's, EIP-1474's and EIP-1193's. Some providers have only words. */
-const UNSUPPORTED_CODES: unknown[] = [-32601, -32004, 4200]
-const UNSUPPORTED_WORDS = /not supported|unsupported/i
 
 /** The client's own ways to send a call, each of which now checks it first. */
 export function checkedSending(context: Context) {
@@ -69,13 +68,21 @@ async function checkWidths({ client, ledger, network }: Context, call: Call) {
   // Anvil cannot simulate a creation. Apps are created by a call to the registry.
   if (!account || !to || !mayHoldAnInput(data)) return
   const calls = [{ from: parseAccount(account).address, to, data, value: numberToHex(value) }]
-  const blocks = await readNewest(ledger, 'latest', (at) => {
-    const request = { method: 'eth_simulateV1', params: [{ blockStateCalls: [{ calls }] }, at] }
-    return ledger.request<{ ReturnType: Simulated }>(request)
-  }).catch((error): Simulated => {
-    if (UNSUPPORTED_CODES.includes(error.code) || UNSUPPORTED_WORDS.test(error.details)) return []
-    throw error
-  })
+  const simulate = () =>
+    readNewest(ledger, 'latest', (at) => {
+      const request = { method: 'eth_simulateV1', params: [{ blockStateCalls: [{ calls }] }, at] }
+      return ledger.request<{ ReturnType: Simulated }>(request)
+    })
+  const unlessRefused = (error: unknown) =>
+    mayLackTheMethod(error) ? undefined : Promise.reject(error)
+  let blocks = await simulate().catch(unlessRefused)
+  if (!blocks) {
+    // An endpoint that has the head's state, and still refuses, does not serve the method.
+    await readNewest(ledger, 'latest', (at) =>
+      ledger.request<{ ReturnType: Hex }>({ method: 'eth_getTransactionCount', params: [to, at] }),
+    )
+    blocks = (await simulate().catch(unlessRefused)) ?? []
+  }
   const { logs, returnData } = blocks[0]?.calls[0] ?? {}
   if (returnData?.startsWith(WRONG_WIDTH) && size(returnData) === 68)
     throw new WrongWidthError(Number(slice(returnData, 4, 36)), Number(slice(returnData, 36)))

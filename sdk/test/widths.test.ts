@@ -109,3 +109,14 @@ test('a simulation that fails sends nothing, and a ledger that has none still ta
   expect(verdicts).toMatchObject([{ rejected: false }])
   await expect(member().writeContract(pledge(input))).rejects.toThrow('NotInvited')
 })
+
+test.each([-32001, -32000])(
+  'a simulation that is refused with %i is done without',
+  async (code) => {
+    const { input } = await member().encryptInput({ app, value: 100n, limbs: 4 })
+    const hash = await memberWithoutSimulation(code).writeContract(
+      pledge(input, wallet().account.address),
+    )
+    expect((await member().waitForTransactionReceipt({ hash })).status).toBe('success')
+  },
+)

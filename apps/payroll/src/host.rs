@@ -292,11 +292,13 @@ impl Native {
         loop {
             let outcome = read().await;
             // A decryption can take longer than a ledger keeps a block's state.
-            if let Err(RpcError::Missing) = outcome {
+            if outcome.as_ref().is_err_and(RpcError::may_lack_the_block) {
                 self.with_snapshot(|it| *it = Snapshot::default());
             }
             match outcome {
-                Err(error) if error.is_transient() && Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+                Err(error) if error.may_pass_for_a_read() && Instant::now() < deadline => {
+                    sleep(RETRY_PAUSE).await
+                }
                 outcome => return outcome,
             }
         }

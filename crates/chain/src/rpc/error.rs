@@ -37,6 +37,35 @@ impl RpcError {
         }
     }
 
+    /// The same for a read, on which only a revert is a verdict. Each client has its own words for state that it lacks.
+    pub fn may_pass_for_a_read(&self) -> bool {
+        self.is_transient() || self.may_lack_the_block()
+    }
+
+    /// Whether another backend, or a newer block, may give an answer at once.
+    pub fn may_lack_the_block(&self) -> bool {
+        match self {
+            Self::Missing => true,
+            // JSON-RPC's own codes, and EIP-1474's for a method that is not served, are about the call alone.
+            Self::Rejected(it) => {
+                !self.is_transient() && !matches!(it.code, -32700 | -32602..=-32600 | -32004)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether this is how an endpoint may refuse a method. Some proxies do so with the code of a missing block.
+    pub(crate) fn may_lack_the_method(&self) -> bool {
+        match self {
+            Self::Missing => true,
+            Self::Rejected(_) => !self.is_transient(),
+            Self::Unreachable(reason) => {
+                ["400", "401", "403", "404", "405"].iter().any(|it| reason.starts_with(&format!("HTTP {it}")))
+            }
+            _ => false,
+        }
+    }
+
     /// Whether something answered at the endpoint, if only with an HTTP status.
     pub fn is_an_answer(&self) -> bool {
         match self {
@@ -78,11 +107,6 @@ pub struct Rejection {
 impl Rejection {
     pub(crate) fn is_unknown_method(&self) -> bool {
         self.code == -32601
-    }
-
-    /// EIP-1474 has a second code for a method that is not served, and some providers have only words.
-    pub(crate) fn is_unsupported(&self) -> bool {
-        self.is_unknown_method() || self.code == -32004 || self.says(&["not supported", "unsupported"])
     }
 
     /// EIP-1474: internal error, and resource unavailable.

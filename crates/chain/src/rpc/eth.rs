@@ -125,14 +125,21 @@ impl Rpc {
         let (root, params) = (header.receipts_root, json!([header.hash]));
         let mut is_refused_for_good = false;
         if self.endpoint.has_raw_receipts.load(Ordering::Relaxed) {
-            match until_found(|| self.request::<Vec<Bytes>>("debug_getRawReceipts", params.clone())).await {
+            let ask = || async {
+                let answer =
+                    self.request_if_served::<Vec<Bytes>>("debug_getRawReceipts", params.clone()).await?;
+                match (self.endpoint.gave_raw_receipts.fetch_or(answer.is_ok(), Ordering::Relaxed), answer) {
+                    (true, Err(RpcError::Missing)) => Err(RpcError::Missing),
+                    (_, answer) => Ok(answer),
+                }
+            };
+            match until_found(ask).await? {
                 Ok(raw) => match off_thread(move || Receipts::checked(raw, root)).await {
                     Ok(receipts) => return Ok(receipts),
                     // Some clients wrap them in another encoding.
                     Err(_) => is_refused_for_good = true,
                 },
-                Err(error @ RpcError::Rejected(_)) => is_refused_for_good = !error.is_transient(),
-                Err(error) => return Err(error),
+                Err(error) => is_refused_for_good = error != RpcError::Missing && error.may_lack_the_method(),
             }
         }
         let receipts: Vec<JsonReceipt> =

@@ -213,14 +213,13 @@ impl Backends for Calls<'_> {
         if !is_offered.load(Ordering::Relaxed) {
             return Ok(None);
         }
-        match until_found(|| self.0.request("ledger_getFinalizedHash", json!([U64::from(number)]))).await {
-            Err(RpcError::Rejected(rejection)) => {
-                // Endpoints refuse unknown methods in many ways, and only this one is sure to last.
-                is_offered.store(!rejection.is_unknown_method(), Ordering::Relaxed);
-                Ok(None)
-            }
-            outcome => outcome.map(Some),
+        let ask = || self.0.request_if_served("ledger_getFinalizedHash", json!([U64::from(number)]));
+        let answer = until_found(ask).await?;
+        if let Err(RpcError::Rejected(rejection)) = &answer {
+            // Endpoints refuse unknown methods in many ways, and only this one is sure to last.
+            is_offered.store(!rejection.is_unknown_method(), Ordering::Relaxed);
         }
+        Ok(answer.ok())
     }
 
     async fn finalized(&self) -> Result<BlockId, RpcError> {

@@ -64,6 +64,8 @@ struct Endpoint {
     http: reqwest::Client,
     /// Cleared once the endpoint turns out not to serve `debug_getRawReceipts`.
     has_raw_receipts: AtomicBool,
+    /// Set once it has served that, so that a later refusal is known to be of the block.
+    gave_raw_receipts: AtomicBool,
     /// Cleared once it turns out not to serve `ledger_getFinalizedHash`.
     has_final_hashes: AtomicBool,
     final_hashes: FinalHashes,
@@ -122,6 +124,7 @@ impl Rpc {
             replicas,
             http,
             has_raw_receipts: AtomicBool::new(true),
+            gave_raw_receipts: AtomicBool::new(false),
             has_final_hashes: AtomicBool::new(true),
             final_hashes: FinalHashes::new(MAX_FORK_BLOCKS),
             downloads: Downloads::default(),
@@ -174,6 +177,19 @@ impl Rpc {
         self.request_optional(method, params).await?.ok_or(RpcError::Missing)
     }
 
+    /// Calls a method that has a fallback. The inner error is a refusal of whatever code.
+    async fn request_if_served<T>(&self, method: &str, params: Value) -> Result<Result<T, RpcError>, RpcError>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        match self.post::<Envelope<T>>(method, &message(0, method, params)).await {
+            Ok(Envelope { error: Some(rejection), .. }) => Ok(Err(rejection.into())),
+            Ok(Envelope { result, .. }) => result.map(Ok).ok_or(RpcError::Missing),
+            Err(error @ RpcError::Unreachable(_)) if error.may_lack_the_method() => Ok(Err(error)),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Makes several calls of one method in one round trip. Results are in the order of `params`.
     pub async fn batch<T>(&self, method: &str, params: Vec<Value>) -> Result<Vec<Option<T>>, RpcError>
     where
@@ -198,7 +214,12 @@ impl Rpc {
         if !replies.iter().map(|reply| reply.id).eq((0..count).map(Some)) {
             return Err(RpcError::malformed("the replies of a batch do not match its calls"));
         }
-        replies.into_iter().map(Envelope::open).collect()
+        let open = |reply: Envelope<T>| match reply.open() {
+            // Whoever batches these repeats each that has no answer.
+            Err(error) if method == "eth_call" && error.may_lack_the_block() => Ok(None),
+            outcome => outcome,
+        };
+        replies.into_iter().map(open).collect()
     }
 
     /// How long silence means nothing, going by how slow the endpoint has been.
@@ -250,7 +271,7 @@ where
 {
     for retry in 0..RETRIES_WHILE_MISSING {
         match read().await {
-            Err(RpcError::Missing) => {}
+            Err(error) if error.may_lack_the_block() => {}
             outcome => return outcome,
         }
         sleep(RETRY_PAUSE_STEP * retry).await;

@@ -30,7 +30,7 @@ use stall::Stall;
 pub use tx::{MAX_TX_GAS, Tx};
 pub use watcher::Watcher;
 
-use crate::{Rpc, RpcError, Tag};
+use crate::{Rpc, RpcError, Tag, until_found};
 
 const FINALITY_POLL: Duration = Duration::from_millis(250);
 
@@ -88,11 +88,17 @@ impl Sender {
     async fn estimate_gas(&self, tx: &Tx) -> Result<u64, RpcError> {
         const METHOD: &str = "eth_estimateGas";
         let call = tx.to_json(self.address());
-        let (unnamed, at_head) = tokio::join!(
-            self.rpc().request::<U64>(METHOD, json!([call])),
-            self.rpc().read_state::<U64>(METHOD, call.clone(), Tag::Head),
-        );
-        match (unnamed, at_head) {
+        // An estimate is dear, and has many refusals that last. So none is repeated in the hope of another backend.
+        let at_head = || async {
+            let head = self.rpc().header(Tag::Head).await?;
+            match self.rpc().request::<U64>(METHOD, json!([call, head.tag()])).await {
+                Err(RpcError::Missing) => Err(RpcError::Missing),
+                answer => Ok(answer),
+            }
+        };
+        let (unnamed, at_head) =
+            tokio::join!(self.rpc().request::<U64>(METHOD, json!([call])), until_found(at_head),);
+        match (unnamed, at_head.and_then(|it| it)) {
             (Ok(one), Ok(other)) => Ok(one.max(other).to()),
             (Ok(gas), Err(_)) | (Err(_), Ok(gas)) => Ok(gas.to()),
             // Some ledgers estimate at no named block.

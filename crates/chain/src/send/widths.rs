@@ -41,11 +41,19 @@ pub(super) async fn check(rpc: &Rpc, from: Address, tx: &Tx) -> Result<(), SendE
         return Ok(());
     }
     let request = json!({ "blockStateCalls": [{ "calls": [tx.to_json(from)] }] });
-    let call = match rpc.read_state::<[SimulatedBlock; 1]>("eth_simulateV1", request, Tag::Head).await {
-        Ok([SimulatedBlock { calls: [call] }]) => call,
-        Err(RpcError::Rejected(rejection)) if rejection.is_unsupported() => return Ok(()),
-        Err(error) => return Err(error.into()),
-    };
+    let simulate = || rpc.read_state::<[SimulatedBlock; 1]>("eth_simulateV1", request.clone(), Tag::Head);
+    let is_refused =
+        |outcome: &Result<_, RpcError>| outcome.as_ref().is_err_and(RpcError::may_lack_the_method);
+    let mut outcome = simulate().await;
+    if is_refused(&outcome) {
+        // An endpoint that has the head's state, and still refuses, does not serve the method.
+        rpc.nonce(from, Tag::Head).await?;
+        outcome = simulate().await;
+        if is_refused(&outcome) {
+            return Ok(());
+        }
+    }
+    let [SimulatedBlock { calls: [call] }] = outcome?;
     if let Ok(WrongWidth { made, taken }) = WrongWidth::abi_decode(&call.return_data.unwrap_or_default()) {
         return Err(SendError::WrongWidth { made, taken });
     }

@@ -8,5 +8,6 @@ mod harness;
 mod other_clients;
 mod proxy;
 mod recovering;
+mod refusals;
 mod restored;
 mod sending;

@@ -210,7 +210,7 @@ async fn a_reverts_reason_is_read_from_a_final_block_when_the_state_of_its_own_i
     let (is_gone, asked) = (AtomicBool::new(true), Arc::new(OnceLock::new()));
     let ask = asked.clone();
     let sender = sender_behind(&bench, move |method, params| match method {
-        "eth_call" if is_gone.swap(false, SeqCst) => Handling::ForwardThenFail(-32000, "missing trie node"),
+        "eth_call" if is_gone.swap(false, SeqCst) => Handling::ForwardThenFail(-32002, "missing trie node"),
         "eth_call" => {
             ask.get_or_init(|| params[1]["blockHash"].as_str().unwrap().parse::<B256>().unwrap());
             Handling::Forward

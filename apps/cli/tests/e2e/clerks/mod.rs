@@ -10,6 +10,7 @@ mod months;
 mod moving;
 mod outsiders;
 mod proposals;
+mod pruned;
 mod quotas;
 mod relayed;
 mod release;
