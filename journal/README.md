@@ -5,7 +5,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 ## Bugs
 
-Independent reviews of b897c52 found the first 84, and the rest were found while fixing those. The numbers are those of [the promises](../docs/promises.md).
+Independent reviews of b897c52 found the first 84, and later tests the rest. The numbers are those of [the promises](../docs/promises.md).
 
 | Bug | What happened | Promises | State |
 |---|---|---|---|
@@ -32,7 +32,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`staff-left-out`](bugs/staff-left-out.md) | Staff who are missing from a pay file are never named. | Y2 | Fixed |
 | [`wrong-tax-year`](bugs/wrong-tax-year.md) | Pay for January is booked in the year before. | Y23 | Fixed |
 | [`paid-from-nothing`](bugs/paid-from-nothing.md) | A run is "Paid" from an empty treasury. | Y11 | Fixed |
-| [`pay-to-nobody`](bugs/pay-to-nobody.md) | An address without a key can be hired and paid. | Y18 | Fixed |
+| [`pay-to-nobody`](bugs/pay-to-nobody.md) | An address without a key can be hired and paid. | Y18 | Partly fixed |
 | [`split-amount`](bugs/split-amount.md) | An unquoted 1,250.50 pays a bonus of 1. | Y2 | Fixed |
 | [`negative-net`](bugs/negative-net.md) | Another client can make a net pay negative, and erase a debt. | Y14, Y15 | Fixed |
 | [`hire-undoes-dismissal`](bugs/hire-undoes-dismissal.md) | A repeated `hire` takes back a worker who is dismissed meanwhile. | Y17 | Fixed |
@@ -285,6 +285,176 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`unfit-while-sealing`](bugs/unfit-while-sealing.md) | A good chain was refused if it was sealing a block. |  | Fixed |
 | [`worker-taken-for-a-total`](bugs/worker-taken-for-a-total.md) | A quoted line that said "total" was skipped. | Y2 | Fixed |
 | [`resized-before-the-key`](bugs/resized-before-the-key.md) | A key committee that changes its size before there is a key never makes one, or makes one that three bad seats know. | B7, R16, D3 | Fixed |
+| [`add-up-skips-checks`](bugs/add-up-skips-checks.md) | A worker's later lines escape the review. | N26 | Fixed |
+| [`anyone-reads-a-private-value`](bugs/anyone-reads-a-private-value.md) | a value that was granted to the reader whom all share opened to any stranger. | B6, R1 | Fixed |
+| [`approver-bonus-in-cents`](bugs/approver-bonus-in-cents.md) | a bonus of $25 read as 2500. |  | Fixed |
+| [`approver-publishes-salaries`](bugs/approver-publishes-salaries.md) | the second approver could make any salary public. | Y19, B16 | Fixed |
+| [`approver-shown-false-total`](bugs/approver-shown-false-total.md) | an approver was shown $25 and signed $2,500. |  | Fixed |
+| [`approver-shown-no-raise`](bugs/approver-shown-no-raise.md) | an approver was shown no salary, and signed $9,000. | N16 | Fixed |
+| [`approver-signs-a-rehire`](bugs/approver-signs-a-rehire.md) | an approver signed a return that it had not asked for. | N16, Y17 | Fixed |
+| [`approver-signs-a-second-withdrawal`](bugs/approver-signs-a-second-withdrawal.md) | a spent reference was signed again. | N31, N16 | Fixed |
+| [`approver-signs-any-expiry`](bugs/approver-signs-any-expiry.md) | an approval could last a century. | Y6 | Fixed |
+| [`archive-blip-unready-for-good`](bugs/archive-blip-unready-for-good.md) | one failed read of the archive left a node unready until its restart. |  | Fixed |
+| [`asset-that-returns-false`](bugs/asset-that-returns-false.md) | an ERC-20 that pays and returns false could be deposited and never withdrawn. | T7, T1 | Fixed |
+| [`auditor-export-drops-warnings`](bugs/auditor-export-drops-warnings.md) | an auditor's export lacked the screen's warnings. |  | Fixed |
+| [`backlog-past-the-timeout-serves-nobody`](bugs/backlog-past-the-timeout-serves-nobody.md) | once a backlog was as old as its readers' time-out, nobody was served. | B19 | Fixed |
+| [`backup-deletes-a-folder`](bugs/backup-deletes-a-folder.md) | `backup --to` deleted any subfolder named `index`. |  | Fixed |
+| [`backup-hangs-at-its-start`](bugs/backup-hangs-at-its-start.md) | a backup waited for ever if the ledger died between its first two calls. | C6 | Fixed |
+| [`backup-is-never-refilled`](bugs/backup-is-never-refilled.md) | a key node never copied its dealing key to a new backup disk. | R13 | Fixed |
+| [`backup-named-snapshot-ends-the-log`](bugs/backup-named-snapshot-ends-the-log.md) | a copy named `snapshot` replaced the live block log. | L1, B1 | Fixed |
+| [`balance-loses-collected-pay`](bugs/balance-loses-collected-pay.md) | collected pay was in neither line. | B13, T8 | Fixed |
+| [`call-ignores-overrides`](bugs/call-ignores-overrides.md) | `eth_call` ignored a state override. |  | Fixed |
+| [`cancel-at-another-firm-says-done`](bugs/cancel-at-another-firm-says-done.md) | a proposal was cancelled at the wrong firm. | Y6, C2 | Fixed |
+| [`consent-typo-ends-the-firm`](bugs/consent-typo-ends-the-firm.md) | one wrong digit in a consent handed a firm to a reader that nobody had. | T7, N18 | Fixed |
+| [`corrected-clock-still-throttles`](bugs/corrected-clock-still-throttles.md) | a clock that was wrong for a moment made gateways strangers for good. | B19 | Fixed |
+| [`currency-column`](bugs/currency-column.md) | Euros beside a column of currencies are paid as dollars. | N28 | Fixed |
+| [`cut-amount-before-note`](bugs/cut-amount-before-note.md) | An unquoted 1,250.50 before a note pays $1. | N26 | Fixed |
+| [`cut-off-leader-keeps-callers`](bugs/cut-off-leader-keeps-callers.md) | a large leader that lost NATS kept its callers. | O15, D4 | Fixed |
+| [`deposits-share-an-allowance`](bugs/deposits-share-an-allowance.md) | deposits at the same time took each other's allowance. | C5, N39 | Fixed |
+| [`dismiss-file-ignores-names`](bugs/dismiss-file-ignores-names.md) | A file of dismissals is not reviewed. |  | Fixed |
+| [`dismiss-review-hides-stranger`](bugs/dismiss-review-hides-stranger.md) | A stranger in a file of dismissals shows only after approval. |  | Fixed |
+| [`down-waits-for-ever`](bugs/down-waits-for-ever.md) | `down` hung while the supervisor was paused. | D5 | Fixed |
+| [`drain-test-lengthened`](bugs/drain-test-lengthened.md) | the test of a draining backlog was lengthened after it failed. |  | Fixed |
+| [`dropped-backup-keeps-a-fresh-key`](bugs/dropped-backup-keeps-a-fresh-key.md) | without `backup`, a key node went on with a key that its identity could not restore. | R13 | Fixed |
+| [`dry-run-false-yes`](bugs/dry-run-false-yes.md) | A dry run passes a file that the command refuses. | N27 | Fixed |
+| [`employer-blocks-collect`](bugs/employer-blocks-collect.md) | an employer could pay a worker until it could not collect. | T8, N35 | Fixed |
+| [`employer-uses-up-a-workers-calls`](bugs/employer-uses-up-a-workers-calls.md) | an employer could use up a worker's relayed calls. | T8 | Fixed |
+| [`every-read-leaks-memory`](bugs/every-read-leaks-memory.md) | Under Node, every read of the SDK leaks about 17 KB. | C6 | Fixed |
+| [`export-formula-after-semicolon`](bugs/export-formula-after-semicolon.md) | A name becomes a formula after a semicolon. |  | Fixed |
+| [`false-gaps`](bugs/false-gaps.md) | A late payment makes the next period look like a gap. |  | Fixed |
+| [`first-segment-away-stops-a-start`](bugs/first-segment-away-stops-a-start.md) | a node did not start while its archive was not mounted. | N57 | Fixed |
+| [`foreign-currency-format`](bugs/foreign-currency-format.md) | A cell shown in francs is paid as dollars. | N28 | Fixed |
+| [`forgiven-overruns`](bugs/forgiven-overruns.md) | what 9e6c53dc forgives had never been played by a hostile sender. |  | Fixed |
+| [`full-backup-voids-a-refresh`](bugs/full-backup-voids-a-refresh.md) | while a backup disk was full, each refresh dealt to the old key. | N66 | Fixed |
+| [`full-disk-floods-the-backup`](bugs/full-disk-floods-the-backup.md) | a key node with a full disk wrote a new key to its backup every second. |  | Fixed |
+| [`full-lone-node-serves-no-reads`](bugs/full-lone-node-serves-no-reads.md) | a lone node that restarted on a full disk answered nobody. | L5 | Fixed |
+| [`fund-restart-races`](bugs/fund-restart-races.md) | two restarts added up. | N31 | Fixed |
+| [`gasless-spends-do-not-take-turns`](bugs/gasless-spends-do-not-take-turns.md) | of several gasless spends only one went through. | N36 | Fixed |
+| [`grant-ignores-the-checksum`](bugs/grant-ignores-the-checksum.md) | a grant went to a mistyped address. | C2 | Fixed |
+| [`heartbeats-refill-the-lanes`](bugs/heartbeats-refill-the-lanes.md) | with remote workers, other work passed payslips without limit. | R18 | Fixed |
+| [`held-run-old-salary`](bugs/held-run-old-salary.md) | A corrected salary releases a held run at the old one. | Y3 | Fixed |
+| [`held-up-recovery-address`](bugs/held-up-recovery-address.md) | a held-up choice of recovery address replaced a later one. | Y28, C22, C2 | Fixed |
+| [`hidden-rows`](bugs/hidden-rows.md) | Rows that a filter hides are paid, or dismissed. | N28 | Fixed |
+| [`hire-at-a-colleagues-address`](bugs/hire-at-a-colleagues-address.md) | A newcomer at a colleague's address is called hired. | N28 | Fixed |
+| [`hung-archive-stops-the-network`](bugs/hung-archive-stops-the-network.md) | reads of a hung archive took every thread of the ledger. | N64, L16 | Fixed |
+| [`hung-disk-keeps-the-lead`](bugs/hung-disk-keeps-the-lead.md) | a leader whose disk hung kept its standby out. | D4, O15 | Fixed |
+| [`hung-disk-stops-a-key-node`](bugs/hung-disk-stops-a-key-node.md) | a key node whose backup disk hung answered nothing. | N61 | Fixed |
+| [`late-withdraw-says-done`](bugs/late-withdraw-says-done.md) | `withdraw` exited 0 during a change's delay, and the change went on. | C2 | Fixed |
+| [`later-fee-is-not-told`](bugs/later-fee-is-not-told.md) | a withdrawal did not tell of a fee that the ERC-20 had begun to take. | T4, N2, N38 | Fixed |
+| [`ledger-blip-ends-a-wait`](bugs/ledger-blip-ends-a-wait.md) | An outage of three seconds ends a wait of sixty. | N46, B13 | Fixed |
+| [`lone-node-exits-on-a-full-disk`](bugs/lone-node-exits-on-a-full-disk.md) | a lone node exited if the disk filled while it made its index. | L15, L5 | Fixed |
+| [`long-header-stalls`](bugs/long-header-stalls.md) | A long header keeps the reader busy. |  | Fixed |
+| [`lost-archive-stops-backups`](bugs/lost-archive-stops-backups.md) | a backup could never be updated once its source had lost its archive. | N55 | Fixed |
+| [`member-writes-into-status`](bugs/member-writes-into-status.md) | a member could send terminal codes through `status`. | D4, R9 | Fixed |
+| [`merged-cells`](bugs/merged-cells.md) | A bonus merged over three workers is paid to the first. | N28 | Fixed |
+| [`move-ignores-timeout`](bugs/move-ignores-timeout.md) | `moveTokens` runs past its `timeoutMs`. | N46, C6 | Fixed |
+| [`moved-node-gets-its-old-url-back`](bugs/moved-node-gets-its-old-url-back.md) | the refresh that ended a move registered the old URL again. | R9 | Fixed |
+| [`name-check-is-lost`](bugs/name-check-is-lost.md) | A column of staff numbers turns the check of names off. | N26 | Fixed |
+| [`nats-password-is-logged`](bugs/nats-password-is-logged.md) | a login in the NATS URL was logged, and never sent. |  | Fixed |
+| [`network-contract-is-paid`](bugs/network-contract-is-paid.md) | a contract of the network was hired and paid. |  | Fixed |
+| [`new-grant-is-denied`](bugs/new-grant-is-denied.md) | A reader is denied a grant that its endpoint has yet to see. | N45, C5 | Fixed |
+| [`new-sponsor-ends-relaying`](bugs/new-sponsor-ends-relaying.md) | changing a firm's sponsor stopped gasless workers. | T8, N35 | Fixed |
+| [`no-gas-called-sent`](bugs/no-gas-called-sent.md) | A transaction that was refused for want of gas is called sent. | N46, C15 | Fixed |
+| [`no-ytd-anywhere-after-recovery`](bugs/no-ytd-anywhere-after-recovery.md) | a recovered worker could not see the year's sums on the page. |  | Fixed |
+| [`notes-and-exports`](bugs/notes-and-exports.md) | Notes are dropped, and an exported name comes back changed. | N28 | Fixed |
+| [`off-cycle-bonus-unchecked`](bugs/off-cycle-bonus-unchecked.md) | A huge off-cycle bonus gets no Check. |  | Fixed |
+| [`off-cycle-other-period`](bugs/off-cycle-other-period.md) | a reference was taken for other days. | Y2, Y3 | Fixed |
+| [`old-folder-starts-silently`](bugs/old-folder-starts-silently.md) | a lone ledger on an old copy of its folder replaced final blocks. | L2 | Partly fixed |
+| [`old-payslip-is-not-relayed`](bugs/old-payslip-is-not-relayed.md) | earlier payslips needed gas after a recovery. | Y18 | Fixed |
+| [`old-payslip-needs-its-block`](bugs/old-payslip-needs-its-block.md) | an old net pay did not open once its block's receipts were pruned. | R12, B13 | Fixed |
+| [`old-viem-reads-latest`](bugs/old-viem-reads-latest.md) | With an older viem, the SDK reads the newest block for the final one. | N47, T4 | Fixed |
+| [`one-caller-shuts-a-mirror`](bugs/one-caller-shuts-a-mirror.md) | one address made others' transactions at a mirror wait five seconds. | L16 | Fixed |
+| [`one-wei-ends-relaying`](bugs/one-wei-ends-relaying.md) | one wei stopped a worker. | N22, T8 | Fixed |
+| [`ordinary-files-refused`](bugs/ordinary-files-refused.md) | Six ordinary files are refused. | N28 | Fixed |
+| [`other-threshold-says-done`](bugs/other-threshold-says-done.md) | `add` with another `--threshold` said that all was as asked. | C2 | Fixed |
+| [`oversized-create-accepted`](bugs/oversized-create-accepted.md) | a creation with too much code was accepted and dropped, every time. |  | Fixed |
+| [`partial-totals-look-complete`](bugs/partial-totals-look-complete.md) | a part of a run looked like all of it. | Y10 | Fixed |
+| [`payee-learns-gross`](bugs/payee-learns-gross.md) | a payee learned the pay of a worker who was paid alone. | T9, B16 | Fixed |
+| [`payee-wallet-deployed-later`](bugs/payee-wallet-deployed-later.md) | a payee whose address became a contract wallet was credited, and blocked a handover. | N29, N18 | Fixed |
+| [`payslip-redirects-an-advance`](bugs/payslip-redirects-an-advance.md) | opening a payslip could redirect another signer's advance. | C4 | Fixed |
+| [`pending-over-the-gas-cap`](bugs/pending-over-the-gas-cap.md) | a stranger's credits put a worker's pay beyond the relayer's gas. | T5, N22, N47 | Fixed |
+| [`period-dates-not-checked`](bugs/period-dates-not-checked.md) | January's file is paid for February, though its dates say January. | N26 | Fixed |
+| [`placeholder-on-payslip`](bugs/placeholder-on-payslip.md) | The reader's own words reach a payslip. | N28 | Fixed |
+| [`raft-bad-sector-stops-a-replica`](bugs/raft-bad-sector-stops-a-replica.md) | an unreadable file in `raft/` ended every start. | N57 | Fixed |
+| [`raise-file-silently-renames`](bugs/raise-file-silently-renames.md) | A file of raises renames workers without a word. |  | Fixed |
+| [`read-only-backup-not-restored`](bugs/read-only-backup-not-restored.md) | a read-only backup could not be restored. | L22 | Fixed |
+| [`recovered-cli-read-needs-gas`](bugs/recovered-cli-read-needs-gas.md) | a year's sums needed gas after a recovery. |  | Fixed |
+| [`recovery-address-without-a-key`](bugs/recovery-address-without-a-key.md) | a spare that could never act was taken. | N19, Y28, N29 | Fixed |
+| [`recovery-leaves-tokens`](bugs/recovery-leaves-tokens.md) | a worker who recovered a lost key got none of its tokens back. |  | Fixed |
+| [`recovery-loses-year-to-date`](bugs/recovery-loses-year-to-date.md) | new payslips had no year to date after a recovery. | N19 | Fixed |
+| [`refresh-ends-gasless-advances`](bugs/refresh-ends-gasless-advances.md) | a refresh of the key nodes failed gasless advances. | M7 | Fixed |
+| [`relayer-pays-for-copies`](bugs/relayer-pays-for-copies.md) | the relayer paid for copies of a call. | C22 | Fixed |
+| [`repeated-reverse-takes-the-correction`](bugs/repeated-reverse-takes-the-correction.md) | a repeated `reverse` took back the correction. | C1, Y27 | Fixed |
+| [`repeated-upgrade-ignores-its-delay`](bugs/repeated-upgrade-ignores-its-delay.md) | `network upgrade` said "Upgraded" and kept the first run's delay. | C2 | Fixed |
+| [`replicas-cannot-restore`](bugs/replicas-cannot-restore.md) | three replicas could not start from a backup. | B15, L22 | Fixed |
+| [`restart-asks-for-what-it-refuses`](bugs/restart-asks-for-what-it-refuses.md) | a restart could not be approved. | N31 | Fixed |
+| [`restart-misses-its-figure`](bugs/restart-misses-its-figure.md) | the treasury was not what the command said. | N31, C2 | Fixed |
+| [`restart-publishes-the-treasury`](bugs/restart-publishes-the-treasury.md) | anyone could work out the treasury from the ledger. | Y25, Y19, B16 | Fixed |
+| [`restart-reference-counts-twice`](bugs/restart-reference-counts-twice.md) | one reference moved money twice. | Y7 | Fixed |
+| [`restore-deletes-a-sibling`](bugs/restore-deletes-a-sibling.md) | `restore --data ledger.new` deleted `ledger.unfinished`. | B15 | Fixed |
+| [`restore-hides-a-lost-segment`](bugs/restore-hides-a-lost-segment.md) | `restore` passed a copy that lacked its last log file. | L11, L22 | Fixed |
+| [`restore-loses-the-key`](bugs/restore-loses-the-key.md) | a restore to before a change of key nodes left nothing that could be decrypted. | B15 | Fixed |
+| [`restore-makes-a-dropped-fork-final`](bugs/restore-makes-a-dropped-fork-final.md) | a restore made blocks final that a reorganization had dropped. | B11 | Fixed |
+| [`restore-revives-a-revoked-grant`](bugs/restore-revives-a-revoked-grant.md) | a revoked auditor read again after a restore. | Y22 | Fixed |
+| [`restore-runs-a-cancelled-change`](bugs/restore-runs-a-cancelled-change.md) | a change of members that had been called off was carried out after a restore. | M3 | Fixed |
+| [`restored-replica-takes-clients`](bugs/restored-replica-takes-clients.md) | commands went to a replica that had been restored and started alone. | B1, C2, L13 | Fixed |
+| [`returning-process-takes-the-lead`](bugs/returning-process-takes-the-lead.md) | an empty standby deposed a healthy leader. | D11 | Fixed |
+| [`reused-reference-misleads`](bugs/reused-reference-misleads.md) | the page listed pay that a used reference would skip. |  | Partly fixed |
+| [`reversed-payslips-look-alike`](bugs/reversed-payslips-look-alike.md) | a reversed payslip looked like its correction. |  | Fixed |
+| [`rotten-backup-passes`](bugs/rotten-backup-passes.md) | `backup` exited 0 on a copy that `restore` refused. | L22 | Fixed |
+| [`salary-column-refused`](bugs/salary-column-refused.md) | A right salary column refuses itemised or off-cycle pay. | N26 | Fixed |
+| [`sdk-never-resends`](bugs/sdk-never-resends.md) | The SDK does not send a dropped transaction again. | C15 | Fixed |
+| [`sdk-pays-any-tip`](bugs/sdk-pays-any-tip.md) | The SDK pays whatever tip the endpoint suggests. | N42 | Fixed |
+| [`seated-newcomer-cannot-restart`](bugs/seated-newcomer-cannot-restart.md) | a newcomer without `url` exited with code 3. | M4 | Fixed |
+| [`second-firm-is-the-first`](bugs/second-firm-is-the-first.md) | a second company got the first one. | C2, C15 | Fixed |
+| [`second-upgrade-loses-a-deposit`](bugs/second-upgrade-loses-a-deposit.md) | a deposit made with the file of a second upgrade added nothing. | C11 | Fixed |
+| [`send-exits-6-after-a-collect`](bugs/send-exits-6-after-a-collect.md) | a spend that had collected pay said that nothing was sent. | C4 | Fixed |
+| [`short-pause-ends-a-balance`](bugs/short-pause-ends-a-balance.md) | A pause of eight blocks ends a read of a balance. | N46, N36 | Fixed |
+| [`signature-ends-in-0-or-1`](bugs/signature-ends-in-0-or-1.md) | some hardware wallets could not spend through a relayer. | N22 | Fixed |
+| [`single-hire-salary-unchecked`](bugs/single-hire-salary-unchecked.md) | One hire at a hundred salaries gets no Check. |  | Fixed |
+| [`slow-clock-spins-a-spend`](bugs/slow-clock-spins-a-spend.md) | a slow clock made a gasless spend wait out its time-out. | N22, C4, C5 | Fixed |
+| [`slow-clock-stops-relaying`](bugs/slow-clock-stops-relaying.md) | a slow clock kept the SDK from spending through a relayer. | N22, N46 | Fixed |
+| [`slow-key-nodes`](bugs/slow-key-nodes.md) | five key nodes that lacked cores all sealed the same reads. | B19 | Fixed |
+| [`slow-link-gets-no-backup`](bugs/slow-link-gets-no-backup.md) | a ledger with large blocks could not be backed up over a slow link. | L22 | Fixed |
+| [`small-workbook-bombs`](bugs/small-workbook-bombs.md) | A small workbook keeps the reader busy. |  | Fixed |
+| [`spend-shows-a-bound`](bugs/spend-shows-a-bound.md) | the number of a spend's transactions showed a range for its amount. | T3, Y25 | Fixed |
+| [`stale-reverse-prompt`](bugs/stale-reverse-prompt.md) | an open question reversed the correction. |  | Fixed |
+| [`stale-websocket`](bugs/stale-websocket.md) | a mirror that was cut off answered on WebSockets with no mark. | L14, N54 | Fixed |
+| [`statements-over-the-gas-cap`](bugs/statements-over-the-gas-cap.md) | a firm that had paid 80 times in a year got no statements. | N11, D11 | Fixed |
+| [`status-misses-a-damaged-replica`](bugs/status-misses-a-damaged-replica.md) | `status` called a replica with a damaged log ready. | D4 | Fixed |
+| [`status-passes-a-foreign-replica`](bugs/status-passes-a-foreign-replica.md) | `status` called a node of another chain ready, and exited 0 or 6 at random. | D4 | Fixed |
+| [`stolen-reader-blocks-its-removal`](bugs/stolen-reader-blocks-its-removal.md) | a stolen reader key could cancel each handover. | Y19 | Fixed |
+| [`stranger-buries-credits`](bugs/stranger-buries-credits.md) | a stranger could bury anybody's pending money. | T5 | Fixed |
+| [`stranger-spends-a-firms-quota`](bugs/stranger-spends-a-firms-quota.md) | a stranger's deposits were charged to the employer's quota. | Q4, Q8 | Fixed |
+| [`stranger-stalls-payday`](bugs/stranger-stalls-payday.md) | deposits of $0 stopped a firm's payday. | Q6, B17, T5 | Fixed |
+| [`stuck-refresh-cannot-be-repeated`](bugs/stuck-refresh-cannot-be-repeated.md) | a refresh that could not end blocked every later one. | M7 | Fixed |
+| [`swapped-replace-says-done`](bugs/swapped-replace-says-done.md) | `replace NEW=OLD` said that all was as asked. | C2 | Fixed |
+| [`tax-copy-never-outdated`](bugs/tax-copy-never-outdated.md) | the page never called a tax copy out of date. |  | Fixed |
+| [`taxes-count-held-pay`](bugs/taxes-count-held-pay.md) | held pay was shown as paid. | Y20 | Fixed |
+| [`terms-swaps-names`](bugs/terms-swaps-names.md) | A file of raises swaps two workers' names. |  | Fixed |
+| [`token-ignores-a-false-firm`](bugs/token-ignores-a-false-firm.md) | a mistyped firm made `token send` pay in another token. | C12, T4 | Fixed |
+| [`token-of-a-token`](bugs/token-of-a-token.md) | a confidential token passed for an ERC-20. | C5 | Fixed |
+| [`turns-test-narrowed`](bugs/turns-test-narrowed.md) | a firm gained turns by mixing narrow and wide reads, and the test of that was narrowed. |  | Fixed |
+| [`two-row-header`](bugs/two-row-header.md) | "Annual" above "Salary" is dropped as a title. | N28 | Fixed |
+| [`undoing-a-change-says-done`](bugs/undoing-a-change-says-done.md) | removing the newcomer of a change under way said that all was as asked. |  | Fixed |
+| [`unknown-kind-sends-tokens`](bugs/unknown-kind-sends-tokens.md) | `moveTokens` made a transfer for any kind that it did not know. | N46, N47, T4 | Fixed |
+| [`unreadable-dealing-key-called-lost`](bugs/unreadable-dealing-key-called-lost.md) | a dealing key with the wrong mode was called lost. |  | Fixed |
+| [`up-forgets-the-named-token`](bugs/up-forgets-the-named-token.md) | `up` replaced the token in network.toml with test dollars. | D5 | Fixed |
+| [`up-says-a-dead-network-is-up`](bugs/up-says-a-dead-network-is-up.md) | `up` exited 0 with the ledger dead. | C2 | Fixed |
+| [`up-waits-on-old-damage`](bugs/up-waits-on-old-damage.md) | one bad byte in an old block kept `up` waiting. | N57 | Fixed |
+| [`url-override-is-ignored`](bugs/url-override-is-ignored.md) | `[urls]` had no effect until the first change. |  | Fixed |
+| [`use-token-ignores-payees`](bugs/use-token-ignores-payees.md) | a corrected payee was ignored. | C2, N32 | Fixed |
+| [`veiltest-passes-a-lost-balance`](bugs/veiltest-passes-a-lost-balance.md) | The guide's test passes a contract that forgets `allowThis`. |  | Fixed |
+| [`wallet-worker-is-not-relayed`](bugs/wallet-worker-is-not-relayed.md) | a contract wallet's pay could not be spent without gas. | N20, N22, N35 | Fixed |
+| [`windows-code-page`](bugs/windows-code-page.md) | A name with an accent refuses a file in a Windows code page. | N28 | Fixed |
+| [`workbook-shows-another-amount`](bugs/workbook-shows-another-amount.md) | A cell pays another amount than it shows. | N28 | Fixed |
+| [`workbook-skips-checks`](bugs/workbook-skips-checks.md) | A workbook is paid unasked where its CSV gets a Check. | N26 | Fixed |
+| [`workbook-styles-take-all-memory`](bugs/workbook-styles-take-all-memory.md) | A workbook of 5 KB takes gigabytes. |  | Fixed |
+| [`worker-above-header`](bugs/worker-above-header.md) | The upper of two lists is dropped as titles. | N28, Y2 | Fixed |
+| [`worker-passed-over`](bugs/worker-passed-over.md) | A worker without an address is skipped as a total. | N28 | Fixed |
+| [`year-statements-vanish`](bugs/year-statements-vanish.md) | Open year-end statements disappear without a word. |  | Fixed |
+| [`ytd-counts-reversed-pay`](bugs/ytd-counts-reversed-pay.md) | a paid payslip counted reversed pay. |  | Fixed |
+| [`ytd-lost-on-new-payslips-after-recovery`](bugs/ytd-lost-on-new-payslips-after-recovery.md) | the page showed no year to date after a recovery. |  | Fixed |
 
 ## Reads
 
@@ -311,6 +481,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [When a machine is short of cores](short-of-cores.md) | 2027-01-04 | Its rules for reads are superseded by [reads-that-cannot-collapse](reads-that-cannot-collapse.md) |
 | [Gateways and the client](gateways.md) | 2027-01-04 | Superseded by [hedged-reads](hedged-reads.md), and then by [reads-that-cannot-collapse](reads-that-cannot-collapse.md) |
 | [Key nodes: nothing left to do after finality](key-nodes.md) | 2027-01-04 | Its polls and queues are superseded by [reads-that-cannot-collapse](reads-that-cannot-collapse.md) |
+| [A backlog whose readers leave](readers-who-leave.md) | 2027-01-09 | |
 
 ## Operators
 
@@ -348,6 +519,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [Sharing the ledger's port](sharing-the-ledgers-port.md) | 2027-01-04 | |
 | [Following the ledger](following-the-ledger.md) | 2027-01-04 | |
 | [Sending transactions, and repeating commands](sending.md) | 2027-01-04 | |
+| [What a restore must void, and what it must bring back](restores.md) | 2027-01-09 | |
 
 ## Contracts and cryptography
 
@@ -372,6 +544,11 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [Dealings that anyone can verify](verifiable-dealings.md) | 2027-01-08 | |
 | [Reading files as people have them](reading-files.md) | 2027-01-08 | |
 | [Running payroll's rules in the browser as WebAssembly](rules-in-webassembly.md) | 2027-01-08 | |
+| [A token's credits stay apart](credits-apart.md) | 2027-01-09 | |
+| [Deleting only our own files](deleting-only-our-own.md) | 2027-01-09 | |
+| [Accounting for every cell](every-cell.md) | 2027-01-09 | |
+| [Options that only served scripts of the first release](restarting-the-treasury.md) | 2027-01-09 | |
+| [Roles, and a hold that the contract knows](roles-and-holds.md) | 2027-01-09 | |
 
 ## Measuring
 
