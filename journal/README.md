@@ -455,6 +455,9 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`year-statements-vanish`](bugs/year-statements-vanish.md) | Open year-end statements disappear without a word. |  | Fixed |
 | [`ytd-counts-reversed-pay`](bugs/ytd-counts-reversed-pay.md) | a paid payslip counted reversed pay. |  | Fixed |
 | [`ytd-lost-on-new-payslips-after-recovery`](bugs/ytd-lost-on-new-payslips-after-recovery.md) | the page showed no year to date after a recovery. |  | Fixed |
+| [`besu-backend-behind`](bugs/besu-backend-behind.md) | A Besu backend that is one block behind ends a command. | D11, L19 | Fixed |
+| [`geth-pruned-state-ends-a-payslip`](bugs/geth-pruned-state-ends-a-payslip.md) | A late payslip fails on geth. | B9, R12, D11 | Fixed |
+| [`unlisted-method-ends-payslips`](bugs/unlisted-method-ends-payslips.md) | A proxy's refusal of a method is taken for a missing block. | D11 | Fixed |
 
 ## Reads
 

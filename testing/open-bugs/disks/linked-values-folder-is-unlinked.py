@@ -7,7 +7,7 @@ from net import *
 
 def scenario(n):
     n.found()
-    firm = n.firm()
+    n.firm()
     n.blocks(30)
     n.stop("o0")
     values, disk = n.dir / "o0/data/values", n.dir / "large-disk"
