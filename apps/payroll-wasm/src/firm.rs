@@ -1,10 +1,13 @@
 //! What an auditor, a tax authority or anybody can ask of a firm.
 
 use alloy_primitives::{Address, Bytes, aliases::U24};
+use alloy_sol_types::SolEvent;
 use futures::future::try_join_all;
 use serde::Deserialize;
 use serde_json::{from_str, json};
-use veilpay_payroll_client::{Error, Firm, Host, Message, PayPeriod, abi::Contract, reader_secret};
+use veilpay_payroll_client::{
+    Error, Firm, Host, HostError, Message, PayPeriod, abi::Contract, reader_secret,
+};
 use veilpay_payroll_rules::Rate;
 use wasm_bindgen::prelude::*;
 
@@ -16,6 +19,8 @@ enum Request {
     Summary(()),
     Runs(()),
     Unpaid(PayPeriod),
+    /// The keys of the worker that an address was hired as, or has recovered, if any.
+    Keys(Address),
     /// Each run that the sender may audit, with the block of its latest grant.
     Granted(()),
     Audit(u32),
@@ -25,7 +30,7 @@ enum Request {
 /// Answers one request of the page's sender.
 #[wasm_bindgen]
 pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
-    let (sender, firm) = (page.sender(), Firm::open(page, firm.parse()?).await?);
+    let (sender, firm) = (page.sender(), Firm::open(page.clone(), firm.parse()?).await?);
     match from_str(&request)? {
         Request::Summary(()) => {
             let it = firm.summary().await?;
@@ -57,14 +62,22 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
                 "booked_at": it.bookedAt.to::<u64>(),
             })
         }))),
-        Request::Unpaid(period) => json(firm.unpaid(&period).await?),
-        Request::Granted(()) => json(granted(&firm, sender).await?),
+        Request::Unpaid(period) => json(firm.staff_without(&period).await?),
+        Request::Keys(address) => match firm.account_of(address).await {
+            Err(Error::NotAWorker(_)) => json(()),
+            account => {
+                let (account, it) = (account?, firm.worker(address).await?);
+                json(json!({ "account": account, "owner": it.owner, "reader": it.reader }))
+            }
+        },
+        Request::Granted(()) => json(granted(&page, &firm).await?),
         Request::Audit(run) => json(firm.audit(sender, run).await?),
         Request::Taxes(worker, year) => json(firm.taxes(sender, worker, year).await?),
     }
 }
 
-async fn granted(firm: &Firm<Page>, outsider: Address) -> Result<Vec<(u32, u64)>, Error> {
+async fn granted(page: &Page, firm: &Firm<Page>) -> Result<Vec<(u32, u64)>, Error> {
+    let outsider = page.sender();
     if firm.view(Contract::disclosedToCall { outsider }).await?.is_zero() {
         return Ok(Vec::new());
     }
@@ -72,7 +85,26 @@ async fn granted(firm: &Firm<Page>, outsider: Address) -> Result<Vec<(u32, u64)>
     let when =
         |run| Contract::disclosedAtCall { outsider, subject: firm.address(), yearOrRun: U24::from(run) };
     let blocks = try_join_all(runs.clone().map(|run| firm.view(when(run)))).await?;
-    Ok(runs.zip(blocks.iter().map(|block| block.to())).filter(|&(_, block)| block != 0).collect())
+    let grants = runs.zip(blocks.iter().map(|block| block.to::<u64>())).filter(|&(_, block)| block != 0);
+    let Some(first) = grants.clone().map(|(_, block)| block).min() else { return Ok(Vec::new()) };
+    let revoked_at = last_revocation(page, firm, first).await?;
+    Ok(grants.filter(|&(_, block)| Some(block) > revoked_at).collect())
+}
+
+/// The contract keeps the block of a grant that it has revoked, so only its events tell.
+async fn last_revocation(page: &Page, firm: &Firm<Page>, since: u64) -> Result<Option<u64>, Error> {
+    let mut blocks = firm.view(Contract::disclosureBlocksCall { subject: firm.address() }).await?;
+    blocks.dedup();
+    let topics = vec![Some(Contract::AccessRevoked::SIGNATURE_HASH), Some(page.sender().into_word())];
+    for block in blocks.into_iter().rev().take_while(|&block| block >= since) {
+        match page.logs(block, firm.address(), topics.clone()).await {
+            Ok(logs) if !logs.is_empty() => return Ok(Some(block)),
+            // A grant stays listed unless it is known to be revoked. Opening it gives the verdict.
+            Ok(_) | Err(HostError::Pruned) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(None)
 }
 
 /// The contract has the zero address for nobody.

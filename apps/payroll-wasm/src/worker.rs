@@ -38,13 +38,13 @@ enum Request {
 /// More than can be posted to one worker between two looks of the page.
 const NEWER_POSTINGS: usize = 8;
 
-/// Answers one request of the page's visitor.
+/// Answers one request of the page's visitor: for itself, or for the worker `hired_as`, whom it has taken over from.
 #[wasm_bindgen]
-pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
+pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Option<String>) -> Json {
     let (visitor, firm) = (page.visitor(), Firm::open(page, firm.parse()?).await?);
     let (request, address) = match from_str(&request)? {
         Request::Recover(lost) => (Request::Recover(lost), lost),
-        other => (other, visitor),
+        other => (other, hired_as.map_or(Ok(visitor), |it| it.parse())?),
     };
     let worker = match Worker::open(firm.clone(), address).await {
         Err(Error::NotAWorker(_)) if matches!(request, Request::Record(())) => return json(()),
@@ -94,7 +94,13 @@ pub async fn as_worker(page: Page, firm: String, request: String) -> Json {
         Request::Headroom(()) => {
             // Read first, so that it is never newer than the headroom that the worker is shown.
             let credit = firm.view(Contract::creditOfCall { account: worker.account() }).await?;
-            json(json!({ "dollars": worker.headroom().await?, "version": credit.creditVersion.to::<u64>() }))
+            let dollars = match worker.headroom().await {
+                Err(Error::Refused(Contract::ContractErrors::RepaymentDue(_))) => Err(JsError::new(
+                    "your last pay repays an advance, so you can draw again once your employer has released it",
+                ))?,
+                headroom => headroom?,
+            };
+            json(json!({ "dollars": dollars, "version": credit.creditVersion.to::<u64>() }))
         }
         Request::Owed(()) => json(worker.owed().await?),
         Request::Uncollected(()) => json(worker.uncollected().await?),

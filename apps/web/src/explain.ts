@@ -11,9 +11,9 @@ import {
 } from 'viem'
 
 export function explain(error: unknown): string {
-  // Only an auditor is ever denied.
+  // Only an outsider is ever denied.
   if (error instanceof AccessDeniedError)
-    return `${error.shortMessage} Ask the employer to grant you this run.`
+    return `${error.shortMessage} Ask the employer to grant it to you.`
   if (error instanceof WaitTimeoutError)
     return `${error.shortMessage} Nothing is lost, so try again later.`
   if (error instanceof VeilError) return `${error.shortMessage} ${error.advice}`

@@ -71,8 +71,8 @@ export function parseDollars(text: string): string {
 
 /** The same for a token, whose balance may have fractions of a cent. `1.250` may mean thousands, and is refused. */
 export function parseMicros(text: string): bigint {
-  const [, cents = text, rest = ''] = /^(.*\.\d\d)(\d{2,4})$/.exec(text.trim()) ?? []
-  const whole = parseCents(cents)
+  const [, cents = text, rest = ''] = /^(.*\.\d\d)(\d{1,4})$/.exec(text.trim()) ?? []
+  const whole = /^\$?[1-9]\d{0,2}\.\d{3}$/.test(text.trim()) ? undefined : parseCents(cents)
   const micros = whole === undefined ? 0n : whole * MICROS_PER_CENT + BigInt(rest.padEnd(4, '0'))
   if (micros > 0n) return micros
   throw new Error(

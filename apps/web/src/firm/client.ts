@@ -9,9 +9,11 @@ import { type Layout, loadRules, problemsOf, sentence } from '../payroll/rules.t
 import type { Session, Visitor } from '../session.ts'
 import { hostOf, type Keys, type Predecessor, type Watch } from './host.ts'
 import { Opener } from './opener.ts'
+import { withPurse } from './payees.ts'
 import { callAt } from './refusals.ts'
 import { needsRelayer } from './relayer.ts'
 import { Sender } from './sender.ts'
+import { sponsor, untilSponsored } from './sponsorship.ts'
 import type { Backing, OfAnyone, OfEmployer, OfWorker, Plan, Purpose, Request } from './types.ts'
 
 async function answer<T>(call: () => Promise<string> | string): Promise<T> {
@@ -50,15 +52,14 @@ export type Office = ReturnType<typeof officeOf>
 export const asAnyone = (session: Session) =>
   asking<OfAnyone>(wasm.as_anyone, keysOf(session), session.firm)
 
-/** A contract wallet cannot sign a read, and so has a `reader`. */
-export const asWorker = (session: Session, reader?: LocalAccount) =>
-  asking<OfWorker>(wasm.as_worker, keysOf(session, reader), session.firm, [
-    'advance',
-    'collect',
-    'set_keys',
-    'recover',
-    'payslip',
-  ])
+/** A contract wallet cannot sign a read, and so has a `reader`. `hiredAs` is a colleague whom the visitor stands in for. */
+export const asWorker = (session: Session, reader?: LocalAccount, hiredAs?: Address) =>
+  asking<OfWorker>(
+    (...request) => wasm.as_worker(...request, hiredAs),
+    keysOf(session, reader),
+    session.firm,
+    ['advance', 'collect', 'set_keys', 'recover', 'payslip'],
+  )
 
 /** For an officer who reads nothing, and only signs. */
 export const asSigner = (session: Session) =>
@@ -128,20 +129,27 @@ type NewFirm = { name: string } & (
 /** The rates are in percent. Asking twice for the same firm gives the same address. */
 export async function createFirm(visitor: Visitor, terms: NewFirm, watch?: Watch) {
   const host = hostOf(keysOf(visitor), watch)
-  const firmWith = (reader: Address) => JSON.stringify({ ...terms, reader })
-  if ('backing' in terms && terms.backing)
-    await visitor.wallet.verifyToken({ address: terms.backing.token })
+  const backing = 'backing' in terms ? terms.backing : undefined
+  if (backing) await visitor.wallet.verifyToken({ address: backing.token })
   // A mistyped rate is refused before the wallet is asked anything.
-  await answer(() => wasm.address_of(host, firmWith(visitor.address)))
+  await answer(() => wasm.address_of(host, JSON.stringify({ ...terms, reader: visitor.address })))
   const reader = await deriveReaderTwice(visitor)
-  const firm = firmWith(reader.address)
+  const payees = backing && (await withPurse(visitor, reader.address, backing.payees))
+  const firm = JSON.stringify({
+    ...terms,
+    reader: reader.address,
+    backing: backing && { ...backing, payees },
+  })
   const address = await answer<Address>(() => wasm.address_of(host, firm))
-  if (await visitor.wallet.getQuota({ address: visitor.address })) {
+  const hasQuotas = await visitor.wallet.getQuota({ address: visitor.address })
+  if (hasQuotas) {
     // Without a quota the firm still works, and its page says whom to ask.
     await visitor.wallet.requestQuota({ address: visitor.address }).catch(() => {})
-    await visitor.wallet.sponsorApp({ address })
+    await sponsor(visitor, address)
   }
-  return { address: await answer<Address>(() => wasm.create(host, firm)), reader }
+  await answer(() => wasm.create(host, firm))
+  if (hasQuotas) await untilSponsored(visitor, address)
+  return { address, reader }
 }
 
 /** Moves the session's firm, which is of the first release. Everyone is paid up to and including `paidUntil`. */

@@ -1,7 +1,15 @@
 import { getAddress } from 'viem'
 import { microsOf } from '../format.ts'
 import type { Line } from '../payroll/statement.ts'
-import { LINE_LABELS, type Lines, type PayPeriod, type Summary, type YearLine } from './types.ts'
+import {
+  LINE_LABELS,
+  type Lines,
+  type PayPeriod,
+  type RegisterLine,
+  type Run,
+  type Summary,
+  type YearLine,
+} from './types.ts'
 
 const ADDED = ['gross', 'reimbursement', 'net']
 const RARE = ['garnishment', 'deductions', 'reimbursement', 'repaid']
@@ -41,6 +49,14 @@ export const tableOf = <Each extends YearLine>(
     ...EXPORTED.map((name) => each.lines[name] ?? ''),
   ]),
 ]
+
+/** Under 0.2.0, off-cycle pay of one reference could lie in runs of different days. */
+export const tableOfRegister = (lines: RegisterLine[], runs: Pick<Run, 'period'>[]) =>
+  tableOf(lines, {
+    first_day: ({ run }) => runs[run - 1]?.period.dates.first ?? '',
+    last_day: ({ run }) => runs[run - 1]?.period.dates.last ?? '',
+    run: ({ run }) => run,
+  })
 
 /** What a year's sums lack, if the firm moved during that year. */
 export function beforeTheMove({ predecessor, first_day }: Summary, year: number) {

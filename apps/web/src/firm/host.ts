@@ -17,6 +17,8 @@ import {
   isAddress,
   isAddressEqual,
   type LocalAccount,
+  parseSignature,
+  serializeSignature,
   type TypedDataDefinition,
   toHex,
 } from 'viem'
@@ -26,6 +28,7 @@ import { isFirm } from '../payroll/genuine.ts'
 import { isLost, logsIn } from '../payroll/logs.ts'
 import type { Visitor } from '../session.ts'
 import { COPY_LIMB } from '../ui/vault.ts'
+import { hasCode } from './accounts.ts'
 import type { Opener, OpenWatch } from './opener.ts'
 import { callAt, estimate, Reverted, revertDataOf } from './refusals.ts'
 import { ANYONE, relay } from './relayer.ts'
@@ -192,7 +195,9 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       errand.stop.throwIfAborted()
       const signature = await wallet.signTypedData({ ...message, account: accountOf(signer) })
       watch.onSigned?.()
-      return signature
+      // Some wallets end a key's signature in 0 or 1, where contracts expect 27 or 28. A contract's own may mean that.
+      const isBare = /^0x.{128}0[01]$/.test(signature) && !(await hasCode(visitor, signer))
+      return isBare ? serializeSignature(parseSignature(signature)) : signature
     },
     async encrypt(app: Address, values: [string, number, Address, Hex][]) {
       errand.stop.throwIfAborted()

@@ -1,8 +1,9 @@
 /** For a worker who has no gas: the network's relayer sends what the worker signs. */
 
 import { type Address, type Hash, type Hex, isHash } from 'viem'
-import { unknown } from '../payroll/contract.ts'
+import { finalReceipt, sent, unknown } from '../payroll/contract.ts'
 import type { Visitor } from '../session.ts'
+import { estimate } from './refusals.ts'
 
 /** Stands for the relayer in a simulation. A firm takes a relayed call from anyone. */
 export const ANYONE: Address = '0x000000000000000000000000000000000000dEaD'
@@ -23,7 +24,37 @@ export async function needsRelayer({ network, ledger, address }: Visitor): Promi
 }
 
 /** Gives the hash of a transaction that is in a block, or nothing if the contract refused the call. */
-export async function relay(
+export const relay = (
+  visitor: Visitor,
+  to: Address,
+  data: Hex,
+  worker?: Employee,
+): Promise<Hash | undefined> =>
+  askRelayer(visitor, to, data, worker).catch(async (failure: unknown) => {
+    const gas = await affordableGas(visitor, to, data).catch(() => undefined)
+    if (!gas) throw failure
+    // It is the very call that the relayer has, so it counts once even if both send it.
+    const hash = await sent(visitor, () => visitor.wallet.sendTransaction({ to, data, gas })).catch(
+      unknown,
+    )
+    const { status, transactionHash } = await finalReceipt(visitor, hash)
+    return status === 'success'
+      ? transactionHash
+      : unknown(new Error('the relayer may have sent it first'))
+  })
+
+/** The gas for a call, if the visitor can pay for it. */
+async function affordableGas({ ledger, address }: Visitor, to: Address, data: Hex) {
+  const [wei, { maxFeePerGas }, needed] = await Promise.all([
+    ledger.getBalance({ address }),
+    ledger.estimateFeesPerGas(),
+    estimate(ledger, { from: ANYONE, to, data }),
+  ])
+  const gas = (needed * 5n) / 4n
+  return gas * maxFeePerGas <= wei ? gas : undefined
+}
+
+async function askRelayer(
   { network, address }: Visitor,
   to: Address,
   data: Hex,

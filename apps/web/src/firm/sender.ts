@@ -24,7 +24,14 @@ import {
 import type { Visitor } from '../session.ts'
 import { estimate } from './refusals.ts'
 
-export type Transaction = { to: Address; data: Hex; gas?: bigint; value?: bigint }
+export type Transaction = {
+  to: Address
+  data: Hex
+  gas?: bigint
+  value?: bigint
+  /** Nothing is appended to its data. */
+  isExact?: boolean
+}
 
 /** The job that a transaction belongs to. */
 export type Errand = { stop: AbortSignal; stepsLeft: number }
@@ -105,7 +112,7 @@ export class Sender {
     if (status !== 'success') throw new Error('Your wallet did not accept the transfer.')
   }
 
-  async #submit({ to, data, gas, value }: Transaction, errand: Errand) {
+  async #submit({ to, data, gas, value, isExact }: Transaction, errand: Errand) {
     const { visitor, account } = this
     const { ledger, network } = visitor
     while (this.#unconfirmed().length >= MAX_UNCONFIRMED) await nextPoll()
@@ -118,7 +125,7 @@ export class Sender {
     const raw = await account.signTransaction({
       chainId: network.chainId,
       to,
-      data: `${data}${data === '0x' ? '' : uniqueSuffix().slice(2)}`,
+      data: `${data}${isExact || data === '0x' ? '' : uniqueSuffix().slice(2)}`,
       value,
       gas,
       nonce,

@@ -182,6 +182,7 @@ export type OfAnyone = {
   summary: [null, Summary]
   runs: [null, Run[]]
   unpaid: [PayPeriod, Address[]]
+  keys: [Address, Pick<WorkerRecord, 'account' | 'owner' | 'reader'> | null]
   granted: [null, [run: number, block: number][]]
   audit: [number, Totals]
   taxes: [[worker: Address, year: number], Taxes]

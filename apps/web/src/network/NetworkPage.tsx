@@ -6,7 +6,7 @@ import { usePoll } from '../ui/hooks.ts'
 import { Badge, Failure } from '../ui/parts.tsx'
 import { countUp, KeyNodesCard, LedgerCard, OperatorsCard } from './Committees.tsx'
 import { HandleCard, linkedHandle } from './HandleCard.tsx'
-import { followOverview, ledgerHealth, type Snapshot } from './overview.ts'
+import { followOverview, lacksRegistrar, ledgerHealth, type Snapshot } from './overview.ts'
 import { Trends } from './Trends.tsx'
 
 export function NetworkPage({ site }: { site: Site }) {
@@ -48,6 +48,7 @@ export function NetworkPage({ site }: { site: Site }) {
 type VerdictProps = { network: Network; history: Snapshot[]; now: Snapshot }
 
 function Verdict({ network, history, now }: VerdictProps) {
+  const isRegistrarSilent = usePoll(() => lacksRegistrar(network), 5 * POLL_MS, [network]).data
   const ledger = ledgerHealth(history)
   if (ledger === 'stalled') return <Badge tone="bad">No new blocks: everything waits</Badge>
   const operators = now.operators.map(({ health }) => health)
@@ -61,5 +62,7 @@ function Verdict({ network, history, now }: VerdictProps) {
   const everyone = [...operators, ...now.keyNodes, ...now.gateways]
   if (countUp(everyone) < everyone.length)
     return <Badge tone="warn">Working, with nodes down</Badge>
+  if (isRegistrarSilent)
+    return <Badge tone="warn">The registrar is silent: workers without gas wait</Badge>
   return <Badge tone="good">All {everyone.length} nodes are up</Badge>
 }

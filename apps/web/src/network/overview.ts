@@ -205,6 +205,16 @@ export function ledgerHealth(history: Snapshot[]): 'growing' | 'stalled' | 'unkn
   return now.grewAtMs === undefined ? 'unknown' : 'growing'
 }
 
+/** No gateway speaks to the registrar, so the page asks it. A refusal of the method is an answer too. */
+export async function lacksRegistrar({ registrarUrl }: Network): Promise<boolean> {
+  if (!registrarUrl) return false
+  const signal = AbortSignal.timeout(TIMEOUT_MS)
+  return fetch(`${registrarUrl}/v1/relay`, { method: 'HEAD', redirect: 'error', signal }).then(
+    ({ status }) => status >= 500,
+    () => true,
+  )
+}
+
 /** Returns a function that asks for the next snapshot, and gives the last five minutes' worth. */
 export function followOverview({ gateways }: Network): () => Promise<Snapshot[]> {
   let history: Snapshot[] = []

@@ -138,7 +138,7 @@ async function explainUnsent(session: Visitor, error: unknown): Promise<never> {
   return unknown(error)
 }
 
-export const sent = (session: Visitor, send: () => Promise<Hash>): Promise<Hash> =>
+export const sent = <T>(session: Visitor, send: () => Promise<T>): Promise<T> =>
   send().catch((error) => explainUnsent(session, error))
 
 async function patienceMs(ledger: Session['ledger']): Promise<number> {

@@ -32,6 +32,8 @@ type At = { blockHash: Hash }
 export type History = {
   /** The address that was hired. */
   account: Address
+  /** The days of each run, in order. */
+  periods?: () => Promise<string[]>
   lastPaidAt: (at: At) => Promise<bigint>
   postings: (at: At) => Promise<(Payment & { args: { previousPaidAt: bigint | number } })[]>
   taxGrants: (at: At) => Promise<(Logged & Position & { args: TaxGrant })[]>
@@ -46,7 +48,11 @@ const isBefore = (a: Position, b: Position) =>
   a.blockNumber === b.blockNumber ? a.logIndex < b.logIndex : a.blockNumber < b.blockNumber
 
 /** The auditors' copies that say something about these payments. */
-export function auditsOf(audits: Audit[], payments: Payment[]): Disclosure[] {
+export function auditsOf(
+  audits: Audit[],
+  payments: Payment[],
+  periods: string[] = [],
+): Disclosure[] {
   const copies = audits.map((audit) => {
     const spent = payments.filter((it) => it.args.run <= audit.args.run && isBefore(it, audit))
     return { ...audit.args, block: audit.blockNumber, spent }
@@ -56,7 +62,7 @@ export function auditsOf(audits: Audit[], payments: Payment[]): Disclosure[] {
       reader: auditor,
       block,
       handles: figures,
-      what: `As an auditor: ${what}`,
+      what: `As an auditor: ${what}${periods[run - 1] ? ` (${periods[run - 1]})` : ''}`,
     })
     if (spent.some(({ args }) => args.run === run))
       return workersPaid === 1
@@ -68,11 +74,11 @@ export function auditsOf(audits: Audit[], payments: Payment[]): Disclosure[] {
   })
 }
 
-/** The worker's payments in run `first` and later. Each names the block of the one before. */
-async function readPayments(session: Session, history: History, head: BlockId, first: number) {
+/** Each names the block of the one before. Held runs take postings in any order, so none can end the search. */
+async function readPayments(session: Session, history: History, head: BlockId) {
   const payments: Payment[] = []
   let height = await untilFound(() => history.lastPaidAt({ blockHash: head.hash }))
-  while (height > 0n && first <= (payments[0]?.args.run ?? first)) {
+  while (height > 0n) {
     const logs = await logsIn(session, head, [height], history.postings)
     if (!logs[0]) throw new Error(LOST_LOGS)
     payments.unshift(...logs)
@@ -127,15 +133,15 @@ export function followDisclosures(session: Session, history: History): () => Pro
     const blocks = [...taxes, ...audits].map(({ blockHash }) => blockHash).join()
     if (blocks === known.blocks) return known.disclosures
 
-    const firstRun = Math.min(...audits.map(({ args }) => args.run))
-    const payments = audits.length > 0 ? await readPayments(session, history, head, firstRun) : []
+    const payments = audits.length > 0 ? await readPayments(session, history, head) : []
+    const periods = audits.length > 0 ? await history.periods?.() : []
     const ofTaxes = taxes.map(({ args: { authority, year, figures }, blockNumber }) => ({
       reader: authority,
       block: blockNumber,
       handles: figures,
       what: `As a tax authority: taxes of ${year}`,
     }))
-    known = { blocks, disclosures: [...ofTaxes, ...auditsOf(audits, payments)] }
+    known = { blocks, disclosures: [...ofTaxes, ...auditsOf(audits, payments, periods)] }
     return known.disclosures
   }
 }

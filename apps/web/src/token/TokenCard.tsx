@@ -2,23 +2,22 @@
 
 import type { Token } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { type Address, isAddressEqual } from 'viem'
-import type { Employee } from '../firm/relayer.ts'
-import { formatMicros, parseAddress, parseMicros } from '../format.ts'
-import { isContract } from '../payroll/rules.ts'
-import type { Visitor } from '../session.ts'
+import { type Address, getAddress, isAddressEqual } from 'viem'
+import { hasCode, refuseSample } from '../firm/accounts.ts'
+import { asAnyone } from '../firm/client.ts'
+import { exactDollars, formatMicros, parseAddress, parseMicros } from '../format.ts'
+import type { Session, Visitor } from '../session.ts'
 import { Amount } from '../ui/Amount.tsx'
 import { useTask } from '../ui/hooks.ts'
 import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { TextField } from '../ui/TextField.tsx'
-import { type Movement, move, nextNumber, plainBalance } from './movements.ts'
+import { type Movement, move, nextNumber, type Payer, plainBalance } from './movements.ts'
 
 type Props = {
-  visitor: Visitor
+  visitor: Session
   /** The key that holds the money, if the visitor's wallet is a contract. */
   holder?: Visitor
-  /** Who the visitor is at a firm that pays in this token. It then needs no gas to spend. */
-  worker?: Employee
+  payer?: Payer
   /** Without one, the visitor is asked for it. */
   address?: Address
   /** A balance is hidden again when this changes. */
@@ -32,11 +31,15 @@ const VERBS = {
   wrap: ['Deposit', 'deposited'],
 } as const
 
-async function confirmedRecipient(visitor: Visitor, text: string, amount: bigint) {
+async function confirmedRecipient(visitor: Session, text: string, amount: bigint) {
   const to = parseAddress(text.trim(), "the recipient's address")
-  if (visitor.isSample(to) && !visitor.isSample(visitor.address))
-    throw new Error('That is a sample account, and anyone can get its key.')
-  if (await isContract((await visitor.ledger.getCode({ address: to })) ?? '0x'))
+  refuseSample(visitor, to)
+  const keys = await asAnyone(visitor)('keys', to)
+  if (keys && ![keys.owner, keys.reader].some((it) => isAddressEqual(it, to)))
+    throw new Error(
+      `That worker's key was replaced, and may be lost, so nothing was sent. ${getAddress(keys.owner)} has taken over.`,
+    )
+  if (await hasCode(visitor, to))
     throw new Error(
       'That address is a contract, which has no key to read or spend this money with.',
     )
@@ -45,7 +48,13 @@ async function confirmedRecipient(visitor: Visitor, text: string, amount: bigint
   return to
 }
 
-export function TokenCard({ visitor, holder = visitor, worker, address, holdsFor }: Props) {
+/** The balance just as it is shown has one meaning, even if it is `$1.125`. */
+function amountOf(text: string, balance: bigint): bigint {
+  const isAll = [formatMicros(balance), exactDollars(balance)].includes(text.trim())
+  return isAll && balance > 0n ? balance : parseMicros(text)
+}
+
+export function TokenCard({ visitor, holder = visitor, payer, address, holdsFor }: Props) {
   const [typedToken, setToken] = useState(
     new URLSearchParams(location.search).get('token') ?? visitor.network.token ?? '',
   )
@@ -69,16 +78,16 @@ export function TokenCard({ visitor, holder = visitor, worker, address, holdsFor
         holdsFor,
       }
     })
-  const start = (kind: Movement['kind'], { token, number }: Seen) =>
+  const start = (kind: Movement['kind'], { token, number, balance, plain }: Seen) =>
     moving.start(async (_, signal) => {
-      const amount = parseMicros(typedAmount)
+      const amount = amountOf(typedAmount, kind === 'wrap' ? plain : balance)
       if (kind !== 'transfer' && recipient.trim())
         throw new Error(
           'That is only between your own balances. Empty the recipient, or press Send.',
         )
       const to =
         kind === 'transfer' ? await confirmedRecipient(visitor, recipient, amount) : visitor.address
-      const isNew = await move(holder, { token, number, kind, amount, to, signal }, worker)
+      const isNew = await move(holder, { token, number, kind, amount, to, signal }, payer)
       setAmount('')
       setRecipient('')
       look()
@@ -130,7 +139,12 @@ export function TokenCard({ visitor, holder = visitor, worker, address, holdsFor
             Your plain balance is {formatMicros(seen.plain)}. Both are in the ERC-20{' '}
             <code>{seen.token.asset}</code>, and worth what that is.
           </p>
-          <TextField label="Amount, in dollars" value={typedAmount} onInput={setAmount} />
+          <TextField
+            label="Amount, in dollars"
+            inputMode="decimal"
+            value={typedAmount}
+            onInput={setAmount}
+          />
           <TextField
             label="Recipient, only for sending"
             placeholder="0x…"

@@ -12,6 +12,7 @@ import {
 } from '@veilpay/sdk'
 import { type Address, erc20Abi, keccak256, parseAbi, stringToHex } from 'viem'
 import { type Employee, NotRelayedError, needsRelayer, relay } from '../firm/relayer.ts'
+import type { Sender } from '../firm/sender.ts'
 import { noGas } from '../payroll/contract.ts'
 import type { Visitor } from '../session.ts'
 
@@ -54,14 +55,24 @@ export const plainBalance = ({ ledger }: Visitor, token: Token, owner: Address):
 
 export type Movement = Omit<MoveTokensParameters, 'reference'> & { number: number }
 
+/** How a holder gets gas: from the relayer, as a worker of a firm that pays in the token, or from its own wallet. */
+export type Payer = Employee | Sender
+
 /** Says whether this call moved the money, or an earlier one. */
 export async function move(
   holder: Visitor,
   { number, ...movement }: Movement,
-  worker?: Employee,
+  payer?: Payer,
 ): Promise<boolean> {
-  if (worker && movement.kind !== 'wrap' && (await needsRelayer(holder)))
-    movement.relay = (data) => relay(holder, movement.token.address, data, worker)
+  const {
+    token: { address: to },
+    signal: stop = new AbortController().signal,
+  } = movement
+  if (payer && 'send' in payer)
+    movement.relay = async (data) =>
+      (await payer.send({ to, data, isExact: true }, { stop, stepsLeft: 0 })).transactionHash
+  else if (payer && movement.kind !== 'wrap' && (await needsRelayer(holder)))
+    movement.relay = (data) => relay(holder, to, data, payer)
   else if ((await holder.ledger.getBalance({ address: holder.address })) === 0n)
     throw noGas(holder.address)
   try {

@@ -55,6 +55,8 @@ export async function launch(net: Localnet) {
 export type Quirks = {
   /** Only where a key is derived from the signature. */
   signsAtRandom?: boolean
+  /** Its signatures end in 0 or 1, as those of some hardware wallets do. */
+  endsInParity?: boolean
   /** The key acts through this `Wallet` contract, whose address the page is given. */
   contract?: Hex
 }
@@ -84,7 +86,10 @@ export async function installWallet(
       params[1].includes('PayrollKey')
     )
       return toHex(randomBytes(65))
-    if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
+    if (method === 'eth_signTypedData_v4') {
+      const signature = await wallet.signTypedData(JSON.parse(params[1]))
+      return quirks.endsInParity ? signature.replace(/1b$/, '00').replace(/1c$/, '01') : signature
+    }
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
     const { to, data, gas, value } = params[0]
     if (quirks.contract) {

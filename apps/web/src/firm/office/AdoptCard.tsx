@@ -4,12 +4,14 @@ import { useState } from 'preact/hooks'
 import { parseAddress } from '../../format.ts'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import { parsePayees, withPurse } from '../payees.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
-import { PayeeFields, payeesOf } from './Payees.tsx'
+import { PayeeFields } from './Payees.tsx'
 
 export function AdoptCard({ office, summary }: Books) {
-  const { network, wallet } = office.session
+  const { session } = office
+  const { network, wallet } = session
   const [typed, setTyped] = useState<string>(network.token ?? '')
   const [payees, setPayees] = useState<string[]>([])
   const [wasAsked, setAsked] = useState(false)
@@ -20,7 +22,8 @@ export function AdoptCard({ office, summary }: Books) {
     job.start(async (watch) => {
       setAsked(true)
       const token = summary.token ?? parseAddress(typed.trim(), "the token's address")
-      const order = { job: { adopt_token: { token, payees: payeesOf(payees, summary.employer) } } }
+      const named = await withPurse(session, summary.reader, parsePayees(session, payees))
+      const order = { job: { adopt_token: { token, payees: named } } }
       const { asset } = await wallet.verifyToken({ address: token })
       if (
         !summary.token &&

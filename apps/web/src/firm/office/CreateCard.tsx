@@ -8,7 +8,8 @@ import { Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import type { Wallet } from '../../wallets.ts'
 import { createFirm } from '../client.ts'
-import { PayeeFields, payeesOf } from './Payees.tsx'
+import { parsePayees } from '../payees.ts'
+import { PayeeFields } from './Payees.tsx'
 import { percentsOf, RateFields } from './RateFields.tsx'
 
 export type CreateProps = {
@@ -32,7 +33,7 @@ export function CreateCard({ site, wallets, onCreated }: CreateProps) {
       const backing = token.trim()
         ? {
             token: parseAddress(token.trim(), "the token's address"),
-            payees: payeesOf(payees, visitor.address),
+            payees: parsePayees(visitor, payees),
           }
         : undefined
       onCreated(getAddress((await createFirm(visitor, { ...firm, backing })).address), wallet)

@@ -5,7 +5,7 @@ import { useEffect, useState } from 'preact/hooks'
 import { isAddressEqual } from 'viem'
 import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
-import { TokenCard } from '../../token/TokenCard.tsx'
+import { PurseCard } from '../../token/PurseCard.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { Tabs } from '../../ui/Tabs.tsx'
@@ -110,8 +110,9 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
               <AdoptCard {...books} />
               {summary.token && <PayeesCard {...books} />}
               {summary.token && (
-                <TokenCard
-                  visitor={session}
+                <PurseCard
+                  session={session}
+                  sender={office.sender}
                   address={summary.token}
                   holdsFor={`${summary.treasury} ${summary.funded_runs} ${summary.awaits_funding}`}
                 />

@@ -2,7 +2,7 @@
 
 import type { Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { isAddressEqual } from 'viem'
+import { getAddress, isAddressEqual } from 'viem'
 import { parseAddress, parseYear } from '../../format.ts'
 import { POLL_MS } from '../../site.ts'
 import { DecryptionSteps } from '../../ui/DecryptionSteps.tsx'
@@ -97,8 +97,10 @@ function TaxCard({ session, ask, summary }: Visit) {
   const open = () =>
     task.start(async (onProgress, signal) => {
       const [whose, when] = [parseAddress(worker.trim(), "the worker's address"), parseYear(year)]
-      const own = () => ask('taxes', [whose, when], { onProgress, signal })
-      const which = { worker: whose, year: when, signal }
+      // A copy is kept under the address that was hired, also after a recovery.
+      const account = (await ask('keys', whose, { signal }))?.account ?? whose
+      const own = () => ask('taxes', [account, when], { onProgress, signal })
+      const which = { worker: getAddress(account), year: when, signal }
       const taxes = await withTaxesBeforeMove(session, summary, which, own)
       return { ...taxes, heading: `${whose} in ${when}` }
     })

@@ -1,20 +1,11 @@
-/** Who gets what a firm with a token withholds. */
-
-import { readNewest } from '@veilpay/sdk'
-import { useState } from 'preact/hooks'
-import { type Address, parseAbi } from 'viem'
-import { parseRecipient } from '../../format.ts'
+import { useEdits } from '../../ui/edits.ts'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import { parsePayees, readPayees, withPurse } from '../payees.ts'
 import { LINE_LABELS, WITHHELD } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
-
-const abi = parseAbi(['function payees() view returns (address[6])'])
-
-export const payeesOf = (typed: readonly string[], employer: Address): Address[] =>
-  WITHHELD.map((_, i) => parseRecipient(typed[i]?.trim() || employer, "the payee's address"))
 
 export function PayeeFields({
   payees,
@@ -39,32 +30,27 @@ export function PayeeFields({
   )
 }
 
-export function PayeesCard({ office, summary }: Books) {
-  const { ledger, firm: address } = office.session
-  const { result, error } = useLoad(
-    () =>
-      readNewest(ledger, 'finalized', (at) =>
-        ledger.readContract({ address, abi, functionName: 'payees', ...at }),
-      ),
-    [summary.terms_version],
-  )
-  const [typed, setTyped] = useState<string[]>()
+export function PayeesCard({ office, ask, summary }: Books) {
+  const { session } = office
+  const { result, error } = useLoad(() => readPayees(session), [summary.terms_version])
+  const edits = useEdits(result ?? [])
   const job = useJob()
   const change = () =>
-    job.start(async (watch) =>
-      carryOut(
-        office,
-        { payees: payeesOf(typed ?? [], summary.employer) },
-        watch,
-        'The payees are changed.',
-      ),
-    )
+    job.start(async (watch) => {
+      // The version is read first, so that it is never newer than the payees that stay.
+      const { terms_version: reviewed, reader } = await ask('summary', null)
+      const typed = parsePayees(session, edits.over(await readPayees(session)))
+      const order = { payees: await withPurse(session, reader, typed) }
+      const outcome = await carryOut(office, order, watch, 'The payees are changed.', { reviewed })
+      edits.forget()
+      return outcome
+    })
   return (
     <Card title="Who gets what is withheld">
       <Failure error={error} />
-      {result && <PayeeFields payees={typed ?? result} onInput={setTyped} />}
+      {result && <PayeeFields payees={edits.values} onInput={edits.onInput} />}
       <div class="row">
-        <button type="button" disabled={job.busy || !typed} onClick={change}>
+        <button type="button" disabled={job.busy || !edits.isEdited} onClick={change}>
           Change the payees
         </button>
       </div>

@@ -2,7 +2,11 @@ import { AMOUNT_LABELS, WITHHOLDINGS } from '../../payroll/contract.ts'
 import { TextField } from '../../ui/TextField.tsx'
 
 export const percentsOf = (typed: string[]): string[] =>
-  typed.map((rate) => rate.replace('%', '').trim())
+  WITHHOLDINGS.map((name, i) => {
+    const rate = typed[i]?.replace('%', '').trim()
+    if (!rate) throw new Error(`${AMOUNT_LABELS[name]} needs a rate. Enter 0 for none.`)
+    return rate
+  })
 
 export function RateFields(props: { rates: string[]; onInput: (rates: string[]) => void }) {
   return (

@@ -4,7 +4,7 @@ import { Amount } from '../../ui/Amount.tsx'
 import { downloadCsv } from '../../ui/download.ts'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
-import { tableOf } from '../figures.ts'
+import { tableOfRegister } from '../figures.ts'
 import type { PayPeriod, RegisterLine } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, type Outcome, useJob } from './job.tsx'
@@ -74,11 +74,12 @@ function Unpaid({ ask, staff, summary, period }: Books & { period: PayPeriod }) 
   }, [result, staff])
   if (unpaid.length === 0) return <Failure error={error} />
   return (
-    <Notice tone="warn">
+    <Notice tone={period.off_cycle ? 'idle' : 'warn'}>
       <details>
         <summary>
-          No pay for these days yet: {plural(unpaid.length, 'worker')}. If a run was interrupted,
-          choose its file again.
+          {period.off_cycle ? 'Not in this off-cycle pay' : 'No pay for these days yet'}:{' '}
+          {plural(unpaid.length, 'worker')}. If a run was interrupted, choose its file again.
+          Whoever was hired since is listed too.
         </summary>
         <People people={unpaid} label="Search those who are unpaid" />
       </details>
@@ -91,7 +92,7 @@ const REVERSED_BEFORE: Outcome = {
   words: 'Nothing was sent: that payment was reversed meanwhile. Any that replaces it stands.',
 }
 
-function Register({ office, summary, staff, period }: Books & { period: PayPeriod }) {
+function Register({ office, summary, staff, runs = [], period }: Books & { period: PayPeriod }) {
   const { result, error, busy } = useLoad(
     (signal) => office.ask('register', period, { signal }),
     [summary.treasury, summary.terms_version],
@@ -110,24 +111,27 @@ function Register({ office, summary, staff, period }: Books & { period: PayPerio
     const order = { job: { reverse: { worker, payment: { run, index }, note } } }
     job.start((watch) => carryOut(office, order, watch, done, { doneBefore: REVERSED_BEFORE }))
   }
-  const { first, last } = period.dates
   const save = () =>
     downloadCsv(
-      `register-${period.off_cycle ?? first}.csv`,
-      tableOf(result ?? [], { first_day: () => first, last_day: () => last, run: (it) => it.run }),
+      `register-${period.off_cycle ?? period.dates.first}.csv`,
+      tableOfRegister(result ?? [], runs),
     )
   return (
     <>
       <div class="row apart">
         <h3>{busy ? 'Opening the register…' : 'Register'}</h3>
-        <button type="button" disabled={busy || !result} onClick={save}>
+        <button
+          type="button"
+          disabled={busy || !result?.every(({ run }) => run <= runs.length)}
+          onClick={save}
+        >
           Export the register
         </button>
       </div>
       <Failure error={error} />
       <People people={result ?? []} label="Search the register">
         {(line) => (
-          <>
+          <span class="register-line">
             {(['gross', 'net'] as const).map((it) => (
               <span key={it}>
                 <span class="muted">{it}</span> <Amount micros={microsOf(line.lines[it])} />
@@ -141,7 +145,7 @@ function Register({ office, summary, staff, period }: Books & { period: PayPerio
                 onClick={() => reverse(line)}
               />
             )}
-          </>
+          </span>
         )}
       </People>
       <JobState job={job} />

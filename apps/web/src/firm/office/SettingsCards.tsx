@@ -1,5 +1,5 @@
-import { useState } from 'preact/hooks'
 import { formatEther, getAddress } from 'viem'
+import { useEdits } from '../../ui/edits.ts'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
@@ -9,18 +9,25 @@ import { percentsOf, RateFields } from './RateFields.tsx'
 
 const COINS = new Intl.NumberFormat('en-US', { maximumSignificantDigits: 3 })
 
-export function FirmCard({ office, summary, name }: Books) {
-  const [typedName, setName] = useState<string>()
-  const [typedRates, setRates] = useState<string[]>()
+export function FirmCard({ office, ask, summary, name }: Books) {
+  const [names, rates] = [useEdits([name ?? '']), useEdits(summary.rates)]
+  const [typedName = ''] = names.values
   const job = useJob()
   const rename = () =>
-    job.start((watch) =>
-      carryOut(office, { job: { name: typedName?.trim() ?? '' } }, watch, 'The firm is renamed.'),
-    )
+    job.start(async (watch) => {
+      const order = { job: { name: typedName.trim() } }
+      const outcome = await carryOut(office, order, watch, 'The firm is renamed.')
+      names.forget()
+      return outcome
+    })
   const changeRates = () =>
-    job.start((watch) =>
-      carryOut(office, { rates: percentsOf(typedRates ?? []) }, watch, 'The rates are changed.'),
-    )
+    job.start(async (watch) => {
+      const { rates: present, terms_version: reviewed } = await ask('summary', null)
+      const order = { rates: percentsOf(rates.over(present)) }
+      const outcome = await carryOut(office, order, watch, 'The rates are changed.', { reviewed })
+      rates.forget()
+      return outcome
+    })
   return (
     <Card title="The firm">
       <p>
@@ -29,18 +36,22 @@ export function FirmCard({ office, summary, name }: Books) {
       </p>
       <TextField
         label="Its name. Staff see a new one once their own name is next set"
-        value={typedName ?? name ?? ''}
-        onInput={setName}
+        value={typedName}
+        onInput={(text) => names.onInput([text])}
       />
       <div class="row">
-        <button type="button" disabled={job.busy || !typedName?.trim()} onClick={rename}>
+        <button
+          type="button"
+          disabled={job.busy || !names.isEdited || !typedName.trim()}
+          onClick={rename}
+        >
           Rename
         </button>
       </div>
       <h3>What regular pay withholds</h3>
-      <RateFields rates={typedRates ?? summary.rates} onInput={setRates} />
+      <RateFields rates={rates.values} onInput={rates.onInput} />
       <div class="row">
-        <button type="button" disabled={job.busy || !typedRates} onClick={changeRates}>
+        <button type="button" disabled={job.busy || !rates.isEdited} onClick={changeRates}>
           Change the rates
         </button>
       </div>

@@ -94,6 +94,8 @@ function Drawing({ ask, record }: Account) {
         : `${amount} had been advanced already, and nothing more was drawn.`
     })
   const isCurrent = seen !== undefined && seen.version >= record.credit_version
+  // After a failure, pressing again is how the worker learns what became of it.
+  const isOffered = isCurrent || Boolean(seen && advance.error)
   return (
     <>
       <div class="row apart">
@@ -111,9 +113,14 @@ function Drawing({ ask, record }: Account) {
       {advance.busy && (
         <p class="muted">Confirm each step in your wallet. This takes up to a minute…</p>
       )}
-      {seen && !advance.busy && (
+      {isOffered && !advance.busy && (
         <>
-          <TextField label="Amount of the advance" value={text} onInput={setText} />
+          <TextField
+            label="Amount of the advance"
+            inputMode="decimal"
+            value={text}
+            onInput={setText}
+          />
           <button type="button" class="primary" onClick={take}>
             Take advance
           </button>

@@ -41,7 +41,10 @@ export function MoneyCards({
         refresh()
         setCollections((count) => count + 1)
       })
-      return `${formatMicros(microsOf(dollars))} collected.`
+      const micros = microsOf(dollars)
+      return micros > 0n
+        ? `${formatMicros(micros)} collected.`
+        : 'All your pay had been collected already. It went to “Your money”.'
     })
   return (
     <>
@@ -59,7 +62,7 @@ export function MoneyCards({
       <TokenCard
         visitor={session}
         holder={reader && isAddressEqual(to, reader.address) ? visitAs(session, reader) : session}
-        worker={{ firm, account: record.account }}
+        payer={{ firm, account: record.account }}
         address={summary.token}
         holdsFor={`${collections} ${record.credit_version}`}
       />

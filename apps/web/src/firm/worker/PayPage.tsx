@@ -1,16 +1,18 @@
 /** The worker's page for a firm that runs on payroll's Rust client. */
 
-import { useMemo } from 'preact/hooks'
-import { getAddress, isAddressEqual, type LocalAccount } from 'viem'
-import { isContract } from '../../payroll/rules.ts'
+import { useMemo, useState } from 'preact/hooks'
+import { type Address, getAddress, isAddressEqual, type LocalAccount } from 'viem'
 import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
+import { PurseCard } from '../../token/PurseCard.tsx'
 import { TokenCard } from '../../token/TokenCard.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { ReadersCard } from '../../ui/ReadersCard.tsx'
+import { hasCode } from '../accounts.ts'
 import { asWorker, deriveReader, deriveReaderTwice } from '../client.ts'
 import { Origin } from '../Origin.tsx'
+import { readPayees } from '../payees.ts'
 import { useSummary } from '../useSummary.ts'
 import { AdvanceCard } from './AdvanceCard.tsx'
 import type { Account } from './account.ts'
@@ -21,36 +23,82 @@ import { RecoverCard, RecoveryAddressCard } from './RecoveryCards.tsx'
 
 export function PayPage({ session }: { session: Session }) {
   const { summary, error } = useSummary(session, 2 * POLL_MS)
-  const ask = useMemo(() => asWorker(session), [session])
-  const { data: record, ...polled } = usePoll(() => ask('record', null), 2 * POLL_MS, [ask])
-  const failure = error ?? polled.error
-  if (!summary || record === undefined)
-    return failure ? <Failure error={failure} /> : <p class="muted">Reading the ledger…</p>
+  const [colleague, setColleague] = useState<Address>()
+  if (!summary) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
   return (
     <>
       <Origin summary={summary} />
+      {colleague && (
+        <div class="row apart on-screen">
+          <span>
+            This is the pay of <code>{getAddress(colleague)}</code>, which you have taken over.
+          </span>
+          <button type="button" onClick={() => setColleague(undefined)}>
+            Back to my own pay
+          </button>
+        </div>
+      )}
+      <Pay
+        key={colleague ?? 'own'}
+        session={session}
+        summary={summary}
+        hiredAs={colleague}
+        error={error}
+      />
+      {/* It outlives the change of page that its own first step brings about. */}
+      <div class="narrow on-screen">
+        <RecoverCard session={session} onRecovered={setColleague} />
+      </div>
+    </>
+  )
+}
+
+type Visit = Pick<Account, 'session' | 'summary'>
+
+function Pay({ session, summary, hiredAs, error }: Visit & { hiredAs?: Address; error: unknown }) {
+  const ask = useMemo(() => asWorker(session, undefined, hiredAs), [session])
+  const { data: record, ...polled } = usePoll(() => ask('record', null), 2 * POLL_MS, [ask])
+  const failure = error ?? polled.error
+  if (record === undefined)
+    return failure ? <Failure error={failure} /> : <p class="muted">Reading the ledger…</p>
+  return (
+    <>
       <Failure error={failure} />
       {record === null ? (
-        <div class="stack narrow">
-          <Notice tone="info">
-            This firm has not hired you. Give your employer this address:{' '}
-            <code>{session.address}</code>
-          </Notice>
-          <TokenCard visitor={session} address={summary.token ?? undefined} />
-          <RecoverCard ask={ask} />
-        </div>
+        <NotHired session={session} summary={summary} />
       ) : isAddressEqual(record.owner, session.address) ? (
         <Reading session={session} ask={ask} summary={summary} record={record} />
       ) : (
         <div class="stack narrow">
           <Notice tone="warn">
             Your recovery address, <code>{getAddress(record.owner)}</code>, has taken over. Sign in
-            with that.
+            with that. If it has pay of its own here, then enter this address under “Have you lost a
+            key?”.
           </Notice>
-          {summary.token && <TokenCard visitor={session} address={summary.token} />}
+          {summary.token && <PurseCard session={session} address={summary.token} />}
         </div>
       )}
     </>
+  )
+}
+
+function NotHired({ session, summary: { token, terms_version } }: Visit) {
+  const payees = useLoad(async () => (token ? readPayees(session) : []), [terms_version])
+  return (
+    <div class="stack narrow">
+      <Failure error={payees.error} />
+      {payees.result?.some((it) => isAddressEqual(it, session.address)) ? (
+        <Notice tone="info">You are a payee of what this firm withholds.</Notice>
+      ) : (
+        payees.result && (
+          <Notice tone="info">
+            This firm has not hired you. Give your employer this address:{' '}
+            <code>{session.address}</code>
+          </Notice>
+        )
+      )}
+      <PurseCard session={session} address={token ?? undefined} />
+    </div>
   )
 }
 
@@ -58,14 +106,11 @@ export function PayPage({ session }: { session: Session }) {
 function Reading(account: Account) {
   const { session, record } = account
   const isOwnKey = isAddressEqual(record.reader, session.address)
-  const hasCode = useLoad(
-    async () => isContract((await session.ledger.getCode({ address: session.address })) ?? '0x'),
-    [],
-  )
+  const isWallet = useLoad(() => hasCode(session, session.address), [])
   const unlocking = useTask<LocalAccount>()
   const reader = unlocking.result
-  const askWithReader = useMemo(() => reader && asWorker(session, reader), [reader])
-  if (isOwnKey && !hasCode.result) return <Cards {...account} />
+  const askWithReader = useMemo(() => reader && asWorker(session, reader, record.account), [reader])
+  if (isOwnKey && !isWallet.result) return <Cards {...account} />
   if (askWithReader && reader && isAddressEqual(reader.address, record.reader))
     return <Cards {...account} ask={askWithReader} reader={reader} />
 

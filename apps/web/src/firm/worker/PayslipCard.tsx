@@ -180,20 +180,33 @@ const beforeRepayment = (lines: Lines): Lines => ({
 
 function Paper(props: Account & { slip: Opened; isDue: boolean; onClose: () => void }) {
   const { session, summary, slip, isDue, onClose } = props
-  const notes = [slip.note, describeBonus(slip), slip.gap].filter(Boolean)
+  const [hasNote, setHasNote] = useState(false)
+  const notes = [hasNote && slip.note, describeBonus(slip), slip.gap].filter(Boolean)
   return (
-    <Printable
-      name={`payslip-${slip.period.off_cycle ?? slip.period.dates.first}`}
-      facts={{
-        Employer: `${slip.names.firm}\n${getAddress(summary.employer)}`.trim(),
-        Employee: `${slip.names.worker}\n${session.address}`.trim(),
-        Period: describePeriod(slip.period),
-        'Tax year': `${slip.year}`,
-        State: isDue ? 'Due, and not yet paid' : 'Paid',
-        ...(notes.length > 0 && { Notes: notes.join('\n') }),
-      }}
-      columns={columnsOf(...linesOf(slip).map(beforeRepayment))}
-      onClose={onClose}
-    />
+    <>
+      {slip.note && (
+        <label class="choice on-screen">
+          <input
+            type="checkbox"
+            checked={hasNote}
+            onChange={(event) => setHasNote(event.currentTarget.checked)}
+          />
+          Put my employer's note on this copy.
+        </label>
+      )}
+      <Printable
+        name={`payslip-${slip.period.off_cycle ?? slip.period.dates.first}`}
+        facts={{
+          Employer: `${slip.names.firm}\n${getAddress(summary.employer)}`.trim(),
+          Employee: `${slip.names.worker}\n${session.address}`.trim(),
+          Period: describePeriod(slip.period),
+          'Tax year': `${slip.year}`,
+          State: isDue ? 'Due, and not yet paid' : 'Paid',
+          ...(notes.length > 0 && { Notes: notes.join('\n') }),
+        }}
+        columns={columnsOf(...linesOf(slip).map(beforeRepayment))}
+        onClose={onClose}
+      />
+    </>
   )
 }

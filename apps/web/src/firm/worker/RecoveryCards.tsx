@@ -5,6 +5,8 @@ import { parseRecipient } from '../../format.ts'
 import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import { refuseSample } from '../accounts.ts'
+import { asWorker } from '../client.ts'
 import type { Account } from './account.ts'
 
 type Props = {
@@ -13,10 +15,11 @@ type Props = {
   action: string
   /** Gives the words for its success. */
   act: (address: Address, signal: AbortSignal) => Promise<string>
+  remove?: (signal: AbortSignal) => Promise<string>
   children: ComponentChildren
 }
 
-function AddressCard({ title, label, action, act, children }: Props) {
+function AddressCard({ title, label, action, act, remove, children }: Props) {
   const [typed, setTyped] = useState('')
   const task = useTask<string>()
   const send = () =>
@@ -29,6 +32,16 @@ function AddressCard({ title, label, action, act, children }: Props) {
         <button type="button" disabled={task.busy} onClick={send}>
           {task.busy ? 'Waiting until it is final…' : action}
         </button>
+        {remove && (
+          <button
+            type="button"
+            class="quiet"
+            disabled={task.busy}
+            onClick={() => task.start((_, signal) => remove(signal))}
+          >
+            Remove it
+          </button>
+        )}
       </div>
       {task.result && <Notice tone="good">{task.result}</Notice>}
       <Failure error={task.error} />
@@ -36,14 +49,23 @@ function AddressCard({ title, label, action, act, children }: Props) {
   )
 }
 
-export function RecoveryAddressCard({ session, ask, record }: Account) {
+export function RecoveryAddressCard({ session, ask, summary, record }: Account) {
   const name: Props['act'] = async (recovery, signal) => {
     if (isAddressEqual(recovery, session.address))
       throw new Error('That is the address that you use now. Name one with another key.')
-    if (session.isSample(recovery) && !session.isSample(session.address))
-      throw new Error('That is a sample account, and anyone can get its key.')
+    refuseSample(session, recovery)
+    const officers = [summary.employer, summary.approver, summary.reader]
+    if (
+      officers.some((it) => it && isAddressEqual(it, recovery)) &&
+      !confirm("That key is your employer's, who could then take all your money. Name it anyway?")
+    )
+      throw new Error('Nothing was changed.')
     await ask('set_keys', { reader: record.reader, recovery }, { signal })
     return `${recovery} is now your recovery address.`
+  }
+  const remove = async (signal: AbortSignal) => {
+    await ask('set_keys', { reader: record.reader, recovery: null }, { signal })
+    return 'You have no recovery address now.'
   }
   return (
     <AddressCard
@@ -51,6 +73,7 @@ export function RecoveryAddressCard({ session, ask, record }: Account) {
       label="Recovery address"
       action="Name it"
       act={name}
+      remove={record.recovery ? remove : undefined}
     >
       {record.recovery ? (
         <>
@@ -59,14 +82,25 @@ export function RecoveryAddressCard({ session, ask, record }: Account) {
       ) : (
         'Name another address of yours.'
       )}{' '}
-      Whoever has its key can take over your pay and your history at any time.
+      Whoever has its key can take over your pay, your money and your history at any time.
     </AddressCard>
   )
 }
 
-export function RecoverCard({ ask }: Pick<Account, 'ask'>) {
-  const recover: Props['act'] = (lost, signal) =>
-    ask('recover', lost, { signal }).then(() => `The pay of ${lost} is now yours.`)
+type RecoverProps = Pick<Account, 'session'> & {
+  /** With the worker, unless that is the one which the wallet's own address stands for. */
+  onRecovered: (colleague?: Address) => void
+}
+
+export function RecoverCard({ session, onRecovered }: RecoverProps) {
+  const recover: Props['act'] = async (lost, signal) => {
+    await asWorker(session)('recover', lost, { signal })
+    const accountOf = async (address: Address) =>
+      (await asWorker(session, undefined, address)('record', null, { signal }))?.account
+    const [own, taken] = await Promise.all([session.address, lost].map(accountOf))
+    onRecovered(taken === own ? undefined : taken)
+    return `The pay of ${lost} is now yours.`
+  }
   return (
     <AddressCard
       title="Have you lost a key?"
@@ -74,7 +108,9 @@ export function RecoverCard({ ask }: Pick<Account, 'ask'>) {
       action="Take over"
       act={recover}
     >
-      If you named this wallet as your recovery address, it can take over your pay and your history.
+      If you named this wallet as your recovery address, it can take over your pay, your money and
+      your history. Do it again to fetch what the lost address has got since, or to open the pay of
+      a colleague whom you took over from.
     </AddressCard>
   )
 }

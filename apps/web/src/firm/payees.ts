@@ -1,0 +1,29 @@
+/** Who gets what a firm with a token withholds. */
+
+import { readNewest } from '@veilpay/sdk'
+import { type Address, isAddressEqual, parseAbi } from 'viem'
+import { parseRecipient } from '../format.ts'
+import type { Session, Visitor } from '../session.ts'
+import { purseOf, refuseSample } from './accounts.ts'
+import { WITHHELD } from './types.ts'
+
+const abi = parseAbi(['function payees() view returns (address[6])'])
+
+export const readPayees = ({ ledger, firm: address }: Session): Promise<readonly Address[]> =>
+  readNewest(ledger, 'finalized', (at) =>
+    ledger.readContract({ address, abi, functionName: 'payees', ...at }),
+  )
+
+/** An empty field stands for the employer. */
+export const parsePayees = (employer: Visitor, typed: readonly string[]): Address[] =>
+  WITHHELD.map((_, i) => {
+    const payee = parseRecipient(typed[i]?.trim() || employer.address, "the payee's address")
+    refuseSample(employer, payee)
+    return payee
+  })
+
+/** Has the employer's own shares go where it can spend them. */
+export async function withPurse(employer: Visitor, reader: Address, payees: Address[]) {
+  const purse = await purseOf(employer, reader)
+  return payees.map((it) => (isAddressEqual(it, employer.address) ? purse : it))
+}
