@@ -54,23 +54,28 @@ pub fn replacement(network: &Network, pairs: &[(Address, Address)]) -> Result<Ch
     Ok(change)
 }
 
-/// The change that a threshold has approved, and that has not ended yet, with its number. A ceremony does not count
-/// once too few of the keys that it deals to are still registered: it may never end, so it must be possible to repeat.
+/// The change that a threshold has approved, and that has not ended yet, with its number.
 pub async fn under_way(rpc: &Rpc, network: &Network) -> Result<Option<(u32, Change)>> {
     let (contract, tag) = (network.contracts.committees, rpc.header(Tag::Finalized).await?.tag());
     let progress = rpc.call(contract, &progressCall, tag).await?;
-    if progress.isDealing {
-        let ceremony = rpc.call(contract, &ceremonyOfCall { serial: progress.serial }, tag).await?;
-        let calls: Vec<_> = ceremony.roster.members.iter().map(|&account| cardOfCall { account }).collect();
-        let seats = rpc.call_each(contract, &calls, tag).await?.into_iter().zip(ceremony.dealingKeys);
-        let served = seats.filter(|(card, key)| card.dealingKey == *key && DealingKey::is_usable(key));
-        if served.count() < ceremony.roster.threshold.into() {
-            return Ok(None);
-        }
-    } else if progress.readyAt == 0 {
+    if progress.readyAt == 0 && !progress.isDealing {
         return Ok(None);
     }
     Ok(Some((progress.serial, rpc.call(contract, &latestChangeCall, tag).await?)))
+}
+
+/// Whether a ceremony is under way that may never end, since too few of the keys that it deals to are still registered.
+async fn is_stuck(rpc: &Rpc, contract: Address) -> Result<bool> {
+    let tag = rpc.header(Tag::Finalized).await?.tag();
+    let progress = rpc.call(contract, &progressCall, tag).await?;
+    if !progress.isDealing {
+        return Ok(false);
+    }
+    let ceremony = rpc.call(contract, &ceremonyOfCall { serial: progress.serial }, tag).await?;
+    let calls: Vec<_> = ceremony.roster.members.iter().map(|&account| cardOfCall { account }).collect();
+    let seats = rpc.call_each(contract, &calls, tag).await?.into_iter().zip(ceremony.dealingKeys);
+    let served = seats.filter(|(card, key)| card.dealingKey == *key && DealingKey::is_usable(key));
+    Ok(served.count() < ceremony.roster.threshold.into())
 }
 
 /// Returns once the sender's approval is final, or enough others have approved. `network` is the view that the change
@@ -82,7 +87,9 @@ pub async fn approve(key_node: &Sender, network: &Network, change: &Change) -> R
         rpc.call(contract, &idOfCall { change: change.clone() }, tag).await?,
         rpc.call(contract, &progressCall, tag).await?.serial,
     );
-    if under_way(rpc, network).await?.is_some_and(|(_, begun)| begun == *change) {
+    if under_way(rpc, network).await?.is_some_and(|(_, begun)| begun == *change)
+        && !is_stuck(rpc, contract).await?
+    {
         return Ok(());
     }
     ensure!(

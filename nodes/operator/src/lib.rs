@@ -125,6 +125,7 @@ fn is_stopping(ctx: &Context) -> bool {
 }
 
 async fn run_once(ctx: Context) -> Result<()> {
+    store::check_folders(&ctx.data_dir)?;
     let integrity = Integrity::new(&ctx.data_dir.join("store"));
     let is_rebuilt = integrity.discard_if_marked().context("cannot delete the damaged store")?;
     let restart = {

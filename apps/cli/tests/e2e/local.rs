@@ -500,3 +500,16 @@ async fn up_and_down_say_what_is_true_of_a_network_that_is_dead_paused_or_an_old
     fs::remove_dir_all(&data).and_then(|()| fs::rename(old, &data)).unwrap();
     veilpay(dir, "up").await.failed(1, "it is an old copy");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_only_has_the_name_of_the_stores_is_refused_and_kept() {
+    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let node = net.plan().node(NodeId::operator(0));
+    for folder in ["values", "store"].map(|name| node.data_dir().join(name)) {
+        net.wipe(node.id).unwrap();
+        fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join("register.csv"), "mine")).unwrap();
+        net.start(node.id).unwrap();
+        assert_eq!(eventually("it has ended", async || net.exit_status(node.id)).await.code(), Some(3));
+        assert!(folder.join("register.csv").exists());
+    }
+}

@@ -123,6 +123,10 @@ impl LogFiles {
     }
 }
 
+pub fn is_own(name: &str) -> bool {
+    [STATE, UNFINISHED].contains(&name) || name.parse::<u64>().is_ok()
+}
+
 /// Changes nothing.
 pub fn stored_state(folder: &Path) -> Option<HardState> {
     Some(read(&folder.join(STATE)).ok()??.1)

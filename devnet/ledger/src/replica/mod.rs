@@ -99,6 +99,7 @@ pub struct Replica {
 pub fn check_folder(args: &Args) -> anyhow::Result<()> {
     let folder = args.data.join(FOLDER);
     let refuse = |reason: &str| Err(anyhow!("{reason}").context(BadConfig));
+    veilpay_node::folder::check_is_own(&folder, log_files::is_own)?;
     let is_restored =
         args.data.join(LOST_FILE).try_exists()? && !LogEndFile::in_folder(&args.data).exists()?;
     match (args.replicas.is_empty(), folder.try_exists()?) {

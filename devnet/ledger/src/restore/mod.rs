@@ -130,9 +130,12 @@ fn copy_final_blocks(from: &Path, to: &Path) -> anyhow::Result<(Block, Block)> {
 
     // A node may call one more block final than its log shows (see `finality`). A backup has noted whether it did.
     let [_, final_end] = ends;
-    let kept = log.cut_after(|block, end| {
-        block.number() <= last.stamp.floor + u64::from(final_end.is_none_or(|it| end <= it.bytes))
+    let (kept, end) = log.cut_after(|block, end| match final_end {
+        Some(noted) => end <= noted.bytes || block.number() <= last.stamp.floor,
+        None => block.number() <= last.stamp.floor + 1,
     })?;
+    // The blocks that showed these to be final are gone, and this folder may be restored in its turn.
+    LogEndFile::of_backup(to).write(end)?;
     Ok((last, kept))
 }
 
@@ -162,6 +165,7 @@ pub fn void_the_past(
 
 /// Only once it has been heeded, and so that it does not answer for the next loss too.
 pub fn remove_lost_file(folder: &Path) -> io::Result<()> {
+    _ = fs::remove_file(LogEndFile::of_backup(folder).path());
     fs::remove_file(folder.join(LOST_FILE))?;
     File::open(folder)?.sync_all()
 }

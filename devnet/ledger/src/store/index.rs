@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::ops::Bound;
 use std::panic::catch_unwind;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use alloy_consensus::Header;
@@ -93,24 +93,8 @@ pub struct Index {
 }
 
 impl Index {
-    /// Something at `path` that no index has. Whatever is there may be deleted only if there is none.
-    pub fn foreign_file(path: &Path) -> std::io::Result<Option<PathBuf>> {
-        if !path.is_dir() {
-            return Ok(path.try_exists()?.then(|| path.into()));
-        }
-        for entry in fs::read_dir(path)? {
-            let name = entry?.file_name();
-            let text = name.to_string_lossy();
-            let is_journal = text.strip_suffix(".jnl").is_some_and(|number| number.parse::<u64>().is_ok());
-            if !is_journal && !["keyspaces", "lock", "version"].contains(&&*text) {
-                return Ok(Some(path.join(name)));
-            }
-        }
-        Ok(None)
-    }
-
     /// Makes an empty index for the log with this salt, in place of any at `path`. The caller must hold the lock on the
-    /// folder that `path` is in, and have found no [foreign file](Self::foreign_file), here and for [`Self::open`].
+    /// folder that `path` is in, and know that `path` is its own, here and for [`Self::open`].
     pub fn create(path: &Path, salt: Salt) -> Result<Self, StoreError> {
         if path.try_exists()? {
             // If this is cut short, what is left fails the next start's check.

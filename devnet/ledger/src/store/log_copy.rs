@@ -37,11 +37,12 @@ impl LogCopy {
     }
 
     /// Ends the log with the newest block for which, with the end of its record, `is_kept` holds.
-    pub fn cut_after(self, is_kept: impl Fn(&Block, u64) -> bool) -> Result<Block, StoreError> {
+    pub fn cut_after(self, is_kept: impl Fn(&Block, u64) -> bool) -> Result<(Block, LogEnd), StoreError> {
         for &location in &self.newest {
             let block = self.block_at(location)?;
             if is_kept(&block, location.end()) {
-                return self.log.drop_after(location).map(|()| block);
+                let end = self.log.reader().end_after(location);
+                return self.log.drop_after(location).map(|()| (block, end));
             }
         }
         Err(StoreError::corrupt("the block log has no final block"))

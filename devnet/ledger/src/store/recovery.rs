@@ -17,6 +17,7 @@ use alloy_primitives::B256;
 use anyhow::{Context, anyhow, ensure};
 use tokio_util::sync::CancellationToken;
 use veilpay_node::BadConfig;
+use veilpay_node::folder::{check_is_own, is_of_a_database};
 
 use super::keeper::Disk;
 use super::log::{self, Log};
@@ -43,13 +44,7 @@ const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files
 pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
     let (folder, is_alone) = (&args.data, args.is_alone());
     let lock = lock(folder)?;
-    if let Some(file) = Index::foreign_file(&folder.join(INDEX_FOLDER))? {
-        let why = anyhow!(
-            "{} is not the ledger's, and lies where its index goes; move it, or name another folder",
-            file.display()
-        );
-        return Err(why.context(BadConfig));
-    }
+    check_is_own(&folder.join(INDEX_FOLDER), is_of_a_database)?;
     if !args.replicas.is_empty() {
         snapshot::install(folder)?;
     }

@@ -147,7 +147,7 @@ async fn no_file_is_deleted_or_replaced_for_its_name_alone() {
     }
     let (ledger, client) = site.start(20).await;
     let refusal = back_up(&site, &client, "papers").await.unwrap_err();
-    assert!(format!("{refusal:#}").contains("index/2026 is not the ledger's"), "{refusal:#}");
+    assert!(format!("{refusal:#}").contains("index/2026 is not this node's"), "{refusal:#}");
     back_up(&site, &client, "backup").await.unwrap();
     back_up(&site, &client, "ledger/snapshot").await.unwrap();
     let receipt = client.included(client.send(Wallet(0).count(0)).await).await;
@@ -172,5 +172,7 @@ async fn a_lone_node_that_starts_on_a_full_disk_gives_a_backup_all_that_it_calls
         tokio::time::timeout(Duration::from_secs(120), started).await.expect("it answers nobody");
     let finalized = client.height("finalized").await;
     back_up(&site, &client, "backup").await.unwrap();
-    assert!(restore(&site, "backup", "restored").unwrap().through >= finalized);
+    for (from, to) in [("backup", "restored"), ("restored", "again")] {
+        assert!(restore(&site, from, to).unwrap().through >= finalized);
+    }
 }

@@ -30,7 +30,10 @@ use anyhow::anyhow;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
-use veilpay_node::BadConfig;
+use veilpay_node::{
+    BadConfig,
+    folder::{check_is_own, is_of_a_database},
+};
 use veilpay_protocol::{BatchId, BlockId, Handle, Tier, checkpoint::PAGE_ENTRIES};
 use veilpay_scheduler::{Archive, CompleteBatch, Computed, Home, Listing, Place, Row};
 
@@ -65,6 +68,16 @@ struct Inner {
 
 fn refusal(reason: &str) -> anyhow::Error {
     anyhow!("{reason}; start on an empty data folder").context(BadConfig)
+}
+
+/// Any of these is deleted if it seems to be damaged, or has been moved.
+pub fn check_folders(data: &std::path::Path) -> anyhow::Result<()> {
+    for tables in ["store", "old-store", "spent-store"] {
+        check_is_own(&data.join(tables), is_of_a_database)?;
+    }
+    check_is_own(&data.join("values"), |name| {
+        ["catalog", "cut", "index", "loose", "segments", "suspect"].contains(&name)
+    })
 }
 
 impl Store {
