@@ -7,8 +7,8 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from model import WHOLE, Books, Worker, text
-from period_model import LINES, Json, PeriodBooks
+from model import WHOLE, Books, Worker
+from period_model import Json, PeriodBooks, before_repayment, for_employer
 from token_model import PAYEES, TokenBooks
 
 
@@ -56,7 +56,7 @@ class LeavingBooks(Books):
             self.last_day = max(self.last_day, errand["args"]["period"].partition("..")[2])
 
     def turned_by(self, event: Json) -> Books:
-        return MovedBooks(self.employer, self.rates, self.year, max(self.treasury, 0), old=self) if event["kind"] == "Moved" else self
+        return MovedBooks(self.employer, self.rates, self.year, self.treasury, old=self) if event["kind"] == "Moved" else self
 
 
 @dataclass
@@ -83,7 +83,7 @@ class MovedBooks(PeriodBooks):
     def forbids(self, errand: Json) -> str | None:
         verb, args = errand["verb"], errand["args"]
         if self.is_for_old(errand):
-            return self.old.forbids(errand)
+            return "the firm has moved" if verb == "pay" else self.old.forbids(errand)
         if verb == "move":
             return None if self.shows_done(errand) else "the firm has moved with another day"
         if verb == "terms":
@@ -135,6 +135,11 @@ class MovedBooks(PeriodBooks):
 
     def take_over(self, errand: Json) -> Iterator[str]:
         self.old_address, self.paid_until = errand["at"], errand["args"]["paid-until"]
+        # Without a reference, an advance is a new one here.
+        for key, use in self.old.references.items():
+            _, verb, _, reference = key
+            if verb == "fund" or isinstance(reference, str):
+                self.references[key] = use
         staying = {address for address, it in self.old.workers.items() if it.is_employed}
         if staying:
             yield "the old firm could still pay"
@@ -142,10 +147,13 @@ class MovedBooks(PeriodBooks):
             worker = self.enrol(address)
             worker.salary, worker.limit, worker.is_employed = self.old.workers[address].salary, self.old.limits[address], True
 
+    def years_before(self, address: str) -> dict[int, list[int]]:
+        """The first release has no garnishment, deduction or reimbursement."""
+        return {year: [*it[:5], 0, 0, 0, *it[5:]] for year, it in self.old.workers.get(address, Worker()).years.items()}
+
     def enrol(self, address: str) -> Worker:
-        """A year to date has both firms' pay. The first release has no garnishment, deduction or reimbursement."""
-        years = {year: [*it[:5], 0, 0, 0, *it[5:]] for year, it in self.old.workers.get(address, Worker()).years.items()}
-        return self.workers.setdefault(address, Worker(handles=dict(self.old.copies.get(address, {})), years=years))
+        """A year to date has both firms' pay."""
+        return self.workers.setdefault(address, Worker(handles=dict(self.old.copies.get(address, {})), years=self.years_before(address)))
 
     def turned_by(self, event: Json) -> Books:
         return AdoptedBooks(**vars(self)) if event["kind"] == "TokenAdopted" else self
@@ -156,16 +164,17 @@ class MovedBooks(PeriodBooks):
         if self.is_for_old(errand):
             return old
         own = super().answer(errand)
+        if verb == "totals" and not any(args.get("run") in (None, 0, it.run) for it in self.parts.values()):
+            return old
         if verb == "payslip" and who in self.workers:
             return own or old
         if verb == "taxes" and self.was_paid_before(args["worker"], args["year"]):
             return old and (own or old)
         if verb == "statements" and own:
-            # Of the old firm's pay, its employer may read only the gross and the taxes.
-            for address in filter(lambda it: self.was_paid_before(it, args["year"]), self.old.workers):
-                sums = self.workers.get(address, self.old.workers[address]).years.get(args["year"], [])
-                taxes = {name: text(it) for name, it in zip(LINES[:4], sums, strict=False)}
-                own[0]["rows"][address] = {name: taxes.get(name) for name in LINES if name != "repaid"}
+            # Those who had left before the move.
+            for address in self.old.workers.keys() - self.workers.keys():
+                if sums := self.years_before(address).get(args["year"]):
+                    own[0]["rows"][address] = for_employer(before_repayment(sums))
         return own
 
 

@@ -52,6 +52,10 @@ impl Job {
                     under(reference)
                 )
             }
+            Self::Carry { treasury, deficit } => format!(
+                "{}Take the old firm's deficit of {deficit} from the treasury.",
+                treasury.map(|it| format!("Set the treasury to {it}. ")).unwrap_or_default()
+            ),
             Self::Withdraw(Withdrawal { cents, to, reference }) => {
                 format!("Take {cents} from the treasury, for {to}{}.", under(reference))
             }

@@ -1,7 +1,7 @@
 use alloy_primitives::Address;
 use alloy_sol_types::SolInterface;
 use jiff::civil::Date;
-use veilpay_payroll_rules::{AmountError, Cents, Micros, Period, sheet::SheetError};
+use veilpay_payroll_rules::{AmountError, Cents, Micros, PaidBeyond, Period, sheet::SheetError};
 
 use crate::{Funds, HostError, Progress, abi::Contract::ContractErrors as Refusal};
 
@@ -79,10 +79,16 @@ pub enum Error {
     ProofRejected,
     #[error("the ledger names a headroom that this firm does not hold, so it was not opened")]
     ForeignHeadroom,
+    #[error(transparent)]
+    PaidBeyond(#[from] PaidBeyond),
     #[error(
-        "the old firm has paid for days up to {last}, which the new one would pay again after {paid_until}"
+        "{paid_until} is over a month after the old firm's tax year {year}. Correct the day, or start the next year"
     )]
-    PaidBeyond { last: Date, paid_until: Date },
+    BeyondTaxYear { paid_until: Date, year: u16 },
+    #[error(
+        "the move is not finished, because the old firm has changed meanwhile. Move again, which takes that along"
+    )]
+    ChangedDuringMove,
     #[error("this firm has moved already, and was then paid up to another day")]
     MovedWithOtherDay,
     #[error(

@@ -147,6 +147,16 @@ impl<H: Host> Firm<H> {
         if account.is_zero() { Err(Error::NotAWorker(address)) } else { Ok(account) }
     }
 
+    /// The same for many. An address that is no worker's stays as it is.
+    pub(crate) async fn resolve(&self, owners: &[Address]) -> Result<Vec<Address>, Error> {
+        let known = self.view_list(owners, |owners| Contract::accountsOfCall { owners }).await?;
+        Ok(known
+            .into_iter()
+            .zip(owners)
+            .map(|(known, &owner)| if known.is_zero() { owner } else { known })
+            .collect())
+    }
+
     /// What is public about that worker.
     pub async fn worker(&self, address: Address) -> Result<crate::abi::Worker, Error> {
         Ok(self.view(Contract::workerOfCall { account: self.account_of(address).await? }).await?.worker)

@@ -33,6 +33,13 @@ pub enum Job {
         /// It replaces the treasury instead.
         is_whole: bool,
     },
+    /// Books what the firm that this one moves from held or lacked, once.
+    Carry {
+        /// It replaces the treasury. A move that is finished has none.
+        treasury: Option<Cents>,
+        /// It is deducted.
+        deficit: Cents,
+    },
     /// Takes money from a backed firm's treasury. The next funding pays it out.
     Withdraw(Withdrawal),
     /// Has a firm that only keeps books pay in a token from now on. Its treasury starts at zero.
@@ -72,7 +79,7 @@ pub enum Job {
         authority: Address,
         /// The tax year.
         year: u16,
-        /// Each must have been paid in it.
+        /// Each must have been paid in it. What a predecessor paid is granted there, once this job is final.
         workers: Vec<Address>,
     },
     /// Changes the firm's keys.

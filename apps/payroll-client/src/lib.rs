@@ -39,10 +39,13 @@ pub use history::Posting;
 pub use host::{Host, HostError, Opened, Opening, Plaintext, TxLog};
 pub use job::{Job, PayPeriod, Payday, PaymentId, Withdrawal};
 pub use message::{Message, Network, reader_secret};
-pub use moving::{Move, Predecessor};
+pub use moving::{Intent, Move, Predecessor, Stage, check_cutoff};
 pub use progress::Progress;
 pub use secret::Names;
 pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};
-pub use veilpay_payroll_rules::sheet::{Amounts, Items, NewTerms, Newcomer, Pay};
+pub use veilpay_payroll_rules::{
+    Cutoff, EarlierPeriod,
+    sheet::{Amounts, Items, NewTerms, Newcomer, Pay},
+};
 pub use witness::{Sum, Unit};
 pub use worker::Worker;

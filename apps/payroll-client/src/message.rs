@@ -1,6 +1,6 @@
 //! What people sign, as EIP-712 defines it.
 
-use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U256, eip191_hash_message, keccak256};
 use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain, sol};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -34,7 +34,7 @@ sol! {
 pub struct Message {
     /// For a bare key.
     pub digest: B256,
-    /// For a wallet's `eth_signTypedData_v4`.
+    /// For a wallet's `eth_signTypedData_v4`. A string is for its `personal_sign`.
     pub typed_data: Value,
 }
 
@@ -54,6 +54,10 @@ impl Message {
         expires_at: u64,
     ) -> Self {
         Self::new(network, firm, &PayrollCall { signer, call, nonce, expiresAt: expires_at })
+    }
+
+    pub(crate) fn text(text: String) -> Self {
+        Self { digest: eip191_hash_message(&text), typed_data: text.into() }
     }
 
     pub(crate) fn new<T: SolStruct + Serialize>(network: &Network, verifier: Address, message: &T) -> Self {

@@ -2,20 +2,27 @@
 //!
 //! Dismissal is the only way to stop the old contract from paying, and it shows a debt to the employer. So credit is
 //! stopped first, and nobody is dismissed until all debts are repaid. The new firm pays nothing until then.
+//!
+//! The old contract cannot be locked. `markStaffCopied` ends its changes instead: whatever is final before that mark
+//! reaches the new firm, and no client calls a later change done (see [`Stage`]).
+
+mod earlier;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::{Address, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::SolCall;
 use jiff::civil::Date;
 use veilpay_payroll_rules::{
-    Cents, EarlierPeriod, Micros,
+    Cents, Cutoff, EarlierPeriod, Micros,
     sheet::{Row, Terms},
 };
 
+pub use self::earlier::Intent;
 use crate::{
     Employer, Error, Firm, Founding, Host, HostError, Job, NewTerms, Newcomer, PayPeriod,
     abi::{Contract, Rates, first_release::Payroll},
+    bindings,
 };
 
 /// `finishMove` checks this many of the old firm's members in one call.
@@ -46,23 +53,93 @@ impl Founding {
     }
 }
 
+impl Job {
+    /// Has a firm that has moved pay for the days after `paid_until`, whatever day it moved with.
+    pub fn move_until(paid_until: Date) -> Result<Self, Error> {
+        Ok(Self::call(Contract::correctFirstDayCall { firstDay: PayPeriod::day(paid_until)? + 1 }))
+    }
+}
+
+/// Fails for a day that an old firm with this tax year and these periods cannot be paid up to.
+pub fn check_cutoff(paid_until: Date, year: u16, periods: &[EarlierPeriod]) -> Result<Cutoff, Error> {
+    PayPeriod::day(paid_until)?;
+    // The contract would refuse too, but only once everyone is dismissed.
+    if (i32::from(paid_until.year()), paid_until.month()) > (i32::from(year) + 1, 1) {
+        return Err(Error::BeyondTaxYear { paid_until, year });
+    }
+    Ok(Cutoff::at(paid_until, year, periods)?)
+}
+
+/// How far an old firm's move has come, in the final state.
+pub enum Stage<H> {
+    /// It has not begun.
+    Unmoved,
+    /// The old firm goes on, and this one will get its changes.
+    Copying(Employer<H>),
+    /// The staff and the terms are copied for good.
+    Closing,
+    /// This firm has taken over.
+    Moved(Address),
+}
+
+impl<H: Host> Stage<H> {
+    /// For the old firm's employer, whose key the host sends with.
+    pub async fn of(host: &H, old: Address, reader: Address) -> Result<Self, Error> {
+        let (address, _) = Founding::succeeding(old, reader).creation(&host.network(), host.sender());
+        let successor = Firm { host: host.clone(), address };
+        if !successor.exists().await? {
+            return Ok(Self::Unmoved);
+        }
+        let summary = successor.summary().await?;
+        Ok(match (summary.isMoving, summary.isStaffCopied) {
+            (true, false) => Self::Copying(Employer::new(successor)),
+            (true, true) => Self::Closing,
+            (false, _) => Self::Moved(address),
+        })
+    }
+
+    /// Whether a move will take along any change of the terms or the treasury that was final before this was read.
+    pub fn is_open(&self) -> bool {
+        matches!(self, Self::Unmoved | Self::Copying(_))
+    }
+
+    /// The same for a dismissal. The mark cannot see one, and later it looks like the move's own, so it is made in the
+    /// new firm too. If that lacks the worker, the move has yet to compare the staff.
+    pub async fn carry_dismissal(&self, worker: Address) -> Result<bool, Error> {
+        if let Self::Copying(successor) = self {
+            match successor.apply(&Job::Dismiss(vec![worker]), |_| ()).await {
+                Ok(_) | Err(Error::NotAWorker(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self.is_open())
+    }
+}
+
 /// A move that may begin, or go on. It pays nothing, and opens no advance.
 pub struct Move<'a, H, P> {
     predecessor: &'a P,
     /// Only for calls of [`Payroll`].
     old: Firm<H>,
     paid_until: Date,
-    /// The last day of any period that the old firm has named by its dates.
-    pub last_known_day: Option<Date>,
+    /// The employer must accept its doubts before [`finish`](Self::finish).
+    pub cutoff: Cutoff,
+}
+
+/// A worker of the old firm.
+struct Leaver {
+    account: Address,
+    salary: Cents,
+    /// `None` if an earlier try has ended it, after copying it. Zero is no credit.
+    limit: Option<Cents>,
 }
 
 impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
     /// Everyone must be paid up to and including `paid_until`, and for no later day.
     pub async fn check(host: H, predecessor: &'a P, paid_until: Date) -> Result<Self, Error> {
-        PayPeriod::day(paid_until)?;
         let old = Firm { host, address: predecessor.address() };
-        let unchecked = Self { predecessor, old, paid_until, last_known_day: None };
-        Ok(Self { last_known_day: unchecked.refuse_early_day().await?, ..unchecked })
+        let (periods, year) = (predecessor.periods().await?, old.view(Payroll::yearCall {}).await?);
+        Ok(Self { predecessor, old, paid_until, cutoff: check_cutoff(paid_until, year, &periods)? })
     }
 
     /// Does all that is left once [`Founding::succeeding`] is created.
@@ -74,11 +151,11 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
 
         report("Copying the staff and their terms");
         // Read first, so that no limit is ended that was not copied.
-        let version = self.old.view(Payroll::termsVersionCall {}).await?;
-        let terms = self.terms(summary.officers.employer).await?;
-        self.copy(&terms, successor).await?;
+        let version = self.old.view(Payroll::termsVersionCall {}).await?.to();
+        let copied = self.leavers(summary.officers.employer).await?;
+        self.copy(&copied, successor).await?;
         report("Stopping credit in the old firm");
-        self.stop_credit(&terms, version).await?;
+        let version = self.stop_credit(&copied, version).await?;
         let (staff, members) = self.staff().await?;
         let records =
             self.old.view_each(staff.iter().map(|&account| Payroll::workerOfCall { account })).await?;
@@ -86,48 +163,36 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
         if debtors != 0 {
             return Err(Error::DebtsBeforeMove(debtors));
         }
+        if !staff.iter().eq(copied.iter().map(|it| &it.account)) {
+            return Err(Error::ChangedDuringMove);
+        }
 
         report("Closing the old firm");
         if !summary.isStaffCopied {
-            // Ending each limit has raised the version by one.
-            let ended = terms.iter().filter(|(_, it)| it.limit.is_some()).count() as u64;
-            successor
-                .apply(
-                    &Job::call(Contract::markStaffCopiedCall {
-                        oldTermsVersion: version.to::<u64>() + ended,
-                    }),
-                    |_| (),
-                )
-                .await?;
+            let mark = Contract::markStaffCopiedCall { oldTermsVersion: version };
+            successor.apply(&Job::call(mark), |_| ()).await?;
         }
         self.send(staff.into_iter().map(|account| Payroll::dismissCall { account })).await?;
         // Only now can no other clerk pay in the old firm.
-        self.refuse_early_day().await?;
+        let closed = Self::check(self.old.host.clone(), self.predecessor, self.paid_until).await?;
+        if closed.cutoff.doubts != self.cutoff.doubts {
+            return Err(Error::ChangedDuringMove);
+        }
 
         report("Opening the new firm");
-        if let Ok(cents) = u64::try_from(self.predecessor.open_treasury().await?.0 / Micros::from_cents(1).0)
-        {
-            let reference = format!("{cents} cents from {}", self.old.address());
-            successor.apply(&Job::Deposit { cents: Cents(cents), reference, is_whole: true }, |_| ()).await?;
-        }
+        // Deposits, gross pay and debts are all whole cents.
+        let cents = self.predecessor.open_treasury().await?.0 / Micros::from_cents(1).0;
+        let [treasury, deficit] =
+            [cents, -cents].map(|it| u64::try_from(it.max(0)).map(Cents).map_err(|_| Error::TooLarge));
+        successor.apply(&Job::Carry { treasury: Some(treasury?), deficit: deficit? }, |_| ()).await?;
         let finish = Job::call(Contract::finishMoveCall { firstDay: first_day });
         for _ in 0..=members / MEMBERS_PER_CHECK {
             if successor.firm().summary().await?.isMoving {
                 successor.apply(&finish, |_| ()).await?;
             }
         }
-        Ok(())
-    }
-
-    /// The new firm would pay a second time for any later day that the old one has paid.
-    async fn refuse_early_day(&self) -> Result<Option<Date>, Error> {
-        let (periods, year) = (self.predecessor.periods().await?, self.old.view(Payroll::yearCall {}).await?);
-        match periods.iter().filter_map(|period| period.dates(year)).map(|dates| dates.last).max() {
-            Some(last) if last > self.paid_until => {
-                Err(Error::PaidBeyond { last, paid_until: self.paid_until })
-            }
-            last => Ok(last),
-        }
+        // Any change of the old firm's terms makes those checks begin again.
+        if successor.firm().summary().await?.isMoving { Err(Error::ChangedDuringMove) } else { Ok(()) }
     }
 
     /// Those who still work for the old firm, and how many it has ever hired.
@@ -144,39 +209,42 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
         }
     }
 
-    /// A limit of zero counts as none.
-    async fn terms(&self, employer: Address) -> Result<Vec<(Address, Terms)>, Error> {
+    async fn leavers(&self, employer: Address) -> Result<Vec<Leaver>, Error> {
         let (staff, _) = self.staff().await?;
         let records =
             self.old.view_each(staff.iter().map(|&account| Payroll::workerOfCall { account })).await?;
         let cents =
             self.old.open_terms(employer, records.iter().flat_map(|it| [it.salary, it.limit])).await?;
-        let terms = records.iter().map(|it| Terms {
+        let leavers = staff.into_iter().zip(records).map(|(account, it)| Leaver {
+            account,
             salary: cents[&it.salary],
-            limit: Some(cents[&it.limit]).filter(|it| it.0 != 0),
+            limit: (!was_ended_by_move(it.limit)).then(|| cents[&it.limit]),
         });
-        Ok(staff.into_iter().zip(terms).collect())
+        Ok(leavers.collect())
     }
 
-    /// An earlier try may have copied older terms, and has then set the old limits to zero.
-    async fn copy(&self, old: &[(Address, Terms)], successor: &Employer<H>) -> Result<(), Error> {
-        let (firm, accounts) = (successor.firm(), Vec::from_iter(old.iter().map(|(account, _)| *account)));
+    /// An earlier try may have copied older terms.
+    async fn copy(&self, old: &[Leaver], successor: &Employer<H>) -> Result<(), Error> {
+        let (firm, accounts) = (successor.firm(), Vec::from_iter(old.iter().map(|it| it.account)));
         let copied: BTreeMap<_, _> =
             firm.members().await?.iter().map(|it| (it.account, !it.salary.is_zero())).collect();
+        let present = successor.terms(&accounts).await?;
+        // Read after the staff of both firms, which another process may be moving too.
+        let (rates, summary) = (self.old.view(Payroll::ratesCall {}).await?, firm.summary().await?);
+        if !summary.isMoving {
+            return Ok(());
+        }
         let (mut hires, mut changes) = (Vec::new(), Vec::new());
-        for (&(worker, Terms { salary, limit }), now) in old.iter().zip(successor.terms(&accounts).await?) {
+        for (&Leaver { account: worker, salary, limit }, (salary_now, limit_now)) in old.iter().zip(present) {
+            let limit = limit.filter(|&it| it != limit_now.unwrap_or_default());
             if copied.get(&worker) != Some(&true) {
                 let value = Newcomer { name: String::new(), terms: Terms { salary, limit } };
                 hires.push(Row { line: 0, worker, value });
-            } else if (salary, limit.or(now.1)) != now {
-                changes.push(Row {
-                    line: 0,
-                    worker,
-                    value: NewTerms { salary: Some(salary), limit, name: None },
-                });
+            } else if salary != salary_now || limit.is_some() {
+                let value = NewTerms { salary: Some(salary), limit, name: None };
+                changes.push(Row { line: 0, worker, value });
             }
         }
-        let (rates, summary) = (self.old.view(Payroll::ratesCall {}).await?, firm.summary().await?);
         let next = Rates {
             federal: rates.federal,
             state: rates.state,
@@ -186,30 +254,41 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
         let staying = BTreeSet::from_iter(accounts);
         // After that mark, it is the move that has dismissed them.
         let is_gone = |it: &Address| !summary.isStaffCopied && copied[it] && !staying.contains(it);
-        let mut jobs = vec![
-            Job::Dismiss(copied.keys().copied().filter(is_gone).collect()),
-            Job::Hire { rows: hires, takes_back: true },
-            Job::SetTerms(changes),
+        let gone: Vec<_> = copied.keys().copied().filter(is_gone).collect();
+        // Each limit must fit its net salary after every job.
+        let leaves_more = next.net() > summary.rates.net();
+        let rates = (summary.rates != next).then(|| Job::call(Contract::setRatesCall { next }));
+        let jobs = [
+            (!gone.is_empty()).then_some(Job::Dismiss(gone)),
+            rates.clone().filter(|_| leaves_more),
+            (!hires.is_empty()).then_some(Job::Hire { rows: hires, takes_back: true }),
+            (!changes.is_empty()).then_some(Job::SetTerms(changes)),
+            rates.filter(|_| !leaves_more),
         ];
-        jobs.extend((summary.rates != next).then(|| Job::call(Contract::setRatesCall { next })));
-        for job in &jobs {
+        for job in jobs.iter().flatten() {
             successor.apply(job, |_| ()).await?;
         }
         Ok(())
     }
 
-    /// A new limit also voids every draw that is on its way.
-    async fn stop_credit(&self, terms: &[(Address, Terms)], version: U256) -> Result<(), Error> {
-        let borrowers = terms.iter().filter(|(_, it)| it.limit.is_some());
-        self.send((0u64..).zip(borrowers).map(|(earlier, &(account, _))| Payroll::setLimitCall {
-            checkedVersion: version + U256::from(earlier),
-            account,
+    /// A new limit also voids every draw that is on its way. Gives the version of the terms after that.
+    async fn stop_credit(&self, leavers: &[Leaver], version: u64) -> Result<u64, Error> {
+        let borrowers = leavers.iter().filter(|it| it.limit > Some(Cents(0)));
+        self.send((version..).zip(borrowers.clone()).map(|(version, it)| Payroll::setLimitCall {
+            checkedVersion: U256::from(version),
+            account: it.account,
             limit: Bytes::new(),
         }))
-        .await
+        .await?;
+        Ok(version + borrowers.count() as u64)
     }
 
     async fn send(&self, calls: impl Iterator<Item = impl SolCall>) -> Result<(), Error> {
         Ok(self.predecessor.send_in_order(calls.map(|it| it.abi_encode().into()).collect()).await?)
     }
+}
+
+/// The move gives no input, so its zero is a constant. An employer's is encrypted like any other limit.
+fn was_ended_by_move(limit: B256) -> bool {
+    !limit.is_zero() && bindings::is_start(limit)
 }

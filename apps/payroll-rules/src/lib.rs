@@ -4,13 +4,16 @@
 //! and both run these functions on them, the page as WebAssembly. So no message names a flag or a button.
 #![warn(missing_docs)]
 
+mod cutoff;
 mod dates;
 mod history;
 mod money;
 mod period;
 mod review;
 pub mod sheet;
+mod withholding;
 
+pub use cutoff::{Cutoff, PaidBeyond};
 pub use history::{ChosenPeriod, EarlierPeriod, choose_period, rivals};
 pub use money::{AMOUNT_LIMBS, AmountError, Cents, Micros, Rate};
 pub use period::{Period, PeriodError, PeriodName};
@@ -18,3 +21,4 @@ pub use review::{
     Employee, Finding, HireFacts, Line, Names, PayFacts, Review, Severity, Summary, Verdict, is_contract,
     is_unusual_raise, review_dismissals, review_hire, review_pay, review_terms, review_unopened,
 };
+pub use withholding::retirement_of;

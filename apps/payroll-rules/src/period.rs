@@ -164,6 +164,15 @@ pub(crate) enum Days {
 }
 
 impl PeriodName {
+    /// The latest whole date in it.
+    pub(crate) fn last_date(self) -> Option<Date> {
+        let text = self.to_string();
+        words(&text)
+            .windows(3)
+            .filter_map(|words| date(words).or(date(&[words[2], words[1], words[0]])))
+            .max()
+    }
+
     /// `tax_year` stands in for a year that the name leaves out or shortens.
     pub(crate) fn days(self, tax_year: Option<u16>) -> Days {
         let (text, tax_year) = (self.to_string(), tax_year.map(|year| year.to_string()));
@@ -187,7 +196,7 @@ impl PeriodName {
             return Days::Exactly(period);
         }
         // One date is most often the day of payment, which may lie before, in or after the days that were paid.
-        if words.windows(3).any(|words| date(words).or(date(&[words[2], words[1], words[0]])).is_some()) {
+        if self.last_date().is_some() {
             return Days::Unknown;
         }
         let names_two_months = words.iter().filter(|word| named_month(word).is_some()).count() > 1;

@@ -1,8 +1,9 @@
 //! Moving a firm of the first release, whose part `apps/web/src/first-release/moving.ts` provides.
 
 use alloy_primitives::{Address, Bytes};
+use serde_json::from_str;
 use veilpay_payroll_client::{Employer, Firm, HostError, Move, Predecessor};
-use veilpay_payroll_rules::{EarlierPeriod, Micros};
+use veilpay_payroll_rules::{EarlierPeriod, Micros, retirement_of};
 use wasm_bindgen::prelude::*;
 
 use crate::{
@@ -35,7 +36,7 @@ impl Predecessor for OldFirm {
 #[wasm_bindgen]
 pub async fn check_move(page: Page, old: String, paid_until: String) -> Json {
     let old = OldFirm(page.clone(), old.parse()?);
-    json(Move::check(page, &old, paid_until.parse()?).await?.last_known_day)
+    json(Move::check(page, &old, paid_until.parse()?).await?.cutoff)
 }
 
 /// See [`Move::finish`].
@@ -45,4 +46,11 @@ pub async fn finish_move(page: Page, old: String, paid_until: String, successor:
     let successor = Employer::new(Firm::open(page.clone(), successor.parse()?).await?);
     let moving = Move::check(page.clone(), &old, paid_until.parse()?).await?;
     moving.finish(&successor, |stage| page.at_once("stage", [stage])).await.map(json)?
+}
+
+/// See [`retirement_of`]. It takes a list of years, and gives one answer for each.
+#[wasm_bindgen]
+pub fn retirement_savings(years: &str, runs: &str) -> Json {
+    let (years, runs): (Vec<_>, Vec<_>) = (from_str(years)?, from_str(runs)?);
+    json(Vec::from_iter(years.into_iter().map(|year| retirement_of(year, &runs))))
 }

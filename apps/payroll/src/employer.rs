@@ -13,21 +13,25 @@ mod review;
 mod runs;
 mod salaries;
 mod terms;
+mod years;
 
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering},
 };
 
-use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::{SolCall, SolError, SolEvent};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
 use veilpay_chain::{Pending, Receipt, Revert, SendError, Sender, Tag, Tx};
 use veilpay_protocol::Identity;
 
-pub use self::runs::{PayOptions, PayPlan};
 use self::salaries::SalaryCheck;
+pub use self::{
+    runs::{PayOptions, PayPlan},
+    years::YEAR_LINES,
+};
 use crate::{
     Cents, Error, Firm, Micros, Rejection, Totals, When,
     contract::{self, AMOUNT_LIMBS, DEFAULT_BATCH, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
@@ -259,13 +263,10 @@ impl Employer {
     /// It is sent even if there is nothing, since it also voids a grant that is held up on its way to the ledger.
     pub async fn revoke(&self, reader: Address) -> Result<bool, Error> {
         self.wait_for_earlier_transactions().await?;
-        let has_access = async || {
-            Ok::<_, Error>(self.firm.view_final(Payroll::disclosedToCall { reader }).await? != U256::ZERO)
-        };
-        let had_access = has_access().await?;
+        let had_access = self.firm.discloses_to(reader).await?;
         loop {
             self.transact(Payroll::revokeAccessCall { reader }).await?;
-            if !has_access().await.map_err(Error::after_change)? {
+            if !self.firm.discloses_to(reader).await.map_err(Error::after_change)? {
                 return Ok(had_access);
             }
         }

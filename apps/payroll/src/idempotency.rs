@@ -1,11 +1,12 @@
 //! Tells a repeat of a deposit or an advance from a new one, on any machine that has the account's key.
 
-use alloy_primitives::{B256, eip191_hash_message, keccak256};
+use alloy_primitives::B256;
 use serde::Serialize;
 use veilpay_chain::Tag;
+pub(crate) use veilpay_payroll_client::Intent;
 use veilpay_protocol::{Address, Identity};
 
-use crate::{Cents, Error, Firm, contract::Payroll};
+use crate::{Error, Firm, contract::Payroll};
 
 /// Long enough for a script's retries, and shorter than the time between any two of its regular turns.
 const REPEAT_WINDOW_S: u64 = 3_600;
@@ -20,43 +21,19 @@ pub enum When {
     Before,
 }
 
-/// What a person asked for. Equal intents take effect once; `reference` is how to ask for a second equal amount.
-#[derive(Clone, Copy)]
-pub(crate) struct Intent<'a> {
-    pub action: &'static str,
-    pub amount: Cents,
-    pub reference: &'a str,
+fn key_of(intent: Intent, identity: &Identity, chain_id: u64, firm: Address) -> B256 {
+    let signatures = intent.messages(chain_id, firm).map(|it| identity.sign(it.digest));
+    intent.key(signatures.each_ref().map(|it| it.0.as_slice()))
 }
 
-impl Intent<'_> {
-    /// The first half stands for the reference and the second for the amount, so the contract can refuse a second
-    /// amount under one reference. Without a reference, each amount is its own.
-    ///
-    /// The key is public, and a plain hash would let anyone guess the amount. A signature is secret and the same
-    /// each time, and a browser's wallet can make it too, so the pages derive the same keys.
-    pub fn key(&self, identity: &Identity, chain_id: u64, firm: Address) -> B256 {
-        let Self { action, amount: Cents(cents), reference } = self;
-        let mac = |what: &str| {
-            let message =
-                format!("Veilpay idempotency key, version 1\n{what}\nat {firm} on chain {chain_id}");
-            keccak256([&identity.sign(eip191_hash_message(message)).0[..64], reference.as_bytes()].concat())
-        };
-        let mut key = mac(&format!("{action} of {cents} cents"));
-        if !reference.is_empty() {
-            key[..16].copy_from_slice(&mac(action)[..16]);
-        }
-        key
-    }
-
-    /// Without a reference, next month's money is asked for in the same words as a repeat.
-    fn is_repeat(&self, age_s: u64, was_paid_since: bool) -> bool {
-        !self.reference.is_empty() || (age_s <= REPEAT_WINDOW_S && !was_paid_since)
-    }
+/// Without a reference, next month's money is asked for in the same words as a repeat.
+fn is_repeat(intent: Intent, age_s: u64, was_paid_since: bool) -> bool {
+    !intent.reference.is_empty() || (age_s <= REPEAT_WINDOW_S && !was_paid_since)
 }
 
 impl Firm {
     pub(crate) fn idempotency_key(&self, identity: &Identity, intent: Intent) -> B256 {
-        intent.key(identity, self.client.network().chain_id, self.address())
+        key_of(intent, identity, self.client.network().chain_id, self.address())
     }
 
     /// For a deposit whose key is used up. Only a reference shows that the caller does not mean a second one.
@@ -84,7 +61,7 @@ impl Firm {
     ) -> Result<(), Error> {
         let block = self.view_final(Payroll::doneAtCall { account, idempotencyKey: key }).await?;
         let (then, now) = (self.rpc().final_header(block).await?, self.rpc().header(Tag::Finalized).await?);
-        match intent.is_repeat(now.timestamp.saturating_sub(then.timestamp), paid_at >= block) {
+        match is_repeat(intent, now.timestamp.saturating_sub(then.timestamp), paid_at >= block) {
             true => Ok(()),
             false => Err(Error::DoneLongAgo { action: intent.action, amount: intent.amount, block }),
         }
@@ -96,10 +73,12 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
+    use crate::Cents;
 
     fn key(secret: u8, chain_id: u64, firm: u8, action: &'static str, cents: u64, reference: &str) -> B256 {
         let identity = Identity::from_secret(&[secret; 32]).unwrap();
-        Intent { action, amount: Cents(cents), reference }.key(
+        key_of(
+            Intent { action, amount: Cents(cents), reference },
             &identity,
             chain_id,
             Address::repeat_byte(firm),
@@ -132,9 +111,9 @@ mod tests {
     #[test]
     fn tomorrows_equal_amount_is_not_taken_for_a_repeat_unless_a_reference_says_so() {
         let intent = |reference| Intent { action: "advance", amount: Cents(100), reference };
-        assert!(intent("").is_repeat(600, false));
-        assert!(!intent("").is_repeat(23 * 3_600, false));
-        assert!(intent("march").is_repeat(90 * 24 * 3_600, true));
+        assert!(is_repeat(intent(""), 600, false));
+        assert!(!is_repeat(intent(""), 23 * 3_600, false));
+        assert!(is_repeat(intent("march"), 90 * 24 * 3_600, true));
     }
 
     /// The pages' tests hold the same bytes.

@@ -61,10 +61,12 @@ impl Payslips {
         self.app.creator()
     }
 
-    /// The tax year of any worker's latest payslip, or 0 if there is none.
-    pub async fn latest_year_of(&self, account: Address) -> Result<u16, Error> {
-        let call = Payroll::workerOfCall { account };
-        Ok(self.rpc.call(self.app.address(), &call, Tag::Finalized).await?.year)
+    /// Opens the last payslip of a tax year, which has that year's sums.
+    pub async fn open_last_of(&self, year: u16) -> Result<Payslip, Error> {
+        let call = Payroll::taxesOfCall { account: self.identity.address(), year_: year };
+        let [gross, ..] = self.rpc.call(self.app.address(), &call, Tag::Finalized).await?;
+        open_own(self.timeout, || self.open_once(|paid| paid.payslip.yearToDate.gross == gross, |_, _| ()))
+            .await
     }
 
     /// Opens the payslip of a run, by default the latest, and gives `on_net` the run and its net pay as soon as
@@ -72,17 +74,19 @@ impl Payslips {
     ///
     /// The payment need not be final yet: the answer comes only once it is, and this saves a round of waiting.
     pub async fn open(&self, run: Option<u32>, on_net: impl Fn(u32, Micros)) -> Result<Payslip, Error> {
-        open_own(self.timeout, || self.open_once(run, &on_net)).await
+        open_own(self.timeout, || self.open_once(is_of(run), &on_net)).await
     }
 
     /// The payment of a run, by default the latest, which takes three calls. Each names the block of the one before.
     pub async fn find(&self, run: Option<u32>) -> Result<Payroll::Paid, Error> {
-        Ok(self.find_with_block(run).await?.0)
+        Ok(self.find_with_block(is_of(run)).await?.0)
     }
 
-    async fn find_with_block(&self, run: Option<u32>) -> Result<(Payroll::Paid, u64), Error> {
+    async fn find_with_block(
+        &self,
+        is_wanted: impl Fn(&Payroll::Paid) -> bool + Copy,
+    ) -> Result<(Payroll::Paid, u64), Error> {
         let (payroll, account) = (self.app.address(), self.identity.address());
-        let is_wanted = |paid: &Payroll::Paid| run.is_none_or(|run| run == paid.run);
         let head = self.rpc.header(Tag::Latest).await?;
         let record = self.rpc.call(payroll, &Payroll::workerOfCall { account }, head.tag()).await?;
         if let Some(latest) = self.latest(&record).await.filter(is_wanted) {
@@ -120,8 +124,12 @@ impl Payslips {
         [Some(Payroll::Paid::SIGNATURE_HASH), None, Some(self.identity.address().into_word())]
     }
 
-    async fn open_once(&self, run: Option<u32>, on_net: impl Fn(u32, Micros)) -> Result<Payslip, Error> {
-        let (paid, block) = self.find_with_block(run).await?;
+    async fn open_once(
+        &self,
+        is_wanted: impl Fn(&Payroll::Paid) -> bool + Copy,
+        on_net: impl Fn(u32, Micros),
+    ) -> Result<Payslip, Error> {
+        let (paid, block) = self.find_with_block(is_wanted).await?;
         let (granted, finality) = (paid.payslip.handles(), self.client.until_final(block));
         let open = async |handles: &[Handle]| {
             let request = self.client.decrypt(&self.identity, handles).grants([granted.to_vec()]);
@@ -148,4 +156,8 @@ impl Payslips {
             balance: Micros(balance),
         })
     }
+}
+
+fn is_of(run: Option<u32>) -> impl Fn(&Payroll::Paid) -> bool + Copy {
+    move |paid| run.is_none_or(|run| run == paid.run)
 }

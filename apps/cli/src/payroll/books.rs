@@ -10,6 +10,7 @@ use veilpay_payroll_client::{Employer, Firm, Lines, PayPeriod, Totals as Books, 
 use veilpay_protocol::Address;
 
 use super::{
+    first_release::{self, earlier},
     office::Office,
     outsiders::{advise_if_denied, is_denial},
     party::AtFirm,
@@ -20,6 +21,12 @@ use super::{
 use crate::output::Output;
 
 pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output: Output) -> Result<()> {
+    if !firm.summary().await?.predecessor.is_zero()
+        && which.among(firm.runs().await?)?.is_none()
+        && let Some((old, run)) = earlier::run(firm, &at.party, which, None, output).await?
+    {
+        return first_release::totals(&old, &at.party, run, output).await;
+    }
     let (host, mut found) = (at.party.host().await?, which.find(firm).await?);
     let employer =
         (firm.summary().await?.officers.employer == host.actor()).then(|| Employer::new(firm.clone()));
@@ -125,19 +132,10 @@ impl Office<'_> {
         }
     }
 
-    /// Of a worker's pay before a move, the employer may read only the gross and the taxes.
     pub async fn statements(&self, year: Option<u16>) -> Result<()> {
         let year = year.unwrap_or(self.summary.year);
-        let mut before = BTreeMap::new();
-        if !self.summary.predecessor.is_zero() {
-            before = self.predecessor().await?.taxes_of_all(year).await?;
-        }
+        let mut before = self.years_before_move(year).await?;
         self.warn_of_due_pay(year);
-        if !before.is_empty() {
-            self.output.warn(
-                "the firm moved in this year. Those whom it paid before have only their gross and taxes",
-            );
-        }
         let mut years: BTreeMap<_, _> =
             self.employer.years(year).await?.into_iter().map(|it| (it.worker, it.lines)).collect();
         let staff = self.employer.staff().await?.into_iter().map(|it| (it.worker, it.name));
@@ -145,7 +143,7 @@ impl Office<'_> {
         let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name));
         for (worker, name) in everyone {
             let (own, earlier) = (years.remove(&worker), before.remove(&worker));
-            let cell = |(index, (_, amount)): (usize, (_, Micros))| match earlier {
+            let cell = |(index, (_, amount)): (usize, (_, Micros))| match &earlier {
                 Some(earlier) => json!(earlier.get(index).map(|it| Micros(it.0 + amount.0))),
                 None => json!(amount),
             };

@@ -24,10 +24,10 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         Lines(_) | Amount(_) | LimitsAbovePay(_) | NotAFirm(_) | PeriodOutOfRange | TextTooLong(_) => {
             Exit::BadInput
         }
-        PaidBeyond { .. } | MovedWithOtherDay => Exit::BadInput,
+        PaidBeyond(_) | BeyondTaxYear { .. } | MovedWithOtherDay => Exit::BadInput,
         ProposalOfOtherFirm(_) | ProposalTooLong | Indescribable => Exit::BadInput,
         OwnSpare | OtherFirmExists { .. } | ReferenceOfOtherDays(_) => Exit::BadInput,
-        DeadEnd(_) | DebtsBeforeMove(_) => Exit::Refused,
+        DeadEnd(_) | DebtsBeforeMove(_) | ChangedDuringMove => Exit::Refused,
         NeedsApprover(_) | OtherProposal | NeedsReference { .. } => Exit::BadInput,
         Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {
             Exit::Refused

@@ -104,7 +104,8 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::Change(change) => change_at(&office().await?, change).await,
         Command::New(NewCommand::Consent { next, .. }) => officers::consent(firm, at, next, output).await,
         Command::New(NewCommand::Officers { next, consents, .. }) => {
-            officers::set(firm, at, next, consents, output).await
+            officers::set(firm.clone(), at, next, consents, output).await?;
+            first_release::earlier::hand_over(&firm, &at.party, output).await
         }
         Command::New(NewCommand::Cancel { file, .. }) => office().await?.cancel(file).await,
         Command::New(NewCommand::Release { .. }) => office().await?.release().await,
@@ -123,6 +124,10 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
             office().await?.dismiss_file(file, review).await
         }
         Command::New(NewCommand::Name { name, .. }) => office().await?.rename(name).await,
+        &Command::New(NewCommand::CorrectMove { paid_until, deficit, yes, .. }) => match paid_until {
+            Some(day) => office().await?.correct_day_of_move(day, yes).await,
+            None => office().await?.book_deficit(deficit.unwrap_or_default()).await,
+        },
         Command::New(NewCommand::Sponsor { sponsor, .. }) => office().await?.set_sponsor(*sponsor).await,
         Command::New(NewCommand::Staff { search, .. }) => office().await?.staff(search.as_deref()).await,
         Command::New(NewCommand::Register { which, .. }) => office().await?.register(which).await,

@@ -69,6 +69,12 @@ impl<'a> Office<'a> {
 
     /// Gives what was sent, once it is final. For the second approver it only signs, says so, and gives `None`.
     pub async fn apply(&self, job: &Job) -> Result<Option<Sent>> {
+        if self.summary.isMoving {
+            return Err(Exit::BadInput.because(format!(
+                "nothing was sent: this firm has not finished moving, which would undo that. Until then, give --payroll {}",
+                self.summary.predecessor
+            )));
+        }
         if self.is_approver() {
             return self.countersign(job).await.map(|()| None);
         }

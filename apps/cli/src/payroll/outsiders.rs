@@ -1,4 +1,4 @@
-//! Auditors and tax authorities. A firm that has moved keeps the first part of that year in its predecessor.
+//! Auditors and tax authorities.
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
@@ -10,6 +10,7 @@ use veilpay_protocol::Address;
 use super::{
     command::{Change, Command},
     file::FileArgs,
+    first_release::earlier,
     office::Office,
     party::AtFirm,
     periods::{Selection, label},
@@ -48,14 +49,7 @@ pub async fn taxes(
     let advice = format!("the employer has not granted this worker's {year} (`veilpay payroll grant-tax`)");
     output.progress("Asking the key nodes, who answer once the request is final");
 
-    let mut before = None;
-    if !summary.predecessor.is_zero() {
-        let predecessor = at.party.old_firm(summary.predecessor).await?;
-        if !predecessor.taxes_of(year, &[worker]).await?.is_empty() {
-            before =
-                Some(predecessor.taxes(&*at.party.identity()?, worker, year).await.context(advice.clone())?);
-        }
-    }
+    let before = earlier::taxes(firm, &at.party, worker, year, &advice).await?;
     let labelled = async |run: Option<u32>| match run {
         Some(run) => anyhow::Ok(Some(label(&(run, firm.run(run).await?)))),
         None => Ok(None),
@@ -113,23 +107,10 @@ impl Office<'_> {
     pub async fn grant_taxes(&self, authority: Address, file: &FileArgs, year: Option<u16>) -> Result<()> {
         let (all, year) = (file.read(Layout::workers)?, year.unwrap_or(self.summary.year));
         self.warn_of_due_pay(year);
-        let mut earlier = Vec::new();
-        if !self.summary.predecessor.is_zero() {
-            let predecessor = self.at.party.old_firm(self.summary.predecessor).await?;
-            earlier.extend(predecessor.taxes_of(year, &all).await?.into_keys());
-        }
-        let mut workers = Vec::new();
-        for &worker in &all {
-            if !earlier.contains(&worker) || self.firm().first_run_in(worker, year).await?.is_some() {
-                workers.push(worker);
-            }
-        }
-        if self.apply(&Job::GrantTaxes { authority, year, workers }).await?.is_none() {
+        if self.apply(&Job::GrantTaxes { authority, year, workers: all.clone() }).await?.is_none() {
             return Ok(());
         }
-        if !earlier.is_empty() {
-            self.predecessor().await?.grant_tax_authority(authority, year, &earlier).await?;
-        }
+        self.grant_before_move(authority, year, &all).await?;
         self.output.result(&Done::new(format!(
             "{authority} may read the taxes of {} workers for {year}.",
             all.len()
@@ -138,34 +119,12 @@ impl Office<'_> {
 
     pub async fn revoke(&self, reader: Address) -> Result<()> {
         self.host.wait_for_earlier().await?;
-        let mut had_access = self.employer.revoke(reader).await?;
-        let mut predecessor = None;
-        if !self.summary.predecessor.is_zero() {
-            let revoked = async {
-                let old = predecessor.insert(self.predecessor().await?);
-                anyhow::Ok(old.revoke(reader).await?)
-            };
-            had_access |=
-                revoked.await.context("revoked in this firm, but not in the one that it moved from")?;
-        }
-        let readers = async {
-            let mut readers = self.employer.outsiders().await?;
-            if let Some(old) = predecessor {
-                readers.extend(old.readers().await?);
-            }
-            Ok(readers)
-        };
+        let had_access = self.employer.revoke(reader).await? | self.revoke_before_move(reader).await?;
+        let readers =
+            async { Ok([self.employer.outsiders().await?, self.readers_before_move().await?].concat()) };
         self.output.result(&Done::new(match had_access {
             true => format!("{reader} may no longer read."),
             false => nothing_revoked(reader, readers.await)?,
         }))
-    }
-
-    /// Only the key that ran it can.
-    pub async fn predecessor(&self) -> Result<old::Employer> {
-        Ok(old::Employer::new(
-            self.at.party.old_firm(self.summary.predecessor).await?,
-            self.at.party.identity()?,
-        )?)
     }
 }

@@ -71,6 +71,10 @@ impl Selection {
         self.period.is_none() && self.off_cycle.is_none() && self.run.is_none()
     }
 
+    pub fn ordinary_days(&self) -> Option<Period> {
+        self.period.filter(|_| self.off_cycle.is_none())
+    }
+
     pub fn of_first_release(&self) -> Result<Option<u32>> {
         if self.period.is_some() || self.off_cycle.is_some() { Err(needs_move()) } else { Ok(self.run) }
     }

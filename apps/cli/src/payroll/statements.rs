@@ -1,6 +1,6 @@
 //! Payslips, totals and a firm's summary, as text or as JSON. Nothing is rounded.
 
-use std::fmt;
+use std::{fmt, ops::Not};
 
 use anyhow::Result;
 use serde::{Serialize, Serializer};
@@ -40,6 +40,9 @@ pub struct Payslip {
     /// All net pay from this firm up to this payment.
     pub balance: Option<Micros>,
     pub note: String,
+    /// That pay went to a former key, which alone can read it.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub lacks_pay_before_move: bool,
 }
 
 impl Payslip {
@@ -57,6 +60,7 @@ impl Payslip {
             bonus_to_date: slip.bonus_to_date,
             balance: slip.balance,
             note: slip.note,
+            lacks_pay_before_move: false,
         }
     }
 }
@@ -65,6 +69,9 @@ impl Payslip {
 #[derive(Serialize)]
 pub struct Year {
     pub year: u16,
+    /// That pay went to a former key, which alone can read it.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub lacks_pay_before_move: bool,
     pub is_due: bool,
     pub amounts: Lines,
 }
@@ -180,6 +187,16 @@ fn write_lines(f: &mut fmt::Formatter<'_>, columns: &[Lines]) -> fmt::Result {
     Ok(())
 }
 
+fn note_move(f: &mut fmt::Formatter<'_>, lacks_pay: bool) -> fmt::Result {
+    if !lacks_pay {
+        return Ok(());
+    }
+    writeln!(
+        f,
+        "INCOMPLETE: the year lacks the pay from before the firm moved, which only your former key can read."
+    )
+}
+
 /// Unexplained, `$957.055` looks like a mistake, or like thousands.
 fn note_fractions(f: &mut fmt::Formatter<'_>, columns: &[Lines]) -> fmt::Result {
     if columns.iter().flat_map(Lines::named).all(|(_, amount)| amount.is_whole_cents()) {
@@ -224,6 +241,7 @@ impl fmt::Display for Payslip {
                 "The year to date went to your former key. It shows again once you have opened each later payslip."
             )?;
         }
+        note_move(f, self.lacks_pay_before_move)?;
         note_fractions(f, &columns)
     }
 }
@@ -235,6 +253,7 @@ impl fmt::Display for Year {
         if self.is_due {
             writeln!(f, "{DUE}")?;
         }
+        note_move(f, self.lacks_pay_before_move)?;
         note_fractions(f, &[self.amounts])
     }
 }

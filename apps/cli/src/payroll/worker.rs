@@ -6,12 +6,15 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use veilpay_chain::Tag;
 use veilpay_payroll::{self as old, Cents, Micros, Native, When};
-use veilpay_payroll_client::{Error, Firm, Lines, Worker};
+use veilpay_payroll_client::{Error, Firm, Intent, Worker};
 use veilpay_protocol::{Address, Handle};
 
 use super::{
     failures::needs_move,
-    first_release,
+    first_release::{
+        self,
+        earlier::{self, Part},
+    },
     party::{AtFirm, ReferenceArg},
     periods::{Selection, label},
     results::{Collected, Credit, Done, name_employer},
@@ -131,16 +134,26 @@ async fn open_payslip(
     PayslipArgs { which, year, who }: &PayslipArgs,
     output: Output,
 ) -> Result<()> {
-    let (worker, predecessor) = (who.worker(firm, output).await?, firm.summary().await?.predecessor);
-    let before_move = async |year| earlier_part(&who.at, &worker, predecessor, year, output).await;
+    let worker = who.worker(firm, output).await?;
+    let before_move = |year| earlier::year(firm, &who.at.party, worker.account(), year);
     if let &Some(year) = year {
         let has_due = async || firm.payments_due(worker.account(), year).await.map(|it| !it.is_empty());
         let was_due = has_due().await?;
-        let amounts = match (worker.year(year).await, before_move(year).await?) {
-            (Err(Error::NoPayment(_)), Some((earlier, _))) => earlier,
-            (own, earlier) => own? + earlier.unwrap_or_default().0,
+        let earlier = before_move(year).await?;
+        let amounts = match (worker.year(year).await, earlier) {
+            (Err(Error::NoPayment(_)), Part::Known(earlier, _)) => earlier,
+            (Err(Error::NoPayment(account)), Part::Unreadable) => {
+                return Err(Error::Unreadable(account).into());
+            }
+            (own, _) => own? + earlier.known().0,
         };
-        return output.result(&Year { year, is_due: was_due || has_due().await?, amounts });
+        let lacks_pay_before_move = earlier == Part::Unreadable;
+        return output.result(&Year {
+            year,
+            is_due: was_due || has_due().await?,
+            amounts,
+            lacks_pay_before_move,
+        });
     }
 
     let posting = match which.is_empty() {
@@ -151,11 +164,7 @@ async fn open_payslip(
         }
     };
     let Some(posting) = posting else {
-        if let (false, Ok(run)) = (predecessor.is_zero(), which.of_first_release()) {
-            output.progress(format!("Looking in the firm that this one moved from, {predecessor}"));
-            return first_release::worker::payslip(&who.at.party, predecessor, run, output).await;
-        }
-        return Err(old::Error::NoPayslip(worker.account()).into());
+        return earlier::payslip(firm, &who.at.party, worker.account(), which, output).await;
     };
     output.progress("Asking the key nodes");
     // On a busy payday the net pay is served ahead of the other amounts.
@@ -175,40 +184,14 @@ async fn open_payslip(
         failed = show_net => return failed,
         slip = worker.payslip(&posting) => slip?,
     };
-    let (earlier, earlier_bonuses) = before_move(slip.year).await?.unwrap_or_default();
+    let part = before_move(slip.year).await?;
+    let (earlier, earlier_bonuses) = part.known();
     output.result(&Payslip {
+        lacks_pay_before_move: part == Part::Unreadable,
         year_to_date: slip.to_date.map(|own| own + earlier),
         bonus_to_date: slip.bonus_to_date.map(|own| Micros(own.0 + earlier_bonuses.0)),
         ..Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip)
     })
-}
-
-/// What the firm paid in a year before it moved, and the bonuses in that.
-async fn earlier_part(
-    at: &AtFirm,
-    worker: &Worker<Native>,
-    predecessor: Address,
-    year: u16,
-    output: Output,
-) -> Result<Option<(Lines, Micros)>> {
-    if predecessor.is_zero() {
-        return Ok(None);
-    }
-    let payslips = first_release::worker::payslips(&at.party, predecessor).await?;
-    if payslips.latest_year_of(worker.account()).await? != year {
-        return Ok(None);
-    }
-    if worker.account() != at.party.identity()?.address() {
-        output.warn("the year's sums leave out the pay from before the firm moved, which only your former key can read");
-        return Ok(None);
-    }
-    let last = payslips.open(None, |_, _| ()).await?;
-    let old::Split { gross, federal, state, social, retirement, net } = last.year_to_date;
-    let repaid = last.year_to_date.repaid();
-    Ok(Some((
-        Lines { gross, federal, state, social, retirement, repaid, net, ..Lines::default() },
-        last.bonus_to_date,
-    )))
 }
 
 pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {
@@ -232,7 +215,12 @@ async fn draw(
         "The key nodes check that the amount fits, without seeing it. If you interrupt, run this again",
     );
     host.wait_for_earlier().await?;
-    let when = match worker.advance(amount, &reference.reference).await {
+    let (account, reference) = (worker.account(), &reference.reference);
+    // Without a reference it is a new advance, since a pay has repaid all of the old firm's.
+    let was_drawn = !reference.is_empty()
+        && account == who.at.party.identity()?.address()
+        && firm.was_done_before_move(account, Intent { action: "advance", amount, reference }).await?;
+    let when = match if was_drawn { Ok(false) } else { worker.advance(amount, reference).await } {
         Ok(true) => When::Now,
         Ok(false) => When::Before,
         Err(Error::NeedsReference { block }) if is_repeat(host, &worker, block).await? => When::Before,

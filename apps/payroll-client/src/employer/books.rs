@@ -45,7 +45,7 @@ impl<H: Host> Employer<H> {
 
     /// What a dismissed worker owes, or `None` if it left no debt that is still open.
     pub async fn debt(&self, worker: Address) -> Result<Option<Micros>, Error> {
-        let accounts = self.resolve(&[worker]).await?;
+        let accounts = self.firm.resolve(&[worker]).await?;
         let (record, reader) = (self.firm.workers(&accounts).await?.remove(0).worker, self.reader().await?);
         if record.isEmployed || record.advances == 0 {
             return Ok(None);

@@ -25,7 +25,7 @@ use veilpay_payroll_rules::sheet::{Row, SheetError};
 
 pub use self::{paying::Paid, register::StaffMember, years::YearLine};
 use crate::{
-    Error, Firm, Founding, Host, HostError, Job, Message, Prepared, Progress, Proposal,
+    Error, Firm, Founding, Host, HostError, Intent, Job, Message, Prepared, Progress, Proposal,
     abi::Contract,
     approval::Tree,
     firm::{VALIDITY_S, events},
@@ -209,6 +209,11 @@ impl<H: Host> Employer<H> {
 
     async fn evidence(&self, job: &Job) -> Result<Vec<Bytes>, Error> {
         match job {
+            &Job::Deposit { cents: amount, ref reference, is_whole } => {
+                let intent =
+                    Intent { action: if is_whole { "restart" } else { "deposit" }, amount, reference };
+                Ok(Vec::from_iter(self.firm.was_booked_before_move(intent).await?.then(Bytes::new)))
+            }
             Job::GrantAuditor { runs, .. } => self.carries_of_runs(runs).await,
             Job::GrantTaxes { year, workers, .. } => self.carries_of_years(*year, workers).await,
             Job::Officers { employer, approver, reader, consents } => {
@@ -291,7 +296,7 @@ impl<H: Host> Employer<H> {
     /// The worker that each row means. A file may have the address that was hired, or one that has recovered it.
     async fn accounts<T>(&self, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
         let owners: Vec<_> = rows.iter().map(|row| row.worker).collect();
-        let accounts = self.resolve(&owners).await?;
+        let accounts = self.firm.resolve(&owners).await?;
         let mut first_lines = std::collections::BTreeMap::new();
         refuse(rows.iter().zip(&accounts).map(|(row, account)| {
             (
@@ -302,15 +307,6 @@ impl<H: Host> Employer<H> {
             )
         }))?;
         Ok(accounts)
-    }
-
-    async fn resolve(&self, owners: &[Address]) -> Result<Vec<Address>, Error> {
-        let known = self.firm.view_list(owners, |owners| Contract::accountsOfCall { owners }).await?;
-        Ok(known
-            .into_iter()
-            .zip(owners)
-            .map(|(known, &owner)| if known.is_zero() { owner } else { known })
-            .collect())
     }
 }
 

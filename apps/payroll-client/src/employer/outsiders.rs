@@ -58,7 +58,8 @@ impl<H: Host> Employer<H> {
     }
 
     pub(super) async fn carries_of_years(&self, year: u16, workers: &[Address]) -> Result<Vec<Bytes>, Error> {
-        let years = self.year_lists(year, &self.resolve(workers).await?).await?;
+        let workers = &self.firm.not_only_before_move(year, workers).await?;
+        let years = self.year_lists(year, &self.firm.resolve(workers).await?).await?;
         in_parallel(workers.iter().zip(years).map(async |(&worker, lists)| {
             self.carries(&lists.ok_or(Error::NoPayment(worker))?.sums, TAX_FIGURES).await
         }))
@@ -88,6 +89,8 @@ impl<H: Host> Employer<H> {
         workers: &[Address],
         evidence: &[Bytes],
     ) -> Result<Vec<Step>, Error> {
+        let earlier = self.firm.approval_of_earlier_grant(authority, year, workers).await?;
+        let workers = &self.firm.not_only_before_move(year, workers).await?;
         let authority = self.outsider(authority).await?;
         let step = |(account, carries)| {
             Step::of(
@@ -95,7 +98,15 @@ impl<H: Host> Employer<H> {
                 None,
             )
         };
-        Ok(self.resolve(workers).await?.into_iter().zip(decode(evidence, workers.len())?).map(step).collect())
+        Ok(self
+            .firm
+            .resolve(workers)
+            .await?
+            .into_iter()
+            .zip(decode(evidence, workers.len())?)
+            .map(step)
+            .chain(earlier)
+            .collect())
     }
 
     async fn may_read(&self, outsider: Address) -> Result<bool, Error> {

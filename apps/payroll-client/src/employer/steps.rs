@@ -69,6 +69,9 @@ impl<H: Host> Employer<H> {
                     self.profile(self.firm.address(), &names, !self.has_secret().await?, on).await?;
                 Ok(vec![Step::of(Contract::setProfilesCall { profiles: vec![profile] }, None)])
             }
+            // Only the employer can find that the predecessor has made it.
+            Job::Deposit { .. } if !on.evidence.is_empty() => Ok(Vec::new()),
+            &Job::Carry { treasury, deficit } => self.carrying_steps(treasury, deficit, on).await,
             Job::Deposit { cents, reference, is_whole } => {
                 self.deposit_steps(*cents, reference, *is_whole, on).await
             }
@@ -90,7 +93,7 @@ impl<H: Host> Employer<H> {
                 self.staff_steps(&changes.collect::<Vec<_>>(), false, on).await
             }
             Job::Dismiss(workers) => {
-                let accounts = Vec::from_iter(BTreeSet::from_iter(self.resolve(workers).await?));
+                let accounts = Vec::from_iter(BTreeSet::from_iter(self.firm.resolve(workers).await?));
                 let mut staying = Vec::new();
                 for (it, account) in self.firm.workers(&accounts).await?.into_iter().zip(accounts) {
                     if it.salary.is_zero() {
@@ -140,6 +143,35 @@ impl<H: Host> Employer<H> {
         let value = (cents.within(Step::DEPOSIT_LIMBS)?.0, Step::DEPOSIT_LIMBS);
         let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
         Ok(vec![Step::deposit(key, cents, is_whole)])
+    }
+
+    /// A move deducts a deficit of zero too, or the ledger would show which firms have one.
+    async fn carrying_steps(
+        &self,
+        treasury: Option<Cents>,
+        deficit: Cents,
+        on: &Proposal,
+    ) -> Result<Vec<Step>, Error> {
+        let reference = format!("{} less {}", treasury.unwrap_or_default().0, deficit.0);
+        let mut calls = Vec::new();
+        for (action, amount) in treasury.map(|it| ("opening", it)).into_iter().chain([("deficit", deficit)]) {
+            let key = on.secret.idempotency_key(action, amount, &reference);
+            if self
+                .firm
+                .view(Contract::doneAtCall { account: self.firm.address(), idempotencyKey: key })
+                .await?
+                != 0
+            {
+                return Ok(Vec::new());
+            }
+            let value = (amount.within(Step::DEPOSIT_LIMBS)?.0, Step::DEPOSIT_LIMBS);
+            let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
+            calls.push(Bytes::from(match action {
+                "opening" => Contract::depositCall { idempotencyKey: key, cents, isWhole: true }.abi_encode(),
+                _ => Contract::deductCall { idempotencyKey: key, cents }.abi_encode(),
+            }));
+        }
+        Ok(vec![Step { calls, gas: None }])
     }
 
     async fn staff_steps(
@@ -230,7 +262,7 @@ impl<H: Host> Employer<H> {
         note: &str,
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
-        let (account, year) = (self.resolve(&[worker]).await?[0], self.firm.run(id.run).await?.year);
+        let (account, year) = (self.firm.resolve(&[worker]).await?[0], self.firm.run(id.run).await?.year);
         let found = self.firm.payments_in(account, year).await?.into_iter().find(|(it, _)| *it == id);
         if let (_, true) = found.ok_or(Error::NoPayment(worker))? {
             return Ok(Vec::new());

@@ -25,6 +25,15 @@ impl<H: Host> Employer<H> {
             }
             Job::Pay(payday) => {
                 self.vet_reference(&payday.period).await?;
+                let workers = Vec::from_iter(payday.rows.iter().map(|row| row.worker));
+                let are_paid = self.firm.are_paid_by_predecessor(&payday.period, &workers).await?;
+                refuse(payday.rows.iter().zip(are_paid).map(|(row, is_paid)| {
+                    (
+                        row,
+                        is_paid
+                            .then(|| "was paid for these days by the firm that this one moved from".into()),
+                    )
+                }))?;
                 let is_dead_end = self.firm.dead_end_test().await?;
                 Ok(refuse(
                     payday.rows.iter().map(|row| (row, is_dead_end(row.worker).then(|| DEAD_END.into()))),

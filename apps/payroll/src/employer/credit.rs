@@ -15,7 +15,7 @@ use super::{
     terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT, WORKERS_PER_REQUEST},
 };
 use crate::{
-    Cents, Error, Micros, Rate,
+    Cents, Error, Firm, Micros, Rate,
     contract::{AMOUNT_LIMBS, Member, Payroll, Rates, WorkerRecord},
     cover::{Claim, Term},
     sheet::{Row, SheetError, Terms},
@@ -24,6 +24,23 @@ use crate::{
 const MEMBERS_PER_QUERY: usize = 1_000;
 /// Each is for ten workers, so up to 200 proofs are in the ledger's pool.
 const RENEWALS_IN_FLIGHT: usize = 10;
+
+impl Firm {
+    /// Everyone who was ever hired.
+    pub(super) async fn members(&self) -> Result<Vec<Member>, Error> {
+        let mut found = Vec::new();
+        for first in (0..).step_by(MEMBERS_PER_QUERY) {
+            let call =
+                Payroll::membersCall { first: U256::from(first), count: U256::from(MEMBERS_PER_QUERY) };
+            let page = self.view_final(call).await?;
+            found.extend(page.iter().cloned());
+            if page.len() < MEMBERS_PER_QUERY {
+                break;
+            }
+        }
+        Ok(found)
+    }
+}
 
 impl Employer {
     /// Changes a salary. If the worker owes advances, gives the share of them that each pay will repay.
@@ -150,27 +167,12 @@ impl Employer {
 
     async fn staff_with_credit(&self) -> Result<Vec<(Address, WorkerRecord)>, Error> {
         let mut found = Vec::new();
-        let members: Vec<_> = self.members().await?.iter().map(|member| member.account).collect();
+        let members: Vec<_> = self.firm.members().await?.iter().map(|member| member.account).collect();
         for accounts in members.chunks(RECORDS_PER_QUERY) {
             let calls: Vec<_> = accounts.iter().map(|&account| Payroll::workerOfCall { account }).collect();
             let records = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
             let staff = accounts.iter().copied().zip(records);
             found.extend(staff.filter(|(_, it)| it.employed && !it.limit.is_zero()));
-        }
-        Ok(found)
-    }
-
-    /// Everyone who was ever hired.
-    pub(super) async fn members(&self) -> Result<Vec<Member>, Error> {
-        let mut found = Vec::new();
-        for first in (0..).step_by(MEMBERS_PER_QUERY) {
-            let call =
-                Payroll::membersCall { first: U256::from(first), count: U256::from(MEMBERS_PER_QUERY) };
-            let page = self.firm.view_final(call).await?;
-            found.extend(page.iter().cloned());
-            if page.len() < MEMBERS_PER_QUERY {
-                break;
-            }
         }
         Ok(found)
     }

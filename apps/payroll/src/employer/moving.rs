@@ -1,20 +1,12 @@
-//! The old firm's part in a move, and what the new one still needs of it afterwards.
-
-use std::collections::BTreeMap;
+//! The old firm's part in a move.
 
 use alloy_primitives::{Address, Bytes};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use jiff::civil::Date;
-use veilpay_chain::{Tag, Tx};
+use futures::future::try_join_all;
+use veilpay_chain::Tx;
 use veilpay_payroll_client::{self as new, Founding, HostError, Move, Predecessor};
 use veilpay_payroll_rules::EarlierPeriod;
-use veilpay_protocol::Handle;
 
-use super::{
-    Employer,
-    runs::refuse_unfinished,
-    terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT},
-};
+use super::{Employer, runs::refuse_unfinished};
 use crate::{
     Error, Firm, Micros, Native,
     contract::{Payroll, SMALL_CALL_GAS},
@@ -25,30 +17,14 @@ impl Employer {
     pub async fn move_on(
         &self,
         host: &Native,
+        moving: &Move<'_, Native, Self>,
         name: &str,
-        paid_until: Date,
         report: impl Fn(&str),
     ) -> Result<new::Employer<Native>, Error> {
-        self.wait_for_earlier_transactions().await?;
-        let moving = Move::check(host.clone(), self, paid_until).await?;
         report("Creating the new firm");
         let successor = host.found(&Founding::succeeding(self.firm.address(), host.reader()), name).await?;
         moving.finish(&successor, report).await?;
         Ok(successor)
-    }
-
-    /// The gross and the three taxes of everyone whom this firm paid in a year. Its employer may read no more.
-    pub async fn taxes_of_all(&self, year: u16) -> Result<BTreeMap<Address, [Micros; 4]>, Error> {
-        let everyone: Vec<_> = self.members().await?.iter().map(|it| it.account).collect();
-        let paid = self.firm.taxes_of(year, &everyone).await?;
-        let workers: Vec<_> = paid.keys().copied().collect();
-        let prepare = |some: &[Address]| {
-            self.transact(Payroll::prepareTaxesCall { year_: year, workers: some.to_vec() })
-        };
-        try_join_all(workers.chunks(self.batch_size).map(prepare)).await?;
-        let open =
-            async |(worker, sums)| Ok((worker, self.firm.decrypt(&self.identity, sums).await?.map(Micros)));
-        stream::iter(paid).map(open).buffered(REQUESTS_IN_FLIGHT).try_collect().await
     }
 }
 
@@ -58,9 +34,9 @@ impl Predecessor for Employer {
     }
 
     async fn periods(&self) -> Result<Vec<EarlierPeriod>, HostError> {
-        let runs = self.history().await.map_err(unchanged)?;
+        let runs = self.firm.history().await.map_err(unchanged)?;
         runs.iter().try_for_each(|(run, record)| refuse_unfinished(*run, record)).map_err(unchanged)?;
-        self.earlier_periods(&runs, None).await.map_err(unchanged)
+        self.firm.earlier_periods(&runs, None).await.map_err(unchanged)
     }
 
     async fn open_treasury(&self) -> Result<Micros, HostError> {
@@ -83,21 +59,8 @@ fn unchanged(error: Error) -> HostError {
 }
 
 impl Firm {
-    /// The handles of those four sums, for those of these workers who were paid in that year.
-    pub async fn taxes_of(
-        &self,
-        year: u16,
-        workers: &[Address],
-    ) -> Result<BTreeMap<Address, [Handle; 4]>, Error> {
-        let mut found = BTreeMap::new();
-        for some in workers.chunks(RECORDS_PER_QUERY) {
-            let calls: Vec<_> =
-                some.iter().map(|&account| Payroll::taxesOfCall { account, year_: year }).collect();
-            let sums = some.iter().zip(self.rpc().call_each(self.address(), &calls, Tag::Finalized).await?);
-            found.extend(
-                sums.filter(|(_, sums)| !sums[0].is_zero()).map(|(&it, sums)| (it, sums.map(Handle))),
-            );
-        }
-        Ok(found)
+    /// Whether somebody works here, in the final state.
+    pub async fn employs(&self, account: Address) -> Result<bool, Error> {
+        Ok(self.view_final(Payroll::workerOfCall { account }).await?.employed)
     }
 }

@@ -3,7 +3,7 @@
 //! The contract maps a name to its period, and cannot list the names. Each stands in the transaction that began its
 //! period. What is read there counts only once the final state confirms it, so the block's hash is not needed.
 
-use alloy_primitives::{B256, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
@@ -11,12 +11,9 @@ use serde_json::json;
 use veilpay_chain::{RpcError, Tag, until_found};
 use veilpay_payroll_rules::{EarlierPeriod, Period, PeriodName};
 
-use super::{
-    Employer,
-    terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT},
-};
+use super::terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT};
 use crate::{
-    Error,
+    Error, Firm,
     contract::{Payroll, Run, events},
     error::is_lost,
     rejection::Located,
@@ -27,7 +24,39 @@ struct Transaction {
     input: Bytes,
 }
 
-impl Employer {
+impl Firm {
+    /// The periods that it has paid, or begun to.
+    pub async fn periods(&self) -> Result<Vec<EarlierPeriod>, Error> {
+        self.earlier_periods(&self.history().await?, None).await
+    }
+
+    /// The runs that were named for just these days. With a worker, only those that paid it.
+    pub async fn runs_for(&self, days: Period, worker: Option<Address>) -> Result<Vec<u32>, Error> {
+        let (runs, year, mut found) =
+            (self.history().await?, self.view_final(Payroll::yearCall {}).await?, Vec::new());
+        let mut periods = self.earlier_periods(&runs, Some(&days.name().to_string())).await?;
+        periods.retain(|it| it.dates(year) == Some(days));
+        for (run, record) in runs {
+            if periods.iter().any(|it| it.run == record.period(run))
+                && match worker {
+                    Some(worker) => self.has_paid(worker, Some(run)).await?,
+                    None => true,
+                }
+            {
+                found.push(run);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether it has paid a worker in this run, or else in any.
+    pub async fn has_paid(&self, account: Address, run: Option<u32>) -> Result<bool, Error> {
+        Ok(match run {
+            Some(run) => self.view_final(Payroll::arePaidCall { run, workers: vec![account] }).await?[0],
+            None => self.view_final(Payroll::workerOfCall { account }).await?.paidAt != 0,
+        })
+    }
+
     /// The periods of `runs`. If a name cannot be read, the contract is asked about those that `typed` could clash with.
     pub(super) async fn earlier_periods(
         &self,
@@ -35,8 +64,8 @@ impl Employer {
         typed: Option<&str>,
     ) -> Result<Vec<EarlierPeriod>, Error> {
         let (has_names, old_year) = tokio::try_join!(
-            self.firm.view_final(Payroll::namesPeriodsCall {}),
-            self.firm.view_final(Payroll::lastRunOfOldYearCall {})
+            self.view_final(Payroll::namesPeriodsCall {}),
+            self.view_final(Payroll::lastRunOfOldYearCall {})
         )?;
         let firsts = runs.iter().filter(|(run, record)| record.period(*run) == *run);
         let firsts: Vec<_> = firsts.map(|(run, record)| (*run, record.paidAt)).collect();
@@ -55,7 +84,7 @@ impl Employer {
             for names in guesses.chunks(RECORDS_PER_QUERY) {
                 let calls: Vec<_> =
                     names.iter().map(|name| Payroll::periodNamedCall { name: name.0 }).collect();
-                let runs = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
+                let runs = self.rpc().call_each(self.address(), &calls, Tag::Finalized).await?;
                 for (&name, run) in names.iter().zip(runs) {
                     periods.iter_mut().filter(|it| it.run == run).for_each(|it| it.name = Some(name));
                 }
@@ -66,7 +95,7 @@ impl Employer {
 
     /// Goes back from the run's last batch, in `block`, since whoever resumes a run need not repeat its name.
     async fn name_of(&self, run: u32, mut block: u32) -> Result<Option<PeriodName>, RpcError> {
-        let (rpc, firm) = (self.firm.rpc(), self.firm.address());
+        let (rpc, firm) = (self.rpc(), self.address());
         let topics = [Payroll::BatchPaid::SIGNATURE_HASH, B256::from(U256::from(run))];
         while block != 0 {
             let height = format!("{block:#x}");

@@ -5,36 +5,51 @@ use std::collections::BTreeSet;
 use alloy_primitives::Address;
 use alloy_sol_types::SolEvent;
 use futures::{StreamExt, TryStreamExt, stream};
-use veilpay_chain::Tag;
+use veilpay_chain::{RpcError, Tag};
 
 use crate::{
-    Employer, Error,
+    Error, Firm,
     contract::{self, Payroll},
 };
 
 const CALLS_AT_ONCE: usize = 16;
 
-impl Employer {
+impl Firm {
     /// The auditors and tax authorities that may read, as far as the ledger still has their grants' events.
     /// It takes a call for each worker.
     pub async fn readers(&self) -> Result<Vec<Address>, Error> {
-        let audits = self.grants::<Payroll::AuditorGranted>(vec![self.firm.address()]).await?;
+        let audits = self.grants::<Payroll::AuditorGranted>(vec![self.address()]).await?;
         let members = self.members().await?.iter().map(|member| member.account).collect();
         let taxes = self.grants::<Payroll::TaxAuthorityGranted>(members).await?;
-        let ever = audits.iter().map(|it| it.auditor).chain(taxes.iter().map(|it| it.authority));
+        let ever = audits.iter().map(|(_, it)| it.auditor).chain(taxes.iter().map(|(_, it)| it.authority));
         let mut readers = Vec::new();
         for reader in ever.collect::<BTreeSet<_>>() {
-            if !self.firm.view(Payroll::disclosedToCall { reader }).await?.is_zero() {
+            if !self.view(Payroll::disclosedToCall { reader }).await?.is_zero() {
                 readers.push(reader);
             }
         }
         Ok(readers)
     }
 
-    async fn grants<E: SolEvent>(&self, subjects: Vec<Address>) -> Result<Vec<E>, Error> {
-        let (rpc, firm) = (self.firm.rpc(), self.firm.address());
+    /// Whether `reader` holds any grant, in the final state.
+    pub async fn discloses_to(&self, reader: Address) -> Result<bool, Error> {
+        Ok(!self.view_final(Payroll::disclosedToCall { reader }).await?.is_zero())
+    }
+
+    /// The block of a reader's latest revocation, or 0.
+    pub(super) async fn revoked_at(&self, reader: Address) -> Result<u64, Error> {
+        if self.view(Payroll::revocationsOfCall { reader }).await?.is_zero() {
+            return Ok(0);
+        }
+        let all = self.grants::<Payroll::AccessRevoked>(vec![self.address()]).await?;
+        Ok(all.iter().rfind(|(_, it)| it.reader == reader).ok_or(RpcError::Missing)?.0)
+    }
+
+    /// Each with its block.
+    async fn grants<E: SolEvent>(&self, subjects: Vec<Address>) -> Result<Vec<(u64, E)>, Error> {
+        let (rpc, firm) = (self.rpc(), self.address());
         let heights: Vec<u64> = stream::iter(subjects)
-            .map(|subject| self.firm.view(Payroll::disclosureBlocksCall { subject }))
+            .map(|subject| self.view(Payroll::disclosureBlocksCall { subject }))
             .buffered(CALLS_AT_ONCE)
             .try_concat()
             .await?;
@@ -43,7 +58,7 @@ impl Employer {
         for height in BTreeSet::from_iter(heights) {
             let logs =
                 rpc.logs(&rpc.ancestor(&head, height).await?, firm, &[Some(E::SIGNATURE_HASH)]).await?;
-            grants.extend(contract::events(firm, &logs));
+            grants.extend(contract::events(firm, &logs).map(|it| (height, it)));
         }
         Ok(grants)
     }

@@ -66,7 +66,7 @@ impl Employer {
         if plan.period.is_none() && plan.runs_of(plan.start.period).next().is_none() {
             return Err(Error::PeriodUnnamed);
         }
-        let mut members = self.members().await?;
+        let mut members = self.firm.members().await?;
         members.retain(|member| !member.salary.is_zero());
         let staff: Vec<_> = members.iter().map(|it| Row { line: 0, worker: it.account, value: () }).collect();
         let rivals = plan.period.map(|period| rivals(&period, plan.year, &plan.earlier)).unwrap_or_default();

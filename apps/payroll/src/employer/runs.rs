@@ -10,7 +10,7 @@ use veilpay_payroll_rules::{ChosenPeriod, EarlierPeriod, choose_period};
 
 use super::{Employer, salaries::SalaryCheck};
 use crate::{
-    Cents, Error, FingerprintKey, Rejection,
+    Cents, Error, FingerprintKey, Firm, Rejection,
     contract::{self, PayFile, Payroll, Run, Start},
     rejection::{Located, refuse_any},
     sheet::{Problem, Row, SheetError},
@@ -71,6 +71,22 @@ impl PayPlan {
 /// Every run with its number, from the one that began last.
 type History = [(u32, Run)];
 
+impl Firm {
+    pub(super) async fn history(&self) -> Result<Vec<(u32, Run)>, Error> {
+        let count = U256::from(RUNS_PER_QUERY);
+        let recent = self.view_final(Payroll::recentRunsCall { count }).await?;
+        let mut runs: Vec<(u32, Run)> = recent.numbers.into_iter().zip(recent.records).collect();
+        let mut seen: HashSet<u32> = runs.iter().map(|(run, _)| *run).collect();
+        for pages in 1.. {
+            let Some((_, oldest)) = runs.get(pages * RUNS_PER_QUERY - 1) else { break };
+            let page = self.view_final(Payroll::runsFromCall { run: oldest.previous, count }).await?;
+            let page = page.numbers.into_iter().zip(page.records);
+            runs.extend(page.take_while(|(run, record)| record.workersPaid != 0 && seen.insert(*run)));
+        }
+        Ok(runs)
+    }
+}
+
 impl Employer {
     /// Fails if `run` cannot pay this file, or would pay what an earlier run has paid, or may have.
     pub async fn plan_pay(
@@ -80,11 +96,13 @@ impl Employer {
         options: &PayOptions,
     ) -> Result<PayPlan, Error> {
         self.wait_for_earlier_transactions().await?;
-        let (runs, mut file) = (self.history().await?, self.fingerprint_key().pay_file(run, rows));
+        let (runs, mut file) = (self.firm.history().await?, self.fingerprint_key().pay_file(run, rows));
         let latest = runs.iter().map(|(number, _)| *number).max().unwrap_or(0);
         let typed = options.period.as_deref();
-        let (year, earlier) =
-            tokio::try_join!(self.firm.view_final(Payroll::yearCall {}), self.earlier_periods(&runs, typed))?;
+        let (year, earlier) = tokio::try_join!(
+            self.firm.view_final(Payroll::yearCall {}),
+            self.firm.earlier_periods(&runs, typed)
+        )?;
         let chosen = typed.map(|typed| choose_period(typed, year, &earlier)).transpose()?;
         let name = chosen.map_or(B256::ZERO, |period| period.name.0);
         let named = self.period_named(name, options).await?;
@@ -205,7 +223,7 @@ impl Employer {
     ///
     /// Gives the latest run that was checked, so that the contract can refuse if another has begun since.
     pub(super) async fn refuse_unpaid_rests(&self, despite_runs: &[u32]) -> Result<u32, Error> {
-        let runs = self.history().await?;
+        let runs = self.firm.history().await?;
         let old = self.firm.view_final(Payroll::lastRunOfOldYearCall {}).await?;
         let abandoned = runs.iter().filter(|(run, it)| it.isAbandoned && *run > old);
         for &(run, ref record) in abandoned.filter(|(run, _)| !despite_runs.contains(run)) {
@@ -214,7 +232,7 @@ impl Employer {
                 return Err(Error::RestUnpaid { run, unpaid });
             }
             // The count may be made up by others, and anyone who was ever hired may have been in the file.
-            let members = self.members().await?.into_iter();
+            let members = self.firm.members().await?.into_iter();
             let mut left: Vec<_> = members.map(|it| Row { line: 0, worker: it.account, value: () }).collect();
             for &(other, _) in runs.iter().filter(|(other, it)| it.period(*other) == record.period(run)) {
                 (_, left) =
@@ -299,20 +317,6 @@ impl Employer {
             format!("{} was paid after run {run}, for another period", row.worker)
         })
         .map_err(|lines| Error::PaidSince { lines, run })
-    }
-
-    pub(super) async fn history(&self) -> Result<Vec<(u32, Run)>, Error> {
-        let count = U256::from(RUNS_PER_QUERY);
-        let recent = self.firm.view_final(Payroll::recentRunsCall { count }).await?;
-        let mut runs: Vec<(u32, Run)> = recent.numbers.into_iter().zip(recent.records).collect();
-        let mut seen: HashSet<u32> = runs.iter().map(|(run, _)| *run).collect();
-        for pages in 1.. {
-            let Some((_, oldest)) = runs.get(pages * RUNS_PER_QUERY - 1) else { break };
-            let page = self.firm.view_final(Payroll::runsFromCall { run: oldest.previous, count }).await?;
-            let page = page.numbers.into_iter().zip(page.records);
-            runs.extend(page.take_while(|(run, record)| record.workersPaid != 0 && seen.insert(*run)));
-        }
-        Ok(runs)
     }
 
     /// Ends an unfinished run for good, so that another can begin. Gives the run as it was left.

@@ -152,6 +152,9 @@ export async function createFirm(visitor: Visitor, terms: NewFirm, watch?: Watch
   return { address, reader }
 }
 
+/** `doubts` has a sentence for each period that may reach beyond the day of a move. */
+export type Cutoff = { last_known_day: string | null; doubts: string[] }
+
 /** Moves the session's firm, which is of the first release. Everyone is paid up to and including `paidUntil`. */
 export function moveOf(
   session: Session,
@@ -161,8 +164,8 @@ export function moveOf(
 ) {
   const host = (more?: Partial<Keys>) => hostOf({ ...keysOf(session), predecessor, ...more }, watch)
   return {
-    /** Asks nothing of the wallet. Gives the last day that the firm is known to have paid. */
-    check: () => answer<string | null>(() => wasm.check_move(host(), session.firm, paidUntil)),
+    /** Asks nothing of the wallet. */
+    check: () => answer<Cutoff>(() => wasm.check_move(host(), session.firm, paidUntil)),
     /** Does what is left to do, and gives the firm that takes over. */
     async finish(name: string): Promise<Address> {
       watch.onStage?.('Creating the new firm')

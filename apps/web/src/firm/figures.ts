@@ -7,14 +7,12 @@ import {
   type PayPeriod,
   type RegisterLine,
   type Run,
-  type Summary,
   type YearLine,
 } from './types.ts'
 
 const ADDED = ['gross', 'reimbursement', 'net']
 const RARE = ['garnishment', 'deductions', 'reimbursement', 'repaid']
 const NAMES = Object.keys(LINE_LABELS) as (keyof Lines)[]
-const DAY_MS = 86_400_000
 
 export const describePeriod = ({ dates, off_cycle }: PayPeriod): string =>
   `${dates.first} to ${dates.last}${off_cycle ? `, off-cycle pay "${off_cycle}"` : ''}`
@@ -57,10 +55,3 @@ export const tableOfRegister = (lines: RegisterLine[], runs: Pick<Run, 'period'>
     last_day: ({ run }) => runs[run - 1]?.period.dates.last ?? '',
     run: ({ run }) => run,
   })
-
-/** What a year's sums lack, if the firm moved during that year. */
-export function beforeTheMove({ predecessor, first_day }: Summary, year: number) {
-  const first = new Date(first_day * DAY_MS)
-  if (!predecessor || year > new Date((first_day - 1) * DAY_MS).getUTCFullYear()) return undefined
-  return `The year's sums begin on ${first.toISOString().slice(0, 10)}, when this firm moved. Add those of the old firm, ${getAddress(predecessor)}.`
-}

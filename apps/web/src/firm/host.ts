@@ -191,9 +191,12 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       await view(to, [data], from)
       throw new Reverted('0x')
     },
-    async sign(signer: Address, message: TypedDataDefinition) {
+    async sign(signer: Address, message: TypedDataDefinition | string) {
       errand.stop.throwIfAborted()
-      const signature = await wallet.signTypedData({ ...message, account: accountOf(signer) })
+      const account = accountOf(signer)
+      const signature = await (typeof message === 'string'
+        ? wallet.signMessage({ message, account })
+        : wallet.signTypedData({ ...message, account }))
       watch.onSigned?.()
       // Some wallets end a key's signature in 0 or 1, where contracts expect 27 or 28. A contract's own may mean that.
       const isBare = /^0x.{128}0[01]$/.test(signature) && !(await hasCode(visitor, signer))

@@ -1,6 +1,6 @@
 import { useState } from 'preact/hooks'
 import { type Address, getAddress } from 'viem'
-import { moveOf } from '../firm/client.ts'
+import { type Cutoff, moveOf } from '../firm/client.ts'
 import type { Steps } from '../firm/host.ts'
 import { JobState, useJob } from '../firm/office/job.tsx'
 import { formatCount } from '../format.ts'
@@ -12,9 +12,11 @@ import { predecessorOf } from './moving.ts'
 /** Creating the new firm, opening the old one's figures, and gas. */
 const FIXED_PROMPTS = 15
 
-function questionFor(paidUntil: string, lastKnownDay: string | null) {
-  const gap = lastKnownDay && lastKnownDay !== paidUntil
-  return `Close this firm for good? The new one will never pay for a day up to ${paidUntil}${gap ? `, although this one's periods end on ${lastKnownDay}` : ''}.`
+function questionFor(paidUntil: string, { last_known_day: last, doubts }: Cutoff) {
+  const gap = last && last < paidUntil ? `, although this one's periods end on ${last}` : ''
+  const question = `Close this firm for good? The new one will pay for no day up to ${paidUntil}${gap}.`
+  if (doubts.length === 0) return question
+  return `${doubts.join(' ')} The new firm could pay for those again.\n\n${question}`
 }
 
 export function MoveCard({ session, workers }: { session: Session; workers: number }) {

@@ -1,13 +1,23 @@
 /** Each worker's gross and three taxes for a year, which is all that an old firm shows anybody else. */
 
 import { getNewestBlock, type Handle, readNewest } from '@veilpay/sdk'
-import type { Address } from 'viem'
+import { type Address, isAddressEqual } from 'viem'
+import { retirement_savings } from '../../wasm/module.js'
+import { exactDollars, microsOf } from '../format.ts'
 import { payrollAbi } from '../payroll/abi.ts'
-import { finalized, included, isSet, payrollOf } from '../payroll/contract.ts'
+import {
+  AMOUNT_NAMES,
+  finalized,
+  included,
+  isSet,
+  numberRuns,
+  payrollOf,
+} from '../payroll/contract.ts'
 import { logsIn } from '../payroll/logs.ts'
+import { loadRules } from '../payroll/rules.ts'
 import type { Session } from '../session.ts'
 import { COPY_LIMB } from '../ui/vault.ts'
-import { readMembers } from './firm.ts'
+import { RUNS_LISTED, readMembers } from './firm.ts'
 
 const WORKERS_PER_CALL = 32
 /** So many fit Ethereum's cap on a transaction's gas. */
@@ -19,15 +29,17 @@ const inBatches = <T>(list: T[], size: number) =>
   Array.from({ length: Math.ceil(list.length / size) }, (_, i) =>
     list.slice(i * size, (i + 1) * size),
   )
+export const isEmployer = ({ payroll, address }: Session) =>
+  isAddressEqual(payroll.creator, address)
 const workersOf = (paid: Paid[]) => paid.map((it) => it.worker)
 const readingOf = (paid: Paid[], signal: AbortSignal) => {
   const grants = paid.map((it) => it.sums)
   return { handles: grants.flat(), grants, signal }
 }
 
-/** Everyone who was paid in that year, once the employer may read their sums. */
-async function prepare(session: Session, year: number, signal: AbortSignal): Promise<Paid[]> {
-  const { read, write } = payrollOf(session)
+/** Everyone who was paid in that year. */
+export async function paidIn(session: Session, year: number): Promise<Paid[]> {
+  const { read } = payrollOf(session)
   const everyone: Paid[] = []
   for (const members of inBatches(await readMembers(session, 'finalized'), WORKERS_PER_CALL)) {
     const all = await readNewest(session.ledger, 'finalized', (at) =>
@@ -40,33 +52,127 @@ async function prepare(session: Session, year: number, signal: AbortSignal): Pro
     )
     everyone.push(...all.filter((it) => isSet(it.sums[0])))
   }
+  return everyone
+}
+
+/** The present tax year, and those before it back to one without pay. */
+export async function yearsOf(session: Session): Promise<number[]> {
+  const { read } = payrollOf(session)
+  const years = [await readNewest(session.ledger, 'finalized', (at) => read.year(at))]
+  for (let year = Math.min(...years) - 1; (await paidIn(session, year)).length > 0; year--)
+    years.push(year)
+  return years
+}
+
+/** Lets the employer read their sums. */
+async function prepare(session: Session, year: number, everyone: Paid[], signal: AbortSignal) {
+  const { write } = payrollOf(session)
   const receipts = []
   for (const paid of inBatches(everyone, WORKERS_PER_CALL)) {
     signal.throwIfAborted()
     receipts.push(await included(session, () => write.prepareTaxes([year, workersOf(paid)])))
   }
   await Promise.all(receipts.map((it) => finalized(session, it)))
-  return everyone
 }
 
-export async function openTaxes(session: Session, year: number, signal: AbortSignal) {
-  const paid = await prepare(session, year, signal)
-  const values = paid.length > 0 ? await session.wallet.decrypt(readingOf(paid, signal)) : []
-  return paid.map(({ worker }, i) => ({ worker, micros: values.slice(4 * i, 4 * i + 4) }))
+/** A gross with its four withholdings, for each set of rates that a year may have been paid at. Only the employer can tell more than one. */
+async function openShares(session: Session, year: number, signal: AbortSignal) {
+  const { read } = payrollOf(session)
+  const [lastAtOldRates, rates, present, lastOfOldYear, [numbers, records]] = await readNewest(
+    session.ledger,
+    'finalized',
+    (at) =>
+      Promise.all([
+        read.lastRunAtOldRates(at),
+        read.rates(at),
+        read.year(at),
+        read.lastRunOfOldYear(at),
+        read.recentRuns([RUNS_LISTED], at),
+      ]),
+  )
+  if (lastAtOldRates === 0) return [[10_000, ...rates].map(BigInt)]
+  if (!isEmployer(session) || numbers.length >= RUNS_LISTED) return []
+  // Only another program can have paid out of order, and a run's number then says nothing of its year.
+  const isInOrder = numbers.every((run, i) => run > (numbers[i + 1] ?? 0))
+  const grants = numberRuns(numbers, records)
+    .filter(({ run }) => !isInOrder || run > lastOfOldYear === (year === present))
+    .map(({ totals, treasury }) => [...AMOUNT_NAMES.map((name) => totals[name]), treasury])
+  const handles = grants.flatMap((list) => list.slice(0, 5))
+  return inBatches(await session.wallet.decrypt({ handles, grants, signal }), 5)
 }
 
-/** Gives the workers whose sums were granted. */
+/** Any key but the employer's has only the sums that it was granted as a tax authority. */
+async function openSums(session: Session, year: number, paid: Paid[], signal: AbortSignal) {
+  const byWorker = (some: Paid[], values: bigint[]) =>
+    new Map(some.map(({ worker }, i) => [worker, values.slice(4 * i, 4 * i + 4)]))
+  if (isEmployer(session)) {
+    await prepare(session, year, paid, signal)
+    return byWorker(paid, await session.wallet.decrypt(readingOf(paid, signal)))
+  }
+  const copies: Paid[] = []
+  for (const [worker, block] of await grantsOf(session, session.address, year, workersOf(paid)))
+    copies.push({ worker, sums: await findCopy(session, worker, year, block) })
+  const reading = { ...readingOf(copies, signal), grants: [], expected: COPY_LIMB }
+  return byWorker(copies, copies.length > 0 ? await session.wallet.decrypt(reading) : [])
+}
+
+/** For everyone who was paid in that year: the gross, the three taxes and the retirement savings, as far as this key can tell. */
+export async function openYears(session: Session, year: number, signal: AbortSignal) {
+  const paid = await paidIn(session, year)
+  if (paid.length === 0) return []
+  const sums = await openSums(session, year, paid, signal)
+  const shares = await openShares(session, year, signal)
+  const asJson = (lists: bigint[][]) => JSON.stringify(lists.map((it) => it.map(exactDollars)))
+  await loadRules()
+  const lists = [...sums.values()]
+  const savings: (string | null)[] = JSON.parse(retirement_savings(asJson(lists), asJson(shares)))
+  for (const [i, dollars] of savings.entries()) if (dollars) lists[i]?.push(microsOf(dollars))
+  return paid.map(({ worker }) => ({ worker, micros: sums.get(worker) ?? [] }))
+}
+
+/** Those of these workers whose year `reader` holds a copy of, each with the block of that grant. */
+export async function grantsOf(
+  session: Session,
+  reader: Address,
+  year: number,
+  workers: Address[],
+) {
+  const { read } = payrollOf(session)
+  const [revokedAt, held] = [await lastRevocation(session, reader), new Map<Address, bigint>()]
+  for (const some of inBatches(workers, WORKERS_PER_CALL)) {
+    const blocks = await readNewest(session.ledger, 'finalized', (at) =>
+      Promise.all(some.map((worker) => read.taxesDisclosedAt([reader, worker, year], at))),
+    )
+    for (const [i, block] of blocks.entries())
+      if (block > revokedAt) held.set(some[i] as Address, block)
+  }
+  return held
+}
+
+async function lastRevocation(session: Session, reader: Address): Promise<bigint> {
+  const { ledger, firm } = session
+  const { read } = payrollOf(session)
+  const [count, blocks] = await readNewest(ledger, 'finalized', (at) =>
+    Promise.all([read.revocationsOf([reader], at), read.disclosureBlocks([firm], at)]),
+  )
+  if (count === 0n) return 0n
+  const query = { address: firm, abi: payrollAbi, eventName: 'AccessRevoked' } as const
+  const logs = await logsIn(session, await getNewestBlock(ledger, 'latest'), blocks, (at) =>
+    ledger.getContractEvents({ ...query, args: { reader }, strict: true, ...at }),
+  )
+  return logs.reduce((last, { blockNumber }) => (blockNumber > last ? blockNumber : last), 0n)
+}
+
 export async function grantTaxes(
   session: Session,
-  authority: Address,
-  year: number,
+  { authority, year, everyone }: { authority: Address; year: number; everyone: Paid[] },
   signal: AbortSignal,
-): Promise<Address[]> {
+) {
   const { read, write } = payrollOf(session)
   const revocations = await readNewest(session.ledger, 'latest', (at) =>
     read.revocationsOf([authority], at),
   )
-  const everyone = await prepare(session, year, signal)
+  await prepare(session, year, everyone, signal)
   const receipts = []
   for (const paid of inBatches(everyone, WORKERS_PER_GRANT)) {
     const carries = await session.wallet.encryptCarries({
@@ -77,7 +183,18 @@ export async function grantTaxes(
     receipts.push(await included(session, () => write.grantTaxAuthority(grant)))
   }
   await Promise.all(receipts.map((it) => finalized(session, it)))
-  return workersOf(everyone)
+}
+
+/** The handles that the signed-in authority was granted in that block. */
+async function findCopy(session: Session, worker: Address, year: number, block: bigint) {
+  const { ledger, firm, address: authority } = session
+  const query = { address: firm, abi: payrollAbi, eventName: 'TaxAuthorityGranted' } as const
+  const grants = await logsIn(session, await getNewestBlock(ledger, 'latest'), [block], (at) =>
+    ledger.getContractEvents({ ...query, args: { authority, worker }, strict: true, ...at }),
+  )
+  const handles = grants.findLast((it) => it.args.year === year)?.args.figures
+  if (!handles) throw new Error('The ledger did not show that grant. Try again.')
+  return handles
 }
 
 /** The signed-in authority's copy. It has no `micros` if it was not granted, and is `null` if the worker had no pay. */
@@ -87,24 +204,14 @@ export async function openCopy(
   year: number,
   signal: AbortSignal,
 ) {
-  const { ledger, firm, address: authority } = session
   const { read } = payrollOf(session)
-  const [[gross], grantedAt, held, { paidAt }] = await readNewest(ledger, 'finalized', (at) =>
-    Promise.all([
-      read.taxesOf([worker, year], at),
-      read.taxesDisclosedAt([authority, worker, year], at),
-      read.disclosedTo([authority], at),
-      read.workerOf([worker], at),
-    ]),
+  const [[gross], { paidAt }] = await readNewest(session.ledger, 'finalized', (at) =>
+    Promise.all([read.taxesOf([worker, year], at), read.workerOf([worker], at)]),
   )
   if (!isSet(gross)) return null
-  if (grantedAt === 0n || held === 0n) return {}
-  const query = { address: firm, abi: payrollAbi, eventName: 'TaxAuthorityGranted' } as const
-  const grants = await logsIn(session, await getNewestBlock(ledger, 'latest'), [grantedAt], (at) =>
-    ledger.getContractEvents({ ...query, args: { authority, worker }, strict: true, ...at }),
-  )
-  const handles = grants.findLast((it) => it.args.year === year)?.args.figures
-  if (!handles) throw new Error('The ledger did not show that grant. Try again.')
+  const grantedAt = (await grantsOf(session, session.address, year, [worker])).get(worker)
+  if (!grantedAt) return {}
+  const handles = await findCopy(session, worker, year, grantedAt)
   const micros = await session.wallet.decrypt({ handles, grants: [], expected: COPY_LIMB, signal })
   return { micros, wasPaidSince: paidAt >= grantedAt }
 }

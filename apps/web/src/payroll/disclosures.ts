@@ -34,6 +34,8 @@ export type History = {
   account: Address
   /** The days of each run, in order. */
   periods?: () => Promise<string[]>
+  /** What the firm disclosed before it moved. */
+  beforeMove?: () => Promise<Disclosure[]>
   lastPaidAt: (at: At) => Promise<bigint>
   postings: (at: At) => Promise<(Payment & { args: { previousPaidAt: bigint | number } })[]>
   taxGrants: (at: At) => Promise<(Logged & Position & { args: TaxGrant })[]>
@@ -87,8 +89,8 @@ async function readPayments(session: Session, history: History, head: BlockId) {
   return payments
 }
 
-export function historyOf(session: Session): History {
-  const { ledger, firm: address, address: account } = session
+export function historyOf(session: Session, account = session.address): History {
+  const { ledger, firm: address } = session
   const ofWorker = { address, abi: payrollAbi, args: { worker: account }, strict: true } as const
   const events = [
     getAbiItem({ abi: payrollAbi, name: 'AuditorGranted' }),
@@ -125,12 +127,16 @@ export function followDisclosures(session: Session, history: History): () => Pro
 
   return async () => {
     const head = await getNewestBlock(ledger, 'latest')
-    const [taxes, changes] = await Promise.all([
+    const [taxes, changes, earlier = []] = await Promise.all([
       readGrants(head, history.account, history.taxGrants),
       readGrants(head, firm, history.auditChanges),
+      history.beforeMove?.(),
     ])
     const audits = changes.filter((log): log is Logged & Audit => 'figures' in log.args)
-    const blocks = [...taxes, ...audits].map(({ blockHash }) => blockHash).join()
+    const blocks = [
+      [...taxes, ...audits].map(({ blockHash }) => blockHash),
+      earlier.map((it) => it.block),
+    ].join()
     if (blocks === known.blocks) return known.disclosures
 
     const payments = audits.length > 0 ? await readPayments(session, history, head) : []
@@ -141,7 +147,10 @@ export function followDisclosures(session: Session, history: History): () => Pro
       handles: figures,
       what: `As a tax authority: taxes of ${year}`,
     }))
-    known = { blocks, disclosures: [...ofTaxes, ...auditsOf(audits, payments, periods)] }
+    known = {
+      blocks,
+      disclosures: [...earlier, ...ofTaxes, ...auditsOf(audits, payments, periods)],
+    }
     return known.disclosures
   }
 }

@@ -160,6 +160,11 @@ pub enum Command {
         /// The name that its workers see on their payslips
         #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
         name: String,
+        // Off by default. Gain: a firm can move inside a period whose name gives no exact days. Why off: those days
+        // could be paid twice. Turn on: after checking the runs that it names. See journal/bugs/move-pays-half-month-twice.md.
+        /// Go on although a period of the old firm may reach beyond that day
+        #[arg(long, short)]
+        yes: bool,
         #[command(flatten)]
         at: AtFirm,
     },
@@ -205,6 +210,7 @@ impl Command {
                 | N::Terms { at, .. }
                 | N::DismissFile { at, .. }
                 | N::Name { at, .. }
+                | N::CorrectMove { at, .. }
                 | N::Sponsor { at, .. }
                 | N::Staff { at, .. }
                 | N::Register { at, .. }

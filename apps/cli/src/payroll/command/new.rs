@@ -1,6 +1,7 @@
 use std::{num::NonZeroUsize, path::PathBuf};
 
 use clap::Subcommand;
+use jiff::civil::Date;
 use veilpay_payroll::Cents;
 use veilpay_protocol::Address;
 
@@ -44,6 +45,20 @@ pub enum NewCommand {
         /// Any text that you have not used before. A command that is run again with it moves nothing more
         #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
         reference: String,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Correct the day that a firm moved with, or book a deficit that its move left out
+    CorrectMove {
+        /// The last day that the old firm paid everyone for
+        #[arg(long, value_name = "DATE", required_unless_present = "deficit")]
+        paid_until: Option<Date>,
+        /// By how much the old firm's treasury is below zero. It is deducted once
+        #[arg(long, value_name = "DOLLARS", conflicts_with = "paid_until")]
+        deficit: Option<Cents>,
+        /// As for `move`
+        #[arg(long, short)]
+        yes: bool,
         #[command(flatten)]
         at: AtFirm,
     },

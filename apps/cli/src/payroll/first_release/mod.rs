@@ -1,5 +1,7 @@
 //! The commands of a firm of the first release, until it moves.
 
+pub mod earlier;
+mod moving;
 pub mod worker;
 
 use std::sync::Arc;
@@ -10,6 +12,7 @@ use veilpay_client::Error as ClientError;
 use veilpay_payroll::{Employer, Error, Firm, Founding, PayOptions, Progress, Rate, When, sheet::Layout};
 use veilpay_protocol::{Address, Identity};
 
+use self::moving::Guard;
 use super::{
     command::{Change, Command, OldPayArgs, TermArgs, YearArg},
     failures::needs_move,
@@ -17,7 +20,6 @@ use super::{
     party::{AtFirm, Party},
     results::{Counted, Done, Forecast, HOW_TO_REPEAT, Treasury},
     revoke::nothing_revoked,
-    statements::Summary,
 };
 use crate::{exit::Exit, output::Output};
 
@@ -26,6 +28,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         let rest = if included == total { "; waiting for finality" } else { "" };
         output.progress(format!("{included} of {total} workers are in a block{rest}"));
     };
+    let guard = Guard::before(&command, output).await?;
     match command {
         Command::Create { year, name, rates, reference, party, .. } => {
             if !name.is_empty() {
@@ -44,20 +47,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             introduce(client, employer.firm().address(), output).await;
             Ok(())
         }
-        Command::Move { paid_until, name, at } => {
-            let host = at.party.host().await?;
-            let moving = async {
-                let moved = at
-                    .employer()
-                    .await?
-                    .move_on(host, &name, paid_until, |step| output.progress(step))
-                    .await?;
-                output.result(&Summary::of(moved.firm()).await?)?;
-                output.progress("It only keeps books, until `veilpay payroll use-token`.");
-                introduce(host.client(), moved.firm().address(), output).await;
-                Ok(())
-            };
-            at.party.conclude(moving.await)
+        Command::Move { paid_until, name, yes, at } => {
+            at.party.conclude(moving::move_firm(&at, &name, paid_until, yes, output).await)
         }
         Command::New(_) => Err(needs_move()),
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),
@@ -67,13 +58,18 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 true => employer.restart_treasury(amount, &reference.reference).await?,
                 false => employer.fund(amount, &reference.reference).await?,
             };
+            guard.after().await?;
             output.result(&Done::of_deposit(amount, restart, when))
         }
         Command::Treasury { at } => {
             output.result(&Treasury { treasury: at.employer().await?.treasury().await?, set_aside: None })
         }
         Command::Hire { file, rehire, review, quota, batch, at } => {
-            let sheet = file.read(Layout::hires)?;
+            let mut sheet = file.read(Layout::hires)?;
+            if rehire && guard.is_moving() {
+                // Without an input, the contract ends a former limit just as a move does, which would restore it.
+                sheet.rows.iter_mut().for_each(|row| _ = row.value.limit.get_or_insert_default());
+            }
             let rows = &sheet.rows;
             let employer = at.employer().await?.with_batch_size(batch.size());
             if quota.check_quota && !rehire {
@@ -94,6 +90,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 true => employer.rehire(rows, report).await?,
                 false => employer.hire(rows, report).await?,
             };
+            guard.after().await?;
             output.result(&Counted { verb: "Hired", outcome })
         }
         Command::Pay { file, run, period, off_cycle, hold, old, review, quota, batch, at } => {
@@ -125,10 +122,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Totals { which, at } => {
             let run = which.of_first_release()?;
-            let (firm, reader) = at.open().await?;
-            output.progress("Asking the key nodes, who answer once the request is final");
-            let advice = "the employer has not granted this run (`veilpay payroll grant-auditor`)";
-            output.result(&advise_if_denied(firm.totals(&reader, run).await, advice)?)
+            totals(&at.open().await?.0, &at.party, run, output).await
         }
         Command::Taxes { worker, year, at } => {
             let (firm, reader) = at.open().await?;
@@ -143,8 +137,18 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             output.progress("Asking the key nodes, who answer once the request is final");
             output.result(&employer.debt(worker).await?)
         }
-        Command::Change(change) => output.result(&Done::new(apply(change).await?)),
+        Command::Change(change) => {
+            let done = apply(change).await?;
+            guard.after().await?;
+            output.result(&Done::new(done))
+        }
     }
+}
+
+pub async fn totals(firm: &Firm, party: &Party, run: Option<u32>, output: Output) -> Result<()> {
+    output.progress("Asking the key nodes, who answer once the request is final");
+    let advice = "the employer has not granted this run (`veilpay payroll grant-auditor`)";
+    output.result(&advise_if_denied(firm.totals(&*party.identity()?, run).await, advice)?)
 }
 
 async fn apply(change: Change) -> Result<String> {
@@ -218,7 +222,7 @@ async fn apply(change: Change) -> Result<String> {
             let employer = at.employer().await?;
             match employer.revoke(reader).await? {
                 true => format!("{reader} may no longer read."),
-                false => nothing_revoked(reader, employer.readers().await.map_err(Into::into))?,
+                false => nothing_revoked(reader, employer.firm().readers().await.map_err(Into::into))?,
             }
         }
     })

@@ -1,7 +1,8 @@
 //! `veilpay payslip` and `veilpay advance`, at a firm of the first release.
 
 use anyhow::Result;
-use veilpay_payroll::{AdvanceStep, Cents, Payslips, Worker};
+use veilpay_payroll::{AdvanceStep, Cents, Micros, Payslips, Split, Worker};
+use veilpay_payroll_client::Lines;
 use veilpay_protocol::Address;
 
 use crate::{
@@ -12,7 +13,7 @@ use crate::{
     },
 };
 
-pub async fn payslips(party: &Party, firm: Address) -> Result<Payslips> {
+async fn payslips(party: &Party, firm: Address) -> Result<Payslips> {
     Ok(Payslips::at(party.client().await?, firm, party.identity()?).await?.with_timeout(party.timeout()))
 }
 
@@ -22,6 +23,17 @@ pub async fn payslip(party: &Party, firm: Address, run: Option<u32>, output: Out
     output.progress("Asking the key nodes, who answer once the payment is final");
     let show_net = |run, net| output.progress(format!("Net pay for run {run}: {net}"));
     output.result(&payslips.open(run, show_net).await?)
+}
+
+/// The sums of a tax year, and the bonuses in them.
+pub async fn year(party: &Party, firm: Address, year: u16) -> Result<(Lines, Micros)> {
+    let last = payslips(party, firm).await?.open_last_of(year).await?;
+    let Split { gross, federal, state, social, retirement, net } = last.year_to_date;
+    let repaid = last.year_to_date.repaid();
+    Ok((
+        Lines { gross, federal, state, social, retirement, repaid, net, ..Lines::default() },
+        last.bonus_to_date,
+    ))
 }
 
 pub async fn advance(at: &AtFirm, amount: Option<Cents>, reference: &str, output: Output) -> Result<()> {

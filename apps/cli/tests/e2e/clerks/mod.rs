@@ -7,6 +7,7 @@ mod guards;
 mod keys;
 mod money;
 mod months;
+mod moved;
 mod moving;
 mod outsiders;
 mod proposals;

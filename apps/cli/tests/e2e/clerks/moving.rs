@@ -46,12 +46,18 @@ async fn an_old_firm_moves_once_its_debts_are_repaid_and_no_day_is_paid_in_both(
         ("/amounts/net", "2597.70"),
         ("/year_to_date/gross", "16840.33"),
         ("/year_to_date/repaid", "300.00"),
+        ("/year_to_date/net", "10115.744105"),
     ];
     assert_shows(&run("ann", new, "payslip").await.json(), &year);
     let statements = run("boss", new, "payroll statements").await.json();
     assert_shows(
         &statements,
-        &[("/0/gross", "16840.33"), ("/0/federal", "4041.6792"), ("/0/net", "null"), ("/3/gross", "2750.55")],
+        &[
+            ("/0/gross", "16840.33"),
+            ("/0/federal", "4041.6792"),
+            ("/0/net", "10415.744105"),
+            ("/3/gross", "2750.55"),
+        ],
     );
     let taxman = veilpay(thawed.dir(), "keygen taxman.key --address").await.succeeded();
     run("boss", new, &format!("payroll grant-tax {taxman} boss-staff.csv")).await.succeeded();

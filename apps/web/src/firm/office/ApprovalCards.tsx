@@ -10,6 +10,7 @@ import { Paged } from '../../ui/Paged.tsx'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { asSigner, readRequest } from '../client.ts'
 import type { Watch } from '../host.ts'
+import { finishBeforeMove } from '../predecessor.ts'
 import type { Description, Request } from '../types.ts'
 import type { Books, Visit } from './books.ts'
 import { JobState, type Outcome, useJob } from './job.tsx'
@@ -123,11 +124,12 @@ export function CountersignCard({ session }: Visit) {
   return <RequestCard title="Second approval" label={label} action="Check and approve" act={act} />
 }
 
-export function FinishCard({ office, reloadStaff }: Books) {
+export function FinishCard({ office, summary, reloadStaff }: Books) {
   const act: Props['act'] = async ({ order, proposal }, watch) => {
     if (proposal.countersignature === '0x')
       throw new Error('The second approver has not signed this one. Choose approved.json.')
     await office.ask('finish', [order, proposal], watch)
+    await finishBeforeMove(office.session, summary, order, watch)
     if ('close_debt' in order) reloadStaff()
     return 'It is done, and final.'
   }

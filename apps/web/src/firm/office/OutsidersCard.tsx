@@ -6,7 +6,7 @@ import { Account } from '../../ui/Account.tsx'
 import { useLoad } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import { grantBeforeMove, revokeBeforeMove } from '../predecessor.ts'
+import { finishBeforeMove, paidBeforeMove, revokeBeforeMove } from '../predecessor.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { RunChooser } from './RunFigures.tsx'
@@ -37,13 +37,15 @@ export function OutsidersCard(books: Books) {
   const grantTaxes = () =>
     job.start(async (watch) => {
       const authority = grantee()
-      const workers = (await office.ask('years', year, watch)).map((it) => it.worker)
-      const earlier = await grantBeforeMove(office.session, summary, { authority, year }, watch)
-      const { size } = new Set([...workers, ...earlier].map((it) => getAddress(it)))
-      if (size === 0) throw new Error(`Nobody was paid in ${year}.`)
-      const done = `${authority} may read the taxes of ${plural(size, 'worker')} for ${year}.`
-      if (workers.length === 0) return done
-      return carryOut(office, { job: { grant_taxes: { authority, year, workers } } }, watch, done)
+      const own = (await office.ask('years', year, watch)).map((it) => it.worker)
+      const earlier = await paidBeforeMove(office.session, summary, year)
+      const workers = [...new Set([...own, ...earlier].map((it) => getAddress(it)))]
+      if (workers.length === 0) throw new Error(`Nobody was paid in ${year}.`)
+      const done = `${authority} may read the taxes of ${plural(workers.length, 'worker')} for ${year}.`
+      const order = { job: { grant_taxes: { authority, year, workers } } }
+      const outcome = await carryOut(office, order, watch, done, { doneBefore: done })
+      if (outcome === done) await finishBeforeMove(office.session, summary, order, watch)
+      return outcome
     })
   const revoke = (whom: () => Address) =>
     job.start(async (watch) => {
@@ -80,7 +82,11 @@ export function OutsidersCard(books: Books) {
       )}
       <div class="row apart">
         <YearChooser {...books} year={year} onChoose={setYear} />
-        <button type="button" disabled={!isIdle} onClick={grantTaxes}>
+        <button
+          type="button"
+          disabled={summary.predecessor ? job.busy : !isIdle}
+          onClick={grantTaxes}
+        >
           Grant each worker's taxes
         </button>
       </div>

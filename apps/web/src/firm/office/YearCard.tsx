@@ -3,22 +3,24 @@ import { getAddress } from 'viem'
 import { microsOf, plural } from '../../format.ts'
 import { Amount } from '../../ui/Amount.tsx'
 import { downloadCsv } from '../../ui/download.ts'
+import { useLoad } from '../../ui/hooks.ts'
 import { Printable } from '../../ui/Printable.tsx'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { columnsOf, tableOf } from '../figures.ts'
-import { withYearsBeforeMove } from '../predecessor.ts'
+import { withYearsBeforeMove, yearsBeforeMove } from '../predecessor.ts'
 import type { Summary, YearLine } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { Action, People } from './People.tsx'
 
-type ChooserProps = Pick<Books, 'summary' | 'runs'> & {
+type ChooserProps = Pick<Books, 'office' | 'summary' | 'runs'> & {
   year: number
   onChoose: (year: number) => void
 }
 
-export function YearChooser({ summary, runs = [], year, onChoose }: ChooserProps) {
-  const years = new Set([summary.year, ...runs.toReversed().map((it) => it.year)])
+export function YearChooser({ office, summary, runs = [], year, onChoose }: ChooserProps) {
+  const { result: earlier = [] } = useLoad(() => yearsBeforeMove(office.session, summary), [])
+  const years = new Set([summary.year, ...runs.toReversed().map((it) => it.year), ...earlier])
   return (
     <select
       aria-label="Tax year"

@@ -1,6 +1,6 @@
 import type { Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { getAddress, isAddressEqual } from 'viem'
+import { getAddress } from 'viem'
 import { exactDollars, formatMicros, microsOf } from '../../format.ts'
 import { HandleLink } from '../../network/HandleCard.tsx'
 import { Amount } from '../../ui/Amount.tsx'
@@ -9,7 +9,7 @@ import { useLoad, useTask } from '../../ui/hooks.ts'
 import { Printable } from '../../ui/Printable.tsx'
 import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
 import { Statement } from '../../ui/Statement.tsx'
-import { beforeTheMove, columnsOf, describePeriod } from '../figures.ts'
+import { columnsOf, describePeriod } from '../figures.ts'
 import { withPayBeforeMove } from '../predecessor.ts'
 import type { Lines, Payslip, Posting } from '../types.ts'
 import type { Account } from './account.ts'
@@ -92,13 +92,11 @@ function Slip(props: SlipProps) {
       const { net, is_reversal } = posting
       const first = { handle: net, onValue: setNetAlone }
       const slip = await ask('payslip', { place, net, is_reversal }, { onProgress, signal, first })
-      const [{ year, to_date: toDate }, gap] = [slip, beforeTheMove(summary, slip.year)]
+      const { year, to_date: toDate } = slip
       if (!toDate) return { ...slip, gap: NO_SUMS }
-      if (!gap || !summary.predecessor) return slip
-      // After a recovery, only the lost key could read the old firm.
-      if (!isAddressEqual(record.account, session.address)) return { ...slip, gap }
-      const sums = { year, toDate, signal }
-      return { ...slip, to_date: await withPayBeforeMove(session, summary.predecessor, sums) }
+      if (!summary.predecessor) return slip
+      const sums = { account: record.account, year, toDate }
+      return { ...slip, ...(await withPayBeforeMove(session, summary.predecessor, sums, signal)) }
     })
   if (slip && isOnPaper && !isTakenBack)
     return <Paper {...props} slip={slip} isDue={isDue} onClose={() => setIsOnPaper(false)} />

@@ -4,6 +4,7 @@ import { getAddress, parseAbi } from 'viem'
 import type { History } from '../../payroll/disclosures.ts'
 import { asAnyone } from '../client.ts'
 import { describePeriod } from '../figures.ts'
+import { followDisclosuresBeforeMove } from '../predecessor.ts'
 import type { Account } from './account.ts'
 
 const [paid, reversed, taxGranted, ...auditEvents] = parseAbi([
@@ -14,12 +15,13 @@ const [paid, reversed, taxGranted, ...auditEvents] = parseAbi([
   'event AccessRevoked(address indexed outsider, uint256 remaining)',
 ])
 
-export function historyOf({ session, ask, record }: Account): History {
+export function historyOf({ session, ask, record, summary }: Account): History {
   const { ledger, firm: address } = session
   const account = getAddress(record.account)
   const ofWorker = { address, args: { account }, strict: true } as const
   return {
     account,
+    beforeMove: followDisclosuresBeforeMove(session, summary, account),
     periods: async () =>
       (await asAnyone(session)('runs', null)).map((it) => describePeriod(it.period)),
     // A grant shows only books that are final, so the final state has every payment in them.

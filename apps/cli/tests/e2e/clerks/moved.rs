@@ -1,0 +1,250 @@
+//! What happens to a firm of the first release during its move, and to its earlier pay afterwards.
+
+use std::{cell::Cell, sync::Arc};
+
+use alloy_primitives::{B256, Bytes};
+use veilpay_chain::Sender;
+use veilpay_client::Client;
+use veilpay_node::identity_file;
+use veilpay_payroll::{
+    self as old, Keys, Micros, Native,
+    contract::{AMOUNT_LIMBS, PayFile, Start, pay_from_file},
+};
+use veilpay_payroll_client::{EarlierPeriod, Founding, HostError, Move, Predecessor};
+use veilpay_protocol::Address;
+
+use super::{Desk, assert_shows};
+use crate::support::{command::veilpay, network::PATIENCE};
+
+impl Desk {
+    /// An old firm that withholds 40%. Ann earns $5,000 and Bob $3,000, and each may draw $1,000.
+    async fn of_first_release(dollars: u32) -> (Self, [Address; 2]) {
+        let mut desk = Self::open().await;
+        let create =
+            "payroll create --first-release --year 2027 --federal 20 --state 5 --social 10 --retirement 5";
+        let line = format!("{create} --json --key boss --network {}", desk.net.network_file().display());
+        desk.payroll = veilpay(desk.dir(), &line).await.json()["payroll"].as_str().unwrap().into();
+        let [ann, bob] = ["ann", "bob"].map(|name| desk.party(name));
+        desk.net.fund(&[ann, bob]).await.unwrap();
+        desk.write("staff.csv", format!("address,salary,limit\n{ann},5000,1000\n{bob},3000,1000\n"));
+        desk.write("pay.csv", format!("address,bonus\n{ann},100\n{bob},0\n"));
+        desk.boss(&format!("fund {dollars} --reference first")).await.succeeded();
+        desk.boss("hire staff.csv").await.succeeded();
+        (desk, [ann, bob])
+    }
+
+    async fn pay_old(&self, run: u32, period: &str) {
+        self.boss(&format!("pay pay.csv --run {run} --period {period} --again --yes")).await.succeeded();
+    }
+
+    /// As the first release's client did, which took any name for a period.
+    async fn pay_as_before(&self, firm: &str, run: u32, name: &str, bonuses: &[(Address, u64)]) {
+        let key = Arc::new(identity_file::read(&self.dir().join("boss")).unwrap());
+        let (client, firm) =
+            (Client::connect(self.net.network().clone()).await.unwrap(), firm.parse().unwrap());
+        let mut payments = Vec::new();
+        for &(worker, cents) in bonuses {
+            payments.push((
+                worker,
+                client.encrypt(cents, AMOUNT_LIMBS, firm, key.address()).await.unwrap().bytes,
+            ));
+        }
+        let name = B256::right_padding_from(name.as_bytes());
+        let start = Start { checkedRun: run - 1, period: run, periodName: name, despiteChange: false };
+        let file = PayFile { fingerprint: Default::default(), size: bonuses.len() as u32 };
+        let sender = Sender::new(self.net.watcher(), key);
+        sender
+            .send(pay_from_file(firm, run, file, start, payments))
+            .await
+            .unwrap()
+            .finalized()
+            .await
+            .unwrap();
+    }
+
+    /// Goes on at the new address, and gives the old one.
+    async fn move_on(&mut self, options: &str) -> String {
+        let moved = self.boss(&format!("move --paid-until {options}")).await.json();
+        std::mem::replace(&mut self.payroll, moved["payroll"].as_str().unwrap().into())
+    }
+
+    async fn boss_at(&self, firm: &str, arguments: &str) -> crate::support::command::Ran {
+        let line = self.line("boss", &format!("payroll {arguments} --json"));
+        veilpay(self.dir(), &line.replace(&self.payroll, firm)).await
+    }
+
+    /// As another program would reach the old firm.
+    async fn old_employer(&self, firm: &str) -> (Native, old::Employer) {
+        let own = Arc::new(identity_file::read(&self.dir().join("boss")).unwrap());
+        let client = Client::connect(self.net.network().clone()).await.unwrap();
+        let firm = old::Firm::open(&client, self.net.watcher(), firm.parse().unwrap()).await.unwrap();
+        let employer = old::Employer::new(firm, own.clone()).unwrap();
+        (Native::new(client, Keys { own, wallet: None, payer: None }, PATIENCE), employer)
+    }
+
+    async fn appoint(&self, party: &str, officers: String) -> String {
+        let consent = self.text(party, &format!("payroll consent {officers}")).await;
+        format!("officers {officers} --consent {}", consent.trim())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_carries_ended_limits_a_deficit_and_references_and_no_day_is_paid_twice() {
+    let (mut desk, [ann, bob]) = Desk::of_first_release(10_000).await;
+    desk.pay_old(1, "2027-01").await;
+    desk.run("ann", "advance 100 --reference rent").await.succeeded();
+    desk.boss("move --paid-until 2072-01-31 --yes").await.failed(3, "tax year 2027");
+    desk.boss("move --paid-until 2027-01-31").await.failed(4, "1 of the staff owe");
+    desk.boss(&format!("limit {bob} 0")).await.succeeded();
+    desk.pay_as_before(&desk.payroll, 2, "2027-02-a", &[(ann, 10_000), (bob, 0)]).await;
+    desk.boss("move --paid-until 2027-01-31 --yes").await.failed(3, "the period 2027-02-a");
+    desk.boss("move --paid-until 2027-02-15").await.failed(3, "may have days after");
+    let old = desk.move_on("2027-12-28").await;
+
+    assert_shows(&desk.boss("staff").await.json(), &[("/0/limit", "1000.00"), ("/1/limit", "0.00")]);
+    assert_eq!(desk.run("bob", "advance 500").await.code, 4);
+    assert_eq!(desk.boss("fund 10000 --reference first").await.json()["when"], "before");
+    desk.boss("fund 9999 --reference first").await.failed(4, "another amount");
+    let repeated = desk.run("ann", "advance 100 --reference rent").await.json();
+    assert_shows(&repeated, &[("/when", "before"), ("/headroom", "1000.00")]);
+    desk.boss("correct-move --deficit 1").await.failed(3, "-$6,200.00");
+    desk.boss("correct-move --deficit 6200").await.succeeded();
+    assert_eq!(desk.treasury().await, "-6200.00");
+    assert_eq!(desk.boss("fund 50000 --reference second").await.json()["when"], "now");
+
+    desk.boss("pay pay.csv --period 2027-03 --yes").await.failed(4, "before it moved");
+    desk.boss("correct-move --paid-until 2027-01-31 --yes").await.failed(3, "would pay again");
+    desk.boss("correct-move --paid-until 2027-02-28").await.succeeded();
+    desk.boss("pay pay.csv --period 2027-03").await.succeeded();
+
+    for stale in ["hire staff.csv --rehire", "fund 5", "year 2028", &format!("dismiss {ann}")] {
+        desk.boss_at(&old, stale).await.failed(3, "this firm has moved");
+    }
+    let (_, other_program) = desk.old_employer(&old).await;
+    let terms = old::sheet::Terms { salary: old::Cents(500_000), limit: None };
+    other_program.rehire(&[old::sheet::Row { line: 2, worker: ann, value: terms }], |_| ()).await.unwrap();
+    desk.pay_as_before(&old, 3, "2027-04", &[(ann, 0)]).await;
+    desk.boss("pay pay.csv --period 2027-04 --yes").await.failed(3, "by the firm that this one moved from");
+    desk.boss_at(&old, &format!("dismiss {ann}")).await.succeeded();
+}
+
+/// An old firm whose second clerk gives a command just before the move's calls there, the first or the second time.
+struct Raced<'a> {
+    employer: &'a old::Employer,
+    desk: &'a Desk,
+    command: String,
+    turns_before: Cell<i32>,
+    code: Cell<Option<i32>>,
+}
+
+impl Predecessor for Raced<'_> {
+    fn address(&self) -> Address {
+        self.employer.address()
+    }
+
+    async fn periods(&self) -> Result<Vec<EarlierPeriod>, HostError> {
+        self.employer.periods().await
+    }
+
+    async fn open_treasury(&self) -> Result<Micros, HostError> {
+        self.employer.open_treasury().await
+    }
+
+    async fn send_in_order(&self, calls: Vec<Bytes>) -> Result<(), HostError> {
+        if self.turns_before.replace(self.turns_before.get() - 1) == 0 {
+            self.code.set(Some(self.desk.boss(&self.command).await.code));
+        }
+        self.employer.send_in_order(calls).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_during_a_move_reaches_the_new_firm_or_is_refused() {
+    let (mut desk, [ann, bob]) = Desk::of_first_release(10_000).await;
+    // Each with the clerk's exit code, and whether the move finishes.
+    let races = [
+        (format!("dismiss {bob}"), 0, (0, false)),
+        (format!("salary {ann} 3500"), 0, (0, false)),
+        (format!("salary {ann} 3400"), 1, (3, true)),
+    ];
+    for (command, turns_before, expected) in races {
+        let (host, employer) = desk.old_employer(&desk.payroll).await;
+        let successor =
+            host.found(&Founding::succeeding(employer.address(), host.reader()), "").await.unwrap();
+        let (turns_before, code) = (Cell::new(turns_before), Cell::new(None));
+        let raced = Raced { employer: &employer, desk: &desk, command, turns_before, code };
+        let moving = Move::check(host, &raced, "2027-01-31".parse().unwrap()).await.unwrap();
+        let moved = moving.finish(&successor, |_| ()).await;
+        assert_eq!((raced.code.get().unwrap(), moved.is_ok()), expected, "{}: {moved:?}", raced.command);
+        // At once, since after the mark no later try could tell that dismissal from the move's own.
+        assert!(!successor.firm().worker(bob).await.unwrap().isEmployed);
+    }
+    desk.move_on("2027-01-31").await;
+    assert_shows(
+        &desk.boss("staff").await.json(),
+        &[("/0/salary", "3500.00"), ("/0/limit", "1000.00"), ("/1/status", "dismissed")],
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_only_with_the_approver() {
+    let (mut desk, [ann, bob]) = Desk::of_first_release(100_000).await;
+    let [boss, spare, cfo, heir, tax] = ["boss", "spare", "cfo", "heir", "tax"].map(|name| desk.party(name));
+    desk.net.fund(&[spare, heir]).await.unwrap();
+    desk.pay_old(1, "2027-12").await;
+    desk.boss("year 2028").await.succeeded();
+    desk.boss("rates --federal 20 --state 5 --social 10 --retirement 6").await.succeeded();
+    desk.pay_old(2, "2028-01").await;
+    let old = desk.move_on("2028-01-31").await;
+
+    for which in ["--year 2027", "--period 2027-12"] {
+        assert_eq!(desk.run("ann", &format!("payslip {which}")).await.json()["amounts"]["net"], "3060.00");
+    }
+    assert_shows(
+        &desk.boss("totals --period 2027-12").await.json(),
+        &[("/run", "1"), ("/amounts/gross", "8100.00")],
+    );
+    assert_eq!(desk.boss("totals").await.json()["run"], 2);
+    let statements = desk.boss("statements --year 2027").await.json();
+    assert_shows(&statements, &[("/0/retirement", "255.00"), ("/0/net", "3060.00")]);
+
+    desk.run("ann", &format!("recovery set {spare}")).await.succeeded();
+    desk.run("spare", &format!("recovery use {ann}")).await.succeeded();
+    desk.run("spare", "payslip --year 2027").await.failed(1, "former key");
+    desk.write("spare.csv", format!("address,bonus\n{spare},0\n"));
+    desk.boss("pay spare.csv --period 2028-02 --yes").await.succeeded();
+    assert_eq!(desk.run("spare", "payslip --year 2028").await.json()["lacks_pay_before_move"], true);
+    desk.boss(&format!("grant-tax {tax} spare.csv")).await.succeeded();
+    let taxes = async |worker: Address| desk.run("tax", &format!("payroll taxes {worker}")).await;
+    assert_eq!(taxes(spare).await.json()["gross"], "10100.00");
+
+    desk.boss(&desk.appoint("cfo", format!("--employer {boss} --approver {cfo}")).await).await.succeeded();
+    let approved = async |command: String| {
+        let line = format!("payroll {command} --proposal job.json");
+        desk.run("boss", &line).await.failed(5, "waits for");
+        desk.run("cfo", &line).await.succeeded();
+        line
+    };
+    // Bob's whole year lies in the old firm. An approval without him does not cover a file with him.
+    desk.write("bob.csv", format!("address\n{bob}\n"));
+    let without_bob = approved(format!("grant-tax {tax} spare.csv")).await;
+    assert_ne!(desk.run("boss", &without_bob.replace("spare.csv", "staff.csv")).await.code, 0);
+    std::fs::remove_file(desk.dir().join("job.json")).unwrap();
+    let with_bob = approved(format!("grant-tax {tax} bob.csv")).await;
+    taxes(bob).await.failed(4, "has not granted");
+    desk.run("boss", &with_bob).await.succeeded();
+    assert_eq!(taxes(bob).await.json()["gross"], "3000.00");
+    desk.boss(&format!("revoke {tax}")).await.succeeded();
+
+    std::fs::remove_file(desk.dir().join("job.json")).unwrap();
+    let hand_over = approved(desk.appoint("heir", format!("--employer {heir}")).await).await;
+    desk.run("boss", &hand_over).await.succeeded();
+    let statements = desk.run("heir", "payroll statements").await.json();
+    assert_shows(&statements, &[("/0/gross", "10100.00"), ("/1/gross", "3000.00")]);
+    desk.run("heir", &format!("payroll revoke {tax}")).await.succeeded();
+    let grant = format!("grant-tax {tax} bob.csv");
+    desk.run("heir", &format!("payroll {grant}")).await.failed(4, "grants the earlier pay");
+    desk.boss_at(&old, &grant).await.succeeded();
+    desk.run("heir", &format!("payroll {grant}")).await.succeeded();
+    desk.run("heir", &format!("payroll revoke {tax}")).await.failed(4, &format!("only the key of {boss}"));
+}

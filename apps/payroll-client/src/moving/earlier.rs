@@ -1,0 +1,158 @@
+//! What a firm that has moved must ask its predecessor before it changes anything.
+//!
+//! A predecessor is trusted here without a check that it is genuine. The employer named it, and its answers can only
+//! stop that employer's jobs, or add to what an approver signs.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::{Address, B256, keccak256};
+use alloy_sol_types::{SolCall, SolValue};
+use veilpay_payroll_rules::Cents;
+
+use crate::{
+    Error, Firm, Host, Message, PayPeriod, Step,
+    abi::{
+        Contract::{self, ContractErrors as Refusal},
+        first_release::Payroll,
+    },
+};
+
+/// What a person asked a firm of the first release for. Equal intents take effect once; `reference` is how to ask for
+/// a second equal amount.
+#[derive(Clone, Copy)]
+#[allow(missing_docs)]
+pub struct Intent<'a> {
+    pub action: &'static str,
+    pub amount: Cents,
+    pub reference: &'a str,
+}
+
+impl Intent<'_> {
+    /// What is signed for each half of its key. The first stands for the reference and the second for the amount, so
+    /// the contract can refuse a second amount under one reference. Without a reference, each amount is its own.
+    pub fn messages(&self, chain_id: u64, firm: Address) -> [Message; 2] {
+        let with_amount = format!("{} of {} cents", self.action, self.amount.0);
+        [if self.reference.is_empty() { &with_amount } else { self.action }, &with_amount].map(|what| {
+            Message::text(format!(
+                "Veilpay idempotency key, version 1\n{what}\nat {firm} on chain {chain_id}"
+            ))
+        })
+    }
+
+    /// The key is public, and a plain hash would let anyone guess the amount. A signature is secret and the same each
+    /// time, and a browser's wallet can make it too.
+    pub fn key(&self, signatures: [&[u8]; 2]) -> B256 {
+        let [mut key, second] =
+            signatures.map(|it| keccak256([&it[..it.len().min(64)], self.reference.as_bytes()].concat()));
+        key[16..].copy_from_slice(&second[16..]);
+        key
+    }
+}
+
+impl<H: Host> Firm<H> {
+    /// Whether the predecessor did this for `account`, whose key the host must have. Fails if its reference went to
+    /// another amount, or if it has none, since a second equal amount may then be meant.
+    pub async fn was_done_before_move(&self, account: Address, intent: Intent<'_>) -> Result<bool, Error> {
+        let Some(old) = self.predecessor().await? else { return Ok(false) };
+        let [of_reference, of_amount] = intent.messages(self.host.network().chain_id, old.address);
+        let first = self.host.sign(account, &of_reference).await?;
+        let done_at = |second: &[u8]| {
+            old.view(Payroll::doneAtCall { account, idempotencyKey: intent.key([&first, second]) })
+        };
+        // Most references are new, which one half shows. That spares a wallet the second prompt.
+        let block = match done_at(&first).await {
+            Err(Error::Refused(Refusal::ReferenceUsed(_))) => {
+                done_at(&self.host.sign(account, &of_amount).await?).await?
+            }
+            block => block?,
+        };
+        if block != 0 && intent.reference.is_empty() {
+            return Err(Error::NeedsReference { block });
+        }
+        Ok(block != 0)
+    }
+
+    /// The same for a change of the treasury. Only the key that ran the predecessor can derive its references.
+    pub(crate) async fn was_booked_before_move(&self, intent: Intent<'_>) -> Result<bool, Error> {
+        let Some(old) = self.predecessor().await? else { return Ok(false) };
+        let employer = old.view(Payroll::employerCall {}).await?;
+        Ok(employer == self.summary().await?.officers.employer
+            && self.was_done_before_move(employer, intent).await?)
+    }
+
+    /// Those of these workers whom the predecessor paid in a year, each by the address that it was hired as.
+    pub async fn paid_before_move(&self, year: u16, workers: &[Address]) -> Result<Vec<Address>, Error> {
+        let Some(old) = self.predecessor().await? else { return Ok(Vec::new()) };
+        let accounts = self.resolve(workers).await?;
+        let calls =
+            Vec::from_iter(accounts.iter().map(|&account| Payroll::taxesOfCall { account, year_: year }));
+        let sums = old.view_each(calls.into_iter()).await?;
+        Ok(accounts.into_iter().zip(sums).filter(|(_, sums)| !sums[0].is_zero()).map(|(it, _)| it).collect())
+    }
+
+    /// These workers, but for those whose whole year lies in the predecessor.
+    pub(crate) async fn not_only_before_move(
+        &self,
+        year: u16,
+        workers: &[Address],
+    ) -> Result<Vec<Address>, Error> {
+        let earlier = self.paid_before_move(year, workers).await?;
+        let calls = Vec::from_iter(earlier.iter().map(|&account| Contract::entriesOfCall { account, year }));
+        let own = self.view_each(calls.into_iter()).await?;
+        let only_earlier: BTreeSet<_> =
+            earlier.into_iter().zip(own).filter(|(_, it)| it.entries.is_empty()).map(|(it, _)| it).collect();
+        let accounts = self.resolve(workers).await?;
+        Ok(workers
+            .iter()
+            .zip(accounts)
+            .filter(|(_, it)| !only_earlier.contains(it))
+            .map(|(&it, _)| it)
+            .collect())
+    }
+
+    /// The predecessor asks no approver. So its part of a grant is approved here, as a step that changes nothing: a
+    /// read, followed by the hash of what is to be granted. The employer grants it once that step is final.
+    pub(crate) async fn approval_of_earlier_grant(
+        &self,
+        authority: Address,
+        year: u16,
+        workers: &[Address],
+    ) -> Result<Option<Step>, Error> {
+        if self.summary().await?.officers.approver.is_zero() {
+            return Ok(None);
+        }
+        let (earlier, read) = (
+            self.paid_before_move(year, workers).await?,
+            Contract::revocationsOfCall { outsider: authority },
+        );
+        if earlier.is_empty() {
+            return Ok(None);
+        }
+        let grant = keccak256((self.view(read.clone()).await?, year, earlier).abi_encode());
+        Ok(Some(Step { calls: vec![[&read.abi_encode(), grant.as_slice()].concat().into()], gas: None }))
+    }
+
+    /// Whether the predecessor has paid each of these for that very period. Its contract cannot be closed, so another
+    /// program may have hired and paid there since the move.
+    pub(crate) async fn are_paid_by_predecessor(
+        &self,
+        period: &PayPeriod,
+        accounts: &[Address],
+    ) -> Result<Vec<bool>, Error> {
+        if let (Some(old), None) = (self.predecessor().await?, period.off_cycle)
+            && let run @ 1.. = old.view(Payroll::periodNamedCall { name: period.dates.name().0 }).await?
+            && PayPeriod::day(period.dates.first)? >= self.summary().await?.firstDay
+        {
+            return old
+                .view_list(&self.resolve(accounts).await?, |workers| Payroll::arePaidCall { run, workers })
+                .await;
+        }
+        Ok(vec![false; accounts.len()])
+    }
+
+    /// Only for calls of [`Payroll`].
+    async fn predecessor(&self) -> Result<Option<Self>, Error> {
+        let address = self.summary().await?.predecessor;
+        Ok((!address.is_zero()).then(|| Self { host: self.host.clone(), address }))
+    }
+}
