@@ -46,6 +46,6 @@ A client signs again only after the ledger itself has confirmed the expiry, and 
 One cost remains: a request that was dated by a ledger which lies about the time stays valid for that long.
 
 A third independent review read the second attempt, ran the tests in `clocks.rs`, and did not break it. A follower's readings of the others may be old, but a leader has a fresh one before its first block, so it takes two wrong clocks to move the middle.
-The argument that no fix is possible holds for a node that must start unaided. One cost was missing: the note does not say for how long a leap has been doubted, so each restart begins that hour again.
+The argument that no fix is possible holds for a node that must start unaided. One cost was missing: the note does not say for how long a leap has been doubted, so each restart began that hour again. It now does: `a_restart_does_not_begin_the_hour_of_doubt_anew`.
 
 **Commits.** b4c8cdf, f7155ed, 32d3232, 7132f87.

@@ -85,15 +85,17 @@ impl Clock {
     /// For [`Self::recall`] in the next process.
     pub fn note(&mut self) -> Option<Vec<u8>> {
         self.own_time();
-        postcard::to_stdvec(&(self.believed, self.believed.checksum()?)).ok()
+        postcard::to_stdvec(&(self.believed, self.believed.checksum()?, self.doubted_since)).ok()
     }
 
     pub fn recall(&mut self, note: &[u8]) {
-        if let Ok((noted, checksum)) = postcard::from_bytes::<(Reading, u64)>(note)
+        if let Ok(((noted, checksum), doubt)) = postcard::take_from_bytes::<(Reading, u64)>(note)
             && noted.checksum() == Some(checksum)
             && noted.uptime <= self.believed.uptime
         {
             self.believed = noted;
+            // It counts only if it agrees with the clock, so it needs no checksum.
+            self.doubted_since = postcard::from_bytes(doubt).unwrap_or(None);
         }
     }
 
@@ -186,6 +188,16 @@ mod tests {
         let mut clock = Clock::start();
         clock.recall(&postcard::to_stdvec(&(wrong, clock.believed.checksum().unwrap_or(0))).unwrap());
         assert!(clock.believed.agrees_with(Reading::now()));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_restart_does_not_begin_the_hour_of_doubt_anew() {
+        let mut before = Clock::believing(Reading { unix: Duration::ZERO, uptime: Duration::ZERO });
+        let (note, mut after) = (before.note().unwrap(), Clock::start());
+        after.recall(&note);
+        after.own_time();
+        assert_eq!(after.doubted_since.unwrap().uptime, before.doubted_since.unwrap().uptime);
     }
 
     #[test]
