@@ -6,7 +6,9 @@ use std::{collections::BTreeSet, io, marker::PhantomData};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use veilpay_protocol::{B256, BatchId, BlockId, Digest, Handle, Program, ProgramId, Tier, Vote, wire};
+use veilpay_protocol::{
+    Address, B256, BatchId, BlockId, Digest, Handle, Program, ProgramId, Tier, Vote, wire,
+};
 
 /// The block that a restart resumes after.
 pub const SETTLED: Table<(), BlockId> = Table::new(2);
@@ -14,6 +16,8 @@ pub const SETTLED: Table<(), BlockId> = Table::new(2);
 pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(5);
 /// The programs of the unfinished ones.
 pub(crate) const PROGRAMS: Table<ProgramId, Program> = Table::new(6);
+/// Those of them that covered work of a final block has paid for, and its sponsor.
+pub(crate) const PAID_FOR: Table<ProgramId, Address> = Table::new(7);
 
 /// A handle's ciphertext. It is the same whichever job, worker or peer it came from.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ mod history;
 mod job;
 #[cfg(feature = "testing")]
 mod memory;
+mod paid;
 #[cfg(feature = "testing")]
 pub mod plain;
 mod plan;

@@ -83,7 +83,8 @@ impl<A: Archive> Engine<A> {
             paid_for.insert(id, (home, program));
         }
         // In ledger order, so that each operation comes after its operands.
-        for (home, program) in paid_for.into_values() {
+        for (id, (home, program)) in paid_for {
+            self.paid.note(self.head, id, sponsor);
             self.counters.promoted += 1;
             let (first_position, is_beside_mark) = (self.next_position, !program.awaited.is_empty());
             for computation in &program.computations {

@@ -61,6 +61,9 @@ impl<A: Archive> Engine<A> {
                 history.records.extend(skipped.map(|(of, record)| (BatchId::new(of, tier), record)));
             }
         }
+        for (program, sponsor) in self.paid.take_inherited() {
+            self.promote(&[program], sponsor)?;
+        }
         self.begin_covered(block, plan)
     }
 
@@ -77,7 +80,7 @@ impl<A: Archive> Engine<A> {
         {
             let steps = if let Item::Task { task, .. } = &item { task.steps.len() } else { 1 };
             operations = operations.saturating_sub(steps);
-            self.admit_item(rest.block, item, true)?;
+            self.admit_item(rest.block, item)?;
         }
         if rest.items.len() > 0 {
             return Ok(Some(Admission { walk_shares: std::mem::take(&mut self.walk_shares), ..rest }));
@@ -103,15 +106,19 @@ impl<A: Archive> Engine<A> {
         Ok(Admission { block, items: self.open(block, plan)?.into_iter(), walk_shares: walk_shares(block) })
     }
 
-    /// Admits a block's covered operations. Unless it `may_compute` any, it has no use for what they build on.
-    pub(super) fn open_batch(&mut self, block: &Block, plan: Plan, may_compute: bool) -> io::Result<()> {
-        self.open(block, plan)?.into_iter().try_for_each(|item| self.admit_item(block, item, may_compute))
+    /// Admits a block's covered operations.
+    pub(super) fn open_batch(&mut self, block: &Block, plan: Plan) -> io::Result<()> {
+        self.open(block, plan)?.into_iter().try_for_each(|item| self.admit_item(block, item))
     }
 
-    /// Opens the block's covered batch, and returns what is to be admitted for it.
-    fn open(&mut self, block: &Block, Plan { items, handles }: Plan) -> io::Result<Vec<Item>> {
+    /// Opens the block's covered batch, and returns what is to be admitted for it. What it pays for goes ahead even if
+    /// the batch itself has nothing to compute.
+    fn open(&mut self, block: &Block, Plan { mut items, handles }: Plan) -> io::Result<Vec<Item>> {
+        if handles.is_empty() || self.archive.is_packed(block.id(), Tier::Covered)? {
+            items.retain(|item| matches!(item, Item::PayFor { .. }));
+        }
         if handles.is_empty() {
-            return Ok(Vec::new());
+            return Ok(items);
         }
         let open = OpenBatch {
             block: block.id(),
@@ -121,13 +128,12 @@ impl<A: Archive> Engine<A> {
             was_recorded: false,
         };
         self.blocks.open.insert(block.number, open);
-        Ok(if self.archive.is_packed(block.id(), Tier::Covered)? { Vec::new() } else { items })
+        Ok(items)
     }
 
-    fn admit_item(&mut self, block: &Block, item: Item, may_compute: bool) -> io::Result<()> {
+    fn admit_item(&mut self, block: &Block, item: Item) -> io::Result<()> {
         match item {
-            Item::PayFor { programs, sponsor } if may_compute => self.promote(&programs, sponsor)?,
-            Item::PayFor { .. } => {}
+            Item::PayFor { programs, sponsor } => self.promote(&programs, sponsor)?,
             Item::Task { task, sponsor, is_beside_mark } => {
                 let (home, entry) = (block.id().into(), Some(Entry::Covered(block.number)));
                 let origin = Origin { home, sponsor, tier: Tier::Covered, is_beside_mark, entry };
@@ -169,6 +175,7 @@ impl<A: Archive> Engine<A> {
         self.last_job_before_revert = self.next_job;
         // The block may have held a checkpoint, without which work that was to be copied is paid for instead.
         self.promoted.clear();
+        self.paid.revert(block.number);
         if let Some(open) = self.blocks.revert(block.number) {
             self.discard(&open.partial_sums);
         }
@@ -180,6 +187,7 @@ impl<A: Archive> Engine<A> {
             self.complete_if_done(block.number);
         }
         self.backlog.advance(&mut self.archive, self.blocks.finalized)?;
+        self.paid.finalize(&mut self.archive, number);
         // What only an abandoned block seems to emit may be of a skipped one too, and in use.
         for home in self.archive.homes().into_iter().filter(|_| self.history.is_none()) {
             let is_old = home == Home::UNREAD || home.number + KEEP_ABANDONED_BLOCKS <= self.blocks.finalized;

@@ -157,7 +157,7 @@ impl<A: Archive> Engine<A> {
                 continue;
             }
             if !(history.may_pass(block.number, is_copied) && self.pass_if_hindered(&block)?) {
-                self.open_batch(&block, self.plan(&block)?, !is_copied)?;
+                self.open_batch(&block, self.plan(&block)?)?;
                 self.complete_if_done(block.number);
             }
         }

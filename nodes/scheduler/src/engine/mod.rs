@@ -26,6 +26,7 @@ use crate::{
     blocks::Blocks,
     graph::{Graph, Node, NodeId, Priority},
     history::History,
+    paid::PaidPrograms,
     plan::Steps,
     queue::Queue,
 };
@@ -69,6 +70,7 @@ pub struct Engine<A> {
     /// saves reading them again.
     promoted: BTreeSet<ProgramId>,
     newly_promoted: Vec<Handle>,
+    paid: PaidPrograms,
     jobs: HashMap<JobId, Vec<Steps>>,
     /// The steps of jobs whose nodes a reorganization has removed. It may bring them back while the jobs still run.
     orphans: HashMap<Handle, JobId>,
@@ -96,6 +98,7 @@ impl<A: Archive> Engine<A> {
         Ok(Self {
             blocks: Blocks::new(settled),
             backlog: Backlog::new(&archive, settled, policy.best_effort_window_bytes)?,
+            paid: PaidPrograms::new(&archive, settled)?,
             history: None,
             lacking: Vec::new(),
             archive,
@@ -291,5 +294,6 @@ impl<A: Archive> Engine<A> {
     fn forget_promoted(&mut self, block: u64) {
         let of_block = ProgramId { block, index: 0 }..=ProgramId { block, index: u32::MAX };
         self.promoted.extract_if(of_block, |_| true).for_each(drop);
+        self.paid.forget(&mut self.archive, block);
     }
 }

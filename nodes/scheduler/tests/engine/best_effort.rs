@@ -2,10 +2,11 @@ use std::collections::BTreeSet;
 
 use veilpay_protocol::{
     B256, BatchId, Handle,
-    Operation::{Mul, Neg},
-    Tier,
+    Operation::{Constant, Mul, Neg},
+    ProgramId, Tier,
+    wire::HandleState,
 };
-use veilpay_scheduler::{Computed, MemoryArchive, Policy};
+use veilpay_scheduler::{Archive, Computed, MemoryArchive, Policy};
 
 use crate::rig::Rig;
 
@@ -122,6 +123,70 @@ fn covered_work_takes_along_the_best_effort_work_that_it_paid_for_and_no_other()
         rig.commit();
         assert!(rig.work_until(|rig| rig.has(payslip)) < 0.7);
         assert!(!rig.has(chain[100]));
+    }
+}
+
+/// Half a minute of junk, and then a program with a gross and a marked pay, which it returns.
+fn payment_behind_junk(rig: &mut Rig) -> (ProgramId, Handle, Handle) {
+    junk(rig, 1, 1000);
+    rig.tier = Tier::BestEffort;
+    let program = rig.run(1, vec![Constant(1 << 30), Constant(1 << 31)], BTreeSet::new());
+    let [gross, pay] = [0, 1].map(|step| program.computations[step].result);
+    rig.mark_in_last_program(pay);
+    rig.tier = Tier::Covered;
+    commit_final(rig);
+    (program.id.unwrap(), gross, pay)
+}
+
+#[test]
+fn a_mark_takes_along_what_it_paid_for_even_if_its_block_has_no_covered_operation() {
+    let mut rig = Rig::new(1);
+    let (program, _, pay) = payment_behind_junk(&mut rig);
+    rig.run(1, Vec::new(), [program].into());
+    rig.mark_in_last_program(pay);
+    rig.commit();
+    assert!(rig.work_until(|rig| rig.has(pay)) < 0.1);
+}
+
+#[test]
+fn work_that_was_paid_for_stays_ahead_of_junk_wherever_a_restart_resumes() {
+    for (settled, start) in [(2, 2), (1, 1), (1, 2), (0, 2)] {
+        let mut rig = Rig::new(1);
+        let (_, gross, pay) = payment_behind_junk(&mut rig);
+        let total = rig.emit(1, Neg(gross));
+        commit_final(&mut rig);
+        rig.adopt([gross, total]);
+        let batch = rig.take_complete().remove(0);
+        rig.record(batch.id(), batch.root);
+        commit_final(&mut rig);
+        assert!(!rig.has(pay));
+
+        rig.skip(rig.engine.archive().clone(), settled, start);
+        while !rig.read_history().is_empty() {}
+        assert!(rig.work_until(|rig| rig.has(pay)) < 0.1, "after block {settled}, skipping to {start}");
+    }
+}
+
+#[test]
+fn a_restart_does_not_revive_a_payment_or_a_value_of_a_dropped_block() {
+    let mut rig = Rig::new(1);
+    let (_, gross, pay) = payment_behind_junk(&mut rig);
+    let total = rig.emit(1, Neg(gross));
+    rig.commit();
+    rig.adopt([gross, total]);
+    assert!(matches!(rig.engine.state(total).unwrap(), HandleState::Computed { .. }));
+    rig.revert();
+    commit_final(&mut rig);
+    for loses_its_tables in [false, true] {
+        let mut archive = rig.engine.archive().clone();
+        if loses_its_tables {
+            archive.keys(&[]).unwrap().into_iter().for_each(|key| archive.set(key, None));
+        }
+        rig.replay(archive, if loses_its_tables { 0 } else { 2 });
+        rig.commit();
+        assert!(rig.has(total) && !matches!(rig.engine.state(total).unwrap(), HandleState::Computed { .. }));
+        let job = rig.next_job().unwrap();
+        assert!(job.steps.iter().all(|step| step.result != pay));
     }
 }
 
