@@ -6,7 +6,7 @@ use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Tree, root_above};
-use crate::{Digest, Handle, Identity, Network, Signature, abi::typed};
+use crate::{Address, Digest, Handle, Identity, Network, Signature, abi::typed};
 
 /// An operator's word on a handle's ciphertext.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +50,17 @@ impl SignedVotes {
         signature: &Signature,
     ) -> Option<usize> {
         Self::voter_of_root(network, root_above(vote, path), signature)
+    }
+
+    /// Its address, whether or not it sits, if it signed for the contract at `checkpoints`. Otherwise nobody's.
+    pub fn signer_of_one(
+        network: &Network,
+        checkpoints: Address,
+        vote: Vote,
+        path: &[B256],
+        signature: &Signature,
+    ) -> Option<Address> {
+        signature.signer(network.signing_hash(checkpoints, &typed::Votes { hash: root_above(vote, path) }))
     }
 }
 

@@ -97,7 +97,9 @@ fn keep_evidence(operator: &Operator) {
         let count =
             *operator.status.lock().disagreements.entry(liar).and_modify(|count| *count += 1).or_insert(1);
         if count == 1 {
-            let path = operator.ctx.data_dir.join(format!("evidence-operator-{liar}.json"));
+            // By address, since another may have that seat later.
+            let address = operator.ctx.network.operators[liar].address;
+            let path = operator.ctx.data_dir.join(format!("evidence-operator-{address}.json"));
             tracing::warn!(liar, batch = %endorsement.batch, evidence = %path.display(), "a wrong checkpoint was signed");
             let json = serde_json::json!(endorsement).to_string();
             if let Err(error) = whole_file::replace(&path, whole_file::PUBLIC, json.as_bytes()) {

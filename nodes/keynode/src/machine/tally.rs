@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{B256, Digest, Handle, Network, Signature, SignedVotes, Vote};
+use veilpay_protocol::{Address, B256, Digest, Handle, Network, Signature, SignedVotes, Vote};
 use veilpay_reads::NodeSet;
 
 use super::votes::{CheckedVotes, KeptVote, SignedVote};
@@ -20,7 +20,11 @@ const DOUBTFUL_VOTES: usize = 8 * MAX_ASK;
 /// handle's checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
+    /// Its seat, or the last that it had.
     pub operator: usize,
+    /// Seats move, and this does not. It is filled in when the exhibit is kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<Address>,
     pub handle: Handle,
     pub accepted: Digest,
     pub voted: Digest,
@@ -37,6 +41,21 @@ impl Evidence {
     pub fn voter(&self, network: &Network) -> Option<usize> {
         let vote = Vote { handle: self.handle, digest: self.voted };
         SignedVotes::voter_of_one(network, vote, &self.path, &self.signature)
+    }
+
+    /// The same with its signer's address and present seat. `None` unless it was signed for this network, before its
+    /// upgrade or since, by one who sits or whom it names.
+    pub fn in_view_of(&self, network: &Network) -> Option<Self> {
+        let (vote, contracts) = (Vote { handle: self.handle, digest: self.voted }, network.contracts);
+        let address = [contracts.checkpoints]
+            .into_iter()
+            .chain(contracts.founding.map(|it| it.checkpoints))
+            .filter_map(|contract| {
+                SignedVotes::signer_of_one(network, contract, vote, &self.path, &self.signature)
+            })
+            .find(|&signer| self.address == Some(signer) || network.operator_index(signer).is_some())?;
+        let operator = network.operator_index(address).unwrap_or(self.operator);
+        Some(Self { operator, address: Some(address), ..self.clone() })
     }
 }
 
@@ -216,7 +235,15 @@ impl VoteRecords {
             && let Some(signed) = signed.or_else(search)
         {
             let (voted, path, signature) = (signed.vote.digest, signed.path(), signed.signature());
-            self.evidence.push(Evidence { operator, handle, accepted, voted, path, signature });
+            self.evidence.push(Evidence {
+                operator,
+                address: None,
+                handle,
+                accepted,
+                voted,
+                path,
+                signature,
+            });
             record.exhibits += 1;
         }
     }

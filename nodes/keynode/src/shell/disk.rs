@@ -2,9 +2,9 @@
 //!
 //! It needs neither in order to answer, so a full or lost disk costs a warning.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -21,6 +21,8 @@ const FINALIZED: &str = "finalized.json";
 
 pub struct Disk {
     dir: PathBuf,
+    network: Network,
+    /// What is shown. The file may have more: a folder that has lost its name may be another network's.
     evidence: Mutex<Vec<Evidence>>,
     /// Orders the writes, so that readers of `evidence` never wait for the disk.
     writing: Mutex<()>,
@@ -28,31 +30,52 @@ pub struct Disk {
 
 impl Disk {
     pub fn open(dir: &Path, network: &Network) -> Self {
-        let mut evidence: Vec<Evidence> = read(&dir.join(EVIDENCE)).unwrap_or_default();
-        // A folder that has lost its name may be another network's.
-        evidence.retain(|exhibit| exhibit.voter(network) == Some(exhibit.operator));
-        Self { dir: dir.into(), evidence: Mutex::new(evidence), writing: Mutex::new(()) }
+        let disk = Self {
+            dir: dir.into(),
+            network: network.clone(),
+            evidence: Mutex::default(),
+            writing: Mutex::default(),
+        };
+        disk.merge(None);
+        disk
     }
 
     pub fn evidence(&self) -> Vec<Evidence> {
         self.evidence.lock().clone()
     }
 
+    /// The seats of the sitting operators against which it has evidence.
+    pub fn liars(&self) -> impl Iterator<Item = usize> {
+        self.evidence().into_iter().filter_map(|exhibit| self.network.operator_index(exhibit.address?))
+    }
+
     /// Keeps the first few exhibits against each operator. Blocks on the disk.
     pub fn keep(&self, exhibit: Evidence) {
-        let _writing = self.writing.lock();
-        let mut evidence = self.evidence();
-        if evidence.iter().filter(|kept| kept.operator == exhibit.operator).count()
-            < Evidence::MAX_PER_OPERATOR
-        {
-            evidence.push(exhibit);
-            self.evidence.lock().clone_from(&evidence);
-            write(&self.dir.join(EVIDENCE), &evidence);
+        self.merge(exhibit.in_view_of(&self.network));
+    }
+
+    /// Nothing else has this node's evidence. So the file only gains exhibits, and is not written while it cannot be read.
+    fn merge(&self, new: Option<Evidence>) {
+        let (_writing, path) = (self.writing.lock(), self.dir.join(EVIDENCE));
+        let saved = read::<Vec<Evidence>>(&path).map(Option::unwrap_or_default);
+        let in_view = |exhibit: &Evidence| exhibit.in_view_of(&self.network);
+        let mut all: Vec<_> =
+            saved.iter().flatten().map(|it| in_view(it).unwrap_or_else(|| it.clone())).collect();
+        let unsaved: Vec<_> = self.evidence().into_iter().filter(|shown| !all.contains(shown)).collect();
+        for exhibit in unsaved.into_iter().chain(new) {
+            let against_it = all.iter().filter(|kept| kept.address == exhibit.address).count();
+            if against_it < Evidence::MAX_PER_OPERATOR {
+                all.push(exhibit);
+            }
+        }
+        *self.evidence.lock() = all.iter().filter_map(in_view).collect();
+        if saved.is_ok_and(|saved| saved != all) {
+            write(&path, &all);
         }
     }
 
     pub fn finalized(&self) -> Option<BlockId> {
-        read(&self.dir.join(FINALIZED))
+        read(&self.dir.join(FINALIZED)).ok()?
     }
 
     /// Blocks on the disk.
@@ -77,14 +100,20 @@ pub async fn save_newest<T: Clone + Send + Sync + 'static>(
 }
 
 /// A file is its value and a checksum, since damage that leaves it valid JSON would be blamed on the ledger or on an
-/// operator.
-fn read<T: DeserializeOwned + Serialize>(path: &Path) -> Option<T> {
-    let parsed = serde_json::from_slice::<(T, Digest)>(&fs::read(path).ok()?).ok();
+/// operator. A copy of a damaged one is left beside it, for a person to salvage.
+fn read<T: DeserializeOwned + Serialize>(path: &Path) -> io::Result<Option<T>> {
+    let bytes = match fs::read(path).or_else(|_| fs::read(path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        read => read
+            .inspect_err(|error| warn!(path = %path.display(), %error, "cannot read; carrying on without"))?,
+    };
+    let parsed = serde_json::from_slice::<(T, Digest)>(&bytes).ok();
     let whole = parsed.filter(|(value, checksum)| checksum_of(value) == *checksum);
     if whole.is_none() {
         warn!(path = %path.display(), "ignoring a damaged file");
+        fs::write(path.with_extension("damaged"), bytes)?;
     }
-    Some(whole?.0)
+    Ok(whole.map(|(value, _)| value))
 }
 
 fn write(path: &Path, value: &impl Serialize) {
@@ -144,7 +173,15 @@ mod tests {
         let (handle, accepted, voted) = (Handle(B256::ZERO), Digest::of(b"a"), Digest::of(b"b"));
         let SignedVotes { signature, .. } =
             SignedVotes::sign(&network(), &identity(operator), vec![Vote { handle, digest: voted }]);
-        Evidence { operator, handle, accepted, voted, path: Vec::new(), signature }
+        Evidence {
+            operator,
+            address: Some(identity(operator).address()),
+            handle,
+            accepted,
+            voted,
+            path: Vec::new(),
+            signature,
+        }
     }
 
     #[test]
@@ -154,6 +191,36 @@ mod tests {
         (0..20).for_each(|_| Disk::open(dir.path(), &network()).keep(exhibit(2)));
         let kept = Disk::open(dir.path(), &network()).evidence();
         assert_eq!((&kept[0], kept.len()), (&exhibit(1), 1 + Evidence::MAX_PER_OPERATOR));
+    }
+
+    #[test]
+    fn evidence_follows_its_liar_through_an_upgrade_to_another_seat_and_out_of_the_committee() {
+        let (dir, mut network) = (tempfile::tempdir().unwrap(), network());
+        // Earlier releases named only the seat.
+        write(&dir.path().join(EVIDENCE), &[Evidence { address: None, ..exhibit(1) }]);
+        network.contracts.founding.get_or_insert_default().checkpoints = network.contracts.checkpoints;
+        network.contracts.checkpoints = identity(9).address();
+        for (sitting, liars) in [([1, 2], vec![0]), ([2, 3], vec![])] {
+            let operator = |index| OperatorInfo { address: identity(index).address(), url: String::new() };
+            network.operators = veilpay_protocol::Committee::new(2, sitting.map(operator).into());
+            let disk = Disk::open(dir.path(), &network);
+            assert_eq!(disk.evidence(), [Evidence { operator: 0, ..exhibit(1) }]);
+            assert_eq!(Vec::from_iter(disk.liars()), liars);
+        }
+    }
+
+    #[test]
+    fn a_file_of_evidence_that_cannot_be_read_is_not_written_over() {
+        let dir = tempfile::tempdir().unwrap();
+        let [path, aside] = [EVIDENCE, "aside"].map(|name| dir.path().join(name));
+        Disk::open(dir.path(), &network()).keep(exhibit(0));
+        fs::rename(&path, &aside).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
+        let disk = Disk::open(dir.path(), &network());
+        disk.keep(exhibit(1));
+        assert!(path.is_symlink() && disk.evidence() == [exhibit(1)]);
+        fs::rename(&aside, &path).unwrap();
+        disk.keep(exhibit(2));
+        assert_eq!(Disk::open(dir.path(), &network()).evidence(), [0, 1, 2].map(exhibit));
     }
 
     #[test]

@@ -144,7 +144,7 @@ impl Front {
             has_key: self.service.get().is_some(),
             ready: self.ctx.is_ready(),
             operators_up,
-            liars: self.disk.evidence().iter().map(|exhibit| exhibit.operator).collect(),
+            liars: self.disk.liars().collect(),
             trouble: self.trouble.get(),
             stats,
         }
