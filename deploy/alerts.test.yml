@@ -83,6 +83,27 @@ tests:
           - { labels: '{alertname="KeyQuorumLost"}', value: 1 }
           - { labels: '{alertname="NoGateway"}', value: 1 }
 
+  - name: a standby does not make up the quorum until it takes over
+    interval: 1m
+    input_series:
+      - { series: 'veilpay_ready{role="operator",instance="o"}', values: 13x10 }
+      - { series: 'veilpay_ready{role="operator",instance="s"}', values: 1x10 }
+      - { series: 'veilpay_operator_slots{instance="s"}', values: 8x10 }
+      - { series: 'veilpay_operator_standby{instance="s"}', values: 1x3 0x6 }
+      - *slots
+      - *key_nodes
+      - *streams
+      - *gateway
+      - *finalized
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="OperatorQuorumLost"}', value: 1 }
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: []
+
   - name: operators are ready, and have no workers
     interval: 1m
     input_series:

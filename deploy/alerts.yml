@@ -6,7 +6,10 @@ groups:
     rules:
       - alert: OperatorQuorumLost
         # An operator without workers is ready, since it serves what it has, but it computes nothing.
-        expr: (sum(veilpay_ready{role="operator"} and on (instance) veilpay_operator_slots > 0) or vector(0)) < 14
+        # A standby is ready too, and has no vote of its own.
+        expr: >-
+          (sum(veilpay_ready{role="operator"} and on (instance) veilpay_operator_slots > 0
+          unless on (instance) veilpay_operator_standby > 0) or vector(0)) < 14
         for: 30s
         labels: { severity: page }
         annotations:
