@@ -131,6 +131,11 @@ for name in "${names[@]}"; do
     rm -rf "$work/runs/$name"
     if [[ -n $(test_of "$name") ]]; then for_tests+=("$name"); else for_storms+=("$name"); fi
 done
+# A storm is judged beside an unpatched one of the same run, which shows whether the machine had the cores.
+if ((${#for_storms[@]})) && [[ " ${names[*]} " != *" unpatched "* ]]; then
+    rm -rf "$work/runs/unpatched"
+    names=(unpatched "${names[@]}") for_storms=(unpatched "${for_storms[@]}")
+fi
 if ((${#for_tests[@]})); then run_tests & fi
 for ((builder = 0; builder < builders && builder < ${#for_storms[@]}; builder++)); do run_storms $builder & done
 # Whatever a failed builder leaves undone has no result, and so fails the verdict.

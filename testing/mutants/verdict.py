@@ -7,6 +7,9 @@ import sys
 from pathlib import Path
 from typing import NamedTuple
 
+# A storm that lacks cores shows these with no bug at all.
+OF_STARVATION = ("unanswered", "unresolved")
+
 
 class Row(NamedTuple):
     expected: str
@@ -31,9 +34,19 @@ def judge_storm(violation: str | None, run: Path) -> Row:
     # Runs that share a machine make each other's stamps late.
     found |= {f"not checked: {gap}": n for gap, n in report["not_checked"].items() if gap != "late_stamp"}
     counts = ", ".join(f"{kind} {n}" for kind, n in found.items()) or "nothing"
+    if violation in OF_STARVATION and violation in found and (sign := sign_of_starvation(run)):
+        return Row(violation, counts, f"NO VERDICT: {sign}; play it again with more cores or fewer JOBS")
     if violation:
         return Row(violation, counts, "caught" if violation in found else "MISSED")
     return Row("nothing", counts, "NOT CLEAN" if found else "clean")
+
+
+def sign_of_starvation(run: Path) -> str | None:
+    if json.loads((run / "report.json").read_text())["harness"]["bottlenecks"]:
+        return "its own load was late"
+    if judge_storm(None, run.with_name("unpatched")).verdict != "clean":
+        return "no unpatched storm beside it was clean"
+    return None
 
 
 def judge(work: Path, name: str) -> Row:

@@ -108,7 +108,8 @@ struct Operator {
     count: usize,
     owed_pad_s: f64,
     pad_s: f64,
-    pad_over_owed: f64,
+    /// None if nothing was owed, or if every honest operator restarted and so lost its totals.
+    pad_over_owed: Option<f64>,
     adopted: f64,
     extra_adds: f64,
     evaluated: f64,
@@ -369,7 +370,7 @@ impl Operator {
             count: all.len(),
             owed_pad_s,
             pad_s,
-            pad_over_owed: if owed_pad_s > 0.0 { rounded(pad_s / owed_pad_s) } else { 1.0 },
+            pad_over_owed: (owed_pad_s > 0.0).then(|| rounded(pad_s / owed_pad_s)),
             adopted: mean(&|work| work.adopted as f64),
             extra_adds: mean(&|work| work.extra_adds as f64),
             evaluated: mean(&|work| work.evaluated as f64),

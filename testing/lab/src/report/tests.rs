@@ -112,6 +112,13 @@ fn paying_less_pad_than_is_owed_is_an_error() {
 }
 
 #[test]
+fn no_pad_is_said_to_be_paid_if_no_operator_was_measured() {
+    let mut measured = measured();
+    measured.operators.clear();
+    assert_eq!(report(&measured).operator.pad_over_owed, None);
+}
+
+#[test]
 fn recovery_is_the_longest_wait_after_a_repair_of_a_request_due_before_it() {
     let mut measured = measured();
     assert_eq!(report(&measured).recovery_s, 0.0, "no fault ends");
