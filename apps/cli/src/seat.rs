@@ -5,8 +5,18 @@
 //!
 //! Key nodes and gateways wait until the change is final. Operators, whose view releases nothing, go by the head. Their
 //! start is the slowest, and is then over before anybody waits for it.
+//!
+//! A node that was paused or cut off for long starts again too, since only a start skips to the ledger's head.
 
-use std::{cell::RefCell, cmp::Ordering, convert::Infallible, env, pin::pin, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    cmp::Ordering,
+    convert::Infallible,
+    env,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context as _, Result, anyhow};
 use axum::Router;
@@ -30,6 +40,10 @@ const POLL: Duration = Duration::from_millis(500);
 const CLOSE_POLL: Duration = Duration::from_millis(50);
 const STRANGERS_PATIENCE: Duration = Duration::from_secs(20);
 const REGISTER_PAUSE: Duration = Duration::from_secs(5);
+/// A node was away if the ledger gave it no answer for this long, and so many blocks became final meanwhile.
+const AWAY_FOR: Duration = Duration::from_secs(10);
+const AWAY_BLOCKS: u64 = 512;
+const AWAY_POLL: Duration = Duration::from_secs(2);
 
 /// Runs an operator, key node or gateway until it is shut down.
 pub async fn follow(
@@ -85,7 +99,8 @@ pub async fn follow(
     let watch = async {
         let change = async {
             tokio::select! {
-                () = await_change(&ctx, role, &rpc) => {}
+                () = await_change(&ctx, role, &rpc) => tracing::info!("the committees have changed; starting again"),
+                blocks = await_return(&rpc) => tracing::warn!("it has missed {blocks} blocks; starting again at the head"),
                 never = register_url(&ctx, role, &rpc, &registered), if role != Role::Gateway => match never {},
             }
         };
@@ -107,7 +122,6 @@ pub async fn follow(
     if let Some(alarm) = ctx.alarm() {
         return Err(alarm.into());
     }
-    tracing::info!("the committees have changed; starting again");
     Err(start_again_with(&[(HAS_CHANGED, "1"), (NodeConfig::REGISTERED_URL, &registered.take())]))
         .context("cannot start again")
 }
@@ -132,6 +146,24 @@ async fn view_for(ctx: &Context, role: Role, rpc: &Rpc) -> Result<Network, RpcEr
         }
     }
     view_at(Tag::Finalized).await
+}
+
+/// Returns how many blocks it missed. The wall clock also runs while a machine is suspended.
+async fn await_return(rpc: &Rpc) -> u64 {
+    let mut last: Option<(u64, SystemTime)> = None;
+    loop {
+        // A pause may fall between a call and its reply.
+        let asked_at = SystemTime::now();
+        if let Ok(header) = rpc.header(Tag::Finalized).await
+            && last.is_none_or(|(number, _)| number < header.number)
+            && let Some((number, seen_at)) = last.replace((header.number, asked_at))
+            && header.number - number > AWAY_BLOCKS
+            && seen_at.elapsed().is_ok_and(|time| time > AWAY_FOR)
+        {
+            return header.number - number;
+        }
+        sleep(AWAY_POLL).await;
+    }
 }
 
 /// The role reports a ledger that is down.

@@ -16,7 +16,7 @@ use veilpay_scheduler::{Computed, PageSearch, Round};
 use crate::{Operator, command::Command};
 
 const POLL: Duration = Duration::from_millis(100);
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn run(operator: &Operator) -> Infallible {
     loop {

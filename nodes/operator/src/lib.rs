@@ -235,7 +235,12 @@ fn leader_route(operator: Arc<Operator>) -> Router {
 async fn open_store(integrity: Integrity, network: &Network, rpc: Rpc) -> Result<Store> {
     let (since, network) = (network.contracts.founding.unwrap_or_default().since, network.label());
     let runtime = tokio::runtime::Handle::current();
-    let hash_of = move |block| runtime.block_on(catch_up::until_answered(|| rpc.final_header(block))).hash;
+    // The move's thread may outlive the runtime, so it waits for a task, which then fails, and uses no timer itself.
+    let hash_of = move |block| {
+        let rpc = rpc.clone();
+        let ask = async move { catch_up::until_answered(|| rpc.final_header(block)).await.hash };
+        Ok(futures::executor::block_on(runtime.spawn(ask))?)
+    };
     let open = move || {
         store::migrate(&integrity, &network, since, hash_of).and_then(|()| Store::open(&integrity, &network))
     };

@@ -10,14 +10,20 @@ use std::{
 
 use alloy_primitives::map::{HashMap, HashSet};
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::seq::SliceRandom;
 use tokio::{task::spawn_blocking, time::sleep};
-use veilpay_protocol::{Computation, Handle};
+use veilpay_node::Peer;
+use veilpay_protocol::{
+    Handle,
+    checkpoint::{PAGE_ENTRIES, Tree},
+    wire::{AskHandle, AskManifest, HandleState},
+};
 use veilpay_scheduler::{CompleteBatch, Computed, CostClass, Gap, PageSearch};
 
 use crate::{
     Operator,
-    adopter::copy,
-    catch_up::until_answered,
+    adopter::{CALL_TIMEOUT, copy},
     store::{Damaged, Record},
 };
 
@@ -28,6 +34,13 @@ const QUICK: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// About what computing takes. What a peer gives earns it no time, or a liar with the only copy could set the pace.
 const PATIENCE_PER_VALUE: Duration = Duration::from_micros(100);
+
+/// A batch's handles, in order.
+struct Manifest {
+    handles: Vec<Handle>,
+    /// Of their operations. Only the block tells those.
+    classes: Option<Vec<CostClass>>,
+}
 
 pub async fn run(operator: &Operator) -> io::Result<Infallible> {
     let mut quick_peer = None;
@@ -40,26 +53,27 @@ pub async fn run(operator: &Operator) -> io::Result<Infallible> {
 }
 
 async fn repair(operator: &Operator, damaged: Damaged, quick_peer: &mut Option<usize>) -> io::Result<()> {
-    let (batch, contracts) = (damaged.batch(), operator.ctx.network.contracts);
-    let block =
-        until_answered(|| operator.rpc.final_block(batch.block.number, contracts, operator.scope())).await;
-    let mut listed = HashSet::<Handle>::default();
-    let manifest: Vec<_> = block.batch(batch.tier).filter(|it| listed.insert(it.result)).collect();
+    let (batch, Manifest { handles, classes }) = (damaged.batch(), find_manifest(operator, damaged).await);
 
     let store = operator.store.clone();
     let intact = spawn_blocking(move || store.packs().salvage(&damaged)).await?;
+    let were_rejected: HashMap<_, _> = intact.iter().map(|record| (record.handle, record.rejected)).collect();
     let mut values = intact.into_iter().map(|record| (record.handle, record.ciphertext)).collect();
-    fetch_missing(operator, batch, &manifest, &mut values, quick_peer).await;
+    fetch_missing(operator, batch, &handles, &mut values, quick_peer).await;
 
-    let record = |it: &&Computation| {
-        let ciphertext = values.remove(&it.result)?;
-        Some(Record {
-            handle: it.result,
-            rejected: CostClass::of(&it.operation).is_rejected(&ciphertext),
-            ciphertext,
-        })
-    };
-    let (records, store) = (manifest.iter().map(record).collect::<Option<Vec<_>>>(), operator.store.clone());
+    let mut records = Vec::new();
+    for (place, &handle) in handles.iter().enumerate() {
+        let Some(ciphertext) = values.remove(&handle) else { break };
+        let rejected = match (were_rejected.get(&handle), &classes) {
+            (Some(&rejected), _) => rejected,
+            (None, Some(classes)) => classes[place].is_rejected(&ciphertext),
+            (None, None) => {
+                CostClass::Input.is_rejected(&ciphertext) && is_said_rejected(operator, handle).await
+            }
+        };
+        records.push(Record { handle, rejected, ciphertext });
+    }
+    let (records, store) = ((records.len() == handles.len()).then_some(records), operator.store.clone());
     let write = move || match records {
         Some(records) => store.packs().repair(&damaged, &records),
         None => Err(store.packs().give_up(&damaged, "no peer has it")),
@@ -67,20 +81,82 @@ async fn repair(operator: &Operator, damaged: Damaged, quick_peer: &mut Option<u
     spawn_blocking(write).await?.inspect(|()| tracing::info!(batch = %batch.id(), "a pack is repaired"))
 }
 
+/// The ledger may have pruned the block, so peers are asked too. While neither has it, nothing could be computed again
+/// either, so no pack is given up.
+async fn find_manifest(operator: &Operator, damaged: Damaged) -> Manifest {
+    let (batch, contracts) = (damaged.batch(), operator.ctx.network.contracts);
+    let (mut others, mut has_warned) = (Vec::from_iter(others(operator)), false);
+    others.shuffle(&mut rand::thread_rng());
+    loop {
+        let error = match operator.rpc.final_block(batch.block.number, contracts, operator.scope()).await {
+            Ok(block) => {
+                let mut listed = HashSet::<Handle>::default();
+                let computations = block.batch(batch.tier).filter(|it| listed.insert(it.result));
+                let (handles, classes) =
+                    computations.map(|it| (it.result, CostClass::of(&it.operation))).unzip();
+                return Manifest { handles, classes: Some(classes) };
+            }
+            Err(error) => error,
+        };
+        for peer in &others {
+            if let Some(handles) = listed_by(peer, damaged).await {
+                return Manifest { handles, classes: None };
+            }
+        }
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::error!(batch = %batch.id(), %error, "a repair waits for the ledger or a peer to give its batch");
+        }
+        sleep(BETWEEN_ROUNDS).await;
+    }
+}
+
+async fn listed_by(peer: &Peer, damaged: Damaged) -> Option<Vec<Handle>> {
+    let (batch, mut votes) = (damaged.batch(), Vec::new());
+    for page in 0..damaged.values().div_ceil(PAGE_ENTRIES) as u32 {
+        let page = peer.call(&AskManifest { batch: batch.id(), page }, CALL_TIMEOUT).await.ok()??;
+        page.check(batch.root)?;
+        votes.extend(page.votes);
+    }
+    // True pages can come in a false order.
+    (Tree::new(&votes).root() == batch.root).then(|| votes.iter().map(|vote| vote.handle).collect())
+}
+
+/// Whether a zero is a rejected input, by the word of more peers than may be bad. No root says so.
+async fn is_said_rejected(operator: &Operator, handle: Handle) -> bool {
+    let (call, may_be_bad) =
+        (AskHandle(handle), operator.peers.len() - operator.ctx.network.operators.threshold);
+    loop {
+        let mut replies: FuturesUnordered<_> =
+            others(operator).map(|peer| peer.call(&call, CALL_TIMEOUT)).collect();
+        let mut said = [0, 0];
+        while let Some(reply) = replies.next().await {
+            if let Ok(HandleState::Computed { rejected, .. }) = reply.map(|report| report.state) {
+                said[usize::from(rejected)] += 1;
+                if said[usize::from(rejected)] > may_be_bad {
+                    return rejected;
+                }
+            }
+        }
+        sleep(BETWEEN_ROUNDS).await;
+    }
+}
+
+fn others(operator: &Operator) -> impl Iterator<Item = &Peer> + Clone {
+    operator.peers[..operator.index].iter().chain(&operator.peers[operator.index + 1..])
+}
+
 async fn fetch_missing(
     operator: &Operator,
     batch: CompleteBatch,
-    manifest: &[&Computation],
+    manifest: &[Handle],
     values: &mut HashMap<Handle, Bytes>,
     quick_peer: &mut Option<usize>,
 ) {
-    let others = operator.peers.iter().enumerate().filter(|&(index, _)| index != operator.index);
     let deadline = Instant::now() + PATIENCE + PATIENCE_PER_VALUE * manifest.len() as u32;
     let start = quick_peer.take().unwrap_or_else(|| rand::random::<usize>() % operator.peers.len());
-    for (turn, (place, (_, peer))) in others.enumerate().cycle().skip(start).enumerate() {
-        let missing: Vec<_> =
-            manifest.iter().map(|it| it.result).filter(|it| !values.contains_key(it)).collect();
-        let Some(first) = manifest.iter().position(|it| missing.first() == Some(&it.result)) else { return };
+    for (turn, (place, peer)) in others(operator).enumerate().cycle().skip(start).enumerate() {
+        let missing: Vec<_> = manifest.iter().copied().filter(|it| !values.contains_key(it)).collect();
+        let Some(first) = manifest.iter().position(|it| missing.first() == Some(it)) else { return };
         if turn > operator.peers.len() && Instant::now() > deadline {
             return;
         }
@@ -91,7 +167,7 @@ async fn fetch_missing(
         let take = async |right: Vec<Computed>| {
             values.extend(right.into_iter().map(|it| (it.handle, it.ciphertext)));
         };
-        let first_page = (first / veilpay_protocol::checkpoint::PAGE_ENTRIES) as u32;
+        let first_page = (first / PAGE_ENTRIES) as u32;
         let mut search = PageSearch::new(Gap { batch: batch.id(), root: batch.root, missing }, first_page);
         let is_copied = copy(peer, &mut search, take).await.is_ok();
         *quick_peer = (is_copied && asked_at.elapsed() < QUICK).then_some(place);

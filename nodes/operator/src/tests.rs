@@ -67,3 +67,32 @@ async fn a_streams_read_that_fails_stops_the_operator_with_an_error_and_costs_no
     assert_eq!(error.to_string(), "cannot read the store");
     assert!(integrity.is_whole() && !integrity.is_marked());
 }
+
+#[test]
+fn a_move_that_waits_for_the_ledger_ends_with_an_error_and_no_panic_when_the_runtime_does() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/frozen/b170554/anvil.tar.xz");
+    assert!(
+        std::process::Command::new("tar")
+            .args(["-xf", archive])
+            .current_dir(&dir)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut network = network_file::read_of_any_release(&dir.path().join(".veilpay/network.toml")).unwrap();
+    network.contracts.founding.get_or_insert_default().since = 2_000;
+    let integrity = Integrity::new(&dir.path().join(".veilpay/operator-00/data/store"));
+    let silent_ledger = TcpListener::bind("127.0.0.1:0").unwrap();
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let entered = runtime.enter();
+    let rpc = Rpc::new(format!("http://{}", silent_ledger.local_addr().unwrap())).unwrap();
+    let mut opening = std::pin::pin!(open_store(integrity, &network, rpc));
+    assert!(futures::FutureExt::now_or_never(&mut opening).is_none());
+    let _call = silent_ledger.accept().unwrap();
+    drop(entered);
+    runtime.shutdown_background();
+    let error = futures::executor::block_on(opening).err().unwrap();
+    assert!(error.downcast_ref::<tokio::task::JoinError>().unwrap().is_cancelled(), "{error}");
+}

@@ -41,6 +41,7 @@ mod quorums;
 mod quotas;
 mod registrar;
 mod repeats;
+mod returning;
 mod review;
 mod revocations;
 mod runs;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use alloy_primitives::keccak256;
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use veilpay_node::{folder::create_whole, whole_file};
@@ -30,6 +30,8 @@ const FORMAT: u8 = 1;
 const CATALOG: &str = "catalog";
 /// Holds the number of packs that the next start is to keep.
 const CUT: &str = "cut";
+/// Holds the place of an entry that the disk did not give. The next start takes it for lost if that happens again.
+const SUSPECT: &str = "suspect";
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -79,18 +81,19 @@ impl Catalog {
     /// Without its catalog's first entry nothing in `folder` can be read, so it is then begun anew.
     pub fn open(folder: &Path, network: &str) -> anyhow::Result<Self> {
         let open = || {
-            create_whole(folder, |draft| {
-                fs::create_dir_all(draft)?;
-                let header = Header { format: FORMAT, network: keccak256(network), seed: rand::random() };
-                fs::write(draft.join(CATALOG), encode(&header, 0))
-            })?;
+            create_whole(folder, |draft| fs::create_dir_all(draft).and_then(|()| begin(draft, network)))?;
             let file = File::options().read(true).write(true).open(folder.join(CATALOG))?;
-            io::Result::Ok((read::<Header>(&file, 0, 0)?, file))
+            look_again(&file, folder)?;
+            io::Result::Ok((read::<Header>(&file, folder, 0, 0)?, file))
         };
         let (header, file) = match open() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_symlink() => {
+                let advice = "links to a folder without a store; mount its disk, or else delete the link";
+                return Err(error).context(format!("{} {advice}", folder.display()));
+            }
             Err(error) if is_lost(&error) => {
                 tracing::error!(%error, "discarding the damaged store, whose catalog is lost");
-                fs::remove_dir_all(folder).and_then(|()| open())?
+                begin(folder, network).and_then(|()| open())?
             }
             opened => opened?,
         };
@@ -103,16 +106,16 @@ impl Catalog {
 
     /// Drops the entries that a crash tore, and those that an earlier process gave up.
     fn find_end(&self) -> io::Result<()> {
-        let cut = fs::read_to_string(self.folder.join(CUT)).ok().and_then(|text| text.parse().ok());
-        let mut saved =
-            (self.file.metadata()?.len() / ENTRY_BYTES as u64 - 1).min(cut.unwrap_or(u64::MAX)) as u32;
-        let is_torn = |&place: &u32| read::<Pack>(&self.file, place, self.seed).is_err_and(|it| is_lost(&it));
+        let cut = read_note(&self.folder, CUT);
+        let mut saved = (self.file.metadata()?.len() / ENTRY_BYTES as u64 - 1)
+            .min(cut.map_or(u64::MAX, u64::from)) as u32;
+        let is_torn = |&place: &u32| self.entry(place).is_err_and(|it| is_lost(&it));
         if let Some(torn) = (saved.saturating_sub(ENTRIES_PER_WRITE) + 1..=saved).find(is_torn) {
             saved = torn - 1;
         }
         let mut last = None;
         while saved > 0 && last.is_none() {
-            match read(&self.file, saved, self.seed) {
+            match self.entry(saved) {
                 Err(error) if is_lost(&error) => saved -= 1,
                 entry => last = Some(entry?),
             }
@@ -125,7 +128,11 @@ impl Catalog {
 
     /// Has the next start forget this pack and all after it.
     pub fn cut_at_next_start(&self, number: u32) -> io::Result<()> {
-        whole_file::replace(&self.folder.join(CUT), whole_file::PUBLIC, number.to_string().as_bytes())
+        write_note(&self.folder, CUT, number)
+    }
+
+    fn entry(&self, place: u32) -> io::Result<Pack> {
+        read(&self.file, &self.folder, place, self.seed)
     }
 
     pub fn len(&self) -> u32 {
@@ -142,7 +149,7 @@ impl Catalog {
             let end = self.end.lock();
             number.checked_sub(end.saved).and_then(|at| end.unsaved.get(at as usize).copied())
         };
-        unsaved.map_or_else(|| read(&self.file, number + 1, self.seed), Ok)
+        unsaved.map_or_else(|| self.entry(number + 1), Ok)
     }
 
     pub fn push(&self, pack: Pack) {
@@ -172,7 +179,48 @@ impl Catalog {
     }
 }
 
-/// An error of the disk itself may pass, and is no reason to drop anything.
+/// Empties the folder where it is, since it may be a link or a mount point. The catalog is replaced last.
+fn begin(folder: &Path, network: &str) -> io::Result<()> {
+    let folders = ["index", "loose", "segments"].map(|name| fs::remove_dir_all(folder.join(name)));
+    let notes = [CUT, SUSPECT].map(|name| fs::remove_file(folder.join(name)));
+    for removed in folders.into_iter().chain(notes) {
+        removed.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+    }
+    let header = Header { format: FORMAT, network: keccak256(network), seed: rand::random() };
+    whole_file::replace(&folder.join(CATALOG), whole_file::PUBLIC, &encode(&header, 0))
+}
+
+/// Cuts the catalog before a bad sector that has outlasted a restart.
+fn look_again(file: &File, folder: &Path) -> io::Result<()> {
+    let Some(suspect) = read_note(folder, SUSPECT) else { return Ok(()) };
+    let fails =
+        |&place: &u32| read_at(file, offset_of(place), ENTRY_BYTES).is_err_and(|it| is_unreadable(&it));
+    match (0..=suspect).rev().take_while(fails).last() {
+        Some(0) => return Err(damage("the catalog's first entry cannot be read")),
+        Some(first) => {
+            tracing::error!(
+                "entry {first} of the catalog cannot be read, so packs are copied again from there"
+            );
+            write_note(folder, CUT, read_note(folder, CUT).unwrap_or(u32::MAX).min(first - 1))?;
+        }
+        None => {}
+    }
+    fs::remove_file(folder.join(SUSPECT))
+}
+
+fn read_note(folder: &Path, name: &str) -> Option<u32> {
+    fs::read_to_string(folder.join(name)).ok()?.parse().ok()
+}
+
+fn write_note(folder: &Path, name: &str, number: u32) -> io::Result<()> {
+    whole_file::replace(&folder.join(name), whole_file::PUBLIC, number.to_string().as_bytes())
+}
+
+fn is_unreadable(error: &io::Error) -> bool {
+    is_damage(error) && !is_lost(error)
+}
+
+/// An error of the disk itself may pass, and is no reason to drop anything at once.
 pub fn is_lost(error: &io::Error) -> bool {
     is_damage(error) && (error.raw_os_error().is_none() || error.kind() == io::ErrorKind::NotFound)
 }
@@ -189,8 +237,13 @@ fn encode(entry: &impl Serialize, salt: u64) -> Vec<u8> {
     bytes
 }
 
-fn read<T: DeserializeOwned>(file: &File, place: u32, seed: u64) -> io::Result<T> {
-    let bytes = read_at(file, offset_of(place), ENTRY_BYTES)?;
+fn read<T: DeserializeOwned>(file: &File, folder: &Path, place: u32, seed: u64) -> io::Result<T> {
+    let bytes = read_at(file, offset_of(place), ENTRY_BYTES).inspect_err(|error| {
+        if is_unreadable(error) && read_note(folder, SUSPECT).is_none() {
+            tracing::error!(%error, "cannot read entry {place} of {}; check the disk", folder.join(CATALOG).display());
+            _ = write_note(folder, SUSPECT, place);
+        }
+    })?;
     let entry = has_checksum(&bytes, seed ^ u64::from(place)).then(|| wire::decode(&bytes).ok());
     entry.flatten().ok_or_else(|| damage(format!("entry {place} of the catalog is damaged")))
 }

@@ -48,7 +48,7 @@ pub fn migrate(
     integrity: &Integrity,
     network: &str,
     since: u64,
-    hash_of: impl Fn(u64) -> B256,
+    hash_of: impl Fn(u64) -> Result<B256>,
 ) -> Result<()> {
     let (aside, spent) =
         (integrity.folder().with_file_name("old-store"), integrity.folder().with_file_name("spent-store"));
@@ -61,6 +61,7 @@ pub fn migrate(
     if aside.try_exists()? {
         tracing::info!("moving the store to its new format; this reads all of it once");
         let (store, old) = (Store::open(integrity, network)?, Integrity::new(&aside));
+        store.packs().forgo_repairs();
         old.condemn_on_panic(|| ());
         if !old.is_marked() {
             let moved = OldStore::open(&old, network).and_then(|old| old.move_to(&store, since, hash_of));
@@ -83,7 +84,7 @@ impl OldStore {
         Ok(Self { tables, rows, integrity: integrity.clone() })
     }
 
-    fn move_to(&self, store: &Store, since: u64, hash_of: impl Fn(u64) -> B256) -> Result<()> {
+    fn move_to(&self, store: &Store, since: u64, hash_of: impl Fn(u64) -> Result<B256>) -> Result<()> {
         if self.has_work_from(since)? {
             tracing::warn!(
                 "the old store went on after the upgrade, and may have rejected valid inputs; copying from peers"
@@ -104,7 +105,7 @@ impl OldStore {
                 continue;
             }
             let (records, block) =
-                (self.records_of(batch)?, BlockId { number: batch.block(), hash: hash_of(batch.block()) });
+                (self.records_of(batch)?, BlockId { number: batch.block(), hash: hash_of(batch.block())? });
             let mut packer = store.packs().packer(block, batch.tier(), records.len());
             packer.add(&records);
             store.packs().add(packer)?;
@@ -205,24 +206,50 @@ mod tests {
 
     use super::*;
 
+    /// With the name of its network.
+    fn old_store() -> (tempfile::TempDir, Integrity, String) {
+        let dir = tempfile::tempdir().unwrap();
+        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/frozen/b170554/anvil.tar.xz");
+        assert!(Command::new("tar").args(["-xf", archive]).current_dir(&dir).status().unwrap().success());
+        let label =
+            network_file::read_of_any_release(&dir.path().join(".veilpay/network.toml")).unwrap().label();
+        let integrity = Integrity::new(&dir.path().join(".veilpay/operator-00/data/store"));
+        (dir, integrity, label)
+    }
+
+    fn batches_moved(integrity: &Integrity, label: &str, since: u64) -> usize {
+        migrate(integrity, label, since, |_| Ok(B256::ZERO)).unwrap();
+        let store = Store::open(integrity, label).unwrap();
+        // This loads the index.
+        store.save_all().unwrap();
+        (0..2_000)
+            .filter_map(|block| store.packs().complete(BatchId::new(block, Tier::Covered)).unwrap())
+            .count()
+    }
+
     #[test]
     fn nothing_is_taken_from_a_store_that_went_on_after_the_upgrade() {
         let batches_moved = |since| {
-            let dir = tempfile::tempdir().unwrap();
-            let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/frozen/b170554/anvil.tar.xz");
-            assert!(Command::new("tar").args(["-xf", archive]).current_dir(&dir).status().unwrap().success());
-            let label =
-                network_file::read_of_any_release(&dir.path().join(".veilpay/network.toml")).unwrap().label();
-            let integrity = Integrity::new(&dir.path().join(".veilpay/operator-00/data/store"));
-            migrate(&integrity, &label, since, |_| B256::ZERO).unwrap();
-            let store = Store::open(&integrity, &label).unwrap();
-            // This loads the index.
-            store.save_all().unwrap();
-            (0..2_000)
-                .filter_map(|block| store.packs().complete(BatchId::new(block, Tier::Covered)).unwrap())
-                .count()
+            let (_dir, integrity, label) = old_store();
+            batches_moved(&integrity, &label, since)
         };
         assert!(batches_moved(2_000) > 20);
         assert_eq!(batches_moved(200), 0);
+    }
+
+    #[test]
+    fn a_move_that_meets_damage_in_its_new_packs_waits_for_no_repair_and_the_next_start_loses_nothing() {
+        let (_dir, integrity, label) = old_store();
+        let segment = integrity.folder().with_file_name("values/segments/0");
+        let damaging = |_| {
+            if let Ok(file) = fs::File::options().write(true).open(&segment) {
+                std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 20)?;
+            }
+            Ok(B256::ZERO)
+        };
+        migrate(&integrity, &label, 2_000, damaging).unwrap_err();
+        let (integrity, (_other_dir, unharmed, _)) = (Integrity::new(integrity.folder()), old_store());
+        assert!(integrity.discard_if_marked().unwrap());
+        assert_eq!(batches_moved(&integrity, &label, 2_000), batches_moved(&unharmed, &label, 2_000));
     }
 }

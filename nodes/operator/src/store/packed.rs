@@ -39,6 +39,7 @@ pub struct Packed {
 struct Health {
     damaged: BTreeMap<u32, Pack>,
     is_closed: bool,
+    has_no_repairs: bool,
 }
 
 /// A pack that readers are waiting for.
@@ -51,6 +52,10 @@ pub struct Damaged {
 impl Damaged {
     pub fn batch(&self) -> CompleteBatch {
         self.pack.complete()
+    }
+
+    pub fn values(&self) -> usize {
+        self.pack.values as usize
     }
 }
 
@@ -204,6 +209,11 @@ impl Packed {
         self.cut(first, format!("{} cannot be repaired: {reason}", damaged.pack.batch))
     }
 
+    /// While a store is being moved, nothing repairs it. A pack that stays damaged is then given up, to be moved again.
+    pub(super) fn forgo_repairs(&self) {
+        self.health.lock().has_no_repairs = true;
+    }
+
     /// Ends every wait with an error.
     pub(super) fn close(&self) {
         self.health.lock().is_closed = true;
@@ -241,6 +251,9 @@ impl Packed {
             outcome => return outcome,
         };
         let pack = self.pack(number)?;
+        if self.health.lock().has_no_repairs {
+            return read().map_err(|error| self.give_up(&Damaged { number, pack }, &error.to_string()));
+        }
         if self.health.lock().damaged.insert(number, pack).is_none() {
             tracing::error!(%error, "a pack is damaged, and is being repaired; check the disk");
             self.damage_found.notify_one();

@@ -357,6 +357,22 @@ fn the_values_of_another_network_are_refused_and_kept_even_without_their_tables(
 }
 
 #[test]
+fn a_link_to_the_values_is_kept_while_their_disk_is_away_and_when_they_are_begun_anew() {
+    let folder = tempfile::tempdir().unwrap();
+    let [link, disk, away] = ["values", "disk", "away"].map(|name| folder.path().join(name));
+    fill(&open(folder.path()), 0..4);
+    fs::rename(&link, &away).unwrap();
+    fs::create_dir(&disk).and_then(|()| std::os::unix::fs::symlink(&disk, &link)).unwrap();
+    let error = Store::open(&Integrity::new(&folder.path().join("store")), "a network").err().unwrap();
+    assert!(error.to_string().contains("mount its disk"), "{error}");
+
+    fs::rename(&away, &disk).unwrap();
+    assert_eq!(SETTLED.get(&open(folder.path()), ()).unwrap(), Some(block(3)));
+    fs::write(disk.join("catalog"), [0; 128]).unwrap();
+    assert!(!has(&open(folder.path()), 0) && link.is_symlink());
+}
+
+#[test]
 fn a_pack_of_a_block_that_the_ledger_no_longer_has_is_not_taken_for_the_new_blocks() {
     let folder = tempfile::tempdir().unwrap();
     let (store, rival) = (open(folder.path()), BlockId { number: 2, hash: B256::repeat_byte(0xff) });

@@ -110,6 +110,21 @@ async fn a_leader_whose_disk_hangs_yields_and_is_not_ready_until_the_disk_answer
     scene.finish(&[before, after]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_of_the_catalog_that_the_disk_never_gives_is_cut_off_and_its_packs_are_copied_again() {
+    let (scene, mut site) = start(0).await;
+    let (sum, machine) = (scene.user.compute(7, ADDITIONS).await, &mut site.machines[1]);
+    scene.recorded(sum).await;
+    eventually("a pack is synced", async || machine.size_of("values/catalog") > 128).await;
+    machine.operator.kill();
+    let rot = machine.rot("values/catalog", 128);
+    machine.heal();
+    eventually("the entry is cut off", async || !rot.exists()).await;
+    has_all(machine, &[sum]).await;
+    scene.user.read_within(sum, PATIENCE).await.unwrap();
+    scene.finish(&[sum]).await;
+}
+
 /// After each handful of blows only one machine is healed, and that must be enough.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes some minutes; `STANDBY_SEED` and `STANDBY_ROUNDS` choose the run"]

@@ -164,6 +164,17 @@ impl Machine {
         if is_hung { fs::write(order, "") } else { fs::remove_file(order) }.unwrap();
     }
 
+    /// The disk fails every read of this byte, until the file is cut. Returns a path that exists until then.
+    pub fn rot(&self, file: &str, offset: u64) -> PathBuf {
+        let order = self.root.join("rotten");
+        fs::write(&order, format!("{offset} {file}$")).unwrap();
+        order
+    }
+
+    pub fn size_of(&self, file: &str) -> u64 {
+        fs::metadata(self.root.join("disk").join(file)).map_or(0, |it| it.len())
+    }
+
     /// Returns what was not synced, and what became of it.
     pub fn cut_power(&mut self) -> String {
         self.operator.process = None;
