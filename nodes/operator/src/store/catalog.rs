@@ -10,7 +10,7 @@ use std::{
 };
 
 use alloy_primitives::keccak256;
-use anyhow::{Context as _, ensure};
+use anyhow::{bail, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use veilpay_node::{folder::create_whole, whole_file};
@@ -89,7 +89,7 @@ impl Catalog {
         let (header, file) = match open() {
             Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_symlink() => {
                 let advice = "links to a folder without a store; mount its disk, or else delete the link";
-                return Err(error).context(format!("{} {advice}", folder.display()));
+                bail!("{} {advice}", folder.display());
             }
             Err(error) if is_lost(&error) => {
                 tracing::error!(%error, "discarding the damaged store, whose catalog is lost");
