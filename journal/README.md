@@ -399,7 +399,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`restore-runs-a-cancelled-change`](bugs/restore-runs-a-cancelled-change.md) | a change of members that had been called off was carried out after a restore. | M3 | Fixed |
 | [`restored-replica-takes-clients`](bugs/restored-replica-takes-clients.md) | commands went to a replica that had been restored and started alone. | B1, C2, L13 | Fixed |
 | [`returning-process-takes-the-lead`](bugs/returning-process-takes-the-lead.md) | an empty standby deposed a healthy leader. | D11 | Fixed |
-| [`reused-reference-misleads`](bugs/reused-reference-misleads.md) | the page listed pay that a used reference would skip. |  | Partly fixed |
+| [`reused-reference-misleads`](bugs/reused-reference-misleads.md) | the page listed pay that a used reference would skip. |  | Fixed |
 | [`reversed-payslips-look-alike`](bugs/reversed-payslips-look-alike.md) | a reversed payslip looked like its correction. |  | Fixed |
 | [`rotten-backup-passes`](bugs/rotten-backup-passes.md) | `backup` exited 0 on a copy that `restore` refused. | L22 | Fixed |
 | [`salary-column-refused`](bugs/salary-column-refused.md) | A right salary column refuses itemised or off-cycle pay. | N26 | Fixed |
@@ -458,6 +458,64 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`besu-backend-behind`](bugs/besu-backend-behind.md) | A Besu backend that is one block behind ends a command. | D11, L19 | Fixed |
 | [`geth-pruned-state-ends-a-payslip`](bugs/geth-pruned-state-ends-a-payslip.md) | A late payslip fails on geth. | B9, R12, D11 | Fixed |
 | [`unlisted-method-ends-payslips`](bugs/unlisted-method-ends-payslips.md) | A proxy's refusal of a method is taken for a missing block. | D11 | Fixed |
+| [`approver-address-off-screen`](bugs/approver-address-off-screen.md) | A request's recipient runs off a phone's screen. |  | Fixed |
+| [`benchmark-sends-unlike-clients`](bugs/benchmark-sends-unlike-clients.md) | the benchmark's employers sent as no shipped client does. |  | Fixed |
+| [`catalog-bad-sector-loops`](bugs/catalog-bad-sector-loops.md) | an unreadable sector of the catalog restarted an operator for ever. | O16 | Fixed |
+| [`change-drops-evidence`](bugs/change-drops-evidence.md) | the next exhibit erased older evidence from the disk. | R10, B15 | Fixed |
+| [`colleague-as-spare-dead-end`](bugs/colleague-as-spare-dead-end.md) | A colleague who is named as the spare key cannot take over on the pages. |  | Fixed |
+| [`collected-zero-after-reload`](bugs/collected-zero-after-reload.md) | A repeated collection says "$0.00 collected". |  | Fixed |
+| [`contract-wallet-money-unreachable`](bugs/contract-wallet-money-unreachable.md) | An employer with a contract wallet cannot reach its own money on the pages. |  | Fixed |
+| [`contract-words-for-workers`](bugs/contract-words-for-workers.md) | A worker is shown the contract's refusal. |  | Fixed |
+| [`grant-tax-misses-a-recovered-worker`](bugs/grant-tax-misses-a-recovered-worker.md) | a grant left out a recovered worker's earlier pay. | C2, Y20 | Fixed |
+| [`grant-tax-skips-the-approver`](bugs/grant-tax-skips-the-approver.md) | the first run of grant-tax disclosed a year at once. | Y19 | Fixed |
+| [`leaver-reversal-unwarned`](bugs/leaver-reversal-unwarned.md) | A leaver's payment is reversed with no warning. |  | Fixed |
+| [`linked-values-folder-is-unlinked`](bugs/linked-values-folder-is-unlinked.md) | an operator deleted the link to its large disk. | N60 | Fixed |
+| [`lone-mark-pays-for-nothing`](bugs/lone-mark-pays-for-nothing.md) | a quota paid for work that stayed best effort. | Q2 | Fixed |
+| [`move-forgets-references`](bugs/move-forgets-references.md) | a deposit that was repeated after a move counted again. | Y7, C1 | Fixed |
+| [`move-forgives-a-deficit`](bugs/move-forgives-a-deficit.md) | a move turned a treasury below zero into zero. |  | Fixed |
+| [`move-hides-a-tax-read`](bugs/move-hides-a-tax-read.md) | a worker's page left out reads of its pay from before a move. | N70 | Fixed |
+| [`move-loses-statement-lines`](bugs/move-loses-statement-lines.md) | statements of a moved firm had only the gross and the taxes. |  | Fixed |
+| [`move-pays-half-month-twice`](bugs/move-pays-half-month-twice.md) | a move ignored periods named like 2027-02-a. | Y29 | Fixed |
+| [`move-races-a-clerk`](bugs/move-races-a-clerk.md) | a dismissal and a salary cut during a move were lost. | C2, Y16, N21 | Fixed |
+| [`move-revives-an-ended-limit`](bugs/move-revives-an-ended-limit.md) | a limit that was ended while a move waited came back. |  | Fixed |
+| [`move-takes-a-day-decades-ahead`](bugs/move-takes-a-day-decades-ahead.md) | a mistyped year ended a firm's ordinary pay. |  | Fixed |
+| [`moved-firm-denies-earlier-pay`](bugs/moved-firm-denies-earlier-pay.md) | a moved firm told a worker that it had no pay in an earlier year. | C5 | Fixed |
+| [`moved-firm-handed-over`](bugs/moved-firm-handed-over.md) | after a move and a handover nobody got statements. | Y22 | Fixed |
+| [`moved-firm-still-pays`](bugs/moved-firm-still-pays.md) | the old address went on hiring and paying. | Y29 | Fixed |
+| [`operator-deletes-a-folder`](bugs/operator-deletes-a-folder.md) | an operator deleted any `values/` in its data folder. |  | Fixed |
+| [`pad-unchecked-after-restarts`](bugs/pad-unchecked-after-restarts.md) | a report said that the pad was paid in full, and had measured none. |  | Partly fixed |
+| [`page-denies-recovered-taxes`](bugs/page-denies-recovered-taxes.md) | The page denies a tax authority a recovered worker's taxes. | C5, Y20, N19 | Fixed |
+| [`page-firm-loses-its-sponsor`](bugs/page-firm-loses-its-sponsor.md) | A reorganization leaves a firm that was created on the page without its sponsor. | B13, N22 | Fixed |
+| [`page-ignores-own-gas`](bugs/page-ignores-own-gas.md) | A worker with some gas cannot collect while the relayer is down. | T8 | Fixed |
+| [`page-refuses-a-0-or-1-wallet`](bugs/page-refuses-a-0-or-1-wallet.md) | The firm takes nothing from a wallet whose signatures end in 0 or 1. | N22, N72 | Fixed |
+| [`page-undoes-a-new-payee`](bugs/page-undoes-a-new-payee.md) | A tab puts back a payee and a rate that were changed elsewhere. | C2, N14, N32 | Fixed |
+| [`paused-operator-reads-all-history`](bugs/paused-operator-reads-all-history.md) | a node that was paused read every missed block before it served. | O7 | Fixed |
+| [`payee-greeted-as-stranger`](bugs/payee-greeted-as-stranger.md) | A payee is told "This firm has not hired you". |  | Fixed |
+| [`phone-inputs`](bugs/phone-inputs.md) | Amounts are hard to enter and read on a phone. |  | Fixed |
+| [`private-note-on-landlord-copy`](bugs/private-note-on-landlord-copy.md) | The employer's note is on the payslip that is meant for others. |  | Fixed |
+| [`ragged-register`](bugs/ragged-register.md) | A register's figures do not line up on a phone. |  | Fixed |
+| [`raw-errors`](bugs/raw-errors.md) | Creating a firm fails in a library's words. |  | Fixed |
+| [`read-error-erases-evidence`](bugs/read-error-erases-evidence.md) | one failed read made a key node overwrite its evidence. | R10, B15 | Fixed |
+| [`reader-list-in-run-numbers`](bugs/reader-list-in-run-numbers.md) | The list of readers names runs only by number. |  | Fixed |
+| [`recovery-strands-collected-pay`](bugs/recovery-strands-collected-pay.md) | A recovery on the page leaves collected pay behind. |  | Fixed |
+| [`register-keeps-old-name`](bugs/register-keeps-old-name.md) | An open register keeps a name that was changed. |  | Fixed |
+| [`repair-waits-for-ever`](bugs/repair-waits-for-ever.md) | an operator never repaired a pack whose block was pruned. | O16, N64, D4 | Fixed |
+| [`restart-forgets-paid-work`](bugs/restart-forgets-paid-work.md) | a restart put paid work back behind junk. | Q6 | Fixed |
+| [`reversal-hides-an-auditor`](bugs/reversal-hides-an-auditor.md) | A reversal hides an auditor's read from the worker. | N70 | Fixed |
+| [`reverse-omits-reimbursement`](bugs/reverse-omits-reimbursement.md) | A reversal names less than it takes back. |  | Fixed |
+| [`revoked-run-listed-again`](bugs/revoked-run-listed-again.md) | An auditor is offered a run that was revoked. |  | Fixed |
+| [`sample-account-as-payee`](bugs/sample-account-as-payee.md) | A sample account is taken as a payee. |  | Fixed |
+| [`seat-change-erases-evidence`](bugs/seat-change-erases-evidence.md) | a change of members erased the evidence against a liar. | R10 | Fixed |
+| [`send-to-lost-address`](bugs/send-to-lost-address.md) | The page sends money to a key that the firm knows to be replaced. |  | Fixed |
+| [`shown-balance-refused`](bugs/shown-balance-refused.md) | The balance cannot be entered as the page shows it. |  | Fixed |
+| [`sigterm-aborts-a-store-move`](bugs/sigterm-aborts-a-store-move.md) | SIGTERM during a store's move ended in a panic. | D1 | Fixed |
+| [`silent-registrar-called-up`](bugs/silent-registrar-called-up.md) | The Network page says that all nodes are up while the registrar is silent. |  | Fixed |
+| [`stale-advance-form`](bugs/stale-advance-form.md) | An advance is offered on a headroom that has changed. |  | Fixed |
+| [`standby-hides-lost-quorum`](bugs/standby-hides-lost-quorum.md) | a standby counted toward the quorum in the alert. | D10 | Fixed |
+| [`store-move-hangs-on-a-read-error`](bugs/store-move-hangs-on-a-read-error.md) | one failed read hung a store's move for good. | O16 | Fixed |
+| [`unchecked-store-says-computed`](bugs/unchecked-store-says-computed.md) | a dropped block's handles could be called computed until the store was checked. |  | Fixed |
+| [`unpaid-warning-vanishes`](bugs/unpaid-warning-vanishes.md) | The warning of an interrupted run goes once another run exists. |  | Fixed |
+| [`upgrade-drops-evidence`](bugs/upgrade-drops-evidence.md) | the upgrade dropped all evidence. | N1, R10, B15 | Fixed |
 
 ## Reads
 
@@ -552,6 +610,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Accounting for every cell](every-cell.md) | 2027-01-09 | |
 | [Options that only served scripts of the first release](restarting-the-treasury.md) | 2027-01-09 | |
 | [Roles, and a hold that the contract knows](roles-and-holds.md) | 2027-01-09 | |
+| [A moved firm: what is copied, and what is asked for](a-moved-firm.md) | 2027-01-09 | |
 
 ## Measuring
 

@@ -17,9 +17,9 @@ export function as_anyone(page: any, firm: string, request: string): Promise<str
 export function as_employer(page: any, firm: string, request: string): Promise<string>;
 
 /**
- * Answers one request of the page's visitor.
+ * Answers one request of the page's visitor: for itself, or for the worker `hired_as`, whom it has taken over from.
  */
-export function as_worker(page: any, firm: string, request: string): Promise<string>;
+export function as_worker(page: any, firm: string, request: string, hired_as?: string | null): Promise<string>;
 
 /**
  * See [`Move::check`].
@@ -62,6 +62,11 @@ export function plan(page: any, firm: string, purpose: string, file: Uint8Array 
 export function read_request(file: string): string;
 
 /**
+ * See [`retirement_of`]. It takes a list of years, and gives one answer for each.
+ */
+export function retirement_savings(years: string, runs: string): string;
+
+/**
  * Has the page's sender sign in, and gives the secret key of its reader.
  */
 export function sign_in(page: any): Promise<string>;
@@ -73,7 +78,7 @@ export interface InitOutput {
     readonly address_of: (a: any, b: number, c: number) => [number, number, number, number];
     readonly as_anyone: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly as_employer: (a: any, b: number, c: number, d: number, e: number) => any;
-    readonly as_worker: (a: any, b: number, c: number, d: number, e: number) => any;
+    readonly as_worker: (a: any, b: number, c: number, d: number, e: number, f: number, g: number) => any;
     readonly check_move: (a: any, b: number, c: number, d: number, e: number) => any;
     readonly create: (a: any, b: number, c: number) => any;
     readonly finish_move: (a: any, b: number, c: number, d: number, e: number, f: number, g: number) => any;
@@ -82,6 +87,7 @@ export interface InitOutput {
     readonly outline: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly plan: (a: any, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => any;
     readonly read_request: (a: number, b: number) => [number, number, number, number];
+    readonly retirement_savings: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly sign_in: (a: any) => any;
     readonly wasm_bindgen__convert__closures_____invoke__h0e9c35b4ae84bb35: (a: number, b: number, c: any, d: any) => void;
     readonly wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637: (a: number, b: number, c: any) => [number, number];
