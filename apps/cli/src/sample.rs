@@ -111,7 +111,12 @@ impl Sample {
     /// Makes everyone's pay for January due, from `pay.csv`.
     pub async fn pay(&self, employer: &Employer<Native>) -> Result<()> {
         let (rows, dates) = (Layout::default().payments(&self.write_bonuses()?)?.rows, PERIOD.parse()?);
-        employer.pay(Payday { period: PayPeriod { dates, off_cycle: None }, label: 1, rows }, |_| ()).await?;
+        employer
+            .pay(
+                Payday { period: PayPeriod { dates, off_cycle: None }, label: 1, is_held: false, rows },
+                |_| (),
+            )
+            .await?;
         Ok(())
     }
 

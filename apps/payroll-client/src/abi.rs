@@ -36,6 +36,7 @@ pub(crate) mod network {
 pub(crate) mod token {
     alloy_sol_types::sol! {
         function confidentialBalanceOf(address account) returns (bytes32);
+        function isDeposited(address to, bytes32 key, uint64 amount) returns (bool);
         function creditsOf(address account, uint256 first, uint256 count)
             returns (uint64 deposited, uint256 total, bytes32[] page);
         /// In its place, while a network still runs the code of 0.2.0.

@@ -53,6 +53,12 @@ impl Proposal {
     /// How long one should last, since a second approver may be away for a long weekend.
     pub const VALID_S: u64 = 4 * 86_400;
 
+    /// Whether the two are for the same signature.
+    pub fn is_same(&self, other: &Self) -> bool {
+        let id = |it: &Self| (it.firm, it.root, it.terms_version, it.expires_at);
+        id(self) == id(other)
+    }
+
     pub(crate) fn approval(&self) -> PayrollApproval {
         PayrollApproval { steps: self.root, termsVersion: self.terms_version, expiresAt: self.expires_at }
     }

@@ -56,8 +56,14 @@ impl Job {
                 "{}Take the old firm's deficit of {deficit} from the treasury.",
                 treasury.map(|it| format!("Set the treasury to {it}. ")).unwrap_or_default()
             ),
-            Self::Withdraw(Withdrawal { cents, to, reference }) => {
-                format!("Take {cents} from the treasury, for {to}{}.", under(reference))
+            Self::Withdraw(Withdrawal { cents, to, reference, replaces }) => {
+                let other =
+                    replaces.map(|it| format!(" This calls off the withdrawal that waits for {}.", it.to));
+                format!(
+                    "Take {cents} from the treasury, for {to}{}.{}",
+                    under(reference),
+                    other.unwrap_or_default()
+                )
             }
             Self::AdoptToken(Backing { token, payees }) => format!(
                 "Pay in the token {token} from now on, for good. The treasury starts at zero. {}",
@@ -220,7 +226,8 @@ mod tests {
         let items = json!({ "net": "2500.00", "bonus_cents": 2500, "note": "-2475.00" });
         let row = json!({ "line": 2, "worker": Address::ZERO, "value": { "amounts": { "items": items }, "note": "" } });
         let period = json!({ "dates": { "first": "2027-01-01", "last": "2027-01-31" }, "off_cycle": null });
-        let shown = describe(json!({ "pay": { "period": period, "label": 0, "rows": [row] } }));
+        let shown =
+            describe(json!({ "pay": { "period": period, "label": 0, "is_held": true, "rows": [row] } }));
         assert!(shown.words.ends_with("Itemised pay takes $2,500.00 from the treasury."), "{shown:?}");
         assert_eq!(shown.rows[0].1, [("net", "2500.00".into()), ("bonus", "25.00".into())]);
     }

@@ -3,7 +3,7 @@ use alloy_sol_types::SolInterface;
 use jiff::civil::Date;
 use veilpay_payroll_rules::{AmountError, Cents, Micros, PaidBeyond, Period, sheet::SheetError};
 
-use crate::{Funds, HostError, Progress, abi::Contract::ContractErrors as Refusal};
+use crate::{Funds, HostError, PayPeriod, Progress, abi::Contract::ContractErrors as Refusal};
 
 /// Why something was not done, or not all of it. No message names a flag or a button.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +37,28 @@ pub enum Error {
     OtherProposal,
     #[error("that proposal is for the firm {0}")]
     ProposalOfOtherFirm(Address),
+    #[error("that proposal was cancelled. Asking for the change again takes a new file")]
+    ProposalCancelled,
+    #[error(
+        "that proposal was sent before, and does nothing now. What it did may have been called off or changed since"
+    )]
+    ProposalSpent,
+    #[error(
+        "nothing was sent: the staff or the terms have changed during the review, so give the same again"
+    )]
+    ChangedSinceReview,
+    #[error("the staff or the terms keep changing; ask again once that has ended")]
+    KeepsChanging,
+    #[error("other payments for {0} are due, and would be paid with these")]
+    OthersDue(PayPeriod),
+    #[error(
+        "only the employer can prove that the treasury covers what is due, and has not since that last changed"
+    )]
+    NoProofOfFunds,
+    #[error(
+        "this reference was used for a deposit before the firm had a token. One of real money needs a new reference"
+    )]
+    ReferenceOfBooks,
     #[error("that proposal would last over four days, so it is not as the employer's program wrote it")]
     ProposalTooLong,
     #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]
@@ -174,7 +196,7 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::BalanceFull(it) => format!("{} can get no more payments from this firm", it.account),
         Refusal::NoKeyToSpendWith(it) => format!("{} must first name a key that reads for it", it.wallet),
         Refusal::RunHeld(it) => format!("run {} is held, and an officer must release it", it.run),
-        Refusal::StaleDues(_) => "what is due has changed since it was shown; look at it again".into(),
+        Refusal::StaleDues(_) => "what is due has changed meanwhile; look at it again".into(),
         Refusal::WithdrawalWaiting(_) => "another withdrawal is waiting, and must be called off first".into(),
         Refusal::NoSuchWithdrawal(_) => "that withdrawal is not waiting any more".into(),
         Refusal::LastsTooLong(_) => "an approval may last only four days".into(),

@@ -19,6 +19,7 @@ const CALLS_PER_QUERY: usize = 64;
 const ACCOUNTS_PER_CALL: usize = 250;
 const HANDLES_PER_REQUEST: usize = 32;
 const IN_FLIGHT: usize = 32;
+const READS_UNDER_CHANGE: usize = 5;
 /// How long a signature that is sent at once stays good.
 pub(crate) const VALIDITY_S: u64 = 3_600;
 
@@ -123,6 +124,17 @@ impl<H: Host> Firm<H> {
     pub(crate) async fn exists(&self) -> Result<bool, Error> {
         let call = Contract::summaryCall {}.abi_encode().into();
         Ok(!self.host.view(self.address, vec![call]).await?[0].is_empty())
+    }
+
+    /// Runs `read` again if the staff or the terms changed while it ran, so that all of its result was true at once.
+    pub async fn under_one_version<T>(&self, read: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        for _ in 0..READS_UNDER_CHANGE {
+            let (version, found) = (self.summary().await?.termsVersion, read().await?);
+            if self.summary().await?.termsVersion == version {
+                return Ok(found);
+            }
+        }
+        Err(Error::KeepsChanging)
     }
 
     /// Everyone who was ever hired.

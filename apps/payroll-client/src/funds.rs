@@ -9,6 +9,8 @@ pub struct Funds {
     pub treasury: Micros,
     /// What backs the credit limits. Nothing, in a firm that only keeps books.
     pub set_aside: Micros,
+    /// What has left the treasury for a withdrawal that waits. `None` also if the code of 0.2.0 showed it to nobody.
+    pub withdrawing: Option<Micros>,
 }
 
 impl Funds {

@@ -10,7 +10,7 @@ use veilpay_payroll_rules::{
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay, Row},
 };
 
-use crate::{Backing, Error, abi};
+use crate::{Backing, Error, Waiting, abi};
 
 const DAY_ZERO: Date = jiff::civil::date(1970, 1, 1);
 /// An itemised bonus is sent raised by this, since an input cannot be negative.
@@ -97,13 +97,15 @@ pub enum Job {
     Call(Bytes),
 }
 
-/// It happens once for each reference, and calls off an earlier one that is not paid out yet.
+/// It happens once for each reference.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Withdrawal {
     pub cents: Cents,
     pub to: Address,
     pub reference: String,
+    /// The one that waits, and that this calls off.
+    pub replaces: Option<Waiting>,
 }
 
 /// One of a worker's payments.
@@ -122,6 +124,8 @@ pub struct Payday {
     pub period: PayPeriod,
     /// The employer's own number for it.
     pub label: u32,
+    /// Its payments stay due until an officer releases them.
+    pub is_held: bool,
     /// The file.
     pub rows: Vec<Row<Pay>>,
 }

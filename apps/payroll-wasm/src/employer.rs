@@ -4,15 +4,13 @@ use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, from_str, from_value, json};
 use veilpay_payroll_client::{
-    Backing, Employer, Firm, Founding, Host, Job, PayPeriod, Prepared, Progress, Proposal,
+    Backing, Due, Employer, Firm, Founding, Host, Job, PayPeriod, Proposal, Submitted, Waiting,
     abi::{Contract, Rates},
 };
-use veilpay_payroll_rules::Rate;
+use veilpay_payroll_rules::{Cents, Rate};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
-
-const APPROVAL_VALID_S: u64 = 3_600;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -26,7 +24,10 @@ enum Request {
     Register(PayPeriod),
     Years(u16),
     Outsiders(()),
-    Fund(()),
+    Release(Due),
+    CallOff(Waiting),
+    Cancel(Proposal),
+    DepositReference(Cents, String),
     TakeDeposits(()),
     Revoke(Address),
     /// Does it, or gives its proposal if the firm has a second approver. With the version of the terms that its
@@ -89,6 +90,7 @@ pub fn read_request(file: &str) -> Json {
 #[wasm_bindgen]
 pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
     let employer = Employer::new(Firm::open(page.clone(), firm.parse()?).await?);
+    let report = |progress| page.report(progress);
     match from_str(&request)? {
         Request::Name(()) => json(employer.name().await?),
         Request::Staff(()) => json(employer.staff().await?),
@@ -99,30 +101,26 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Register(period) => json(employer.register(&period).await?),
         Request::Years(year) => json(employer.years(year).await?),
         Request::Outsiders(()) => json(employer.outsiders().await?),
-        Request::Fund(()) => {
-            employer.lift_holds().await?;
-            employer.fund().await.map(json)?
+        Request::Release(seen) => employer.release(&seen).await.map(json)?,
+        Request::CallOff(seen) => employer.call_off(seen).await.map(json)?,
+        Request::Cancel(proposal) => employer.cancel(&proposal).await.map(json)?,
+        Request::DepositReference(cents, reference) => {
+            employer.deposit_reference(cents, &reference).await.map(json)?
         }
-        Request::TakeDeposits(()) => employer.take_deposits().await.map(json)?,
+        Request::TakeDeposits(()) => {
+            let has_some = employer.has_deposits().await?;
+            employer.take_deposits().await?;
+            let _ = employer.leave_proof().await;
+            json(has_some)
+        }
         Request::Revoke(outsider) => json(employer.revoke(outsider).await?),
         Request::Apply(order, reviewed) => {
-            let (job, is_alone) =
-                (order.clone().job()?, employer.firm().summary().await?.officers.approver.is_zero());
-            let prepared =
-                employer.prepare(&job, if is_alone { APPROVAL_VALID_S } else { Proposal::VALID_S }).await?;
-            // Read afterwards, so that the approval is for no later version than this one.
-            let version = employer.firm().summary().await?.termsVersion;
-            if reviewed.is_some_and(|it| it != version) {
-                return Err(JsError::new(
-                    "nothing was sent: the staff or the terms have changed since the review, so choose the file again",
-                ));
+            match employer.submit(&order.clone().job()?, None, reviewed, report).await? {
+                Submitted::Sent(sent) => json(json!({ "steps": sent.steps })),
+                Submitted::Proposed(it) => {
+                    json(json!({ "steps": it.steps(), "proposal": it.proposal, "order": order }))
+                }
             }
-            if !is_alone && prepared.steps() != 0 {
-                return json(
-                    json!({ "steps": prepared.steps(), "proposal": prepared.proposal, "order": order }),
-                );
-            }
-            send(&page, &employer, &job, &prepared).await
         }
         Request::Countersign(order, mut proposal) => {
             employer.countersign(&order.job()?, &mut proposal).await?;
@@ -130,20 +128,14 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         }
         Request::Finish(order, proposal) => {
             let job = order.job()?;
-            send(&page, &employer, &job, &employer.resume(&job, proposal).await?).await
+            let sent = employer.send(&job, &employer.resume(&job, proposal).await?, report).await?;
+            json(json!({ "steps": sent.steps }))
         }
         Request::Consent(next, approver, reader) => {
             let reader = (next == page.sender()).then_some(reader);
             json(page.sign(page.sender(), &employer.consent(next, approver, reader).await?).await?)
         }
     }
-}
-
-async fn send(page: &Page, employer: &Employer<Page>, job: &Job, prepared: &Prepared) -> Json {
-    // The page learns from this how much gas it will need.
-    page.report(Progress { done: 0, total: prepared.steps() });
-    employer.send(job, prepared, |progress| page.report(progress)).await?;
-    json(json!({ "steps": prepared.steps() }))
 }
 
 #[derive(Deserialize)]

@@ -18,6 +18,10 @@ use crate::{Json, host::Page, json};
 enum Request {
     Summary(()),
     Runs(()),
+    Due(()),
+    /// What was sent to the firm, and is not in its treasury yet: a public sum, and a count of secret ones.
+    Arrived(Address),
+    EmployersPurse(()),
     Unpaid(PayPeriod),
     /// The keys of the worker that an address was hired as, or has recovered, if any.
     Keys(Address),
@@ -62,6 +66,9 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
                 "booked_at": it.bookedAt.to::<u64>(),
             })
         }))),
+        Request::Due(()) => json(firm.due().await?),
+        Request::Arrived(token) => json(firm.credits_of(token, firm.address()).await?),
+        Request::EmployersPurse(()) => json(firm.employers_purse().await?),
         Request::Unpaid(period) => json(firm.staff_without(&period).await?),
         Request::Keys(address) => match firm.account_of(address).await {
             Err(Error::NotAWorker(_)) => json(()),

@@ -44,7 +44,7 @@ type Planned = Result<Value, Error>;
 async fn pay(employer: &Employer<Page>, period: PayPeriod, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = layout.payments(file)?;
     let review = employer.review_pay(period, &sheet).await?;
-    planned(Job::Pay(Payday { period, label: 0, rows: sheet.rows }), review)
+    planned(Job::Pay(Payday { period, label: 0, is_held: true, rows: sheet.rows }), review)
 }
 
 async fn hire(

@@ -24,11 +24,7 @@ impl Token {
     /// Tokens are spent with a key, or by a firm that pays in them. The asset may also go to a contract wallet.
     pub async fn can_reach(&self, movement: Movement, to: Address) -> Result<bool, Error> {
         let (rpc, at) = (self.client.rpc(), &self.client.network().contracts);
-        let ours = [at.factory, at.releases, at.committees, at.checkpoints, at.executor, at.decryption];
-        if is_keyless(to)
-            || ours.contains(&to)
-            || [at.app_registry, self.address(), self.asset()].contains(&to)
-        {
+        if is_keyless(to) || at.addresses().chain([self.address(), self.asset()]).any(|it| it == to) {
             return Ok(false);
         }
         let code: Bytes = rpc.read_state("eth_getCode", json!(to), Tag::Head).await?;

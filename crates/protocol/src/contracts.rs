@@ -111,3 +111,15 @@ pub(crate) fn wrap_founding_contracts(mut file: toml::Table) -> Option<toml::Tab
     contracts.insert("founding".into(), founding.into());
     Some(file)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_contracts_of_an_upgraded_network_include_those_that_it_began_with() {
+        let founding = Founding { decryption: Address::repeat_byte(7), ..Founding::default() };
+        let contracts = Contracts { founding: Some(founding), ..Contracts::default() };
+        assert!(contracts.addresses().any(|it| it == founding.decryption));
+    }
+}

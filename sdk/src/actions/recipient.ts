@@ -21,7 +21,12 @@ export async function canReach(
   token: { address: Address; asset: Address },
   { to, isAsset }: { to: Address; isAsset: boolean },
 ): Promise<boolean> {
-  const ours = [token.address, token.asset, ...Object.values(contracts)]
+  const ours = [
+    token.address,
+    token.asset,
+    ...Object.values(contracts),
+    ...Object.values(founding ?? {}),
+  ]
   if (isKeyless(to) || ours.some((it) => `${it}`.toLowerCase() === to.toLowerCase())) return false
   return readNewest(ledger, 'latest', async (block) => {
     const code = await getCode(ledger, { address: to, ...block })

@@ -94,9 +94,13 @@ impl Office<'_> {
     }
 
     pub async fn staff(&self, search: Option<&str>) -> Result<()> {
-        let (mut staff, search) = (self.employer.staff().await?, search.unwrap_or_default().to_lowercase());
-        staff.retain(|it| format!("{}\n{}", it.name, it.worker).to_lowercase().contains(&search));
-        let terms = self.employer.terms(&staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
+        let search = search.unwrap_or_default().to_lowercase();
+        let read = async || {
+            let mut staff = self.employer.staff().await?;
+            staff.retain(|it| format!("{}\n{}", it.name, it.worker).to_lowercase().contains(&search));
+            Ok((self.employer.terms(&staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?, staff))
+        };
+        let (terms, staff) = self.firm().under_one_version(read).await?;
         let mut table = Table::of_workers(["status", "salary", "limit"]);
         for (it, (salary, limit)) in staff.into_iter().zip(terms) {
             let status = if it.is_employed {
@@ -126,16 +130,18 @@ impl Office<'_> {
         self.output.result(&table)
     }
 
-    pub fn warn_of_due_pay(&self, year: u16) {
-        if self.summary.fundedRuns < self.summary.runs && year == self.summary.year {
+    /// For after sums were read. Pay that is due neither before nor after that is paid, if they have it.
+    pub async fn warn_of_due_pay(&self, year: u16) -> Result<()> {
+        let (was_due, now) = (self.summary.fundedRuns < self.summary.runs, self.firm().summary().await?);
+        if was_due && year == self.summary.year || now.fundedRuns < now.runs && year == now.year {
             self.output.warn("these sums include payments that are due, and not yet paid");
         }
+        Ok(())
     }
 
     pub async fn statements(&self, year: Option<u16>) -> Result<()> {
         let year = year.unwrap_or(self.summary.year);
         let mut before = self.years_before_move(year).await?;
-        self.warn_of_due_pay(year);
         let mut years: BTreeMap<_, _> =
             self.employer.years(year).await?.into_iter().map(|it| (it.worker, it.lines)).collect();
         let staff = self.employer.staff().await?.into_iter().map(|it| (it.worker, it.name));
@@ -151,6 +157,7 @@ impl Office<'_> {
                 table.push(&name, worker, shown(own.unwrap_or_default()).enumerate().map(cell));
             }
         }
+        self.warn_of_due_pay(year).await?;
         self.output.result(&table)
     }
 }

@@ -27,6 +27,9 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         PaidBeyond(_) | BeyondTaxYear { .. } | MovedWithOtherDay => Exit::BadInput,
         ProposalOfOtherFirm(_) | ProposalTooLong | Indescribable => Exit::BadInput,
         OwnSpare | OtherFirmExists { .. } | ReferenceOfOtherDays(_) => Exit::BadInput,
+        ProposalSpent | ReferenceOfBooks => Exit::BadInput,
+        ProposalCancelled | ChangedSinceReview | OthersDue(_) | NoProofOfFunds => Exit::Refused,
+        KeepsChanging => Exit::Delayed,
         DeadEnd(_) | DebtsBeforeMove(_) | ChangedDuringMove => Exit::Refused,
         NeedsApprover(_) | OtherProposal | NeedsReference { .. } => Exit::BadInput,
         Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {

@@ -3,9 +3,9 @@
 use anyhow::Result;
 use veilpay_chain::Watcher;
 use veilpay_payroll::{Cents, Error as HostError, Micros, When};
-use veilpay_payroll_client::{Backing, Error, Funds, Job, Withdrawal, abi::Contract};
+use veilpay_payroll_client::{Backing, Error, Funds, Job, Waiting, Withdrawal, abi::Contract};
 use veilpay_protocol::Address;
-use veilpay_token::{Account, Movement, Outcome, Token};
+use veilpay_token::{Account, Outcome, Token};
 
 use super::{
     command::PayeeArgs,
@@ -18,9 +18,21 @@ use crate::exit::Exit;
 impl Office<'_> {
     pub async fn treasury(&self) -> Result<()> {
         self.warn_of_deposits().await?;
-        let Funds { treasury, set_aside } = self.employer.funds().await?;
-        self.output
-            .result(&Treasury { treasury, set_aside: (!self.summary.token.is_zero()).then_some(set_aside) })
+        self.warn_of_withdrawal().await?;
+        let Funds { treasury, set_aside, withdrawing } = self.employer.funds().await?;
+        let set_aside = (!self.summary.token.is_zero()).then_some(set_aside);
+        self.output.result(&Treasury { treasury, set_aside, withdrawing })
+    }
+
+    pub async fn warn_of_withdrawal(&self) -> Result<()> {
+        if self.summary.awaitsFunding
+            && let Some(Waiting { to, .. }) = self.firm().due().await?.withdrawal
+        {
+            self.output.warn(format!(
+                "a withdrawal to {to} is unfinished. The next `pay` or `release` pays it out, and `withdraw 0` calls it off"
+            ));
+        }
+        Ok(())
     }
 
     /// Nobody can read their sum until the firm has taken them in.
@@ -37,6 +49,7 @@ impl Office<'_> {
         if self.summary.token.is_zero() || self.is_approver() {
             return Ok(());
         }
+        self.earlier_proposal()?;
         self.employer.take_deposits().await?;
         let Some(asked) = total else { return Ok(()) };
         self.employer.check_funds(asked).await.map_err(|error| match error {
@@ -56,16 +69,15 @@ impl Office<'_> {
         }
         let amount = u64::try_from(Micros::from(cents).0)
             .map_err(|_| Exit::BadInput.because(format!("no token can hold {cents}")))?;
-        // Its hash is public, so it may hold nothing that the deposit does not show anyway.
-        let once = match reference {
-            "" => format!("deposit of {amount} at {firm}"),
-            _ => format!("deposit at {firm}: {reference}"),
-        };
+        let (once, _) = self.employer.deposit_reference(cents, reference).await?;
         let token =
             Token::open(client, self.summary.token).await.map_err(of_token)?.with_timeout(party.timeout());
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
-        let outcome = account.make(Movement::Wrap, firm, amount, &once).await.map_err(of_token)?;
+        let outcome = account
+            .deposit(firm, amount, &once, &[self.summary.officers.employer, self.summary.officers.approver])
+            .await
+            .map_err(of_token)?;
         self.employer.take_deposits().await.map_err(|error| {
             Exit::Unknown.because(format!(
                 "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"
@@ -92,8 +104,13 @@ impl Office<'_> {
 
     pub async fn withdraw(&self, cents: Cents, to: Option<Address>, reference: &str) -> Result<()> {
         self.require_token()?;
-        let to = to.unwrap_or(self.firm().employers_purse().await?);
-        let when = self.pay_out(Withdrawal { cents, to, reference: reference.into() }).await?;
+        self.host.wait_for_earlier().await?;
+        if cents == Cents(0) {
+            return self.call_off().await;
+        }
+        let (to, replaces) =
+            (to.unwrap_or(self.firm().employers_purse().await?), self.firm().due().await?.withdrawal);
+        let when = self.pay_out(Withdrawal { cents, to, reference: reference.into(), replaces }).await?;
         let done = match when {
             None => return Ok(()),
             Some(When::Now) => format!("{cents} went to {to}, in the firm's token."),
@@ -104,28 +121,47 @@ impl Office<'_> {
         self.output.result(&Done { done, when })
     }
 
+    /// Either officer may, alone.
+    async fn call_off(&self) -> Result<()> {
+        let seen = self.firm().due().await?.withdrawal;
+        // One may still be on its way to the ledger.
+        self.employer.void_approvals().await?;
+        let done = match seen.or(self.firm().due().await?.withdrawal) {
+            Some(waiting) => {
+                self.employer.call_off(waiting).await?;
+                let _ = self.employer.leave_proof().await;
+                format!("The withdrawal to {} is called off, and back in the treasury.", waiting.to)
+            }
+            None => "No withdrawal was waiting, and none that was approved until now can be sent.".into(),
+        };
+        self.output.result(&Done { done, when: Some(When::Now) })
+    }
+
     /// `None` for the second approver, who only signs.
     async fn pay_out(&self, withdrawal: Withdrawal) -> Result<Option<When>> {
         if !self.is_approver() {
-            self.host.wait_for_earlier().await?;
             if self.employer.has_withdrawn(&withdrawal).await? {
                 return Ok(Some(When::Before));
             }
-            let now = self.firm().summary().await?;
-            if now.fundedRuns != now.runs {
+            if !self.firm().due().await?.runs.is_empty() {
+                self.warn_of_withdrawal().await?;
                 return Err(Exit::Refused
                     .because("nothing was sent: the payments that are due must be released first"));
             }
-            self.employer.take_deposits().await?;
+            if self.employer.has_deposits().await?
+                && self.employer.funds().await?.free() < withdrawal.cents.into()
+            {
+                self.take_deposits_for(None).await?;
+            }
         }
-        if self.apply(&Job::Withdraw(withdrawal.clone())).await?.is_none() {
+        let sent = self.apply(&Job::Withdraw(withdrawal.clone())).await?;
+        if let Some(other) = withdrawal.replaces.filter(|_| sent.as_ref().is_none_or(|it| it.steps != 0)) {
+            self.output.warn(format!("this calls off the unfinished withdrawal to {}", other.to));
+        }
+        if sent.is_none() {
             return Ok(None);
         }
-        let fund = async {
-            self.employer.fund_unless_due().await?;
-            self.employer.has_withdrawn(&withdrawal).await
-        };
-        let cause = match fund.await {
+        let cause = match self.employer.pay_out(&withdrawal).await {
             Ok(true) => return Ok(Some(When::Now)),
             Ok(false) => "the firm has changed meanwhile".into(),
             Err(Error::TreasuryShort(lack)) => format!("the treasury lacks {lack}"),
@@ -170,14 +206,15 @@ impl Office<'_> {
         if self.summary.token.is_zero() || self.is_approver() {
             return;
         }
-        let cause = match self.employer.fund_unless_due().await {
+        let _ = self.employer.leave_proof().await;
+        let cause = match self.employer.fund_limits().await {
             Ok(true) => return,
-            Ok(false) => "payments are due".into(),
+            Ok(false) => "payments are due, or a withdrawal is unfinished".into(),
             Err(Error::TreasuryShort(lack)) => format!("the treasury lacks {lack}"),
             Err(error) => error.to_string(),
         };
         self.output.warn(format!(
-            "a new credit limit is set aside from the treasury, and cannot be drawn on until the next `pay` or \
+            "any new credit limit is set aside from the treasury, and cannot be drawn on until the next `pay` or \
              `release`: {cause}"
         ));
     }

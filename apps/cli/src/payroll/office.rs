@@ -7,9 +7,7 @@ use jiff::Timestamp;
 use veilpay_client::Work;
 use veilpay_node::whole_file;
 use veilpay_payroll::{Error as HostError, Native};
-use veilpay_payroll_client::{
-    Employer, Error, Firm, Job, Prepared, Progress, Proposal, Sent, abi::Views::Summary,
-};
+use veilpay_payroll_client::{Employer, Firm, Job, Progress, Proposal, Sent, Submitted, abi::Views::Summary};
 
 use super::{
     command::QuotaArg,
@@ -17,9 +15,6 @@ use super::{
     results::{Done, Forecast},
 };
 use crate::{exit::Exit, output::Output};
-
-/// For a job that is sent at once.
-const VALID_S: u64 = 3_600;
 
 /// A firm, for one of its two officers.
 pub struct Office<'a> {
@@ -79,20 +74,12 @@ impl<'a> Office<'a> {
             return self.countersign(job).await.map(|()| None);
         }
         self.host.wait_for_earlier().await?;
-        let prepared = match self.summary.officers.approver.is_zero() {
-            true if self.at.proposal.is_some() => return Err(no_approver()),
-            true => self.employer.prepare(job, VALID_S).await?,
-            false => self.propose(job).await?,
-        };
-        if self.reviewed.take().is_some_and(|it| it != prepared.proposal.terms_version)
-            && prepared.steps() != 0
-        {
-            return Err(Exit::Refused.because(
-                "nothing was sent: the staff or the terms changed during the review; run this again",
-            ));
-        }
+        let earlier = self.earlier_proposal()?;
         let first_final = Cell::new(None);
         let report = |Progress { done, total }| {
+            if done == 0 {
+                return;
+            }
             // Steps become final a block at a time, so only a second or more tells a pace.
             let (since, done_then) = first_final.get().unwrap_or((Instant::now(), done));
             first_final.set(Some((since, done_then)));
@@ -106,7 +93,10 @@ impl<'a> Office<'a> {
                 self.output.progress(format!("{done} of {total} batches are final{left}"));
             }
         };
-        let sent = self.employer.send(job, &prepared, report).await?;
+        let sent = match self.employer.submit(job, earlier, self.reviewed.take(), report).await? {
+            Submitted::Sent(sent) => sent,
+            Submitted::Proposed(prepared) => return self.propose(&prepared.proposal).map(|()| None),
+        };
         if matches!(job, Job::Hire { .. } | Job::SetTerms(_)) {
             self.fund_limits().await;
         }
@@ -124,27 +114,12 @@ impl<'a> Office<'a> {
         Ok(())
     }
 
-    /// Voids every approval that is held up on its way to the ledger, by a change that changes nothing.
-    pub async fn void_approvals(&self) -> Result<Option<Sent>> {
-        let name =
-            if self.is_approver() { self.read_proposal()?.firm_name } else { self.employer.name().await? };
-        self.apply(&Job::Name(name)).await
-    }
-
-    /// For a job whose opposite may be held up. Were it only found to be done, that could still undo it.
-    pub async fn apply_for_good(&self, job: &Job) -> Result<Option<Sent>> {
-        match self.apply(job).await? {
-            Some(sent) if sent.steps == 0 && self.summary.officers.approver.is_zero() => {
-                self.void_approvals().await?;
-                self.apply(job).await
-            }
-            applied => Ok(applied),
-        }
-    }
-
     pub async fn cancel(&self, file: &Path) -> Result<()> {
         self.employer.cancel(&read(file)?.ok_or_else(|| no_proposal(file))?).await?;
-        self.output.result(&Done::new("Nothing more of that proposal can be sent.".into()))
+        self.warn_of_withdrawal().await?;
+        self.output.result(&Done::new(
+            "Nothing more of that proposal can be sent, and any withdrawal of it that was not paid out is called off.".into(),
+        ))
     }
 
     /// Warns if the firm's quota does not cover `work`. Says whether that is all that was asked for.
@@ -159,24 +134,20 @@ impl<'a> Office<'a> {
         Ok(quota.check_quota)
     }
 
-    /// Gives the job once the file has its countersignature.
-    async fn propose(&self, job: &Job) -> Result<Prepared> {
-        let (file, approver) = (self.proposal_file()?, self.summary.officers.approver);
-        let mut earlier = None;
-        if let Some(proposal) = read(file)? {
-            match self.employer.resume(job, proposal).await {
-                Ok(prepared) if !prepared.proposal.countersignature.is_empty() => return Ok(prepared),
-                Ok(prepared) => earlier = Some(prepared),
-                Err(Error::OtherProposal | Error::ProposalOfOtherFirm(_)) => {}
-                Err(error) => return Err(error.into()),
-            }
+    /// What `--proposal` holds. Fails if the firm needs that option and lacks it, or the other way round.
+    pub fn earlier_proposal(&self) -> Result<Option<Proposal>> {
+        match self.summary.officers.approver.is_zero() {
+            true if self.at.proposal.is_some() => Err(no_approver()),
+            true => Ok(None),
+            false => read(self.proposal_file()?),
         }
-        if earlier.is_none() {
-            let prepared = self.employer.prepare(job, Proposal::VALID_S).await?;
-            if prepared.steps() == 0 {
-                return Ok(prepared);
-            }
-            write(file, &prepared.proposal)?;
+    }
+
+    fn propose(&self, proposal: &Proposal) -> Result<()> {
+        let (file, approver) = (self.proposal_file()?, self.summary.officers.approver);
+        // The approver may have signed that very file meanwhile.
+        if read(file)?.is_none_or(|it| !it.is_same(proposal)) {
+            write(file, proposal)?;
         }
         Err(Exit::Delayed.because(format!(
             "nothing was sent: {} waits for {approver}, who approves it with the same command. Then run this again. \

@@ -34,20 +34,48 @@ pub async fn set(
     consents: &[Bytes],
     output: Output,
 ) -> Result<()> {
+    let (host, (reader, consents)) = (at.party.host().await?, read_consents(next.employer, consents)?);
     let is_done = async || {
         let now = firm.summary().await?.officers;
-        anyhow::Ok((now.employer, now.approver) == (next.employer, next.approver.unwrap_or_default()))
+        let wanted = (next.employer, next.approver.unwrap_or_default(), reader.unwrap_or(now.reader));
+        anyhow::Ok((now.employer, now.approver, now.reader) == wanted)
     };
-    at.party.host().await?.wait_for_earlier().await?;
-    // An employer who is alone sends it anyway, which voids a handover that is held up on its way.
-    if next.approver.is_none() || !is_done().await? {
-        match async { Office::open(firm.clone(), at, output).await?.set_officers(next, consents).await }.await
+    host.wait_for_earlier().await?;
+    // A handover may be held up on its way. A key that has left office can do nothing about that.
+    if is_done().await? && [Some(next.employer), next.approver].contains(&Some(host.actor())) {
+        Employer::new(firm.clone()).void_approvals().await?;
+    }
+    if !is_done().await? {
+        match async {
+            Office::open(firm.clone(), at, output).await?.set_officers(next, reader, consents).await
+        }
+        .await
         {
             Err(error) if matches!(exit_of(&error), Exit::BadInput | Exit::Refused) && is_done().await? => {}
             outcome => return outcome,
         }
     }
+    let reader = firm.summary().await?.officers.reader;
+    if host.actor() == next.employer && host.reader() != reader {
+        output.warn(format!(
+            "{reader} still reads for the firm. To read with this key, give its own consent as --consent"
+        ));
+    }
     output.result(&Done::new(describe(next)))
+}
+
+/// The reader that the employer's consent names, if that is among them, and each signature by its signer.
+fn read_consents(employer: Address, given: &[Bytes]) -> Result<(Option<Address>, BTreeMap<Address, Bytes>)> {
+    let (mut reader, mut consents) = (None, BTreeMap::new());
+    for consent in given {
+        let bad =
+            || Exit::BadInput.because(format!("{consent} is not what `veilpay payroll consent` prints"));
+        let (signer, rest) = consent.split_first_chunk().ok_or_else(bad)?;
+        let (its_reader, signature) = rest.split_first_chunk().ok_or_else(bad)?;
+        reader = reader.or((Address::new(*signer) == employer).then_some(Address::new(*its_reader)));
+        consents.insert(Address::new(*signer), Bytes::copy_from_slice(signature));
+    }
+    Ok((reader, consents))
 }
 
 fn describe(OfficerArgs { employer, approver }: &OfficerArgs) -> String {
@@ -59,18 +87,11 @@ impl Office<'_> {
     async fn set_officers(
         &self,
         next @ &OfficerArgs { employer, approver }: &OfficerArgs,
-        given: &[Bytes],
+        reader: Option<Address>,
+        consents: BTreeMap<Address, Bytes>,
     ) -> Result<()> {
         let now = &self.summary.officers;
-        let (mut reader, mut consents) = ((employer == now.employer).then_some(now.reader), BTreeMap::new());
-        for consent in given {
-            let bad =
-                || Exit::BadInput.because(format!("{consent} is not what `veilpay payroll consent` prints"));
-            let (signer, rest) = consent.split_first_chunk().ok_or_else(bad)?;
-            let (its_reader, signature) = rest.split_first_chunk().ok_or_else(bad)?;
-            reader = reader.or((Address::new(*signer) == employer).then_some(Address::new(*its_reader)));
-            consents.insert(Address::new(*signer), Bytes::copy_from_slice(signature));
-        }
+        let reader = reader.or((employer == now.employer).then_some(now.reader));
         let lacks_consent = |it: &Address| *it != now.employer && !consents.contains_key(it);
         let (None, Some(reader)) = ([employer].iter().chain(&approver).find(|it| lacks_consent(it)), reader)
         else {
@@ -79,10 +100,10 @@ impl Office<'_> {
                  with the same addresses. Give what that prints as --consent",
             ));
         };
-        if employer != now.employer {
+        if reader != now.reader {
             self.output.warn(format!(
                 "the present key keeps all that it could read, and its quota pays until `veilpay payroll sponsor` names \
-                 another. {reader} reads from now on, but not the registers of earlier runs, so save those first"
+                 another. {reader} reads from now on, and any unfinished withdrawal is called off"
             ));
         }
         self.change(&Job::Officers { employer, approver, reader, consents }, describe(next)).await

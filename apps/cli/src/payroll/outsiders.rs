@@ -106,7 +106,7 @@ impl Office<'_> {
 
     pub async fn grant_taxes(&self, authority: Address, file: &FileArgs, year: Option<u16>) -> Result<()> {
         let (all, year) = (file.read(Layout::workers)?, year.unwrap_or(self.summary.year));
-        self.warn_of_due_pay(year);
+        self.warn_of_due_pay(year).await?;
         if self.apply(&Job::GrantTaxes { authority, year, workers: all.clone() }).await?.is_none() {
             return Ok(());
         }

@@ -1,7 +1,7 @@
 //! Paying a file, and what can be done while its payments are due.
 
 use alloy_primitives::aliases::U24;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use veilpay_client::Work;
 use veilpay_payroll::{Outcome, contract::PAYMENT, sheet::Layout};
 use veilpay_payroll_client::{
@@ -24,6 +24,8 @@ use crate::exit::Exit;
 /// What an itemised payment takes from the firm's quota (`Recipe.sol`).
 const ITEMISED: Work = Work { adds: 32, muls: 8, inputs: 9 };
 
+const PROVING: &str = "Proving that the treasury covers the payments";
+
 impl Office<'_> {
     pub async fn pay(
         &self,
@@ -35,7 +37,8 @@ impl Office<'_> {
         quota: &QuotaArg,
     ) -> Result<()> {
         let sheet = file.read(Layout::payments)?;
-        let (size, payday) = (sheet.rows.len(), Payday { period, label, rows: sheet.rows.clone() });
+        let (size, payday) =
+            (sheet.rows.len(), Payday { period, label, is_held: hold, rows: sheet.rows.clone() });
         let mut to_cover = None;
         if !self.is_approver() {
             self.begin_review().await?;
@@ -47,7 +50,10 @@ impl Office<'_> {
                 return Ok(());
             }
             if !hold && work != Work::default() {
-                self.refuse_other_due(&period, "nothing was sent", Exit::BadInput).await?;
+                self.employer
+                    .check_release(&payday)
+                    .await
+                    .map_err(|it| advise(it, "nothing was sent", Exit::BadInput))?;
             }
             if review.dry_run || work != Work::default() || sheet.states_salaries() {
                 let mut found = self.employer.review_pay(period, &sheet).await?;
@@ -66,17 +72,17 @@ impl Office<'_> {
         if review.dry_run {
             return self.rehearse(&Job::Pay(payday)).await;
         }
+        self.warn_of_withdrawal().await?;
         self.take_deposits_for(to_cover).await?;
-        let Some(sent) = self.apply(&Job::Pay(payday)).await? else { return Ok(()) };
-        let is_due = self.due_periods().await?.iter().any(|it| it.is_same(&period));
-        if is_due && !hold {
-            self.refuse_other_due(&period, "the payments are due, but not paid", Exit::Refused).await?;
-            self.fund().await?;
+        let Some(sent) = self.apply(&Job::Pay(payday.clone())).await? else { return Ok(()) };
+        if !hold {
+            self.output.progress(PROVING);
         }
-        let verb = if is_due && hold { "Due, and not yet paid:" } else { "Paid" };
+        let is_paid = self.employer.release_file(&payday, &sent).await.map_err(unreleased)?;
+        let verb = if is_paid { "Paid" } else { "Due, and not yet paid:" };
         let now = sent.payments;
         self.output.result(&Counted { verb, outcome: Outcome { now, before: size - now, left_out: 0 } })?;
-        if is_due && hold {
+        if !is_paid {
             self.output.progress(
                 "`veilpay payroll register` lists them, `reverse` takes one back, and `release` pays them.",
             );
@@ -86,15 +92,17 @@ impl Office<'_> {
 
     pub async fn release(&self) -> Result<()> {
         self.host.wait_for_earlier().await?;
-        self.employer.take_deposits().await?;
-        let periods = self.due_periods().await?;
-        self.employer.lift_holds().await?;
-        self.fund().await?;
-        let periods: Vec<_> = periods.iter().map(PayPeriod::to_string).collect();
-        self.output.result(&Done::new(match periods.is_empty() {
+        let due = self.firm().due().await?;
+        self.output.progress(PROVING);
+        self.employer.release(&due).await.map_err(unreleased)?;
+        let periods: Vec<_> = due.periods().iter().map(PayPeriod::to_string).collect();
+        let paid = match periods.is_empty() {
             true => "No payment was due.".into(),
             false => format!("Paid all that was due for {}.", periods.join(" and for ")),
-        }))
+        };
+        let withdrawn =
+            due.withdrawal.map(|it| format!(" The withdrawal that was waiting went to {}.", it.to));
+        self.output.result(&Done::new(paid + &withdrawn.unwrap_or_default()))
     }
 
     /// The same words always mean the same payment, so that no repeat takes back its correction.
@@ -124,45 +132,31 @@ impl Office<'_> {
     }
 
     pub async fn abandon(&self) -> Result<()> {
-        if self.void_approvals().await?.is_none() {
-            return Ok(());
-        }
+        self.host.wait_for_earlier().await?;
+        self.employer.void_approvals().await?;
         self.output.result(&Done::new(
             "No run that was approved until now pays anybody more. Paying a file again pays those whom it has not. \
              `veilpay payroll release` pays what is due."
                 .into(),
         ))
     }
+}
 
-    async fn fund(&self) -> Result<()> {
-        self.output.progress("Proving that the treasury covers the payments");
-        match self.employer.fund().await {
-            Err(short @ Error::TreasuryShort(_)) => Err(Exit::Refused
-                .because(format!("{short}. Deposit that with `veilpay payroll fund`, and run this again"))),
-            funded => funded.context("the payments are due, but not paid as far as is known"),
-        }
+fn unreleased(error: Error) -> anyhow::Error {
+    match error {
+        Error::TreasuryShort(_) => Exit::Refused
+            .because(format!("{error}. Deposit that with `veilpay payroll fund`, and run this again")),
+        Error::OthersDue(_) => advise(error, "the payments are due, but not paid", Exit::Refused),
+        Error::Lines(_) | Error::NotAsInFile(_) => error.into(),
+        _ => anyhow::Error::from(error).context("the payments are due, but not paid as far as is known"),
     }
+}
 
-    /// Funding pays all that is due, so it would also end another run's hold.
-    async fn refuse_other_due(&self, period: &PayPeriod, state: &str, exit: Exit) -> Result<()> {
-        match self.due_periods().await?.into_iter().find(|other| !other.is_same(period)) {
-            None => Ok(()),
-            Some(other) => Err(exit.because(format!(
-                "{state}: payments for {other} are due, and would be paid with these. `veilpay payroll release` pays \
-                 all that is due, and `--hold` leaves these due too"
-            ))),
-        }
-    }
-
-    async fn due_periods(&self) -> Result<Vec<PayPeriod>> {
-        let (summary, mut periods) = (self.firm().summary().await?, Vec::<PayPeriod>::new());
-        for number in summary.fundedRuns.to::<u32>() + 1..=summary.runs.to() {
-            let run = self.firm().run(number).await?;
-            let period = PayPeriod::of(&run);
-            if run.payments != 0 && !periods.iter().any(|it| it.is_same(&period)) {
-                periods.push(period);
-            }
-        }
-        Ok(periods)
+fn advise(error: Error, state: &str, exit: Exit) -> anyhow::Error {
+    match error {
+        Error::OthersDue(_) => exit.because(format!(
+            "{state}: {error}. `veilpay payroll release` pays all that is due, and `--hold` leaves these due too"
+        )),
+        other => other.into(),
     }
 }

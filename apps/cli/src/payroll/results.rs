@@ -53,12 +53,20 @@ pub struct Treasury {
     /// Only in a firm with a token.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub set_aside: Option<Micros>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub withdrawing: Option<Micros>,
 }
 
 impl fmt::Display for Treasury {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let funds = Funds { treasury: self.treasury, set_aside: self.set_aside.unwrap_or_default() };
-        write!(f, "The treasury is {funds}.")
+        let Self { treasury, set_aside, withdrawing } = *self;
+        write!(
+            f,
+            "The treasury is {}.",
+            Funds { treasury, set_aside: set_aside.unwrap_or_default(), withdrawing }
+        )?;
+        withdrawing
+            .map_or(Ok(()), |it| write!(f, " Another {it} has left it, for a withdrawal that is unfinished."))
     }
 }
 

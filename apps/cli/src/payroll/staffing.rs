@@ -51,7 +51,7 @@ impl Office<'_> {
         if review.dry_run {
             return self.rehearse(&job).await;
         }
-        let sent = if takes_back { self.apply_for_good(&job).await? } else { self.apply(&job).await? };
+        let sent = self.apply(&job).await?;
         let Some(now) = sent.map(|sent| sent.hires) else { return Ok(()) };
         self.output
             .result(&Counted { verb: "Hired", outcome: Outcome { now, before: size - now, left_out: 0 } })
@@ -87,7 +87,7 @@ impl Office<'_> {
     }
 
     pub async fn dismiss(&self, worker: Address) -> Result<()> {
-        if self.apply_for_good(&Job::Dismiss(vec![worker])).await?.is_none() {
+        if self.apply(&Job::Dismiss(vec![worker])).await?.is_none() {
             return Ok(());
         }
         self.output.result(&Done::new(match self.firm().worker(worker).await?.advances {
@@ -109,7 +109,7 @@ impl Office<'_> {
         if review.dry_run {
             return self.rehearse(&Job::Dismiss(workers)).await;
         }
-        if self.apply_for_good(&Job::Dismiss(workers)).await?.is_none() {
+        if self.apply(&Job::Dismiss(workers)).await?.is_none() {
             return Ok(());
         }
         self.output.result(&Done::new(format!(

@@ -132,6 +132,9 @@ pub struct Summary {
     paid_in_latest_run: u32,
     unpaid_in_latest_run: usize,
     has_payments_due: bool,
+    /// The recipient of a withdrawal that is unfinished.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    withdrawing_to: Option<Address>,
     token: Option<Address>,
     /// Of the four withholdings, the garnishments and the other deductions.
     payees: Option<[Address; 6]>,
@@ -140,8 +143,7 @@ pub struct Summary {
 impl Summary {
     pub async fn of(firm: &Firm<Native>) -> Result<Self> {
         let (it, mut runs) = (firm.summary().await?, firm.runs().await?);
-        let has_payments_due =
-            runs.iter().any(|(number, run)| *number > it.fundedRuns.to() && run.payments != 0);
+        let due = firm.due().await?;
         let latest_period = runs.last().map(|(_, run)| PayPeriod::of(run));
         runs.retain(|(_, run)| latest_period.is_some_and(|it| it.is_same(&PayPeriod::of(run))));
         let named = |address: Address| (!address.is_zero()).then_some(address);
@@ -168,7 +170,8 @@ impl Summary {
                 Some(period) => firm.unpaid(&period).await?.len(),
                 None => 0,
             },
-            has_payments_due,
+            has_payments_due: !due.runs.is_empty(),
+            withdrawing_to: due.withdrawal.map(|it| it.to),
         })
     }
 }
@@ -300,6 +303,12 @@ impl fmt::Display for Summary {
         self.token.map_or(Ok(()), |token| writeln!(f, "Pays in     {token}"))?;
         for (payee, (line, _)) in self.payees.iter().flatten().zip(&LABELS[1..]) {
             writeln!(f, "  {line:<17} to {payee}")?;
+        }
+        if let Some(to) = self.withdrawing_to {
+            writeln!(
+                f,
+                "UNFINISHED  A withdrawal to {to}. `release` pays it out, and `withdraw 0` calls it off."
+            )?;
         }
         let Some(period) = self.latest_period else { return writeln!(f, "Latest run  none yet") };
         write!(f, "Latest run  {}, for {period}, with {} paid", self.latest_run, self.paid_in_latest_run)?;

@@ -22,13 +22,19 @@ impl<H: Host> Employer<H> {
 
     /// The treasury, and the part of it that is set aside for advances, as of one block.
     pub async fn funds(&self) -> Result<Funds, Error> {
-        let summary = self.firm.summary().await?;
+        let (due, summary) = self.firm.due_and_summary().await?;
         let open = async |handle: B256| match handle.is_zero() {
             true => Ok(Micros(0)),
             false => self.firm.open_list(summary.officers.reader, &[handle]).await.map(|it| Micros(it[0])),
         };
         let (treasury, set_aside) = futures::try_join!(open(summary.treasury), open(summary.reserved))?;
-        Ok(Funds { treasury, set_aside })
+        let withdrawing = match due.withdrawal {
+            Some(it) if self.firm.has_granted(summary.officers.reader, &[it.amount]).await? => {
+                Some(open(it.amount).await?)
+            }
+            _ => None,
+        };
+        Ok(Funds { treasury, set_aside, withdrawing })
     }
 
     /// Fails unless so much can be paid or withdrawn.

@@ -7,7 +7,7 @@ use veilpay_payroll_rules::Micros;
 
 use super::Employer;
 use crate::{
-    Error, Host, Opening,
+    Due, Error, Host, Opening,
     abi::{Contract, Contract::ContractErrors as Refusal, Fundings::Witness, Run, Views::Summary},
     bindings,
     firm::{decode, events},
@@ -24,18 +24,10 @@ impl<H: Host> Employer<H> {
         self.fund_as_of(&self.firm.summary().await?).await
     }
 
-    /// Lifts every hold, as an officer, so that a funding can pay those runs.
-    pub async fn lift_holds(&self) -> Result<(), Error> {
-        match self.firm.dues().await?.filter(|it| !it.heldRuns.is_empty()) {
-            Some(dues) => self.send_as_officer(Contract::releaseCall { version: dues.version }).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Funds a backed firm's new credit limits and its withdrawal. Gives `false` instead if that would pay a due run.
-    pub async fn fund_unless_due(&self) -> Result<bool, Error> {
-        let summary = self.firm.summary().await?;
-        if summary.fundedRuns != summary.runs {
+    /// Funds a backed firm's new credit limits. Gives `false` instead if that would also pay what is due.
+    pub async fn fund_limits(&self) -> Result<bool, Error> {
+        let (due, summary) = self.firm.due_and_summary().await?;
+        if due != Due::default() {
             return Ok(!summary.awaitsFunding);
         }
         self.fund_as_of(&summary).await.map(|()| true)
@@ -47,14 +39,15 @@ impl<H: Host> Employer<H> {
         if is_done(summary) {
             return Ok(());
         }
-        match self.prove_treasury(summary).await {
+        match async { self.finalize_funding(self.request_funding(summary).await?).await }.await {
             // Another clerk has funded the same runs. Any other change is not for this call to make final.
             Err(Error::Refused(Refusal::StaleTreasury(_))) if is_done(&self.firm.summary().await?) => Ok(()),
             outcome => outcome,
         }
     }
 
-    async fn prove_treasury(&self, summary: &Summary) -> Result<(), Error> {
+    /// Gives the checks, which are zero if the treasury covers all that is due.
+    pub(super) async fn request_funding(&self, summary: &Summary) -> Result<Vec<B256>, Error> {
         let (firm, basis) = (&self.firm, summary.treasury);
         let open = async |handle: B256| match handle.is_zero() {
             true => Ok(Sum::new(handle, &[])),
@@ -72,7 +65,11 @@ impl<H: Host> Employer<H> {
 
         let logs = firm.send(Contract::requestFundingCall { basis, witnesses }).await?;
         let requested = events::<Contract::FundingRequested>(firm.address(), &logs).next();
-        let requested = requested.ok_or(Error::NotAFirm(firm.address()))?.checks.into_iter();
+        Ok(requested.ok_or(Error::NotAFirm(firm.address()))?.checks)
+    }
+
+    pub(super) async fn finalize_funding(&self, checks: Vec<B256>) -> Result<(), Error> {
+        let (firm, requested) = (&self.firm, checks.into_iter());
         let (checks, signatures) =
             try_join_all(requested.map(|it| firm.zero(Some(it)))).await?.into_iter().unzip();
         firm.send(Contract::finalizeFundingCall { checks, signatures }).await.map(drop)

@@ -11,23 +11,26 @@ mod money;
 mod outsiders;
 mod paying;
 mod register;
+mod releasing;
 mod reviews;
 mod steps;
+mod submitting;
 mod vetting;
 mod years;
 
-use std::cell::Cell;
+use std::{cell::Cell, collections::BTreeSet};
 
 use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::SolCall;
 use futures::{StreamExt, stream};
 use veilpay_payroll_rules::sheet::{Row, SheetError};
 
-pub use self::{paying::Paid, register::StaffMember, years::YearLine};
+pub use self::{paying::Paid, register::StaffMember, submitting::Submitted, years::YearLine};
 use crate::{
     Error, Firm, Founding, Host, HostError, Intent, Job, Message, Prepared, Progress, Proposal,
     abi::Contract,
     approval::Tree,
+    bindings::Digest,
     firm::{VALIDITY_S, events},
     message::PayrollOffice,
     secret::Secret,
@@ -43,12 +46,14 @@ pub struct Employer<H> {
 }
 
 /// What a job's own transactions did. Another clerk may have done the rest meanwhile.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct Sent {
     pub steps: usize,
     pub hires: usize,
     pub payments: usize,
+    /// The payments that were found to be as a pay file says, whoever made them.
+    confirmed: BTreeSet<Digest>,
 }
 
 impl<H: Host> Employer<H> {
@@ -138,6 +143,7 @@ impl<H: Host> Employer<H> {
         if Tree::new(&steps).root() != proposal.root {
             return Err(Error::OtherProposal);
         }
+        self.refuse_dead(&proposal, steps.len()).await?;
         Ok(Prepared { proposal, steps })
     }
 
@@ -157,26 +163,45 @@ impl<H: Host> Employer<H> {
         prepared: &Prepared,
         report: impl Fn(Progress),
     ) -> Result<Sent, Error> {
-        if prepared.steps() == 0 {
-            return Ok(Sent::default());
+        report(Progress { done: 0, total: prepared.steps() });
+        let mut sent = match prepared.steps() {
+            0 => Sent::default(),
+            _ => self.sign_and_send(job, prepared, report).await?,
+        };
+        if let Job::Pay(payday) = job {
+            sent.confirmed =
+                self.confirm(payday, self.digests_in(payday, prepared)?, prepared.steps()).await?;
         }
+        if sent.steps != 0 && !prepared.proposal.countersignature.is_empty() {
+            // The job is done in any case, and an approver who finds no proof is told so.
+            let _ = self.leave_proof().await;
+        }
+        Ok(sent)
+    }
+
+    async fn sign_and_send(
+        &self,
+        job: &Job,
+        prepared: &Prepared,
+        report: impl Fn(Progress),
+    ) -> Result<Sent, Error> {
         let officers = self.firm.summary().await?.officers;
         let countersignature = prepared.proposal.countersignature.clone();
         if !officers.approver.is_zero() && countersignature.is_empty() {
             return Err(Error::NeedsApprover(officers.approver));
         }
+        if let (Job::Withdraw(withdrawal), false) = (job, countersignature.is_empty()) {
+            // Days may have passed, and pay does not void a proposal.
+            self.check_withdrawal(withdrawal).await?;
+        }
         let signature = self.firm.host.sign(officers.employer, &self.message(&prepared.proposal)).await?;
         if let Job::Pay(payday) = job {
             self.cover_debts(payday, prepared).await?;
         }
-        let sent = self.send_steps(prepared, [signature, countersignature], report).await?;
-        if let Job::Pay(payday) = job {
-            self.confirm(payday, prepared).await?;
-        }
-        Ok(sent)
+        self.send_steps(prepared, [signature, countersignature], report).await
     }
 
-    /// Voids whatever of a proposal is not sent yet.
+    /// Voids whatever of a proposal is not sent yet, and calls off its withdrawal if that is not paid out yet.
     pub async fn cancel(&self, proposal: &Proposal) -> Result<(), Error> {
         self.vet_firm(proposal)?;
         self.send_as_officer(Contract::cancelCall { id: self.message(proposal).digest }).await
@@ -217,7 +242,12 @@ impl<H: Host> Employer<H> {
             Job::GrantAuditor { runs, .. } => self.carries_of_runs(runs).await,
             Job::GrantTaxes { year, workers, .. } => self.carries_of_years(*year, workers).await,
             Job::Officers { employer, approver, reader, consents } => {
-                let mut signatures = Vec::new();
+                let (now, mut signatures) = (self.firm.summary().await?.officers, Vec::new());
+                if (now.employer, now.approver, now.reader)
+                    == (*employer, approver.unwrap_or_default(), *reader)
+                {
+                    return Ok(signatures);
+                }
                 for officer in [Some(employer), approver.as_ref()].into_iter().flatten() {
                     let message =
                         self.consent(*employer, *approver, (officer == employer).then_some(*reader)).await?;

@@ -2,9 +2,15 @@
 
 use alloy_primitives::{B256, keccak256};
 use alloy_sol_types::SolCall;
+use veilpay_payroll_rules::{Cents, Micros};
 
 use super::Employer;
-use crate::{Backing, Error, Host, Proposal, Step, Withdrawal, abi::Contract, bindings, secret::Secret};
+use crate::{
+    Backing, Error, Host, HostError, Proposal, Step, Waiting, Withdrawal,
+    abi::{Contract, Contract::ContractErrors as Refusal, token},
+    bindings,
+    secret::Secret,
+};
 
 /// As in `Founding.sol`.
 const RESERVES_PER_CALL: u32 = 100;
@@ -21,10 +27,59 @@ impl<H: Host> Employer<H> {
 
     /// Adds them to the treasury, if there are any. No prompt.
     pub async fn take_deposits(&self) -> Result<(), Error> {
-        if self.has_deposits().await? {
-            self.firm.send(Contract::takeDepositsCall {}).await?;
+        if !self.has_deposits().await? {
+            return Ok(());
         }
-        Ok(())
+        match self.firm.host.sender() == self.reader().await? {
+            true => self.firm.send(Contract::takeDepositsCall {}).await.map(drop),
+            false => self.send_as_officer(Contract::takeDepositsCall {}).await,
+        }
+    }
+
+    /// The token's reference for a deposit, and whether any officer is known to have made that one.
+    pub async fn deposit_reference(&self, cents: Cents, reference: &str) -> Result<(String, bool), Error> {
+        let (to, summary) = (self.firm.address(), self.firm.summary().await?);
+        let amount = u64::try_from(Micros::from(cents).0).map_err(|_| Error::TooLarge)?;
+        // The token knows nothing of deposits from before the firm had it, and an approver cannot look for them.
+        if !reference.is_empty() && summary.officers.employer == self.firm.host.actor() {
+            match self.is_done(self.secret().await?.idempotency_key("deposit", cents, reference)).await {
+                Ok(true) | Err(Error::Refused(Refusal::ReferenceUsed(_))) => {
+                    return Err(Error::ReferenceOfBooks);
+                }
+                unused => unused?,
+            };
+        }
+        // Its hash is public, so it may hold nothing that the deposit does not show anyway.
+        let text = match reference {
+            "" => format!("deposit of {amount} at {to}"),
+            _ => format!("deposit at {to}: {reference}"),
+        };
+        match self
+            .firm
+            .view_at(summary.token, &[token::isDepositedCall { to, key: keccak256(&text), amount }])
+            .await
+        {
+            // The code of 0.2.0 keeps references only for each sender.
+            Err(Error::Host(HostError::Reverted(_))) => Ok((text, false)),
+            found => Ok((text, found?[0])),
+        }
+    }
+
+    /// Returns the withdrawal that was seen waiting to the treasury. Either officer may, whatever else is due.
+    pub async fn call_off(&self, seen: Waiting) -> Result<(), Error> {
+        self.send_as_officer(Contract::callOffWithdrawalCall { idempotencyKey: seen.key }).await
+    }
+
+    /// Pays out a withdrawal that waits, unless that would pay anything else. Says whether it is paid out.
+    pub async fn pay_out(&self, withdrawal: &Withdrawal) -> Result<bool, Error> {
+        let (key, due) = (withdrawal.key(self.secret().await?), self.firm.due().await?);
+        if due.runs.is_empty() && due.withdrawal.is_some_and(|it| it.key == key) {
+            match self.release(&due).await {
+                Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_))) => {}
+                released => released?,
+            }
+        }
+        self.is_done(key).await
     }
 
     /// Whether a funding has paid it out.
@@ -32,13 +87,14 @@ impl<H: Host> Employer<H> {
         self.is_done(withdrawal.key(self.secret().await?)).await
     }
 
-    /// One of nothing is always allowed, since that calls off another which was too large.
+    /// The one that it calls off comes back to the treasury first.
     pub(super) async fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Result<(), Error> {
-        let is_covered = self.check_funds(withdrawal.cents).await;
-        if withdrawal.cents.0 == 0 || self.is_requested(withdrawal.key(self.secret().await?)).await? {
-            return Ok(());
+        let (asked, funds) = (withdrawal.cents, self.funds().await?);
+        let is_covered = Micros::from(asked).0 <= funds.free().0 + funds.withdrawing.unwrap_or_default().0;
+        match is_covered || self.is_requested(withdrawal.key(self.secret().await?)).await? {
+            true => Ok(()),
+            false => Err(Error::OverTreasury { asked, funds }),
         }
-        is_covered
     }
 
     /// The steps are all alike, and each takes the next members.
@@ -71,9 +127,11 @@ impl<H: Host> Employer<H> {
         let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
         let mut step =
             Step::of(Contract::withdrawCall { idempotencyKey: key, to: withdrawal.to, cents }, None);
-        let waiting = self.firm.view(Contract::pendingWithdrawalCall {}).await?;
-        if !waiting.to.is_zero() {
-            let call_off = Contract::callOffWithdrawalCall { idempotencyKey: waiting.idempotencyKey };
+        if self.firm.due().await?.withdrawal != withdrawal.replaces {
+            return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
+        }
+        if let Some(waiting) = withdrawal.replaces {
+            let call_off = Contract::callOffWithdrawalCall { idempotencyKey: waiting.key };
             step.calls.insert(0, call_off.abi_encode().into());
         }
         Ok(vec![step])

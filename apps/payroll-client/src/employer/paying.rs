@@ -56,11 +56,10 @@ impl<H: Host> Employer<H> {
         let workers = self.firm.workers(&accounts).await?;
         let unpaid =
             |index: usize| (!workers[index].worker.isEmployed).then(|| "does not work for this firm".into());
-        Ok(self.compare(payday, &accounts, &BTreeSet::new(), unpaid).await??)
+        Ok(self.compare(payday, &accounts, &mut BTreeSet::new(), unpaid).await??)
     }
 
-    /// Another clerk may have paid some of the file meanwhile, or reversed some of it.
-    pub(super) async fn confirm(&self, payday: &Payday, prepared: &Prepared) -> Result<(), Error> {
+    pub(super) fn digests_in(&self, payday: &Payday, prepared: &Prepared) -> Result<BTreeSet<Digest>, Error> {
         let (network, period) = (self.firm.host.network(), payday.period.encode()?);
         let digests = inputs_in(prepared).into_iter().map(|(account, inputs)| {
             let handle = |input| {
@@ -68,31 +67,44 @@ impl<H: Host> Employer<H> {
             };
             bindings::digest(&inputs.iter().map(handle).collect::<Vec<_>>())
         });
-        let comparison = async {
-            let accounts = self.accounts(&payday.rows).await?;
-            self.compare(payday, &accounts, &digests.collect(), |_| Some("had its payment reversed".into()))
-                .await
-        };
-        let progress = Progress { done: prepared.steps(), total: prepared.steps() };
-        comparison
-            .await
-            .map_err(|cause| Error::Stopped { progress, cause: cause.into() })?
-            .map_err(Error::NotAsInFile)
+        Ok(digests.collect())
     }
 
-    /// Holds each row against what its worker has had. Payments with the digests in `own` are known to be right.
+    /// Another clerk may have paid some of the file meanwhile, or reversed some of it. Gives all that is known to be right.
+    pub(super) async fn confirm(
+        &self,
+        payday: &Payday,
+        mut known: BTreeSet<Digest>,
+        steps: usize,
+    ) -> Result<BTreeSet<Digest>, Error> {
+        let comparison = async {
+            let accounts = self.accounts(&payday.rows).await?;
+            self.compare(payday, &accounts, &mut known, |_| Some("had its payment reversed".into())).await
+        };
+        let progress = Progress { done: steps, total: steps };
+        match comparison.await {
+            Ok(Ok(())) => Ok(known),
+            Ok(Err(lines)) if steps == 0 => Err(Error::Lines(lines)),
+            Ok(Err(lines)) => Err(Error::NotAsInFile(lines)),
+            Err(cause) if steps == 0 => Err(cause),
+            Err(cause) => Err(Error::Stopped { progress, cause: cause.into() }),
+        }
+    }
+
+    /// Holds each row against what its worker has had. Payments with the digests in `own` are known to be right,
+    /// and those that prove right are added.
     async fn compare(
         &self,
         payday: &Payday,
         accounts: &[Address],
-        own: &BTreeSet<Digest>,
+        own: &mut BTreeSet<Digest>,
         unpaid: impl Fn(usize) -> Option<String>,
     ) -> Result<Result<(), SheetError>, Error> {
         let standings = self.firm.standings(&payday.period, accounts).await?;
-        let others =
-            standings.iter().map(|it| &it.entry).filter(|it| !it.run.is_zero() && !own.contains(&it.inputs));
-        let paid = self.amounts_of(others).await?;
-        Ok(refuse(payday.rows.iter().zip(&standings).enumerate().map(
+        let others = accounts.iter().copied().zip(&standings);
+        let others = others.filter(|(_, it)| !it.entry.run.is_zero() && !own.contains(&it.entry.inputs));
+        let paid = self.amounts_of(others.collect()).await?;
+        let verdict = refuse(payday.rows.iter().zip(&standings).enumerate().map(
             |(index, (row, Standing { daysPaid, entry, .. }))| {
                 let reason = match paid.get(&entry.inputs) {
                     _ if *daysPaid == 0 => unpaid(index),
@@ -109,7 +121,9 @@ impl<H: Host> Employer<H> {
                 };
                 (row, reason)
             },
-        )))
+        ));
+        own.extend(standings.iter().map(|it| it.entry.inputs).filter(|_| verdict.is_ok()));
+        Ok(verdict)
     }
 
     /// Proves what each payment to a worker in debt covers, unless that is known, as it is after an ordinary advance.
@@ -149,8 +163,12 @@ impl<H: Host> Employer<H> {
     }
 }
 
+/// `pay` and `payHeld` take the same arguments.
 fn inputs_in(prepared: &Prepared) -> BTreeMap<Address, Vec<Bytes>> {
-    let calls =
-        prepared.steps.iter().flat_map(|step| &step.calls).flat_map(|it| Contract::payCall::abi_decode(it));
+    let calls = prepared
+        .steps
+        .iter()
+        .flat_map(|step| &step.calls)
+        .flat_map(|it| Contract::payCall::abi_decode_raw(&it[4..]));
     calls.flat_map(|call| call.payments).map(|payment| (payment.account, payment.inputs)).collect()
 }

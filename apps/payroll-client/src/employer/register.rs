@@ -9,11 +9,14 @@ use serde::Serialize;
 use super::Employer;
 use crate::{
     Amounts, Error, Host, HostError, Lines, Names, PayPeriod, RegisterLine,
-    abi::{Contract, Entry, network::GrantedForever},
-    bindings::{Digest, digest},
+    abi::{Contract, Entry, Posting::Payment, Views::Standing, network::GrantedForever},
+    bindings::{self, Digest, digest},
     firm::{events, in_parallel},
     job::{ITEMISED_INPUTS, Inputs},
 };
+
+/// As many as an itemised step pays, since the call holds all of their inputs again.
+const SHOWN_PER_CALL: usize = 9;
 
 /// Somebody who was ever hired.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -49,12 +52,12 @@ impl<H: Host> Employer<H> {
         let staff = self.staff().await?;
         let standings =
             self.firm.standings(period, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
-        let indexes = BTreeMap::from_iter(
-            staff.iter().zip(&standings).map(|(it, standing)| (it.worker, standing.index)),
-        );
+        let payments =
+            staff.iter().map(|it| it.worker).zip(&standings).filter(|(_, it)| !it.entry.run.is_zero());
+        let indexes = BTreeMap::from_iter(payments.clone().map(|(worker, it)| (worker, it.index)));
+        let amounts = self.amounts_of(payments.collect()).await?;
         let mut paid: Vec<_> = staff.into_iter().zip(standings.into_iter().map(|it| it.entry)).collect();
         paid.retain(|(_, entry)| !entry.run.is_zero());
-        let amounts = self.amounts_of(paid.iter().map(|(_, entry)| entry)).await?;
         if let Some((member, _)) = paid.iter().find(|(_, entry)| !amounts.contains_key(&entry.inputs)) {
             return Err(Error::Unreadable(member.worker));
         }
@@ -89,8 +92,56 @@ impl<H: Host> Employer<H> {
         Ok(lines.collect())
     }
 
-    /// What these payments were made with, by digest. Those that this reader cannot open are missing.
+    /// What these workers' payments were made with, by digest. Those that the ledger has pruned are missing.
     pub(super) async fn amounts_of(
+        &self,
+        mut payments: Vec<(Address, &Standing)>,
+    ) -> Result<BTreeMap<Digest, Amounts>, Error> {
+        let mut found = self.amounts_granted(payments.iter().map(|(_, it)| &it.entry)).await?;
+        payments.retain(|(_, it)| !found.contains_key(&it.entry.inputs));
+        payments.sort_by_key(|(_, it)| it.entry.run);
+        let runs = payments.chunk_by(|(_, one), (_, other)| one.entry.run == other.entry.run);
+        let batches = runs.flat_map(|run| run.chunks(SHOWN_PER_CALL)).map(async |some| {
+            match self.amounts_anew(some).await {
+                Err(Error::Host(HostError::Pruned)) => Ok(Vec::new()),
+                shown => shown,
+            }
+        });
+        found.extend(in_parallel(batches).await?.into_iter().flatten());
+        Ok(found)
+    }
+
+    /// For payments of one run that were granted to a former reader. It takes a transaction, once.
+    async fn amounts_anew(&self, payments: &[(Address, &Standing)]) -> Result<Vec<(Digest, Amounts)>, Error> {
+        let (firm, reader, number) = (&self.firm, self.reader().await?, payments[0].1.entry.run.to());
+        let (run, network) = (firm.run(number).await?, firm.host.network());
+        let (period, mut lists) = (PayPeriod::of(&run).encode()?, Vec::new());
+        let mut call =
+            Contract::showPaymentsCall { year: run.year, indexes: Vec::new(), payments: Vec::new() };
+        for &(account, standing) in payments {
+            let inputs = firm.inputs_of(account, number, standing.index).await?;
+            let handle =
+                |input| bindings::handle(&network, firm.address(), bindings::pay(&period, account), input);
+            let list: Vec<_> = inputs.iter().map(handle).collect();
+            if !firm.has_granted(reader, &list).await? {
+                call.indexes.push(standing.index);
+                call.payments.push(Payment { account, inputs, ..Default::default() });
+            }
+            lists.push(list);
+        }
+        if !call.payments.is_empty() {
+            firm.send(call).await?;
+        }
+        in_parallel(
+            lists.iter().map(async |list| {
+                Ok((digest(list), Amounts::from_inputs(&firm.open_list(reader, list).await?)))
+            }),
+        )
+        .await
+    }
+
+    /// For those that were granted to this reader as they were made.
+    async fn amounts_granted(
         &self,
         entries: impl Iterator<Item = &Entry>,
     ) -> Result<BTreeMap<Digest, Amounts>, Error> {

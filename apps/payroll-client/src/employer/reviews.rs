@@ -74,7 +74,7 @@ impl<H: Host> Employer<H> {
     pub async fn review_pay(&self, period: PayPeriod, sheet: &Sheet<Pay>) -> Result<Review, Error> {
         self.refuse_crowd(&sheet.rows).await?;
         refuse(sheet.rows.iter().map(|row| (row, too_long("payslip note", &row.value.note))))?;
-        self.check_payday(&Payday { period, label: 0, rows: sheet.rows.clone() }).await?;
+        self.check_payday(&Payday { period, label: 0, is_held: false, rows: sheet.rows.clone() }).await?;
         let (summary, accounts) = (self.firm.summary().await?, self.accounts(&sheet.rows).await?);
         let members = self.firm.members().await?;
         let everyone: Vec<_> = members.iter().map(|member| member.account).collect();

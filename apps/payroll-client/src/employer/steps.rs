@@ -53,6 +53,13 @@ impl Step {
         Self::of(Contract::hireCall { hires, paidUntil: 0 }, gas)
     }
 
+    /// The same payments, under a hold. The two calls take the same arguments.
+    fn held(self) -> Self {
+        let calls =
+            self.calls.iter().map(|call| [&Contract::payHeldCall::SELECTOR, &call[4..]].concat().into());
+        Self { calls: calls.collect(), gas: self.gas }
+    }
+
     /// Makes payments of one kind.
     pub fn pay(period: Period, is_itemised: bool, label: u32, payments: Vec<Payment>) -> Self {
         let gas = if is_itemised { ITEMISED } else { REGULAR }.gas(payments.len());
@@ -246,13 +253,14 @@ impl<H: Host> Employer<H> {
         let (regular, itemised): (Vec<_>, Vec<_>) =
             payments.await?.into_iter().partition(|it| it.inputs.len() == 1);
 
-        let mut steps = Vec::new();
+        // Until the network has released holds, only clients keep them.
+        let (is_held, mut steps) = (payday.is_held && self.firm.dues().await?.is_some(), Vec::new());
         for (payments, is_itemised, batching) in [(regular, false, REGULAR), (itemised, true, ITEMISED)] {
             let step =
                 |batch: &[Payment]| Step::pay(period.clone(), is_itemised, payday.label, batch.to_vec());
             steps.extend(payments.chunks(batching.workers).map(step));
         }
-        Ok(steps)
+        Ok(if is_held { steps.into_iter().map(Step::held).collect() } else { steps })
     }
 
     async fn reversal_steps(

@@ -63,7 +63,7 @@ export const asWorker = (session: Session, reader?: LocalAccount, hiredAs?: Addr
 
 /** For an officer who reads nothing, and only signs. */
 export const asSigner = (session: Session) =>
-  asking<Pick<OfEmployer, 'countersign' | 'consent'>>(
+  asking<Pick<OfEmployer, 'countersign' | 'consent' | 'cancel'>>(
     wasm.as_employer,
     keysOf(session),
     session.firm,

@@ -62,6 +62,12 @@ export type Run = {
   booked_at: number
 }
 export type PaymentId = { run: number; index: number }
+/** These two have more fields, by which the client knows them again. */
+export type Waiting = { to: Address }
+export type Due = {
+  runs: { run: number; period: PayPeriod; payments: number }[]
+  withdrawal: Waiting | null
+}
 export type StaffMember = { worker: Address; name: string; is_employed: boolean; owes: boolean }
 export type Totals = {
   period: PayPeriod
@@ -121,7 +127,7 @@ type NewTerms = Record<'salary' | 'limit' | 'name', string | null>
 export type Job =
   | { name: string }
   | { deposit: { cents: string; reference: string; is_whole: boolean } }
-  | { withdraw: { cents: string; to: Address; reference: string } }
+  | { withdraw: { cents: string; to: Address; reference: string; replaces: Waiting | null } }
   | { adopt_token: Backing }
   | { hire: { rows: Row<Newcomer>[]; takes_back: boolean } }
   | { set_terms: Row<NewTerms>[] }
@@ -164,13 +170,17 @@ export type OfEmployer = {
   staff: [null, StaffMember[]]
   terms: [Address[], [salary: string, limit: string | null][]]
   debt: [Address, string | null]
-  treasury: [null, { treasury: string; set_aside: string }]
+  treasury: [null, { treasury: string; set_aside: string; withdrawing: string | null }]
   totals: [number, Totals]
   register: [PayPeriod, RegisterLine[]]
   years: [number, WorkerLines[]]
   outsiders: [null, Address[]]
-  fund: [null, null]
-  take_deposits: [null, null]
+  release: [Due, null]
+  call_off: [Waiting, null]
+  cancel: [Proposal, null]
+  deposit_reference: [[dollars: string, reference: string], [reference: string, isDone: boolean]]
+  /** Says whether there were any. */
+  take_deposits: [null, boolean]
   /** Says whether the outsider held anything. */
   revoke: [Address, boolean]
   apply: [[Order, reviewed: number | null], Applied]
@@ -181,6 +191,9 @@ export type OfEmployer = {
 export type OfAnyone = {
   summary: [null, Summary]
   runs: [null, Run[]]
+  due: [null, Due]
+  arrived: [token: Address, arrived: [dollars: string, secretCredits: number]]
+  employers_purse: [null, Address]
   unpaid: [PayPeriod, Address[]]
   keys: [Address, Pick<WorkerRecord, 'account' | 'owner' | 'reader'> | null]
   granted: [null, [run: number, block: number][]]

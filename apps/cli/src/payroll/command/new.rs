@@ -34,7 +34,7 @@ pub enum NewCommand {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Take tokens out of the treasury. It calls off an earlier withdrawal that was left unfinished
+    /// Take tokens out of the treasury. It calls off an earlier withdrawal that was left unfinished, and 0 does only that
     Withdraw {
         /// Such as 2500.00
         #[arg(value_name = "DOLLARS")]

@@ -61,9 +61,11 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             guard.after().await?;
             output.result(&Done::of_deposit(amount, restart, when))
         }
-        Command::Treasury { at } => {
-            output.result(&Treasury { treasury: at.employer().await?.treasury().await?, set_aside: None })
-        }
+        Command::Treasury { at } => output.result(&Treasury {
+            treasury: at.employer().await?.treasury().await?,
+            set_aside: None,
+            withdrawing: None,
+        }),
         Command::Hire { file, rehire, review, quota, batch, at } => {
             let mut sheet = file.read(Layout::hires)?;
             if rehire && guard.is_moving() {

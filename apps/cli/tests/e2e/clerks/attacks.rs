@@ -35,7 +35,7 @@ impl From<Desk> for Office {
 }
 
 /// Whoever has seen an approved step can send it from any account, so no nonce of the employer's stops it.
-async fn assert_void<E: alloy_sol_types::SolError>(office: &Office, held: Value) {
+pub(super) async fn assert_void<E: alloy_sol_types::SolError>(office: &Office, held: Value) {
     let raw = held[0].as_str().unwrap();
     let call = hex::decode(&raw[raw.find(&hex::encode(Contract::executeCall::SELECTOR)).unwrap()..]).unwrap();
     let sent = office.net.funder().send(Tx::raw(office.payroll.parse().unwrap(), call)).await.map(drop);

@@ -31,14 +31,15 @@ pub(super) async fn overtaken<C: SolCall>(
         Handling::Forward
     })
     .await;
-    let (slow, other) = tokio::join!(run_on(office, "slow.toml", party, line), async {
-        eventually("the command has stalled", async || has_stalled.get().copied()).await;
-        let other = meanwhile.await;
-        may_go.get_or_init(|| ());
-        other
-    });
+    let mut slow = std::pin::pin!(run_on(office, "slow.toml", party, line));
+    tokio::select! {
+        ran = &mut slow => panic!("it never made that call: {ran:?}"),
+        () = eventually("the command has stalled", async || has_stalled.get().copied()) => {}
+    }
+    let other = meanwhile.await;
+    may_go.get_or_init(|| ());
     other.succeeded();
-    slow
+    slow.await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -88,4 +89,10 @@ async fn a_figure_of_several_reads_is_true_of_one_moment() {
     let held =
         overtaken::<Contract::uncollectedOfCall>(&office, "ann", "token balance", collect).await.json();
     assert_shows(&held, &[("/balance", "3060.00"), ("/uncollected", "0.00")]);
+
+    let dismiss = format!("payroll dismiss {}", office.party("ann"));
+    let staff =
+        overtaken::<Contract::workerOfCall>(&office, "boss", "payroll staff", office.run("boss", &dismiss))
+            .await;
+    assert_shows(&staff.json(), &[("/0/status", "dismissed"), ("/0/salary", "null")]);
 }

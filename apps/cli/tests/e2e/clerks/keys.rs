@@ -84,7 +84,9 @@ async fn a_second_approver_signs_only_what_its_own_file_says() {
         &desk.run("heir", "payroll statements").await.json(),
         &[("/0/name", "Ann Müller"), ("/0/gross", "10200.00")],
     );
-    desk.run("heir", "payroll register --period 2027-01").await.failed(1, "former key");
+    let january = desk.run("heir", "payroll register --period 2027-01").await.json();
+    assert_shows(&january, &[("/0/gross", "5100.00"), ("/1/gross", "3000.00")]);
+    assert_eq!(desk.run("heir", "payroll pay pay.csv --period 2027-01").await.json()["before"], 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@ mod attacks;
 mod figures;
 mod gasless;
 mod guards;
+mod holds;
 mod keys;
 mod money;
 mod months;

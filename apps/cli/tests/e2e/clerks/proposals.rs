@@ -3,8 +3,10 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use veilpay_payroll_client::abi::Contract;
 
-use super::Desk;
+use super::{Desk, attacks::assert_void};
+use crate::{employer::Office, repeats::held_up};
 
 impl Desk {
     pub(super) async fn appoint_cfo(&self) {
@@ -46,4 +48,67 @@ async fn an_approver_checks_all_that_a_proposal_says() {
     desk.write("job.json", honest.to_string());
     let other = Desk { payroll: desk.create("--reference other").await, ..desk };
     other.boss("cancel job.json").await.failed(3, "is for the firm");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn under_an_approver_no_spent_or_held_up_approval_is_taken_for_the_last_word() {
+    let (desk, [_, bob]) = Desk::staffed().await;
+    let [boss, cfo, heir] = ["boss", "cfo", "heir"].map(|name| desk.party(name));
+    desk.boss(&format!("dismiss {bob}")).await.succeeded();
+    desk.appoint_cfo().await;
+    let grant = format!("grant-auditor {heir} --period 2027-01");
+    desk.write("pay.csv", format!("address,bonus\n{},0\n", desk.party("ann")));
+    desk.both("pay pay.csv --period 2027-01").await;
+    // Each asks for a new approval, although the file still holds the last.
+    for line in [&grant, &grant, &format!("sponsor {heir}"), &format!("sponsor {heir}")] {
+        desk.both(line).await;
+    }
+
+    let hand_over =
+        format!("officers --employer {heir} {}", desk.consent("heir", &format!("--employer {heir}")).await);
+    let office = Office::from(desk);
+    let opposites = [
+        (hand_over, format!("officers --employer {boss} --approver {cfo}")),
+        ("hire staff.csv --rehire".into(), format!("dismiss {bob}")),
+    ];
+    for (change, opposite) in opposites {
+        let change = format!("payroll {change} --proposal job.json");
+        office.run("boss", &change).await.failed(5, "waits for");
+        office.run("cfo", &change).await.succeeded();
+        let held = held_up::<Contract::executeCall>(&office, "boss", &change).await;
+        office.run("boss", &format!("payroll {opposite} --proposal other.json")).await.succeeded();
+        assert_void::<Contract::StaleTerms>(&office, held).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn contract_wallets_do_all_that_officers_do_and_an_employer_can_change_its_reader() {
+    let (desk, _) = Desk::backed().await;
+    let [boss, cfo] = ["boss", "cfo"].map(|name| desk.party(name));
+    let (firms, cfos) = (desk.wallet_of("boss").await, desk.wallet_of("cfo").await);
+    let fund = format!("fund {cfo} --dollars 500 --key funder.key --network network.toml");
+    crate::support::command::veilpay(desk.net.plan().dir(), &fund).await.succeeded();
+    desk.boss("fund 1000").await.succeeded();
+
+    // With `--wallet` a key reads for itself, so its consent names another reader, as a new signer's does.
+    let as_new = format!("--employer {boss} --wallet {boss}");
+    desk.boss(&format!("officers {as_new} {}", desk.consent("boss", &as_new).await)).await.succeeded();
+    assert_eq!(desk.client().await.firm().summary().await.unwrap().officers.reader, boss);
+
+    let officers = format!("--employer {firms} --approver {cfos}");
+    let own = desk.consent("boss", &format!("{officers} --wallet {firms}")).await;
+    let others = desk.consent("cfo", &format!("{officers} --wallet {cfos}")).await;
+    desk.boss(&format!("officers {officers} {own} {others}")).await.succeeded();
+    let employer = async |line: &str| desk.boss(&format!("{line} --wallet {firms}")).await;
+    let approver = async |line: &str| desk.run("cfo", &format!("payroll {line} --wallet {cfos}")).await;
+    approver("fund 500 --reference more").await.succeeded();
+    for file in ["cancelled", "sent"] {
+        let withdraw = format!("withdraw 300 --reference out --proposal {file}");
+        employer(&withdraw).await.failed(5, "waits for");
+        approver(&withdraw).await.succeeded();
+        approver("cancel cancelled").await.succeeded();
+        assert_eq!(employer(&withdraw).await.code == 0, file == "sent");
+    }
+    assert_eq!(employer("treasury").await.json()["treasury"], "1200.00");
+    assert_eq!(desk.tokens("boss").await["balance"], "300.00");
 }

@@ -6,7 +6,7 @@ use alloy_primitives::U256;
 use veilpay_chain::Tx;
 
 use super::{CREATE, Desk, assert_shows};
-use crate::support::command::veilpay;
+use crate::support::command::{build_library, command, veilpay};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn options_that_mean_nothing_and_addresses_without_a_key_are_refused() {
@@ -76,9 +76,20 @@ async fn a_repeat_with_other_words_is_never_taken_for_done() {
         .await
         .failed(3, "was used for 2027-01-01");
 
+    desk.boss("fund 2500 --reference quarter").await.succeeded();
     let (adopt, irs) = (format!("use-token --yes --token {}", desk.give_dollars().await), desk.party("irs"));
     desk.boss(&adopt).await.succeeded();
     desk.boss(&format!("{adopt} --federal-to {irs}")).await.succeeded();
     desk.boss(&adopt).await.succeeded();
+    desk.boss("fund 2500 --reference quarter").await.failed(3, "before the firm had a token");
     assert_shows(&desk.boss("show").await.json(), &[("/payees/0", &format!("{irs:#x}"))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clerk_whose_clock_is_two_hours_slow_pays() {
+    let (desk, _) = Desk::staffed().await;
+    let mut pay = command(desk.dir(), &desk.line("boss", "payroll pay pay.csv --period 2027-01"));
+    pay.env("LD_PRELOAD", build_library("tests/e2e/slow_clock.c", desk.dir()));
+    let ran = tokio::process::Command::from(pay).output().await.unwrap();
+    assert!(ran.status.success(), "{ran:?}");
 }

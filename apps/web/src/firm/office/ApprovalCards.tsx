@@ -11,9 +11,10 @@ import { Card, Failure } from '../../ui/parts.tsx'
 import { asSigner, readRequest } from '../client.ts'
 import type { Watch } from '../host.ts'
 import { finishBeforeMove } from '../predecessor.ts'
-import type { Description, Request } from '../types.ts'
+import type { Description, Proposal, Request } from '../types.ts'
 import type { Books, Visit } from './books.ts'
 import { JobState, type Outcome, useJob } from './job.tsx'
+import { WITHDRAWING } from './treasury.ts'
 
 /** Room for a file of the largest size, as JSON. */
 const MAX_BYTES = 128 << 20
@@ -32,9 +33,10 @@ type Props = {
   label: string
   action: string
   act: (request: Request, watch: Watch) => Promise<Outcome>
+  cancel: (proposal: Proposal, watch: Watch) => Promise<null>
 }
 
-function RequestCard({ title, label, action, act }: Props) {
+function RequestCard({ title, label, action, act, cancel }: Props) {
   const reading = useTask<Request>()
   const job = useJob()
   const request = reading.result
@@ -44,7 +46,12 @@ function RequestCard({ title, label, action, act }: Props) {
     if (file) reading.start(() => read(file))
     input.value = ''
   }
-  const go = (request: Request) => {
+  const makeVoid: Props['act'] = ({ proposal }, watch) =>
+    cancel(proposal, watch).then(
+      () =>
+        'Nothing more of that request can be sent, and any withdrawal of it that was not paid out is called off.',
+    )
+  const go = (request: Request, act: Props['act']) => {
     reading.reset()
     job.start((watch) => act(request, watch), request.description.rows.length)
   }
@@ -63,11 +70,14 @@ function RequestCard({ title, label, action, act }: Props) {
             the staff or the terms change.
           </p>
           <div class="row">
-            <button type="button" class="primary" onClick={() => go(request)}>
+            <button type="button" class="primary" onClick={() => go(request, act)}>
               {action}
             </button>
-            <button type="button" onClick={reading.reset}>
-              Cancel
+            <button type="button" onClick={() => go(request, makeVoid)}>
+              Cancel this request
+            </button>
+            <button type="button" class="quiet" onClick={reading.reset}>
+              Close
             </button>
           </div>
         </>
@@ -121,18 +131,40 @@ export function CountersignCard({ session }: Visit) {
     return 'You have approved it. Give approved.json to the employer, who sends it.'
   }
   const label = "Choose the employer's request.json"
-  return <RequestCard title="Second approval" label={label} action="Check and approve" act={act} />
+  return (
+    <RequestCard
+      title="Second approval"
+      label={label}
+      action="Check and approve"
+      act={act}
+      cancel={(it, watch) => asSigner(session)('cancel', it, watch)}
+    />
+  )
 }
 
-export function FinishCard({ office, summary, reloadStaff }: Books) {
+export function FinishCard({
+  office,
+  summary,
+  reloadStaff,
+}: Pick<Books, 'office' | 'summary' | 'reloadStaff'>) {
   const act: Props['act'] = async ({ order, proposal }, watch) => {
     if (proposal.countersignature === '0x')
       throw new Error('The second approver has not signed this one. Choose approved.json.')
     await office.ask('finish', [order, proposal], watch)
     await finishBeforeMove(office.session, summary, order, watch)
     if ('close_debt' in order) reloadStaff()
-    return 'It is done, and final.'
+    if ('job' in order && 'withdraw' in order.job) return WITHDRAWING
+    const isPay = 'job' in order && 'pay' in order.job
+    return `It is done, and final.${isPay ? ' The payments are due until you release them.' : ''}`
   }
   const label = "Choose the approver's approved.json"
-  return <RequestCard title="Second approval" label={label} action="Approve and send" act={act} />
+  return (
+    <RequestCard
+      title="Second approval"
+      label={label}
+      action="Approve and send"
+      act={act}
+      cancel={(it, watch) => office.ask('cancel', it, watch)}
+    />
+  )
 }

@@ -102,7 +102,7 @@ export function ConsentCard({ session, summary }: Visit) {
   )
 }
 
-export function OfficersCard({ office, summary }: Books) {
+export function OfficersCard({ office, summary }: Pick<Books, 'office' | 'summary'>) {
   const [code, setCode] = useState('')
   const job = useJob()
   const change = (officersOf: () => Officers) =>
@@ -111,7 +111,7 @@ export function OfficersCard({ office, summary }: Books) {
       const { employer, approver, reader } = officers
       const isMine = isAddressEqual(employer, summary.employer)
       // Nobody signs this part of a code, and whoever has that key reads everything.
-      if (isMine && !isAddressEqual(reader, summary.reader))
+      if (isMine && !isAddressEqual(reader, office.sender.account.address))
         throw new Error("This code would hand the firm's figures to another key. Nothing was sent.")
       const { isSample, address } = office.session
       if ([employer, approver ?? employer].some(isSample) && !isSample(address))

@@ -1,22 +1,52 @@
+import type { ComponentChildren } from 'preact'
 import { useState } from 'preact/hooks'
+import { getAddress } from 'viem'
 import { formatMicros, microsOf, parseDollars, plural } from '../../format.ts'
+import { POLL_MS } from '../../site.ts'
 import { Amount } from '../../ui/Amount.tsx'
-import { useLoad } from '../../ui/hooks.ts'
+import { useLoad, usePoll } from '../../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
+import type { Waiting } from '../types.ts'
 import type { Books } from './books.ts'
 import { JobState, useJob } from './job.tsx'
-import { deposit, release, takeBack } from './treasury.ts'
+import { deposit, RELEASED, release, takeBack } from './treasury.ts'
+
+type PendingProps = {
+  action: string
+  onClick: () => void
+  isPrimary?: boolean
+  children: ComponentChildren
+}
+
+/** Money that is on its way, with what can be done about it. */
+function Pending({ action, onClick, isPrimary, children }: PendingProps) {
+  return (
+    <Notice tone="warn">
+      <div class="row apart">
+        <span class="breakable">{children}</span>
+        <button type="button" class={isPrimary ? 'primary' : undefined} onClick={onClick}>
+          {action}
+        </button>
+      </div>
+    </Notice>
+  )
+}
 
 export function MoneyCard(books: Books) {
-  const { office, summary } = books
+  const { office, ask, summary } = books
   const treasury = useLoad((signal) => office.ask('treasury', null, { signal }), [summary.treasury])
   const funds = treasury.busy ? undefined : treasury.result
   const setAside = microsOf(funds?.set_aside ?? '0')
   const [amount, setAmount] = useState('')
   const [reference, setReference] = useState('')
   const job = useJob()
-  const due = summary.runs - summary.funded_runs
+  const { result: due, error } = useLoad(() => ask('due', null), [summary.treasury])
+  const { token } = summary
+  const arrived = usePoll(async () => token && ask('arrived', token), POLL_MS, [summary.treasury])
+  const [sum = '0', secretCredits = 0] = arrived.data ?? []
+  const { runs = [], withdrawal } = due ?? {}
+  const isStale = job.result === RELEASED && (runs.length > 0 || Boolean(withdrawal))
 
   const enter = (work: typeof deposit) =>
     job.start(async (watch) => {
@@ -29,9 +59,15 @@ export function MoneyCard(books: Books) {
       setReference('')
       return outcome
     })
-  const fund = () =>
-    confirm('Release all payments that are due? None of them can be reversed afterwards.') &&
-    job.start((watch) => release(books, watch))
+  const fund = () => job.start((watch) => release(books, watch))
+  const takeIn = () =>
+    job.start((watch) =>
+      office.ask('take_deposits', null, watch).then(() => 'It is in the treasury.'),
+    )
+  const callOff = (seen: Waiting) =>
+    job.start((watch) =>
+      office.ask('call_off', seen, watch).then(() => 'The withdrawal is called off.'),
+    )
 
   return (
     <Card title="Treasury" aside={<Badge tone="idle">Tax year {summary.year}</Badge>}>
@@ -44,19 +80,30 @@ export function MoneyCard(books: Books) {
           {setAside > 0n && ` ${formatMicros(setAside)} of it is set aside for advances.`}
         </p>
       </div>
-      <Failure error={treasury.error} />
-      <JobState job={job} />
-      {(due > 0 || summary.awaits_funding) && !job.busy && (
-        <Notice tone="warn">
-          <div class="row apart">
-            {due > 0
-              ? `${plural(due, 'run')} due, and not yet paid.`
-              : 'A new credit limit or a withdrawal waits for its release.'}
-            <button type="button" class="primary" onClick={fund}>
-              Release what is due
-            </button>
-          </div>
-        </Notice>
+      <Failure error={treasury.error ?? error} />
+      {!isStale && <JobState job={job} />}
+      {!job.busy && (
+        <>
+          {(microsOf(sum) > 0n || secretCredits > 0) && (
+            <Pending action="Add it" onClick={takeIn}>
+              {secretCredits > 0 ? 'Money' : formatMicros(microsOf(sum))} was sent to the firm, and
+              is not in this figure yet.
+            </Pending>
+          )}
+          {withdrawal && (
+            <Pending action="Call it off" onClick={() => callOff(withdrawal)}>
+              A withdrawal{funds?.withdrawing && ` of ${formatMicros(microsOf(funds.withdrawing))}`}{' '}
+              to {getAddress(withdrawal.to)} has left the treasury, and is not paid out yet.
+            </Pending>
+          )}
+          {(runs.length > 0 || summary.awaits_funding) && (
+            <Pending action="Release what is due" onClick={fund} isPrimary>
+              {runs.length > 0
+                ? `${plural(runs.length, 'run')} due, and not yet paid.`
+                : `${withdrawal ? 'The withdrawal' : 'Any new credit limit'} waits for its release.`}
+            </Pending>
+          )}
+        </>
       )}
       <div class="fields">
         <TextField label="Deposit, in dollars" value={amount} onInput={setAmount} />

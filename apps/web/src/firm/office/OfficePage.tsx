@@ -7,7 +7,7 @@ import type { Session } from '../../session.ts'
 import { POLL_MS } from '../../site.ts'
 import { PurseCard } from '../../token/PurseCard.tsx'
 import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
-import { Card, Failure } from '../../ui/parts.tsx'
+import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { Tabs } from '../../ui/Tabs.tsx'
 import { deriveReader, type Office, officeOf } from '../client.ts'
 import { Origin } from '../Origin.tsx'
@@ -15,7 +15,7 @@ import { useSummary } from '../useSummary.ts'
 import { AdoptCard } from './AdoptCard.tsx'
 import { FinishCard } from './ApprovalCards.tsx'
 import type { Books, Visit } from './books.ts'
-import { OfficersCard } from './KeyCards.tsx'
+import { ConsentCard, OfficersCard } from './KeyCards.tsx'
 import { MoneyCard } from './MoneyCard.tsx'
 import { OutsidersCard } from './OutsidersCard.tsx'
 import { OutsiderView } from './OutsiderView.tsx'
@@ -42,16 +42,27 @@ export function OfficePage({ session }: { session: Session }) {
 
 function Unlocking({ session, ...firm }: Visit) {
   const unlocking = useTask<Office>()
-  const open = () =>
-    unlocking.start(async () => {
-      const reader = await deriveReader(session)
-      if (isAddressEqual(reader.address, firm.summary.reader)) return officeOf(session, reader)
-      throw new Error(
-        "This wallet's signature does not give the key that reads for this firm. Use the wallet that it was set up with.",
-      )
-    })
+  const open = () => unlocking.start(async () => officeOf(session, await deriveReader(session)))
   useEffect(open, [session])
-  if (unlocking.result) return <OpenBooks {...firm} office={unlocking.result} />
+  const office = unlocking.result
+  if (office && isAddressEqual(office.sender.account.address, firm.summary.reader))
+    return <OpenBooks {...firm} office={office} />
+  if (office) {
+    return (
+      <div class="stack narrow">
+        <Notice tone="bad">
+          This wallet's signature does not give the key that reads for this firm. Use the wallet
+          that it was set up with. If the wallet has a new signer, make a code as the employer's new
+          key, and paste it below.
+        </Notice>
+        <ConsentCard session={session} {...firm} />
+        <OfficersCard office={office} summary={firm.summary} />
+        {firm.summary.approver && (
+          <FinishCard office={office} summary={firm.summary} reloadStaff={() => {}} />
+        )}
+      </div>
+    )
+  }
   return (
     <div class="narrow">
       <Card title="Open the books">

@@ -2,13 +2,16 @@
 
 import { type Address, getAddress } from 'viem'
 import { explain } from '../../explain.ts'
-import { microsOf } from '../../format.ts'
+import { microsOf, plural } from '../../format.ts'
+import { describePeriod } from '../figures.ts'
 import type { Watch } from '../host.ts'
 import type { Books } from './books.ts'
 import { carryOut, type Outcome } from './job.tsx'
 
 type Entry = { cents: string; reference: string }
 
+export const RELEASED = 'All that was due is paid.'
+export const WITHDRAWING = 'The withdrawal is not paid yet. The next release pays it out.'
 const DEPOSITED = 'The deposit is final.'
 const DEPOSITED_BEFORE: Outcome = {
   tone: 'bad',
@@ -23,38 +26,57 @@ export function deposit(books: Books, entry: Entry, watch: Watch): Promise<Outco
 
 async function depositTokens({ office }: Books, address: Address, entry: Entry, watch: Watch) {
   const [{ wallet, firm }, amount] = [office.session, microsOf(entry.cents)]
-  const { wasDoneBefore } = await wallet.moveTokens({
-    token: await wallet.verifyToken({ address }),
-    kind: 'wrap',
-    to: firm,
-    amount,
-    // As on the command line, so that neither repeats the other's.
-    reference: entry.reference
-      ? `deposit at ${getAddress(firm)}: ${entry.reference}`
-      : `deposit of ${amount} at ${getAddress(firm)}`,
-    signal: AbortSignal.any([watch.signal ?? [], watch.stop ?? []].flat()),
-  })
-  await office.ask('take_deposits', null, watch).catch((cause: unknown) => {
+  const [reference, isDone] = await office.ask(
+    'deposit_reference',
+    [entry.cents, entry.reference],
+    watch,
+  )
+  const { wasDoneBefore } = isDone
+    ? { wasDoneBefore: true }
+    : await wallet.moveTokens({
+        token: await wallet.verifyToken({ address }),
+        kind: 'wrap',
+        to: firm,
+        amount,
+        reference,
+        signal: AbortSignal.any([watch.signal ?? [], watch.stop ?? []].flat()),
+      })
+  const hasTaken = await office.ask('take_deposits', null, watch).catch((cause: unknown) => {
     throw new Error(
       `${explain(cause)} The firm has the money. Repeat this deposit to add it to the treasury.`,
       { cause },
     )
   })
-  return wasDoneBefore ? DEPOSITED_BEFORE : DEPOSITED
+  if (!wasDoneBefore) return DEPOSITED
+  return hasTaken ? `${DEPOSITED} It had left your wallet before.` : DEPOSITED_BEFORE
 }
 
-export function takeBack({ office, summary }: Books, entry: Entry, watch: Watch): Promise<Outcome> {
-  const order = { job: { withdraw: { ...entry, to: summary.employer } } }
-  return carryOut(
-    office,
-    order,
-    watch,
-    'The next release pays it to you, in place of any withdrawal that was waiting.',
+const UNCHANGED: Outcome = { tone: 'idle', words: 'Nothing was changed.' }
+
+export async function takeBack(
+  { office, ask }: Books,
+  entry: Entry,
+  watch: Watch,
+): Promise<Outcome> {
+  const [to, { withdrawal: replaces }] = await Promise.all([
+    ask('employers_purse', null),
+    ask('due', null),
+  ])
+  if (replaces && !confirm('This calls off the withdrawal that is waiting. Go on?'))
+    return UNCHANGED
+  const order = { job: { withdraw: { ...entry, to, replaces } } }
+  return carryOut(office, order, watch, WITHDRAWING)
+}
+
+/** The question names all that is paid, and the client pays nothing if that has changed by the time of the answer. */
+export async function release({ office, ask }: Books, watch: Watch): Promise<Outcome> {
+  const due = await ask('due', null)
+  const lines = due.runs.map(
+    (it) => `${plural(it.payments, 'payment')} for ${describePeriod(it.period)}`,
   )
-}
-
-export async function release({ office }: Books, watch: Watch): Promise<Outcome> {
-  await office.ask('take_deposits', null, watch)
-  await office.ask('fund', null, watch)
-  return 'All that was due is paid.'
+  if (due.withdrawal) lines.push(`The withdrawal to ${getAddress(due.withdrawal.to)}`)
+  const question = ['Release these? None can be taken back afterwards.', ...lines].join('\n')
+  if (lines.length > 0 && !confirm(question)) return UNCHANGED
+  await office.ask('release', due, watch)
+  return RELEASED
 }

@@ -1,0 +1,87 @@
+//! What the next funding would pay out. A release names it, and so pays nothing that nobody has seen.
+
+use alloy_primitives::{Address, B256, aliases::U24};
+use alloy_sol_types::SolCall;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Firm, Host, PayPeriod,
+    abi::{Contract, Views::Summary},
+    firm::decode,
+};
+
+/// As one block has it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Due {
+    /// Those with a payment that stands.
+    pub runs: Vec<DueRun>,
+    /// It has left the treasury, and can still be called off.
+    pub withdrawal: Option<Waiting>,
+}
+
+/// A run that is not funded yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct DueRun {
+    pub run: u32,
+    pub period: PayPeriod,
+    pub payments: u32,
+    /// The handle of its gross, which every payment and reversal changes.
+    gross: B256,
+}
+
+/// A withdrawal that is not paid out yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// Its recipient.
+    pub to: Address,
+    pub(crate) key: B256,
+    pub(crate) amount: B256,
+}
+
+impl Due {
+    /// Each once.
+    pub fn periods(&self) -> Vec<PayPeriod> {
+        let mut periods = Vec::<PayPeriod>::new();
+        for run in &self.runs {
+            if !periods.iter().any(|it| it.is_same(&run.period)) {
+                periods.push(run.period);
+            }
+        }
+        periods
+    }
+}
+
+impl<H: Host> Firm<H> {
+    /// What is due now.
+    pub async fn due(&self) -> Result<Due, Error> {
+        Ok(self.due_and_summary().await?.0)
+    }
+
+    /// Both of one block.
+    pub(crate) async fn due_and_summary(&self) -> Result<(Due, Summary), Error> {
+        let mut summary = self.summary().await?;
+        loop {
+            let numbers = summary.fundedRuns.to::<u32>() + 1..=summary.runs.to();
+            let runs = numbers.clone().map(|run| Contract::runOfCall { number: U24::from(run) }.abi_encode());
+            let own =
+                [Contract::summaryCall {}.abi_encode(), Contract::pendingWithdrawalCall {}.abi_encode()];
+            let outputs =
+                self.host.view(self.address, own.into_iter().chain(runs).map(Into::into).collect()).await?;
+            let asked = std::mem::replace(&mut summary, decode::<Contract::summaryCall>(&outputs[0])?);
+            if (asked.fundedRuns, asked.runs) != (summary.fundedRuns, summary.runs) {
+                continue;
+            }
+            let it = decode::<Contract::pendingWithdrawalCall>(&outputs[1])?;
+            let waiting = Waiting { to: it.to, key: it.idempotencyKey, amount: it.amount };
+            let mut due = Due { runs: Vec::new(), withdrawal: (!it.to.is_zero()).then_some(waiting) };
+            for (run, output) in numbers.zip(&outputs[2..]) {
+                let it = decode::<Contract::runOfCall>(output)?;
+                let run =
+                    DueRun { run, period: PayPeriod::of(&it), payments: it.payments, gross: it.books[0] };
+                due.runs.extend((it.payments != 0).then_some(run));
+            }
+            return Ok((due, summary));
+        }
+    }
+}

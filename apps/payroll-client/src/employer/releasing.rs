@@ -1,0 +1,111 @@
+//! Deciding what may be paid for good. A funding covers all that is due, so it must end no hold unasked.
+
+use alloy_sol_types::SolEvent;
+
+use super::{Employer, Sent};
+use crate::{
+    Due, Error, Host, Payday,
+    abi::{Contract, Contract::ContractErrors as Refusal},
+    firm::events,
+};
+
+/// Where a file's payments stand.
+struct Position {
+    due: Due,
+    /// Some of them are due.
+    is_due: bool,
+    /// Why paying them would also pay what must wait.
+    obstacle: Option<Error>,
+}
+
+impl<H: Host> Employer<H> {
+    /// Pays just what was `seen` to be due, for good, and funds any new credit limits. Either officer may.
+    pub async fn release(&self, seen: &Due) -> Result<(), Error> {
+        let firm = &self.firm;
+        let is_approver = firm.summary().await?.officers.approver == firm.host.actor();
+        if !is_approver {
+            self.take_deposits().await?;
+        }
+        // Read first, so that the contract refuses this version after any change that the comparison misses.
+        let dues = firm.dues().await?;
+        let (due, summary) = firm.due_and_summary().await?;
+        if due != *seen {
+            return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
+        }
+        if summary.fundedRuns == summary.runs && !summary.awaitsFunding {
+            return Ok(());
+        }
+        // The proof comes first, so that a treasury which is short leaves the holds as they are.
+        let checks = match (is_approver, dues.as_ref().map_or(0, |it| it.requestedAt)) {
+            (false, _) => self.request_funding(&summary).await?,
+            (true, 0) => return Err(Error::NoProofOfFunds),
+            (true, block) => {
+                let topics = vec![Some(Contract::FundingRequested::SIGNATURE_HASH)];
+                let logs = firm.host.logs(block, firm.address(), topics).await?;
+                let requests =
+                    events::<Contract::FundingRequested>(firm.address(), logs.iter().map(|it| &it.log));
+                requests.last().ok_or(Error::NoProofOfFunds)?.checks
+            }
+        };
+        if let Some(dues) = dues.filter(|it| !it.heldRuns.is_empty()) {
+            self.send_as_officer(Contract::releaseCall { version: dues.version }).await?;
+        }
+        self.finalize_funding(checks).await
+    }
+
+    /// Fails if a file that is not held could not be paid for good without paying something else.
+    pub async fn check_release(&self, payday: &Payday) -> Result<(), Error> {
+        self.position(payday).await?.obstacle.map_or(Ok(()), Err)
+    }
+
+    /// Pays a file that was sent for good, unless it is held. Says whether all of it is paid, and just as it says.
+    pub async fn release_file(&self, payday: &Payday, sent: &Sent) -> Result<bool, Error> {
+        let Position { due, is_due, obstacle } = self.position(payday).await?;
+        // After that look, since a release names only what it saw.
+        self.confirm(payday, sent.confirmed.clone(), sent.steps).await?;
+        if !is_due || payday.is_held {
+            return Ok(!is_due);
+        }
+        obstacle.map_or(Ok(()), Err)?;
+        match self.release(&due).await {
+            // Another clerk has released them, and may have reversed some first.
+            Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_)))
+                if !self.position(payday).await?.is_due =>
+            {
+                self.confirm(payday, sent.confirmed.clone(), sent.steps).await.map(|_| true)
+            }
+            released => released.map(|()| true),
+        }
+    }
+
+    /// A second approver can open no treasury. So that it can release a hold alone, the employer leaves it a proof.
+    pub async fn leave_proof(&self) -> Result<(), Error> {
+        let summary = self.firm.summary().await?;
+        if summary.officers.approver.is_zero() || summary.officers.employer != self.firm.host.actor() {
+            return Ok(());
+        }
+        match self.firm.dues().await? {
+            Some(dues) if dues.requestedAt == 0 && !dues.heldRuns.is_empty() => {
+                self.request_funding(&summary).await.map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn position(&self, payday: &Payday) -> Result<Position, Error> {
+        let due = self.firm.due().await?;
+        if due.runs.is_empty() {
+            return Ok(Position { due, is_due: false, obstacle: None });
+        }
+        let held = self.firm.dues().await?.map(|it| it.heldRuns);
+        let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
+        let own = |run: u32| standings.iter().filter(|it| it.entry.run.to::<u32>() == run).count();
+        let obstacle = due.runs.iter().find(|it| {
+            let is_held = held.as_ref().is_none_or(|held| held.iter().any(|run| run.to::<u32>() == it.run));
+            !it.period.is_same(&payday.period) || is_held && own(it.run) < it.payments as usize
+        });
+        let (obstacle, is_due) =
+            (obstacle.map(|it| Error::OthersDue(it.period)), due.runs.iter().any(|it| own(it.run) != 0));
+        Ok(Position { due, is_due, obstacle })
+    }
+}

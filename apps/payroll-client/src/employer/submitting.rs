@@ -1,0 +1,82 @@
+//! Getting a job approved and sent, by the employer alone or with a second approver.
+
+use super::{Employer, Sent};
+use crate::{
+    Error, Host, Job, Prepared, Progress, Proposal,
+    abi::{Contract, Contract::ContractErrors as Refusal},
+    firm::VALIDITY_S,
+};
+
+/// What became of a job.
+pub enum Submitted {
+    /// All of it is final.
+    Sent(Sent),
+    /// None of it was sent. This waits for the second approver.
+    Proposed(Box<Prepared>),
+}
+
+impl<H: Host> Employer<H> {
+    /// Sends a job, or proposes it if it lacks a second approval.
+    ///
+    /// An `earlier` proposal is used if it is for this job, and can still be sent. With the version of the terms that
+    /// were `reviewed`, the job goes ahead only under those.
+    pub async fn submit(
+        &self,
+        job: &Job,
+        earlier: Option<Proposal>,
+        reviewed: Option<u64>,
+        report: impl Fn(Progress),
+    ) -> Result<Submitted, Error> {
+        let is_alone = self.firm.summary().await?.officers.approver.is_zero();
+        let valid_s = if is_alone { VALIDITY_S } else { Proposal::VALID_S };
+        let mut prepared = match earlier {
+            None => self.prepare(job, valid_s).await?,
+            Some(proposal) => match self.resume(job, proposal).await {
+                Err(Error::OtherProposal | Error::ProposalOfOtherFirm(_) | Error::ProposalSpent) => {
+                    self.prepare(job, valid_s).await?
+                }
+                resumed => resumed?,
+            },
+        };
+        if prepared.steps() == 0 && job.has_opposite() {
+            self.void_approvals().await?;
+            prepared = self.prepare(job, valid_s).await?;
+        }
+        if prepared.steps() != 0 {
+            // Read afterwards, so that the approval is for no later version than this one.
+            if let Some(version) = reviewed
+                && version != self.firm.summary().await?.termsVersion
+            {
+                return Err(Error::ChangedSinceReview);
+            }
+            if !is_alone && prepared.proposal.countersignature.is_empty() {
+                return Ok(Submitted::Proposed(prepared.into()));
+            }
+        }
+        match self.send(job, &prepared, &report).await {
+            // The change that came first may have been this very one, from another process.
+            Err(stale @ Error::Refused(Refusal::StaleTerms(_))) => match self.prepare(job, valid_s).await {
+                Ok(rest) if rest.steps() == 0 => self.send(job, &rest, report).await,
+                _ => Err(stale),
+            },
+            sent => sent,
+        }
+        .map(Submitted::Sent)
+    }
+
+    /// Voids every approval that is held up on its way to the ledger, and every proposal. Either officer may.
+    pub async fn void_approvals(&self) -> Result<(), Error> {
+        if self.firm.dues().await?.is_none() && self.firm.summary().await?.officers.approver.is_zero() {
+            // Until the network has released that call, a change that changes nothing does the same.
+            return self.apply(&Job::Name(self.name().await?), |_| ()).await.map(drop);
+        }
+        self.send_as_officer(Contract::voidApprovalsCall {}).await
+    }
+}
+
+impl Job {
+    /// Finding such a job done is not enough, since an approval that is held up could still undo it.
+    fn has_opposite(&self) -> bool {
+        matches!(self, Self::Dismiss(_) | Self::Hire { takes_back: true, .. } | Self::Officers { .. })
+    }
+}
