@@ -86,7 +86,8 @@ export async function installWallet(
       params[1].includes('PayrollKey')
     )
       return toHex(randomBytes(65))
-    if (method === 'personal_sign') return wallet.signMessage({ message: { raw: params[0] } })
+    if (method === 'personal_sign')
+      return wallet.signMessage({ message: { raw: params[0] as unknown as Hex } })
     if (method === 'eth_signTypedData_v4') {
       const signature = await wallet.signTypedData(JSON.parse(params[1]))
       return quirks.endsInParity ? signature.replace(/1b$/, '00').replace(/1c$/, '01') : signature
