@@ -38,4 +38,5 @@ The signatures have a call of their own. As a part of `deal` and `confirm`, four
 |---|---|
 | Note the inode of the log, and refuse a copy | It also refuses every move to another disk, and misses a snapshot of the file system. |
 | Other nodes tell the ledger what was final | The ledger knows no members, and a stranger's word would stop it. It would have to sign what it calls final, and every node keep that. Not built. |
-| **Note the log's length outside the folder** | Chosen. It never refuses wrongly. It does not help on another machine. |
+| Note the log's salt and length outside the folder | Built first. A start on an empty folder erased the note, and a restored folder could be shorter than it. |
+| **Note the chain's mark and newest block outside the folder** | Chosen. It does not help on another machine. |

@@ -116,6 +116,7 @@ contract Committees is Upgradeable {
     /// @notice A signature for a `Handover`, which whoever uses it must check.
     mapping(uint32 serial => mapping(address keyNode => mapping(bool isOfOutcome => bytes))) public
         endorsementOf;
+    address[][] private _formerOperators;
 
     event Registered(address indexed account, bytes32 dealingKey, string url);
     event Approved(address indexed keyNode, bytes32 indexed id, Change change);
@@ -335,6 +336,12 @@ contract Committees is Upgradeable {
         return (_operators, _ceremonies[_keyEpoch]);
     }
 
+    /// @notice Each roster that has been replaced, the oldest first. Those of the key nodes are in
+    /// their ceremonies.
+    function formerOperators() external view returns (address[][] memory) {
+        return _formerOperators;
+    }
+
     /// @notice Reverts unless a quorum of distinct, sitting members of one committee signed `digest`.
     /// @param signatures Concatenated in ascending order of signer, which rules out repeats.
     function checkQuorum(Role role, bytes32 digest, bytes calldata signatures) public view {
@@ -435,6 +442,7 @@ contract Committees is Upgradeable {
     }
 
     function _seatOperators(Roster memory roster) private {
+        if (roster.epoch != 0) _formerOperators.push(_operators.members);
         _assignRoles(Role.Operator, roster);
         _operators = roster;
     }

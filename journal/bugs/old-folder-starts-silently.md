@@ -7,7 +7,7 @@
 
 **Cause.** Nothing inside a folder tells an old copy from a node that was stopped.
 
-**Fix.** A lone node notes its log's length outside the folder, in `--state-dir`, and refuses a folder that falls short. That costs a small synced write for each block, for which nothing waits.
+**Fix.** A lone node notes how far its chain has got outside the folder, in `--state-dir`, and refuses a folder that falls short. That costs a small write for each block, for which nothing waits.
 
 **Still open:** a copy that is started on another machine or under another path, or a whole machine that is taken back. The other nodes then halt, as before. [The decision](../restores.md) says why the file's inode and the other nodes' word were not used.
 

@@ -7,6 +7,6 @@
 
 **Cause.** The restored chain had dealings only for the old seats, and no node kept any.
 
-**Fix.** Both committees sign each ceremony, every key node keeps that proof with the dealings, and sends it to a ledger that lacks it ([the decision](../restores.md)). It costs up to two small transactions for each key node and ceremony, a second verification of the dealings, and some 230 KB of disk. It needs this release's `Committees` on the backup.
+**Fix.** Both committees sign each ceremony, every key node keeps that proof with the dealings, and sends it to a ledger that lacks it ([the decision](../restores.md)). It costs up to two small transactions for each key node and ceremony, a second verification of the dealings, and some 230 KB of disk. It needs this release's `Committees` on the backup: see [restore-before-a-release-loses-the-key](restore-before-a-release-loses-the-key.md).
 
 **Test.** `a_restore_keeps_the_key_and_all_that_its_backup_had_and_revives_no_grant`, which loses two ceremonies, and `RestoredCommittees.t.sol`.

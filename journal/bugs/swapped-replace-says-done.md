@@ -7,6 +7,6 @@
 
 **Cause.** "Done" followed from who sat, which looks the same before a swapped change as after the right one.
 
-**Fix.** It needs a past roster in which the leaver sat and its successor did not. The ledger's state keeps only the first and the last roster of operators, so a repeat for an operator who was no founder now exits 3.
+**Fix.** It needs a past roster in which the leaver sat and its successor did not. That caused [repeated-replace-is-called-swapped](repeated-replace-is-called-swapped.md).
 
 **Test.** `no_command_says_done_of_a_change_that_was_not_made_or_is_being_undone`.

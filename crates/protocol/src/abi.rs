@@ -178,6 +178,7 @@ sol! {
 
         function publicKeys() external view returns (bytes);
         function epochs() external view returns (uint32 operators, uint32 keyNodes);
+        function formerOperators() external view returns (address[][]);
         function sitting() external view returns (Roster operators, Ceremony keyNodes);
 
         error UnknownSigner(address signer);

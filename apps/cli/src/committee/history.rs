@@ -1,19 +1,25 @@
 //! Whether a change that is asked for has been made, or the network only looks as if it had.
 
 use anyhow::Result;
-use veilpay_chain::{Rpc, Tag};
+use veilpay_chain::{Rpc, RpcError, Tag};
 use veilpay_localnet::Role;
 use veilpay_localnet::changes::same_roster;
-use veilpay_protocol::abi::Committees::ceremonyOfCall;
+use veilpay_protocol::abi::Committees::{ceremonyOfCall, formerOperatorsCall};
 use veilpay_protocol::{Address, Network};
 
-/// Each committee's rosters, the newest first. Of the operators', the ledger's state has only the first and the last.
+/// Each committee's rosters, the newest first. The code of 0.2.0 kept none of the operators'.
 pub struct History([Vec<Vec<Address>>; 2]);
 
 impl History {
     pub async fn read(rpc: &Rpc, network: &Network) -> Result<Self> {
-        let operators =
+        let former = match rpc.call(network.contracts.committees, &formerOperatorsCall, Tag::Finalized).await
+        {
+            Err(RpcError::Reverted(_)) => Vec::new(),
+            former => former?,
+        };
+        let [present, first] =
             [network, network.as_deployed()].map(|view| same_roster(view, Role::Operator).members);
+        let operators = [present].into_iter().chain(former.into_iter().rev()).chain([first]);
         let (mut key_nodes, mut serial) = (Vec::new(), network.key_nodes.epoch);
         while serial != 0 {
             let ceremony =
@@ -22,7 +28,7 @@ impl History {
             serial = if ceremony.previous < serial { ceremony.previous } else { 0 };
         }
         key_nodes.push(same_roster(network.as_deployed(), Role::Key).members);
-        Ok(Self([operators.into(), key_nodes]))
+        Ok(Self([operators.collect(), key_nodes]))
     }
 
     /// The committee that `member` has left, in a change that seated `successor` if one is named.

@@ -67,12 +67,14 @@ impl Proposal {
         match self {
             Self::Replace { seats, .. } => seats.iter().try_for_each(|&(old, new)| {
                 history.left_by(old, Some(new)).map(drop).with_context(|| {
-                    format!("{old} has no seat, and {new} has one. Whoever is to leave comes before the `=`")
+                    format!(
+                        "{old} has no seat, and {new} has one, by no change that the ledger has on record. \
+                         Whoever is to leave comes before the `=`"
+                    )
                 })
             }),
             Self::Remove { members, threshold, .. } => members.iter().try_for_each(|&member| {
-                let never =
-                    || format!("{member} has never had a seat, or was an operator only between two changes");
+                let never = || format!("{member} has never had a seat, as far as the ledger has on record");
                 has_threshold(threshold, history.left_by(member, None).with_context(never)?)
             }),
             Self::Add { role: seat, threshold, .. } => has_threshold(threshold, seat.role()),

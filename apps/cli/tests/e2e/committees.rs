@@ -232,7 +232,18 @@ async fn a_change_outlasts_reorganizations_of_its_steps_and_the_key_a_restore_to
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_command_says_done_of_a_change_that_was_not_made_or_is_being_undone() {
-    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let add = |plan: &mut veilpay_localnet::Plan| {
+        (0..2).for_each(|_| _ = plan.add_newcomer(Role::Operator).unwrap())
+    };
+    let net = TestNet::start_with(Options { gateways: 1, ..Options::small() }, add).await;
+    for seat in [3, 4] {
+        net.replace(&[(NodeId::operator(seat), NodeId::operator(seat + 1))]).await.unwrap();
+    }
+    let [left, sits] = [4, 5].map(|seat| address(&net, NodeId::operator(seat)));
+    for repeat in [format!("replace {left}={sits}"), format!("remove {left}")] {
+        assert_eq!(approve(&net, 0, &repeat).await.json()["state"], "done");
+    }
+
     // It never registers, so the change stays under way.
     let (old, new) = (address(&net, NodeId::key(3)), Identity::generate(&mut rand::thread_rng()).address());
     approve(&net, 0, &format!("replace {new}={old}")).await.failed(3, "comes before the `=`");
@@ -243,7 +254,7 @@ async fn no_command_says_done_of_a_change_that_was_not_made_or_is_being_undone()
     for undoing in
         [&format!("remove {new}"), &format!("replace {new}={old}"), &format!("add keynode {old}"), "withdraw"]
     {
-        approve(&net, 0, &format!("{undoing} --yes")).await.failed(4, "1 is under way");
+        approve(&net, 0, &format!("{undoing} --yes")).await.failed(4, "3 is under way");
     }
 }
 

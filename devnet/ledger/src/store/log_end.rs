@@ -47,7 +47,7 @@ impl LogEndFile {
         Self::at(folder.join("blocks.final"))
     }
 
-    pub fn at(path: PathBuf) -> Self {
+    fn at(path: PathBuf) -> Self {
         Self { path, file: None, stored: None }
     }
 

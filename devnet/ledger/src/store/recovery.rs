@@ -54,12 +54,13 @@ pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow:
         None => Log::open(&folder.join(LOG_FILE), 0),
     };
     let mut log = log.map_err(|error| advise(error.into(), is_alone))?;
-    if let Some(end_file) = &mut end_file {
-        witness::check(args, end_file.read()?)?;
-    }
+    let is_restored = folder.join(LOST_FILE).try_exists()?;
     args.segment_mb.inspect(|mb| log.limit_segments(u64::from(mb.get()) << 20));
     let (view, index) =
         replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| advise(it, is_alone))?;
+    if !is_restored {
+        witness::check(args, &view)?;
+    }
     let min_free_bytes = args.min_free_bytes();
     Ok((
         view,

@@ -1,38 +1,75 @@
-//! How far a lone node's log has got, noted outside its folder.
+//! How far a lone node's chain has got, noted outside its folder.
 //!
 //! Nothing inside a folder tells an old copy of it from a node that was merely stopped. Started on such a copy, a node
 //! would seal other blocks at heights that were final, and void nothing.
 
-use std::path::PathBuf;
-use std::{fs, io};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use alloy_primitives::keccak256;
 use anyhow::{anyhow, ensure};
 use tokio::task::spawn_blocking;
 use veilpay_node::BadConfig;
 
-use super::log_end::{LogEnd, LogEndFile};
+use super::StoreError;
 use crate::Args;
 use crate::chain::Chain;
+use crate::state::State;
+use crate::view::View;
 
-fn path(args: &Args) -> Option<PathBuf> {
-    let folder = args.data.canonicalize().ok()?;
-    Some(args.state_dir.as_ref()?.join(format!("{:x}.end", keccak256(folder.as_os_str().as_encoded_bytes()))))
+/// A chain that has been restored is later than all that it gave up.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+struct Note {
+    restore_mark: u64,
+    sequence: u64,
 }
 
-/// `end` is the folder's own word. Without one it is new or restored, and what was noted is of the folder before it.
-pub(super) fn check(args: &Args, end: Option<LogEnd>) -> anyhow::Result<()> {
-    let Some(mut file) = path(args).map(LogEndFile::at) else { return Ok(()) };
-    let Ok(Some(seen)) = file.read() else { return Ok(()) };
-    let Some(end) = end else { return Ok(fs::remove_file(file.path())?) };
+impl Note {
+    fn of(view: &View) -> Result<Self, StoreError> {
+        let restore_mark = State::latest(view).nonce_floor()?;
+        Ok(Self { restore_mark, sequence: view.last_written().stamp.sequence })
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let mut bytes = [self.restore_mark, self.sequence].map(u64::to_le_bytes).concat();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn read(path: &Path) -> Option<Self> {
+        let stored = fs::read(path).ok()?;
+        let [restore_mark, sequence] = stored.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+        Some(Self { restore_mark, sequence }).filter(|note| note.encode() == stored)
+    }
+
+    /// It is not synced, since an older note is still true.
+    fn write(self, path: &Path) -> io::Result<()> {
+        fs::create_dir_all(path.with_file_name(""))?;
+        File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(&self.encode(), 0)
+    }
+}
+
+/// Each chain that has run in a folder has its own, so a start on an empty disk erases none. Block 1 tells them apart.
+fn path(args: &Args, view: &View) -> anyhow::Result<Option<PathBuf>> {
+    let Some((notes, chain)) = args.state_dir.as_ref().filter(|_| args.is_alone()).zip(view.hash_of(1)?)
+    else {
+        return Ok(None);
+    };
+    let name = keccak256([&chain[..], args.data.canonicalize()?.as_os_str().as_encoded_bytes()].concat());
+    Ok(Some(notes.join(format!("{name:x}"))))
+}
+
+pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
+    let Some(path) = path(args, view)? else { return Ok(()) };
     ensure!(
-        seen.salt != end.salt || seen.bytes <= end.bytes,
+        Note::read(&path) <= Some(Note::of(view)?),
         anyhow!(
-            "it is an old copy: its block log has {} bytes, and {} shows that it has had {}. Put the newest folder \
+            "it is an old copy: it ends at block {}, and {} shows that the chain has gone on. Put the newest folder \
              back. If that is lost, move this one away, and make a new one from it with `veilpay ledger restore`",
-            end.bytes,
-            file.path().display(),
-            seen.bytes
+            view.head().number(),
+            path.display(),
         )
         .context(BadConfig)
     );
@@ -41,27 +78,19 @@ pub(super) fn check(args: &Args, end: Option<LogEnd>) -> anyhow::Result<()> {
 
 /// No block waits for this, so a disk that fails or hangs here stops nothing else.
 pub async fn keep_witnessed(chain: Chain, args: Args) -> anyhow::Result<()> {
-    let Some(path) = path(&args).filter(|_| args.is_alone()) else { return std::future::pending().await };
-    let (mut file, mut noted, mut has_warned) = (LogEndFile::at(path), None, false);
+    let view = chain.when(|view| view.progress().written > 0).await;
+    let (path, mut note, mut has_warned) = (path(&args, &view)?, Note::of(&view)?, false);
+    drop(view);
+    let Some(path) = path else { return std::future::pending().await };
     loop {
-        noted = {
-            let view = chain.when(|view| view.end_of(view.last_written()) != noted).await;
-            view.end_of(view.last_written())
-        };
-        let note = move || {
-            let write = |file: &mut LogEndFile| -> io::Result<()> {
-                fs::create_dir_all(file.path().with_file_name(""))?;
-                noted.map_or(Ok(()), |end| file.write(end))
-            };
-            (write(&mut file), file)
-        };
-        let written;
-        (written, file) = spawn_blocking(note).await?;
-        if let Err(error) = written
+        let file = path.clone();
+        if let Err(error) = spawn_blocking(move || note.write(&file)).await?
             && !std::mem::replace(&mut has_warned, true)
         {
-            let path = file.path().display();
+            let path = path.display();
             tracing::warn!(%error, "cannot write {path}, so an old copy of this folder would pass; see --state-dir");
         }
+        let sequence = |view: &View| view.last_written().stamp.sequence;
+        note.sequence = sequence(&*chain.when(|view| sequence(view) > note.sequence).await);
     }
 }

@@ -1,10 +1,11 @@
 //! A restore keeps what was final and nothing else, shows itself to contracts, and cannot be skipped.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use alloy_primitives::{Address, U256};
 use serde_json::json;
-use veilpay_ledger::{Args, Fate};
+use veilpay_ledger::{Args, Fate, RestoreArgs};
 
 use crate::backups::{back_up, restore};
 use crate::harness::*;
@@ -34,10 +35,11 @@ async fn a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored() 
     let args = Args { state_dir: Some(site.path("state")), ..site.args("ledger", 20) };
     let run = async || {
         let (ledger, _) = start(args.clone()).await;
-        let noted = || fs::read(fs::read_dir(site.path("state")).ok()?.next()?.ok()?.path()).ok();
-        for _ in 0..2 * DEPTH {
+        let notes = || fs::read_dir(site.path("state")).into_iter().flatten().flatten();
+        let noted = || BTreeSet::from_iter(notes().map(|note| fs::read(note.path()).unwrap()));
+        for _ in 0..60 {
             let before = noted();
-            eventually("a note", async || noted().filter(|now| Some(now) != before.as_ref())).await;
+            eventually("a note", async || (noted() != before).then_some(())).await;
         }
         ledger.stop().await.unwrap();
     };
@@ -45,13 +47,31 @@ async fn a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored() 
     copy_folder(&site.path("ledger"), &site.path("copy"));
     run().await;
     fs::remove_dir_all(site.path("ledger")).unwrap();
-    copy_folder(&site.path("copy"), &site.path("ledger"));
-    let refusal = veilpay_ledger::start(args.clone()).await.err().expect("it started");
-    assert!(format!("{refusal:#}").contains("it is an old copy"), "{refusal:#}");
-
-    fs::remove_dir_all(site.path("ledger")).unwrap();
-    restore(&site, "copy", "ledger").unwrap();
+    // As a service manager would, on a new disk.
     run().await;
+    let assert_refuses_the_copy = async || {
+        fs::remove_dir_all(site.path("ledger")).unwrap();
+        copy_folder(&site.path("copy"), &site.path("ledger"));
+        let refusal = veilpay_ledger::start(args.clone()).await.err().expect("it started");
+        assert!(format!("{refusal:#}").contains("it is an old copy"), "{refusal:#}");
+        fs::remove_dir_all(site.path("ledger")).unwrap();
+    };
+    assert_refuses_the_copy().await;
+
+    // It has fewer blocks than were given up.
+    let reached = Some(restore(&site, "copy", "probe").unwrap().through + DEPTH);
+    veilpay_ledger::restore(RestoreArgs {
+        from: site.path("copy"),
+        data: site.path("new"),
+        block_ms: None,
+        reached,
+    })
+    .unwrap();
+    start(Args { data: site.path("new"), ..args.clone() }).await.0.stop().await.unwrap();
+    fs::rename(site.path("new"), site.path("ledger")).unwrap();
+    run().await;
+    assert_refuses_the_copy().await;
+    restore(&site, "copy", "ledger").unwrap();
     let (_ledger, client) = start(args).await;
     assert_eq!(mark(&client).await, client.nonce(Wallet(0), "latest").await);
 }

@@ -141,7 +141,7 @@ impl<'a> Handovers<'a> {
             whole_file::replace(&folder.join(epoch.to_string()), whole_file::PUBLIC, &checked)
         };
         spawn_blocking(write).await?.with_context(|| format!("cannot write to {}", self.folder.display()))?;
-        info!(epoch, "kept the proof of a ceremony, so the key outlasts a restore to before it");
+        info!(epoch, "kept the proof of a ceremony");
         self.open.remove(&epoch);
         Ok(true)
     }
