@@ -21,6 +21,8 @@ const PATIENCE_MS = 2000
 const STALE_HEADER = 'ledger-stale'
 /** A node whose chain has gone on from a backup sets this to a number that no other restore has. */
 const RESTORED_HEADER = 'ledger-restored'
+/** Endpoints that did not give their mark may only be down for a moment. */
+const SILENCE_COUNTS_FOR_MS = 30_000
 
 /** Before a stale endpoint is asked again. In an election all of them are stale for some seconds. */
 const STALE_PAUSE_MS = 500
@@ -91,7 +93,7 @@ export function ledgerTransport(
   const urls = ledgerUrls(network)
   const queues = new Map<string, CallQueue>()
   let current = Math.floor(Math.random() * urls.length)
-  let restoreMark: string | null = null
+  let believed = { mark: null as string | null, untilMs: Number.POSITIVE_INFINITY }
   const leave = (index: number) => {
     if (current === index) current = (index + 1) % urls.length
   }
@@ -112,9 +114,10 @@ export function ledgerTransport(
       const asked = await Promise.allSettled(urls.filter((_, at) => at !== index).map(markAt))
       const marks = [mark, ...asked.flatMap((it) => (it.status === 'fulfilled' ? [it.value] : []))]
       const agreeing = marks.filter((it) => it === mark).length
-      // Those that are silent may only be down for a moment, so their silence is not remembered.
-      if (2 * agreeing > urls.length) restoreMark = mark
-      if (2 * agreeing <= marks.length)
+      if (2 * agreeing > marks.length) {
+        const forMs = 2 * agreeing > urls.length ? Number.POSITIVE_INFINITY : SILENCE_COUNTS_FOR_MS
+        believed = { mark, untilMs: performance.now() + forMs }
+      } else
         throw new Error(
           'an endpoint differs from the others on whether the ledger was restored from a backup',
         )
@@ -128,7 +131,8 @@ export function ledgerTransport(
           async onFetchResponse(response) {
             await config.onFetchResponse?.(response)
             const mark = response.headers.get(RESTORED_HEADER)
-            if (response.ok && mark !== restoreMark) await checkMark(index, mark)
+            const isKnown = mark === believed.mark && performance.now() < believed.untilMs
+            if (response.ok && !isKnown) await checkMark(index, mark)
             if (!response.headers.has(STALE_HEADER)) return
             leave(index)
             if (takesStale) return

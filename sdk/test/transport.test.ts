@@ -164,3 +164,10 @@ test('an endpoint that was restored is believed only if most that answer were', 
   expect(await height(restored, restored, healthy)).toBe(9n)
   expect(await height(restored, broken, broken)).toBe(9n)
 })
+
+test('an endpoint that gives no mark is not asked for it at every call', async () => {
+  const restored = reply({ result: '0x9' }, { 'ledger-restored': '1800000000000000' })
+  const { client, calls } = await connect(restored, broken)
+  for (let call = 0; call < 3; call++) expect(await client.getBlockNumber()).toBe(9n)
+  expect(calls).toEqual([0, 1, 0, 0])
+})

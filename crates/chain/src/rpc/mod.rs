@@ -18,7 +18,7 @@ use reqwest::header::CONTENT_ENCODING;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use downloads::Downloads;
 pub use error::{Rejection, Revert, RpcError};
@@ -73,8 +73,8 @@ struct Endpoint {
     furthest: Mutex<Furthest>,
     /// How long the last reply took to begin.
     latency_ms: AtomicU64,
-    /// The mark of the restore that most endpoints have shown, or zero.
-    restore_mark: AtomicU64,
+    /// The mark of the restore that most endpoints have shown, or zero, and when to ask those again that were silent.
+    restore_mark: Mutex<(u64, Option<Instant>)>,
 }
 
 #[derive(Deserialize)]
@@ -130,7 +130,7 @@ impl Rpc {
             downloads: Downloads::default(),
             furthest: Mutex::default(),
             latency_ms: AtomicU64::new(0),
-            restore_mark: AtomicU64::new(0),
+            restore_mark: Mutex::default(),
         };
         Ok(Self {
             endpoint: Arc::new(endpoint),

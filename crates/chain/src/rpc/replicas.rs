@@ -21,6 +21,8 @@ use super::{Endpoint, Reply, Rpc, RpcError, is_read, message};
 const STALE_HEADER: &str = "ledger-stale";
 /// A node whose chain has gone on from a backup sets this to a number that no other restore has.
 const RESTORED_HEADER: &str = "ledger-restored";
+/// Endpoints that did not give their mark may only be down for a moment.
+const SILENCE_COUNTS_FOR: Duration = Duration::from_secs(30);
 /// During an election every replica is stale, so they are asked again after this pause.
 const STALE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -214,7 +216,8 @@ impl Rpc {
     /// One replica that is restored and started alone has a chain of its own, on which everything seems to work.
     async fn is_mark_of_most(&self, index: usize, mark: u64) -> bool {
         let Endpoint { replicas, http, restore_mark: known, .. } = &*self.endpoint;
-        if mark == known.load(Relaxed) {
+        let (believed, until) = *known.lock();
+        if mark == believed && until.is_none_or(|until| Instant::now() < until) {
             return true;
         }
         let ask = |other| {
@@ -225,11 +228,12 @@ impl Rpc {
         let replies: Vec<_> =
             replies.into_iter().flatten().filter(|reply| reply.status().is_success()).collect();
         let agreeing = 1 + replies.iter().filter(|reply| restore_mark(reply) == mark).count();
-        // Those that are silent may only be down for a moment, so their silence is not remembered.
-        if 2 * agreeing > replicas.len() {
-            known.store(mark, Relaxed);
+        let is_believed = 2 * agreeing > 1 + replies.len();
+        if is_believed {
+            *known.lock() =
+                (mark, (2 * agreeing <= replicas.len()).then(|| Instant::now() + SILENCE_COUNTS_FOR));
         }
-        2 * agreeing > 1 + replies.len()
+        is_believed
     }
 }
 
