@@ -90,6 +90,8 @@ class MovedBooks(PeriodBooks):
             return next(filter(None, map(self.forbids, self.one_by_one(errand).values())), None)
         if verb == "pay" and not args.get("off-cycle") and args["period"].partition("..")[0] <= self.paid_until:
             return "the old firm paid for that day"
+        if verb == "hire" and not args.get("rehire") and any(it in self.old.workers and it not in self.workers for it in args["terms"]):
+            return "the worker was dismissed before the move"
         if verb == "close-debt" and args["worker"] not in self.workers:
             return "the worker had left before the move"
         if verb == "use-token" and not self.shows_done(errand):

@@ -149,6 +149,9 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
             return if summary.firstDay == first_day { Ok(()) } else { Err(Error::MovedWithOtherDay) };
         }
 
+        // A network without the code that can finish a move refuses this, before anybody's credit is stopped.
+        successor.firm().view(Contract::duesCall {}).await?;
+
         report("Copying the staff and their terms");
         // Read first, so that no limit is ended that was not copied.
         let version = self.old.view(Payroll::termsVersionCall {}).await?.to();

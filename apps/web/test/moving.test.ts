@@ -87,10 +87,8 @@ test('an old firm moves once its debts are repaid, gets a token, and reports the
   await turnTo(page, 'Reports')
   await press(page, 'Open the statements')
   const statements = await savedBy(page, () => press(page, 'Export the statements'))
-  expect(statements).toMatch(
-    new RegExp(
-      `${ann.address},2027,.*,15300.00,3060.00,765.00,1530.00,765.00,0.00,0.00,0.00,9180.00`,
-    ),
+  expect(statements).toContain(
+    `${ann.address},2027,15300.00,3060.00,765.00,1530.00,765.00,0.00,0.00,0.00,9180.00`,
   )
   await page.getByLabel("outsider's address").fill(taxman.address)
   const outsiders = 'Auditors and tax authorities'

@@ -89,6 +89,7 @@ impl std::fmt::Display for Debt {
 
 impl Office<'_> {
     pub async fn debt(&self, worker: Address) -> Result<()> {
+        self.refuse_former_staff(worker).await?;
         let owed = self.employer.debt(worker).await?.ok_or(HostError::NoDebt(worker))?;
         self.output.result(&Debt { worker, owed, treasury: self.employer.treasury().await? })
     }

@@ -80,7 +80,13 @@ impl Selection {
     }
 
     pub async fn find(&self, firm: &Firm<Native>) -> Result<Runs> {
-        self.among(firm.runs().await?)?.ok_or_else(|| Exit::Refused.because("nobody was paid in that run"))
+        if let Some(found) = self.among(firm.runs().await?)? {
+            return Ok(found);
+        }
+        Err(Exit::Refused.because(match firm.summary().await?.predecessor {
+            Address::ZERO => "nobody was paid in that run".into(),
+            old => format!("nobody was paid in that run since the firm moved. Earlier runs are at {old}"),
+        }))
     }
 
     pub fn among(&self, mut runs: Vec<(u32, Run)>) -> Result<Option<Runs>> {

@@ -119,6 +119,7 @@ impl Office<'_> {
     }
 
     pub async fn close_debt(&self, worker: Address) -> Result<()> {
+        self.refuse_former_staff(worker).await?;
         self.host.wait_for_earlier().await?;
         let (record, done) =
             (self.firm().worker(worker).await?, format!("{worker} no longer owes anything."));

@@ -121,20 +121,38 @@ pub async fn payslip(mut args: PayslipArgs, output: Output) -> Result<()> {
     let (firm, at) = (args.who.firm().await?, &args.who.at);
     match firm {
         Some(firm) => at.party.conclude(open_payslip(&firm, &args, output).await),
-        None if args.year.is_some() => Err(needs_move()),
-        None => {
-            first_release::worker::payslip(&at.party, at.payroll, args.which.of_first_release()?, output)
-                .await
-        }
+        None => open_old_payslip(at.payroll, &args, output).await,
     }
+}
+
+async fn open_old_payslip(
+    firm: Address,
+    PayslipArgs { which, year, who }: &PayslipArgs,
+    output: Output,
+) -> Result<()> {
+    let &Some(year) = year else {
+        return first_release::worker::payslip(&who.at.party, firm, which.of_first_release()?, output).await;
+    };
+    let (amounts, _) = first_release::worker::year(&who.at.party, firm, year).await?;
+    output.result(&Year { year, amounts, is_due: false, lacks_pay_before_move: false })
 }
 
 async fn open_payslip(
     firm: &Firm<Native>,
-    PayslipArgs { which, year, who }: &PayslipArgs,
+    args @ PayslipArgs { which, year, who }: &PayslipArgs,
     output: Output,
 ) -> Result<()> {
-    let worker = who.worker(firm, output).await?;
+    let worker = who.worker(firm, output).await;
+    if let Err(Some(&Error::NotAWorker(account))) = worker.as_ref().map_err(|error| error.downcast_ref())
+        && account == who.at.party.identity()?.address()
+        && let Some(old) = earlier::former_employer(firm, &who.at.party, account).await?
+    {
+        return match year {
+            Some(_) => open_old_payslip(old, args, output).await,
+            None => earlier::payslip(firm, &who.at.party, account, which, output).await,
+        };
+    }
+    let worker = worker?;
     let before_move = |year| earlier::year(firm, &who.at.party, worker.account(), year);
     if let &Some(year) = year {
         let has_due = async || firm.payments_due(worker.account(), year).await.map(|it| !it.is_empty());

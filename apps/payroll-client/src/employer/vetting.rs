@@ -14,11 +14,18 @@ impl<H: Host> Employer<H> {
         match job {
             Job::Hire { rows, takes_back } => {
                 let is_dead_end = self.firm.dead_end_test().await?;
-                let records = self.firm.workers(&self.accounts(rows).await?).await?;
+                let accounts = self.accounts(rows).await?;
+                let records = self
+                    .firm
+                    .workers(&accounts)
+                    .await?
+                    .into_iter()
+                    .zip(self.firm.were_hired_before_move(&accounts).await?);
                 // A move copies whomever the old firm has hired.
                 let is_moving = self.firm.summary().await?.isMoving;
-                Ok(refuse(rows.iter().zip(records).map(|(row, it)| {
-                    let returns = !takes_back && !it.worker.isEmployed && it.worker.salaries != 0;
+                Ok(refuse(rows.iter().zip(records).map(|(row, (it, was_hired_before))| {
+                    let returns =
+                        !takes_back && !it.worker.isEmployed && (it.worker.salaries != 0 || was_hired_before);
                     let lost = (!is_moving && is_dead_end(row.worker)).then_some(DEAD_END);
                     (row, lost.or(returns.then_some("was dismissed")).map(String::from))
                 }))?)

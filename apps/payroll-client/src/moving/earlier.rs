@@ -150,6 +150,13 @@ impl<H: Host> Firm<H> {
         Ok(vec![false; accounts.len()])
     }
 
+    /// Whether the predecessor ever hired each of these.
+    pub(crate) async fn were_hired_before_move(&self, accounts: &[Address]) -> Result<Vec<bool>, Error> {
+        let Some(old) = self.predecessor().await? else { return Ok(vec![false; accounts.len()]) };
+        let calls = Vec::from_iter(accounts.iter().map(|&account| Payroll::workerOfCall { account }));
+        Ok(old.view_each(calls.into_iter()).await?.iter().map(|it| !it.salary.is_zero()).collect())
+    }
+
     /// Only for calls of [`Payroll`].
     async fn predecessor(&self) -> Result<Option<Self>, Error> {
         let address = self.summary().await?.predecessor;

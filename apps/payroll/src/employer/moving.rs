@@ -59,6 +59,11 @@ fn unchanged(error: Error) -> HostError {
 }
 
 impl Firm {
+    /// Whether somebody has ever worked here.
+    pub async fn has_hired(&self, account: Address) -> Result<bool, Error> {
+        Ok(!self.view_final(Payroll::workerOfCall { account }).await?.salary.is_zero())
+    }
+
     /// Whether somebody works here, in the final state.
     pub async fn employs(&self, account: Address) -> Result<bool, Error> {
         Ok(self.view_final(Payroll::workerOfCall { account }).await?.employed)

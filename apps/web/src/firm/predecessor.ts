@@ -161,6 +161,10 @@ export async function handOverBeforeMove(
 ) {
   const old = await oldFirm(session, summary)
   if (!old || !isEmployer(old) || isAddressEqual(heir, session.address)) return
+  const { read } = payrollOf(old)
+  const { salary } = await readNewest(old.ledger, 'finalized', (at) => read.workerOf([heir], at))
+  // The old firm grants nothing to its staff.
+  if (isSet(salary)) return
   for (const year of await yearsOf(old))
     await grantTaxes(
       old,

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use serde_json::json;
 use veilpay_payroll::{self as old, Micros, Native, Taxes};
 use veilpay_payroll_client::{Error, Firm, Host, Lines, PayPeriod};
 use veilpay_protocol::Address;
@@ -13,7 +14,7 @@ use veilpay_protocol::Address;
 use crate::{
     exit::Exit,
     output::Output,
-    payroll::{office::Office, party::Party, periods::Selection, statements::shown},
+    payroll::{office::Office, party::Party, periods::Selection, statements::shown, table::Table},
 };
 
 /// What a worker got in a year before the move.
@@ -100,6 +101,56 @@ pub async fn payslip(
     }
 }
 
+/// For somebody whom the new firm never hired. Gives the old one, if that did.
+pub async fn former_employer(
+    firm: &Firm<Native>,
+    party: &Party,
+    account: Address,
+) -> Result<Option<Address>> {
+    Ok(match old_firm(firm, party).await? {
+        Some(old) if old.has_hired(account).await? => Some(old.address()),
+        _ => None,
+    })
+}
+
+/// `veilpay payroll statements` at the old address, for the key that ran it.
+pub async fn statements(old: &old::Firm, party: &Party, year: u16, output: Output) -> Result<()> {
+    let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name));
+    for (worker, lines) in years(old, party, year, output).await? {
+        table.push("", worker, shown(Lines::default()).enumerate().map(|(index, _)| json!(lines.get(index))));
+    }
+    output.result(&table)
+}
+
+/// The lines of a statement for everyone whom the old firm paid in a year. Each list ends where this key can tell no more.
+async fn years(
+    old: &old::Firm,
+    party: &Party,
+    year: u16,
+    output: Output,
+) -> Result<BTreeMap<Address, Vec<Micros>>> {
+    let mut years = old.years(party.identity()?, year).await?;
+    if years.values().any(Vec::is_empty) {
+        output.warn(format!(
+            "some rows are empty, since this key cannot read their pay from before the firm moved. {}",
+            how_to_grant(old, party.identity()?.address(), year)
+        ));
+    } else if years.values().any(|it| it.len() < old::YEAR_LINES) {
+        output.warn(
+            "the old firm changed its rates, so those whom it paid have only their gross and taxes. Each \
+                 worker's own `veilpay payslip --year` has the rest",
+        );
+    }
+    for lines in years.values_mut() {
+        if let [gross, federal, state, social, retirement] = lines[..] {
+            let net = Micros(gross.0 - federal.0 - state.0 - social.0 - retirement.0);
+            let all = Lines { gross, federal, state, social, retirement, net, ..Lines::default() };
+            *lines = shown(all).map(|(_, amount)| amount).collect();
+        }
+    }
+    Ok(years)
+}
+
 /// This authority's copy of what a worker got in a year before the move. `None` if it got nothing.
 pub async fn taxes(
     firm: &Firm<Native>,
@@ -128,7 +179,13 @@ pub async fn hand_over(firm: &Firm<Native>, party: &Party, output: Output) -> Re
     let is_wallet =
         !party.host().await?.codes(&[officers.employer]).await.map_err(Error::from)?[0].is_empty();
     let heir = if is_wallet { officers.reader } else { officers.employer };
-    if heir != own.address() {
+    if old.has_hired(heir).await? {
+        output.warn(format!(
+            "{heir} worked for the old firm, which grants nothing to its staff. For the years before the move, run \
+             `veilpay payroll statements --payroll {}` with this key",
+            old.address()
+        ));
+    } else if heir != own.address() {
         output.progress(format!("Letting {heir} read the workers' years from before the firm moved"));
         old::Employer::new(old, own)?.grant_all_years(heir).await?;
     }
@@ -145,29 +202,9 @@ impl Office<'_> {
         Ok(old::Employer::new(old.clone(), self.at.party.identity()?).ok())
     }
 
-    /// The lines of a statement for everyone whom the old firm paid in a year. Each list ends where this key can tell no more.
     pub async fn years_before_move(&self, year: u16) -> Result<BTreeMap<Address, Vec<Micros>>> {
         let Some(old) = self.old_firm().await? else { return Ok(BTreeMap::new()) };
-        let mut years = old.years(self.at.party.identity()?, year).await?;
-        if years.values().any(Vec::is_empty) {
-            self.output.warn(format!(
-                "some rows are empty, since this key cannot read their pay from before the firm moved. {}",
-                how_to_grant(&old, self.at.party.identity()?.address(), year)
-            ));
-        } else if years.values().any(|it| it.len() < old::YEAR_LINES) {
-            self.output.warn(
-                "the old firm changed its rates, so those whom it paid have only their gross and taxes. Each \
-                 worker's own `veilpay payslip --year` has the rest",
-            );
-        }
-        for lines in years.values_mut() {
-            if let [gross, federal, state, social, retirement] = lines[..] {
-                let net = Micros(gross.0 - federal.0 - state.0 - social.0 - retirement.0);
-                let all = Lines { gross, federal, state, social, retirement, net, ..Lines::default() };
-                *lines = shown(all).map(|(_, amount)| amount).collect();
-            }
-        }
-        Ok(years)
+        years(&old, &self.at.party, year, self.output).await
     }
 
     /// Only once the new firm's part of the grant is final, since that is what an approver signs.
@@ -199,6 +236,17 @@ impl Office<'_> {
             }
         };
         revoke.await.context("revoked in this firm, but not in the one that it moved from")
+    }
+
+    /// The debts of those who left before the move stay in the old firm.
+    pub async fn refuse_former_staff(&self, worker: Address) -> Result<()> {
+        if let Err(Error::NotAWorker(_)) = self.firm().account_of(worker).await
+            && let Some(old) = former_employer(self.firm(), &self.at.party, worker).await?
+        {
+            return Err(Exit::Refused
+                .because(format!("{worker} left before the firm moved, so give --payroll {old}")));
+        }
+        Ok(())
     }
 
     pub async fn readers_before_move(&self) -> Result<Vec<Address>> {

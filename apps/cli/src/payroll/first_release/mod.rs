@@ -14,7 +14,7 @@ use veilpay_protocol::{Address, Identity};
 
 use self::moving::Guard;
 use super::{
-    command::{Change, Command, OldPayArgs, TermArgs, YearArg},
+    command::{Change, Command, NewCommand, OldPayArgs, TermArgs, YearArg},
     failures::needs_move,
     founding::introduce,
     party::{AtFirm, Party},
@@ -49,6 +49,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Move { paid_until, name, yes, at } => {
             at.party.conclude(moving::move_firm(&at, &name, paid_until, yes, output).await)
+        }
+        Command::New(NewCommand::Statements { year, at, .. }) => {
+            let employer = at.employer().await?;
+            earlier::statements(employer.firm(), &at.party, year.at(employer.firm()).await?, output).await
         }
         Command::New(_) => Err(needs_move()),
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),

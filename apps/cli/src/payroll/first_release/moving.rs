@@ -3,7 +3,7 @@
 use anyhow::Result;
 use jiff::civil::Date;
 use veilpay_payroll::{Cents, Micros, Native};
-use veilpay_payroll_client::{Cutoff, Error, Job, Move, Stage, check_cutoff};
+use veilpay_payroll_client::{Cutoff, Error, Firm, Job, Move, Stage, check_cutoff};
 use veilpay_protocol::Address;
 
 use crate::{
@@ -87,6 +87,19 @@ async fn stage(at: &AtFirm) -> Result<Stage<Native>> {
     Ok(Stage::of(host, at.payroll, host.reader()).await?)
 }
 
+/// The old contract would ask nobody. After a handover, only the old address is left to this key.
+async fn refuse_unapproved_grant(at: &AtFirm, successor: Address) -> Result<()> {
+    let host = at.party.host().await?;
+    let officers = Firm::open(host.clone(), successor).await?.summary().await?.officers;
+    if officers.approver.is_zero() || officers.employer != host.actor() {
+        return Ok(());
+    }
+    Err(Exit::BadInput.because(format!(
+        "nothing was sent: this firm has moved, and {} must approve each grant. Give --payroll {successor}",
+        officers.approver
+    )))
+}
+
 /// What a command of the old firm changes, as far as a move is concerned.
 #[derive(Clone, Copy)]
 enum Effect {
@@ -120,6 +133,12 @@ impl Guard {
                 Effect::TermsOrTreasury
             }
             &Command::Change(Change::Dismiss { worker, .. }) => Effect::Dismissal(worker),
+            Command::Change(Change::GrantTax { .. }) => {
+                if let Stage::Moved(to) = stage(at).await? {
+                    refuse_unapproved_grant(at, to).await?;
+                }
+                return Ok(Self(None));
+            }
             Command::Show { .. } | Command::Treasury { .. } => {
                 if let Stage::Moved(to) = stage(at).await? {
                     output.warn(format!("this firm has moved to {to}, and these figures are from before"));

@@ -128,6 +128,29 @@ async fn a_move_carries_ended_limits_a_deficit_and_references_and_no_day_is_paid
     desk.boss_at(&old, &format!("dismiss {ann}")).await.succeeded();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_moved_firm_knows_those_who_left_before_the_move() {
+    let (mut desk, [ann, bob]) = Desk::of_first_release(10_000).await;
+    desk.pay_old(1, "2027-01").await;
+    desk.boss(&format!("dismiss {bob}")).await.succeeded();
+    let old = desk.move_on("2027-01-31").await;
+
+    desk.boss("hire staff.csv --yes").await.failed(3, "was dismissed");
+    for which in ["", "--year 2027", "--period 2027-01"] {
+        assert_eq!(desk.run("bob", &format!("payslip {which}")).await.json()["amounts"]["net"], "1800.00");
+    }
+    desk.boss(&format!("debt {bob}")).await.failed(4, "left before the firm moved");
+    desk.boss("register --period 2027-01").await.failed(4, "Earlier runs are at");
+    assert_eq!(desk.boss("hire staff.csv --rehire").await.json()["now"], 1);
+
+    // The old firm can grant nothing to one of its own workers, which must not stop a handover to her.
+    desk.boss(&desk.appoint("ann", format!("--employer {ann}")).await).await.succeeded();
+    let statements = desk.boss_at(&old, "statements").await.json();
+    let mut nets: Vec<_> = statements.as_array().unwrap().iter().map(|it| it["net"].as_str()).collect();
+    nets.sort();
+    assert_eq!(nets, [Some("1800.00"), Some("3060.00")]);
+}
+
 /// An old firm whose second clerk gives a command just before the move's calls there, the first or the second time.
 struct Raced<'a> {
     employer: &'a old::Employer,
@@ -227,6 +250,7 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
     };
     // Bob's whole year lies in the old firm. An approval without him does not cover a file with him.
     desk.write("bob.csv", format!("address\n{bob}\n"));
+    desk.boss_at(&old, &format!("grant-tax {tax} bob.csv")).await.failed(3, "must approve each grant");
     let without_bob = approved(format!("grant-tax {tax} spare.csv")).await;
     assert_ne!(desk.run("boss", &without_bob.replace("spare.csv", "staff.csv")).await.code, 0);
     std::fs::remove_file(desk.dir().join("job.json")).unwrap();
