@@ -59,6 +59,9 @@ async fn an_operator_that_cannot_read_its_store_does_not_report_success() {
     let file =
         eventually("values are flushed", async || files_under(&data).into_iter().find(is_of_values)).await;
     sleep(Duration::from_secs(8)).await;
+    // They go only after a sync, and what the operator finds there it need not compute again.
+    let has_no_copies = async || files_under(&data.join("values/loose")).is_empty().then_some(());
+    eventually("their loose copies are deleted", has_no_copies).await;
     net.terminate(OPERATOR).await.unwrap();
 
     let mut bytes = fs::read(&file).unwrap();
