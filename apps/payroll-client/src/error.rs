@@ -44,7 +44,7 @@ pub enum Error {
     )]
     ProposalSpent,
     #[error(
-        "nothing was sent: the staff or the terms have changed during the review, so give the same again"
+        "nothing was sent: the staff or the terms have changed since this was prepared for review, so give the same again"
     )]
     ChangedSinceReview,
     #[error("the staff or the terms keep changing; ask again once that has ended")]

@@ -158,7 +158,11 @@ impl Attempt<'_> {
         loop {
             sender.wait_for_earlier().await?;
             let block = token.client.rpc().header(Tag::Finalized).await?.tag();
-            if self.is_done(block).await? {
+            let is_done = match self.is_done(block).await {
+                Err(Error::Client(ClientError::Ledger(RpcError::Missing))) => continue,
+                found => found?,
+            };
+            if is_done {
                 return Ok(if self.is_open { Outcome::Done } else { Outcome::DoneBefore });
             }
             if !self.is_open && !token.can_reach(self.movement, self.to).await? {
@@ -341,7 +345,8 @@ fn data(call: impl SolCall) -> Bytes {
     call.abi_encode().into()
 }
 
-/// Whether a reorganization, a change of key nodes, or another process of the owner's may have got in between.
+/// Whether a reorganization, a change of key nodes, or another process of the owner's may have got in between,
+/// or the ledger has dropped the block that was read.
 fn is_overtaken(error: &Error) -> bool {
     match error {
         Error::Send(SendError::Reverted(revert)) => {
@@ -349,7 +354,7 @@ fn is_overtaken(error: &Error) -> bool {
                 || revert.is::<WrongAmountArrived>()
                 || revert.is::<SupplyTooLarge>())
         }
-        Error::Client(ClientError::Denied) => true,
+        Error::Client(ClientError::Denied | ClientError::Ledger(RpcError::Missing)) => true,
         _ => false,
     }
 }

@@ -37,3 +37,9 @@ impl From<RpcError> for Error {
         Self::Client(error.into())
     }
 }
+
+impl Error {
+    pub(crate) fn may_lack_the_block(&self) -> bool {
+        matches!(self, Self::Client(error) if error.may_lack_the_block())
+    }
+}

@@ -99,9 +99,15 @@ impl Token {
 
     /// It needs no gas.
     pub async fn balance(&self, owner: &Identity) -> Result<Balance, Error> {
-        let (account, block) = (owner.address(), self.client.rpc().header(Tag::Finalized).await?.tag());
-        let plain = self.client.rpc().call(self.asset, &balanceOfCall { account }, block).await?;
-        let held = self.holdings(account, block).await?;
+        let (account, rpc) = (owner.address(), self.client.rpc());
+        let read = || async {
+            let block = rpc.header(Tag::Finalized).await?.tag();
+            Ok((
+                rpc.call(self.asset, &balanceOfCall { account }, block).await?,
+                self.holdings(account, block).await?,
+            ))
+        };
+        let (plain, held) = Client::at_a_kept_block(read, Error::may_lack_the_block).await?;
         let values = self.open_each(owner, &[held.available.as_slice(), &held.credits].concat()).await?;
         Ok(Balance { confidential: held.deposited + values.iter().sum::<u64>(), plain })
     }

@@ -60,11 +60,14 @@ impl Client {
         let network: Arc<Network> = network.into();
         verify_network(&rpc, &network).await?;
         check_adoption(&rpc, &network).await?;
-        let finalized = rpc.header(Tag::Finalized).await?;
-        if finalized.number < network.deployed_at {
-            return Err(Error::NoKey);
-        }
-        let first = Arc::new(Epoch::read(&rpc, &network, finalized.tag()).await?);
+        let read = || async {
+            let finalized = rpc.header(Tag::Finalized).await?;
+            if finalized.number < network.deployed_at {
+                return Err(Error::NoKey);
+            }
+            Epoch::read(&rpc, &network, finalized.tag()).await
+        };
+        let first = Arc::new(Self::at_a_kept_block(read, Error::may_lack_the_block).await?);
         let shared = Shared {
             gateways: Gateways::new(&network.gateways),
             quotas: Quotas::new(rpc.clone(), &network),
@@ -76,6 +79,22 @@ impl Client {
             rpc,
         };
         Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), verifiers: Verifiers::global() })
+    }
+
+    /// For a read that picks a recent block, and asks it several things. A ledger soon drops that state, so after a
+    /// stall the read begins again, with a newer block.
+    pub async fn at_a_kept_block<T, E, F>(read: impl Fn() -> F, lacks_it: fn(&E) -> bool) -> Result<T, E>
+    where
+        F: Future<Output = Result<T, E>>,
+    {
+        const RETRIES: usize = 3;
+        for _ in 0..RETRIES {
+            match read().await {
+                Err(error) if lacks_it(&error) => {}
+                outcome => return outcome,
+            }
+        }
+        read().await
     }
 
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have

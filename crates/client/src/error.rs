@@ -61,6 +61,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the ledger may have dropped the block that was asked about.
+    pub fn may_lack_the_block(&self) -> bool {
+        matches!(self, Self::Ledger(error) if error.may_lack_the_block())
+    }
+
     /// Whether time ran out while the network was still at work, or out of reach.
     pub fn is_delay(&self) -> bool {
         use Error::*;

@@ -96,3 +96,20 @@ async fn a_figure_of_several_reads_is_true_of_one_moment() {
             .await;
     assert_shows(&staff.json(), &[("/0/status", "dismissed"), ("/0/salary", "null")]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_outlasts_a_stall_in_which_its_block_is_dropped() {
+    alloy_sol_types::sol! {
+        function sitting();
+        function confidentialBalanceOf(address account);
+    }
+    let office = Office::from(Desk::backed().await.0);
+    let height = async || office.net.rpc().header(veilpay_chain::Tag::Finalized).await.unwrap().number;
+    let pause = async || {
+        let began = height().await;
+        eventually("that state is dropped", async || (height().await > began + 12).then_some(())).await;
+        office.run("boss", "payroll show").await
+    };
+    overtaken::<sittingCall>(&office, "boss", "payroll show", pause()).await.succeeded();
+    overtaken::<confidentialBalanceOfCall>(&office, "boss", "token balance", pause()).await.succeeded();
+}
