@@ -62,14 +62,30 @@ fn of_line(About { dates, .. }: &About, period: Period, paydays: &[Dated]) -> Op
     }
 }
 
+/// A payday or a day of printing beside a period must not stretch it.
+fn without_other_days(title: &str) -> String {
+    const LABELS: [&str; 7] =
+        ["pay date", "payment date", "check date", "run date", "payday", "printed", "generated"];
+    let title = title.to_ascii_lowercase();
+    let end = |part: &str| LABELS.iter().filter_map(|label| part.find(label)).min().unwrap_or(part.len());
+    Vec::from_iter(title.split("period").map(|part| &part[..end(part)])).join(" period ")
+}
+
 /// Titles may name several periods, so it is enough that one of them agrees.
 fn of_titles(remarks: &[(u64, String)], period: Period) -> Option<Finding> {
     let mut others = Vec::new();
     for (line, text) in remarks {
         let is_of_period = has_any(text, "period ending ended");
-        let is_of_file =
-            has_any(text, "printed generated created exported revised updated since approved prepared");
-        let mut readings = dates::of_title(text, period.first);
+        // `Revised March 2025` dates the file, and `Revised bonuses March 2025` the pay.
+        let nexts = text.split_whitespace().skip(1).chain([""]);
+        let is_of_file = text.split_whitespace().zip(nexts).any(|(word, next)| {
+            has_any(word, "printed generated created exported revised updated since approved prepared")
+                && !has_any(next, "bonus bonuses pay payroll payments salaries commissions for")
+        });
+        let mut readings = dates::of_title(&without_other_days(text), period.first);
+        if readings.is_empty() || !is_of_period {
+            readings = dates::of_title(text, period.first);
+        }
         readings.retain(|&(_, is_one_day)| is_of_period || !(is_one_day || is_of_file));
         if readings.iter().any(|(days, _)| days.overlaps(period)) {
             return None;

@@ -52,6 +52,8 @@ impl Notation {
         match cell.held {
             Held::Text => self.read(&cell.text),
             Held::Time => Err(format!("{} is a date or a time", quoted(&cell.text))),
+            // A format may show a zero in any way, such as `nil`.
+            Held::Number(0.0) if !cell.text.contains(|it| matches!(it, '1'..='9')) => Ok(Cents(0)),
             Held::Number(number) => {
                 let shown = Self::Point
                     .cents(unpadded(&cell.text))
@@ -90,7 +92,7 @@ impl Notation {
         let text = without_dollars(cell);
         match self {
             // An accountant's zero.
-            _ if matches!(text, "-" | "–" | "—") => Some(Cents(0)),
+            _ if matches!(text, "-" | "--" | "–" | "—") => Some(Cents(0)),
             _ if text.len() > 100 || !text.ends_with(|it: char| it.is_ascii_digit()) => None,
             Self::Point => number(text, '.', ','),
             Self::Comma => number(text, ',', '.'),
@@ -137,7 +139,7 @@ fn unpadded(shown: &str) -> &str {
 
 pub(super) fn without_dollars(cell: &str) -> &str {
     let without = |sign| cell.strip_prefix(sign).or(cell.strip_suffix(sign));
-    ["USD", "US$", "$"].into_iter().find_map(without).unwrap_or(cell).trim()
+    ["USD", "US$", "US $", "$US", "$ US", "$"].into_iter().find_map(without).unwrap_or(cell).trim()
 }
 
 fn number(text: &str, point: char, thousands: char) -> Option<Cents> {

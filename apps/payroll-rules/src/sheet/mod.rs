@@ -6,6 +6,7 @@
 //! is harmless, or is named. `vectors/sheets.json` has examples.
 
 mod amount;
+mod answers;
 mod cuts;
 mod export;
 mod field;

@@ -30,6 +30,20 @@ pub(super) fn sentence(record: &Record) -> String {
     Vec::from_iter(record.filled().take(20).map(|(_, text)| clipped(text, 300))).join(" ")
 }
 
+fn says_not_due(text: &str) -> bool {
+    let mut pairs = words(text).zip(words(text).skip(1));
+    has_any(text, NOT_DUE)
+        || pairs.any(|(it, time)| is_among(it, "last next") && is_among(time, "year quarter month period"))
+}
+
+/// The version in `Export v2.10` is none.
+fn has_money(cell: &str) -> bool {
+    let is_version = |it: &str| {
+        it.strip_prefix(['v', 'V']).is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()))
+    };
+    is_written_as_money(&Vec::from_iter(clipped(cell, 300).split(' ').filter(|it| !is_version(it))).join(" "))
+}
+
 impl Reader<'_> {
     /// Where the closing remarks begin, such as `Printed on…`. They follow a gap or a total, since a lone cell right
     /// under the workers may be the name of one whose address is missing.
@@ -63,8 +77,7 @@ impl Reader<'_> {
         };
         let is_money = |(column, cell): (usize, &str)| {
             let is_among_amounts = self.amount_columns().any(|(_, it)| it == column);
-            (is_written_as_money(clipped(cell, 300)) || (is_among_amounts && self.is_amount(record, column)))
-                && !is_sum(column)
+            (has_money(cell) || (is_among_amounts && self.is_amount(record, column))) && !is_sum(column)
         };
         let is_of_salary = self.form.is_amount(Field::Salary) && says_other_time(&text);
         if record.filled().any(is_money) && !sums.is_head_count(record) {
@@ -89,16 +102,20 @@ impl Reader<'_> {
         let is_plain =
             |word| is_among(word, PLAIN) || (self.form.is_amount(Field::Net) && is_among(word, WITHHELD));
         let judge = |(field, column): (Field, usize)| {
-            let (upper, lower) = (record.text(column), self.header.text(column));
+            // A heading over several columns stands in the first of them.
+            let heading = record.filled().take_while(|&(it, _)| it <= column).last();
+            let heading = heading.filter(|&(it, text)| !(it == place && is_at_margin) && says_not_due(text));
+            let upper = heading.map_or(record.text(column), |(_, text)| text);
+            let lower = self.header.text(column);
             let is_days = is_date(upper) || crate::dates::names_days(upper);
             let is_other = has_other_currency(upper)
                 || upper.contains('%')
                 || says_running_sum(upper)
                 || (field != Field::Bonus && says_other_time(upper));
             let is_harmless = if is_title {
-                !has_any(upper, NOT_DUE)
+                !says_not_due(upper)
             } else {
-                !is_other && (is_days || words(upper).all(is_plain))
+                !is_other && !says_not_due(upper) && (is_days || words(upper).all(is_plain))
             };
             if is_harmless || self.layout.columns.contains_key(&field) {
                 return None;
@@ -134,6 +151,17 @@ impl Reader<'_> {
         let ends_date = is_year(text)
             && has_letter(before)
             && (self.continues_phrase(record, column) || (has_digit(before) && is_date(before)));
-        self.notation.cents(text).is_some() && (is_written_as_money(text) || !(is_labelled || ends_date))
+        let names_year = || {
+            is_year(text)
+                && (0..column)
+                    .rev()
+                    .take(20)
+                    .map(|it| record.text(it))
+                    .find(|it| !it.is_empty())
+                    .and_then(|it| words(it).next_back())
+                    .is_some_and(|it| is_among(it, "year fy"))
+        };
+        self.notation.cents(text).is_some()
+            && (is_written_as_money(text) || !(is_labelled || ends_date || names_year()))
     }
 }

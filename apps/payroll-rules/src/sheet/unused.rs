@@ -3,11 +3,12 @@
 use super::{
     Field, Problem,
     amount::Notation,
+    answers::{Question, is_yes, says_to_wait},
     header::simplified,
     table::{Cell, Flaw, Record, begins_as_address, clipped, quoted},
     words::{
-        has_any, has_only, is_among, is_date, is_number, is_written_as_money, says_dollars, says_other_time,
-        says_other_unit, words,
+        has_any, has_digit, has_only, is_among, is_date, is_number, is_written_as_money, says_dollars,
+        says_other_time, says_other_unit, words,
     },
 };
 
@@ -159,8 +160,14 @@ pub(super) struct Watch {
     /// Whether a plain number there says which worker or period is meant.
     pub numbers_label: bool,
     pub has_header: bool,
+    question: Option<Question>,
+    /// Such as `Local currency`, which may or may not be that of the amounts.
+    may_name_currency: bool,
+    /// Under `Shift` or `Role`, a `Day` says nothing of the salary.
+    names_work: bool,
     /// The lines on which a column of approvals is filled in.
     answered: Vec<u64>,
+    has_yes: bool,
 }
 
 impl Watch {
@@ -182,7 +189,11 @@ impl Watch {
                 role,
                 numbers_label: Role::of(text) == Role::Label || is_period,
                 has_header: !text.is_empty(),
+                question: Question::of(text).or((role == Role::Approval).then_some(Question::Go)),
+                may_name_currency: ["currency", "ccy"].iter().any(|it| simplified(text).contains(it)),
+                names_work: words(text).next_back().is_some_and(|it| is_among(it, "shift role job")),
                 answered: Vec::new(),
+                has_yes: false,
             }
         };
         (0..roles.len()).map(|position| (!is_used(position)).then(|| watch(position))).collect()
@@ -199,7 +210,8 @@ impl Watch {
                 .push((line, salary.map_or_else(|| clipped(text, 60).into(), |it| it.to_string())));
             return None;
         }
-        if self.role == Role::Approval {
+        if self.question == Some(Question::Go) {
+            self.has_yes |= self.role == Role::Approval || is_yes(text);
             self.answered.push(line);
         }
         let is_kept = self.may_be_money(cell);
@@ -217,8 +229,14 @@ impl Watch {
             _ if text.len() == 42 && begins_as_address(text) && !text.eq_ignore_ascii_case(on.address) => {
                 doubt("is a second address, which is not used")
             }
-            Role::Approval if is_among(text, "no n false 0 pending") || says_to_wait(text) => {
+            _ if self.question.is_some_and(|it| {
+                it.is_against(text, on.has_amounts && !on.has_salary) || says_to_wait(text)
+            }) =>
+            {
                 doubt("does not keep the line from counting")
+            }
+            _ if self.may_name_currency && on.has_amounts && !has_digit(text) && !says_dollars(text) => {
+                doubt("changes nothing: the amounts count as dollars")
             }
             Role::Unknown | Role::Quantity if text.starts_with(|it: char| it.is_ascii_digit()) => None,
             Role::Unknown | Role::Quantity if on.has_amounts && says_other_unit(text) => {
@@ -229,6 +247,7 @@ impl Watch {
             }
             Role::Unknown | Role::Quantity | Role::Date(Dated::Period)
                 if on.has_salary
+                    && !self.names_work
                     && text.len() < 20
                     && says_other_time(text)
                     && !has_any(&self.column.name, OTHER_TIMES) =>
@@ -241,7 +260,7 @@ impl Watch {
 
     /// The first of the workers' `lines` that lacks the approval which others have.
     pub fn unanswered(&self, mut lines: impl Iterator<Item = u64>) -> Option<Problem> {
-        self.answered.first()?;
+        self.has_yes.then_some(())?;
         let line = lines.find(|line| self.answered.binary_search(line).is_err())?;
         let reason =
             format!("an empty cell under {} does not keep a line from counting", quoted(&self.column.name));
@@ -268,10 +287,4 @@ impl Watch {
             _ => is_number(text),
         }
     }
-}
-
-fn says_to_wait(text: &str) -> bool {
-    const PHRASES: &str = "hold onhold donotpay don'tpay notapproved unapproved rejected declined denied cancelled \
-        canceled void voided skip exclude excluded pendingapproval";
-    (4..20).contains(&text.len()) && is_among(&simplified(text), PHRASES)
 }

@@ -79,7 +79,11 @@ pub(super) fn says_other_unit(text: &str) -> bool {
         }
         (before, count) = (word, count + 1);
     }
-    (count == 1 && before.len() > 2 && is_among(before, CURRENCIES)) || has_foreign_sign(text)
+    let is_code = |word: &str| word.len() > 2 && is_among(word, CURRENCIES);
+    // A list to choose from has such as `CAD - Canadian Dollar`.
+    let is_spelled_out =
+        || is_code(before) || is_among(before, "dollar dollars pound pounds sterling franc peso rupee yen");
+    (count <= 4 && words(text).next().is_some_and(is_code) && is_spelled_out()) || has_foreign_sign(text)
 }
 
 /// In a title any mention counts, except that a firm may be called Euro Foods, and a column ETH Address.

@@ -48,6 +48,13 @@ fn dollars_are_read_in_any_usual_format() {
         r#"_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)"#,
         "#,##0.00\\ _€",
         "0.00;;",
+        "0.00;(0.00);\"--\"",
+        "0.00;(0.00);\"nil\"",
+        "\"US $\"#,##0.00",
+        "#,##0.00 \"$US\"",
+        "[=0]\"-\";#,##0.00",
+        "[Red][<100]0.00;[Blue][>1000]#,##0.00;General",
+        r"[>=10000000]##\,##\,##\,##0.00;[>=100000]##\,##\,##0.00;##,##0.00",
         "[$-409]0.0;@",
     ] {
         bonus(1250.5, code).is(Clean, "$1,250.50 of bonuses");
@@ -77,7 +84,10 @@ fn a_cell_that_shows_another_amount_than_it_holds_is_refused() {
         (-900.0, "0;0", "negative"),
         (900.0, "\"-\"", "holds 900"),
         (900.0, ";;;", "is hidden by the format"),
-        (900.0, "[>500]\"\";0", "format that cannot be read"),
+        (900.0, "[>500]\"\";0", "is hidden by the format"),
+        (900.0, "# ?/?", "format that cannot be read"),
+        (5000.0, "[>=1000]0,;0", "shows \"5\""),
+        (-900.0, "[<0]0;0", "format that cannot be read"),
     ] {
         bonus(number, code).is(Refused, words);
     }

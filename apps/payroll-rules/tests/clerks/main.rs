@@ -4,6 +4,7 @@ mod formats;
 mod people;
 mod spoiled;
 mod tables;
+mod wordings;
 mod xlsx;
 
 use alloy_primitives::Address;

@@ -1,14 +1,15 @@
 //! What a number format shows (ECMA-376, part 1, 18.8.31).
 //!
-//! Digits, literal text, currencies, percentages, dates and times are understood. Conditions, fractions and
+//! Digits, literal text, currencies, percentages, conditions, dates and times are understood. Fractions and
 //! exponents are not, and nothing is guessed for them.
 
-use std::{fmt::Write, rc::Rc};
+use std::{cmp::Ordering, fmt::Write, rc::Rc};
 
 use jiff::{SignedDuration, civil::date};
 
 /// Excel's own limit.
 const MAX_LETTERS: usize = 255;
+const SIGNS: [char; 3] = ['<', '=', '>'];
 const COLORS: [&str; 9] = ["black", "blue", "cyan", "green", "magenta", "red", "white", "yellow", "color"];
 
 #[derive(Clone, Default)]
@@ -35,6 +36,8 @@ pub(super) enum Part {
     /// The whole time in units of so many seconds, as in `[h]`.
     Elapsed(u16),
     HalfOfDay,
+    /// Whether the section is for numbers below a bound, at it and above it, as in `[>=100]`.
+    When([bool; 3], f64),
 }
 
 impl Format {
@@ -97,6 +100,7 @@ impl Format {
             // A spreadsheet keeps 15 digits.
             _ if number.abs() >= 1e15 => return Some(format!("{number:E}")),
             [] => return Some(number.to_string()),
+            all if all.iter().any(|it| is_met(it, number).is_some()) => (by_condition(all, number)?, ""),
             [_, negative, ..] if number < 0.0 => (negative, ""),
             [_, _, zero] if number == 0.0 => (zero, ""),
             [first, ..] => (first, if number < 0.0 { "-" } else { "" }),
@@ -122,6 +126,24 @@ impl Format {
         }
         Some(shown)
     }
+}
+
+/// `None` if the section has no condition.
+fn is_met(parts: &[Part], number: f64) -> Option<bool> {
+    let &Part::When([below, at, above], bound) = parts.first()? else { return None };
+    Some(match number.partial_cmp(&bound)? {
+        Ordering::Less => below,
+        Ordering::Equal => at,
+        Ordering::Greater => above,
+    })
+}
+
+/// Nothing is guessed for the sign of a negative number, or for a first section without a condition.
+fn by_condition(sections: &[Vec<Part>], number: f64) -> Option<&Vec<Part>> {
+    is_met(&sections[0], number).filter(|_| number >= 0.0)?;
+    let applies =
+        |&(index, parts): &(usize, &Vec<Part>)| is_met(parts, number).unwrap_or(index + 1 == sections.len());
+    sections.iter().enumerate().find(applies).map(|(_, parts)| parts)
 }
 
 fn is_time(part: &Part) -> bool {
@@ -158,6 +180,10 @@ fn sections(mut code: &str) -> Option<Vec<Vec<Part>>> {
                     "h" | "hh" => parts.push(Part::Elapsed(3600)),
                     "m" | "mm" => parts.push(Part::Elapsed(60)),
                     "s" | "ss" => parts.push(Part::Elapsed(1)),
+                    test if test.starts_with(SIGNS) && parts.is_empty() => {
+                        let bound = test.trim_start_matches(SIGNS).trim().parse().ok()?;
+                        parts.push(Part::When(SIGNS.map(|it| test.contains(it)), bound));
+                    }
                     name if COLORS.iter().any(|color| name.starts_with(color)) => {}
                     _ => literal = inner.strip_prefix('$')?.split('-').next()?,
                 }

@@ -1,0 +1,70 @@
+//! The same thing in other words gets the same question, and a harmless likeness gets none.
+
+use veilpay_payroll_rules::Verdict::*;
+
+use crate::{hire, pay};
+
+const PLAIN: &str = "name,address,rating,bonus\nAnn Oak,ANN,A,5.00\n";
+
+#[test]
+fn a_line_that_is_marked_or_in_another_currency_needs_a_yes() {
+    for (header, usual, odd) in [
+        ("Approved (Y/N)", "Y", "N"),
+        ("Approved (Y/N)", "Y", ""),
+        ("Manager Approved", "Yes", "Not yet"),
+        ("Bonus approved", "TRUE", "FALSE"),
+        ("OK to pay?", "yes", "no"),
+        ("Hold", "N", "Y"),
+        ("Do not pay", "No", "Yes"),
+        ("Exclude", "", "x"),
+        ("Already paid", "", "yes"),
+        ("Status", "Due", "Paid"),
+        ("Payment status", "Approved", "Pending"),
+        ("Notes", "Thanks", "DO NOT PAY - left the firm"),
+        ("Local Currency", "USD", "COP"),
+        ("Paid in", "USD - US Dollar", "EUR - Euro"),
+    ] {
+        let file = |bobs| format!("address,bonus,{header}\nANN,5.00,{usual}\nBOB,6.00,{bobs}");
+        pay(&file(usual)).is(Clean, "$11.00");
+        pay(&file(odd)).is(NeedsYes, "line 3");
+    }
+}
+
+#[test]
+fn a_heading_counts_for_all_columns_under_it() {
+    for upper in ["Employee,,Prior year,", ",,Target,", "Team A,,,Last year", ",,,Last month"] {
+        pay(&format!("{upper}\n{PLAIN}")).is(NeedsYes, "stands above \"bonus\"");
+    }
+    for upper in ["Employee,,This period,", "Budget Cars", ",,Prior year,Current"] {
+        pay(&format!("{upper}\n{PLAIN}")).is(Clean, "$5.00");
+    }
+}
+
+#[test]
+fn a_titles_period_counts_whatever_stands_beside_it() {
+    for title in [
+        "Approved bonuses 2027-MM",
+        "Period: MM/13/2027 - MM/26/2027,,Pay date: 02/27/2027",
+        "Check date 02/27/2027,Period ending MM/26/2027",
+    ] {
+        pay(&format!("{}\n\n{PLAIN}", title.replace("MM", "01"))).is(NeedsYes, "names another period");
+        pay(&format!("{}\n\n{PLAIN}", title.replace("MM", "02"))).is(Clean, "$5.00");
+    }
+}
+
+#[test]
+fn harmless_words_raise_no_question() {
+    for title in ["Fiscal year,,,2027", "Payroll export v2.10", "Form revised March 2025"] {
+        pay(&format!("{title}\n\n{PLAIN}")).is(Clean, "$5.00");
+    }
+    for (header, cell) in [
+        ("Shift", "Day"),
+        ("Role", "Annual Fund Officer"),
+        ("Status", "Pending"),
+        ("Overtime eligible", "No"),
+        ("Paid leave", "Yes"),
+        ("Approved by", "N. Oak"),
+    ] {
+        hire(&format!("address,salary,{header}\nDEE,4200.00,{cell}")).is(Clean, "$4,200.00");
+    }
+}
