@@ -155,7 +155,8 @@ test-nginx: tools test-programs
 test-open-bugs: tools check-web test-programs
 	tools/needs.sh '/usr/lib/*/faketime/libfaketimeMT.so.1' libfaketime
 	tools/needs.sh /usr/sbin/haproxy haproxy
-	old=$$(tools/released.sh b170554) && VEILPAY_OLD=$$old testing/open-bugs/run.py $(BUGS)
+	first=$$(tools/released.sh b170554) && second=$$(tools/released.sh 4cd33282) && \
+		VEILPAY_OLD=$$first VEILPAY_RELEASE=$$second testing/open-bugs/run.py $(BUGS)
 
 # Writes nodes/gateway/openapi.json from the code.
 openapi:

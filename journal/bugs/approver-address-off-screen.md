@@ -10,4 +10,4 @@
 
 **Fix.** It breaks them.
 
-**Test.** `apps/web/test/true-figures.test.ts`.
+**Test.** `apps/web/test/office-words.test.ts`.
