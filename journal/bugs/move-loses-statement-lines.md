@@ -1,5 +1,5 @@
 # move-loses-statement-lines: statements of a moved firm had only the gross and the taxes
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** Its author, who listed it as a limit.
 

@@ -86,8 +86,9 @@ impl Catalog {
             look_again(&file, folder)?;
             io::Result::Ok((read::<Header>(&file, folder, 0, 0)?, file))
         };
+        let is_away = folder.is_symlink() && !folder.join("segments").exists();
         let (header, file) = match open() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_symlink() => {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && is_away => {
                 let advice = "links to a folder without a store; mount its disk, or else delete the link";
                 bail!("{} {advice}", folder.display());
             }

@@ -370,6 +370,10 @@ fn a_link_to_the_values_is_kept_while_their_disk_is_away_and_when_they_are_begun
     assert_eq!(SETTLED.get(&open(folder.path()), ()).unwrap(), Some(block(3)));
     fs::write(disk.join("catalog"), [0; 128]).unwrap();
     assert!(!has(&open(folder.path()), 0) && link.is_symlink());
+
+    fill(&open(folder.path()), 0..4);
+    fs::remove_file(disk.join("catalog")).unwrap();
+    assert!(!has(&open(folder.path()), 0) && link.is_symlink());
 }
 
 #[test]
