@@ -1,0 +1,16 @@
+#!/usr/bin/env python3
+"""A line with N under `Approved (Y/N)`, Y under `Hold`, or the status Paid is paid without a question."""
+import os, sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
+from clerk import *
+
+CASES = [("Approved (Y/N)", "Y", "N"), ("Manager Approved", "Yes", "No"), ("Hold", "N", "Y"), ("Exclude", "", "x"), ("Already paid", "", "yes"),
+         ("Status", "Due", "Paid"), ("Status", "Approved", "Pending"), ("Notes", "", "DO NOT PAY - left the firm")]
+
+
+def column(header, usual, bobs):
+    return f"address,bonus,{header}\n{ANN},100.00,{usual}\n{BOB},200.00,{usual if CONTROL else bobs}\n{CY},400.00,{usual}\n"
+
+
+main(lambda net: each(lambda *case: pays_as_seen(net, f"{case[2]} under {case[0]}", column(*case), {BOB: 200} if CONTROL else None), CASES))
