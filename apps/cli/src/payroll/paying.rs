@@ -110,6 +110,20 @@ impl Office<'_> {
         self.host.wait_for_earlier().await?;
         let found = which.find(self.firm()).await?;
         let (payments, period) = (found.payments_to(self.firm(), worker, which.run).await?, found.period);
+        if which.is_empty() {
+            // The latest period may have been another when these words were first given.
+            let (account, year) = (self.firm().account_of(worker).await?, self.summary.year);
+            let all = [
+                self.firm().payments_in(account, year - 1).await?,
+                self.firm().payments_in(account, year).await?,
+            ];
+            if all.iter().flatten().any(|it @ (_, is_reversed)| *is_reversed && !payments.contains(it)) {
+                return Err(Exit::BadInput.because(format!(
+                    "nothing was sent: a payment to {worker} for another period was reversed before, so say which you \
+                     mean, with --period, --off-cycle or --run"
+                )));
+            }
+        }
         let &(payment, is_reversed) = payments.get(number - 1).ok_or(Error::NoPayment(worker))?;
         if is_reversed && let Some(place) = payments.iter().position(|(_, is_reversed)| !is_reversed) {
             let run = U24::from(payments[place].0.run);

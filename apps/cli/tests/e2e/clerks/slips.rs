@@ -76,6 +76,8 @@ async fn a_repeat_with_other_words_is_never_taken_for_done() {
         .await
         .failed(3, "was used for 2027-01-01");
 
+    desk.boss(&format!("reverse {ann}")).await.failed(3, "for another period was reversed");
+
     desk.boss("fund 2500 --reference quarter").await.succeeded();
     let (adopt, irs) = (format!("use-token --yes --token {}", desk.give_dollars().await), desk.party("irs"));
     desk.boss(&adopt).await.succeeded();
