@@ -1,6 +1,7 @@
 //! A worker's pay, credit and keys.
 
 mod payslips;
+mod references;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use veilpay_payroll_rules::{Cents, Micros, Rate};
@@ -12,9 +13,7 @@ use crate::{
     cover::Claim,
     firm::events,
     job::amount,
-    message::{PayrollKey, PayrollReader},
-    reader_secret,
-    secret::Secret,
+    message::PayrollReader,
 };
 
 /// As in `Sums.sol` and `Collecting.sol`.
@@ -133,22 +132,21 @@ impl<H: Host> Worker<H> {
         Ok(Some(Micros(self.firm.open_list(worker.reader, &[worker.owed]).await?[0])))
     }
 
-    /// Draws an advance once for each `reference`, and says whether this call did. References start anew with a recovery.
+    /// Draws an advance once for each `reference`, and says whether this call did.
     pub async fn advance(&self, cents: Cents, reference: &str) -> Result<bool, Error> {
         let (firm, account, worker) = (&self.firm, self.account, self.record().await?);
-        let purpose =
-            "Recognize my advances at this firm. Sign this only on a payroll page that you trust.".into();
-        let message = Message::new(&firm.host.network(), firm.address(), &PayrollKey { purpose });
-        let secret = Secret::derive(reader_secret(&firm.host.sign(worker.owner, &message).await?).as_slice());
-        let key = secret.idempotency_key("advance", cents, reference);
+        let key = self.own_secret(&worker).await?.idempotency_key("advance", cents, reference);
         let done_at = || firm.view(Contract::doneAtCall { account, idempotencyKey: key });
         match done_at().await? {
             0 => {}
             block if reference.is_empty() => return Err(Error::NeedsReference { block }),
             _ => return Ok(false),
         }
+        if !worker.recovery.is_zero() {
+            self.keep_secret(&worker).await?;
+        }
         loop {
-            let terms = firm.summary().await?.termsVersion;
+            let (terms, paid_at) = (firm.summary().await?.termsVersion, self.record().await?.paidAt);
             match self.draw(&worker, cents, key).await {
                 // Anyone may settle a request, and another process may have made the same one.
                 Err(Error::Refused(_) | Error::OverLimit { .. }) if done_at().await? != 0 => {
@@ -158,6 +156,8 @@ impl<H: Host> Worker<H> {
                 Err(Error::Refused(
                     Refusal::LimitNotCovered(_) | Refusal::DebtInInstalments(_) | Refusal::StaleTerms(_),
                 )) if firm.summary().await?.termsVersion != terms => {}
+                // A pay has changed the headroom, which voids the request.
+                Err(Error::Refused(Refusal::StaleHeadroom(_))) if self.record().await?.paidAt != paid_at => {}
                 drawn => return drawn.map(|()| true),
             }
         }
@@ -182,7 +182,14 @@ impl<H: Host> Worker<H> {
         let logs = firm.send_as(worker.owner, Contract::requestAdvanceCall { request }).await?;
         let requested = events::<Contract::AdvanceRequested>(firm.address(), &logs).next();
         let (check, signatures) = firm.zero(requested.map(|it| it.check)).await?;
-        firm.send(Contract::settleAdvanceCall { check, signatures }).await.map(drop)
+        match firm.send(Contract::settleAdvanceCall { check, signatures }).await {
+            // Only the contract's refusal ends a request.
+            Err(Error::Host(HostError::Other(cause))) => {
+                Err(HostError::Unknown(format!("{cause}, and anyone can settle the request for an hour"))
+                    .into())
+            }
+            settled => settled.map(drop),
+        }
     }
 
     /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
@@ -193,6 +200,9 @@ impl<H: Host> Worker<H> {
                 return Err(Error::OwnSpare);
             }
             self.firm.refuse_dead_ends(&[spare]).await?;
+        }
+        if recovery.is_some_and(|it| !it.is_zero()) && !now.drawnUnder.is_zero() {
+            self.keep_secret(&now).await?;
         }
         let (owner, recovery) = (now.owner, recovery.unwrap_or_default());
         let consent = self.consent_of(reader, owner).await?;

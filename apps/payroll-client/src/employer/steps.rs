@@ -16,11 +16,13 @@ use crate::{
     job::{Inputs, amount},
 };
 
-// Measured in contracts/test/payroll/Costs.t.sol, and rounded up. Every step fits Ethereum's cap of 2^24.
+// Measured in contracts/test/payroll/{Costs,Batches}.t.sol, and rounded up. Every step fits Ethereum's cap of 2^24.
 const STEP_GAS: u64 = 1_200_000;
 const REGULAR: Batching = Batching { workers: 32, gas_each: 480_000 };
 const ITEMISED: Batching = Batching { workers: 9, gas_each: 1_300_000 };
 const TERMS: Batching = Batching { workers: 32, gas_each: 480_000 };
+/// Regular pay, or new terms, for workers who may owe an advance. Who does owe can change after a proposal.
+const WITH_CREDIT: Batching = Batching { workers: 25, gas_each: 600_000 };
 const TERMS_AND_PROFILE: Batching = Batching { workers: 12, gas_each: 1_250_000 };
 
 struct Batching {
@@ -204,8 +206,13 @@ impl<H: Host> Employer<H> {
         }));
         let sealed = sealed.await?;
 
-        let batching =
-            if sealed.iter().any(|(_, profile)| profile.is_some()) { TERMS_AND_PROFILE } else { TERMS };
+        let batching = if sealed.iter().any(|(_, profile)| profile.is_some()) {
+            TERMS_AND_PROFILE
+        } else if !is_hire && changes.iter().any(|(_, new)| new.limit.is_some()) {
+            WITH_CREDIT
+        } else {
+            TERMS
+        };
         let step = |batch: &[(Staffing::Terms, Option<Staffing::NewProfile>)]| {
             let terms = batch.iter().map(|(terms, _)| terms.clone()).collect();
             let mut step = match is_hire {
@@ -240,6 +247,7 @@ impl<H: Host> Employer<H> {
             payday.rows.iter().zip(self.firm.standings(&payday.period, &accounts).await?).zip(accounts);
         let due = rows.filter(|((_, standing), _)| standing.daysPaid == 0);
         let (pays, accounts): (Vec<_>, Vec<_>) = due.map(|((row, _), account)| (&row.value, account)).unzip();
+        let has_credit = self.firm.workers(&accounts).await?.iter().any(|it| !it.worker.limit.is_zero());
         // If anybody has a note, everybody gets one, so that the ledger does not show who.
         let has_notes = payday.rows.iter().any(|row| !row.value.note.is_empty());
 
@@ -255,10 +263,12 @@ impl<H: Host> Employer<H> {
 
         // Until the network has released holds, only clients keep them.
         let (is_held, mut steps) = (payday.is_held && self.firm.dues().await?.is_some(), Vec::new());
-        for (payments, is_itemised, batching) in [(regular, false, REGULAR), (itemised, true, ITEMISED)] {
+        let of_regular = if has_credit { WITH_CREDIT } else { REGULAR };
+        for (payments, is_itemised, batching) in [(regular, false, of_regular), (itemised, true, ITEMISED)] {
             let step =
                 |batch: &[Payment]| Step::pay(period.clone(), is_itemised, payday.label, batch.to_vec());
-            steps.extend(payments.chunks(batching.workers).map(step));
+            let sized = |batch: &[Payment]| Step { gas: batching.gas(batch.len()), ..step(batch) };
+            steps.extend(payments.chunks(batching.workers).map(sized));
         }
         Ok(if is_held { steps.into_iter().map(Step::held).collect() } else { steps })
     }

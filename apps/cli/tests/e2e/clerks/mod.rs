@@ -1,5 +1,6 @@
 //! A firm on the command line, as docs/command-line.md describes it. No command here gets a yes unless it says so.
 
+mod advances;
 mod attacks;
 mod figures;
 mod gasless;

@@ -1,0 +1,23 @@
+# What the fixes cost on payday's path
+
+`4cd33282` against `4c6f3849`, which has the new code for firms and tokens and the fixes for overload. They ran alternately on an otherwise idle machine of 32 AMD EPYC cores, with `veilpay-lab bench --scenario scenarios/NAME.toml --seed 97101`. No run had a violation.
+
+| `payday-small`, three runs each | `4cd33282` | `4c6f3849` | Limit |
+|---|---|---|---|
+| Payslip, p99 in s | 7.08, 7.10, 7.10 | 7.09, 7.11, 7.09 | 7.5 |
+| Cold payslip | 8.00, 7.90, 8.14 | 7.66, 7.88, 7.78 | |
+| A firm's total | 25.7, 17.2, 30.3 | 24.0, 31.3, 24.8 | 20 |
+| Until funded | 46.0, 37.8, 51.2 | 45.0, 52.2, 45.0 | |
+| Gas for a payment | 526,600 | 545,200 | |
+| Gas for a hire | 237,900 | 239,200 | |
+| Gas for a firm | 973,300 | 991,100 | |
+
+| `flood`, one run each | `4cd33282` | `4c6f3849` | Limit |
+|---|---|---|---|
+| Payslip, p99 in s | 7.03 | 7.02 | 7.8 |
+| Decryptions a second | 2,055 | 2,053 | 1,950 |
+| Gas for a payment | 355,700 | 363,500 | |
+
+The wait for a payslip is the same, and a payment takes 2 to 4% more gas.
+
+**A firm's total missed its limit** in two of three runs before, and in all three after. The ranges overlap, so these runs neither show nor rule out a change. The cause of the miss was not looked for.
