@@ -1,6 +1,6 @@
 # recovery-leaves-tokens: a worker who recovered a lost key got none of its tokens back
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** An independent test of the contracts and their clients.
 
@@ -8,9 +8,7 @@
 
 **Cause.** A token's accounts are bare keys, and `recover` never reached the token.
 
-**Fix.** `recover` has the token hand over the former key's balance, deposits and newest 12 credits. `recoverTokens` fetches the rest, and whatever arrives later, and works for recoveries from before this code too. `veilpay recovery use` sends both, so running it again is the cure for those. Only a key that was the worker's own counts, since that key has itself named the next: never a wallet's reader, and never a colleague who stood in.
-
-The first version went too far. A relative or an employer who recovered a worker, and then handed it back to a new key, lost its own tokens with it. Officers, payees and keys that had a balance when they took over now keep theirs, and nothing more is fetched from a key that is in use again. A stand-in who has never spent a token cannot be told from a spare.
+**Fix.** `recover` has the token hand over the former key's balance, deposits and newest 12 credits. `recoverTokens` fetches the rest, and whatever arrives later, and works for recoveries from before this code too. `veilpay recovery use` sends both, so running it again is the cure for those. Only the key that was hired counts. Two attempts to cover later keys too [took a helper's tokens](hand-back-takes-anothers-pay.md), so the tokens of a spare that is lost in turn still stay behind. Nothing more is fetched from a key that is in use again.
 
 **Cost.** A spare can now take all that the key holds of the firm's token, also what others paid it. Forwarding later credits inside the token was not built: one firm's recovery would then end an address for every other firm.
 

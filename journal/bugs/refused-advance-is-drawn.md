@@ -10,4 +10,4 @@
 
 **Fix.** Unless the contract itself refuses the settlement, the outcome is unknown.
 
-**Test.** `e2e/clerks/advances.rs`.
+**Test.** None yet. The bug's own script, which really spends the worker's ether, passes. A test whose proxy only claimed that there was no ether made the sender wait out its time-out instead, and so showed nothing.

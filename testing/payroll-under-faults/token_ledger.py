@@ -22,6 +22,11 @@ def logs(url: str, address: str, signature: str, last: int) -> Iterator[tuple[An
         yield log, ["0x" + topic[-40:] for topic in log["topics"][1:]]
 
 
+def is_of_a_recovery(url: str, log: Any) -> bool:
+    data = call(url, "eth_getTransactionByHash", log["transactionHash"], timeout=30)["input"]
+    return any(keccak(it)[2:10] in data for it in (b"recover(address,address,bytes)", b"recoverTokens(address,address,uint256)"))
+
+
 def final_events(url: str, token: str, firm: str, holders: list[str], last: int) -> Iterator[Event]:
     """What the firm credits, or hands over in a recovery, is left out, since the model must work that out for itself."""
     for signature in OF_FIRM:
@@ -34,7 +39,7 @@ def final_events(url: str, token: str, firm: str, holders: list[str], last: int)
     for log, (sender, to, _) in logs(url, token, "ConfidentialTransfer(address,address,bytes32)", last):
         if to == firm.lower():
             yield event_of("Funded", log)
-        elif sender in holders and call(url, "eth_getTransactionReceipt", log["transactionHash"], timeout=30)["to"] == token.lower():
+        elif sender in holders and not is_of_a_recovery(url, log):
             yield event_of("Cashed" if to == NOBODY else "Sent", log) | {"worker": sender, "to": to}
 
 

@@ -119,9 +119,9 @@ impl Account {
         }
     }
 
-    /// Whether any movement has taken effect for good under `reference`.
-    pub async fn has_used(&self, reference: &str) -> Result<bool, Error> {
-        let call = movementOfCall { account: self.owner.address(), key: keccak256(reference) };
+    /// Whether any movement of `account` has taken effect for good under `reference`.
+    pub async fn has_used(&self, account: Address, reference: &str) -> Result<bool, Error> {
+        let call = movementOfCall { account, key: keccak256(reference) };
         Ok(self.token.read(&call, Tag::Finalized).await?.kind != 0)
     }
 

@@ -159,8 +159,6 @@ abstract contract State {
     mapping(address account => eint[2]) internal _workerSecrets;
     /// @dev The worker who made a claim that is not confirmed yet.
     mapping(eint check => address account) internal _claimants;
-    /// @dev Keys that had tokens of their own when they recovered a worker.
-    mapping(address key => bool) internal _isStandIn;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

@@ -6,7 +6,7 @@ import {Signatures} from "../lib/Signatures.sol";
 import {Token} from "../token/Token.sol";
 import {Backing} from "./Backing.sol";
 import {Bindings} from "./Bindings.sol";
-import {PAYEES, SECRET_LIMBS, Worker} from "./Types.sol";
+import {SECRET_LIMBS, Worker} from "./Types.sol";
 
 /// @title A worker's keys, and moving to another after losing one
 /// @notice History, debts and tokens move only to an address that the worker named beforehand. The
@@ -35,19 +35,14 @@ abstract contract WorkerKeys is Backing {
         _setReader(account, reader, consent);
     }
 
-    /// @notice Makes the caller, whom the worker named for that, its owner, and hands it the old key's
+    /// @notice Makes the caller, whom the worker named for that, its owner, and hands it the hired key's
     /// tokens. The old key can do nothing more here.
     function recover(address account, address reader, bytes calldata consent) external {
         (Worker storage worker, address sender) = (_workers[account], _sender());
         require(sender == worker.recovery, NotTheWorker(sender));
         address former = _ownerOf(account);
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
-        if (_accountOf(sender) == address(0)) {
-            _recovered[sender] = account;
-            if (_isBacked() && _token.confidentialBalanceOf(sender).isInitialized()) {
-                _isStandIn[sender] = true;
-            }
-        }
+        if (_accountOf(sender) == address(0)) _recovered[sender] = account;
         (worker.owner, worker.recovery) = (sender, address(0));
         _voidRequests(worker);
         _setReader(account, reader, consent);
@@ -77,12 +72,10 @@ abstract contract WorkerKeys is Backing {
         }
     }
 
-    /// @notice Whether `recoverTokens` may take from a key. Never from one that is in use again. Where
-    /// earlier code made the recovery, nothing tells a stand-in, so only from the key that was hired.
+    /// @notice Whether `recoverTokens` may take from a key. Never from one that is in use again.
     function canRecoverTokens(address account, address former) public view returns (bool) {
-        if (!_isBacked() || !_isFormerKey(account, former)) return false;
-        Token.Fate fate = _token.fateOf(former);
-        return fate == Token.Fate.HandedOver || fate == Token.Fate.Kept && former == account;
+        return _isBacked() && _isFormerKey(account, former)
+            && _token.fateOf(former) != Token.Fate.InUseAgain;
     }
 
     /// @notice What `keepSecret` has kept. Unset before that.
@@ -90,15 +83,10 @@ abstract contract WorkerKeys is Backing {
         return _workerSecrets[account];
     }
 
-    /// @dev Whether a key was this worker's own, and so has itself named the next. A wallet's reader
-    /// named nobody. A colleague, an officer, a payee or a relative who stood in keeps its own tokens.
+    /// @dev Only the key that was hired is known to hold nobody else's tokens. A later one may be a
+    /// helper's who stood in, and a wallet's reader named nobody.
     function _isFormerKey(address account, address key) private view returns (bool) {
-        if (key == _ownerOf(account) || key == _recipientOf(account)) return false;
-        if (key == account) return true;
-        for (uint256 i; i < PAYEES; ++i) {
-            if (key == _payees[i]) return false;
-        }
-        return _recovered[key] == account && !_isStandIn[key] && _rolesOf(key) == 0;
+        return key == account && key != _ownerOf(account) && key != _recipientOf(account);
     }
 
     function _setReader(address account, address reader, bytes calldata consent) private {

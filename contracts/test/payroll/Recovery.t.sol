@@ -72,7 +72,7 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertTrue(_tokens(reader) == 5 && _tokens(BOB) == 5);
     }
 
-    function test_whoeverStandsInKeepsItsOwnTokensAndASpareThatIsLostInTurnDoesNot() public {
+    function test_whoeverStandsInKeepsWhatItHoldsWhenItHandsAWorkerBack() public {
         address[3] memory keys = [OUTSIDER, BOSS, SPARE];
         address owner = ANN;
         for (uint256 i; i < keys.length; ++i) {
@@ -82,8 +82,16 @@ contract FirmRecoveryTest is BackedOffice {
             owner = keys[i];
         }
         _recover(ANN, SPARE, vm.addr(9));
-        vm.assertTrue(_tokens(OUTSIDER) == 5 && _tokens(BOSS) == 5 && _tokens(vm.addr(9)) == 5);
+        vm.assertTrue(_tokens(OUTSIDER) == 5 && _tokens(BOSS) == 5 && _tokens(SPARE) == 5);
         vm.assertFalse(firm.canRecoverTokens(ANN, OUTSIDER) || firm.canRecoverTokens(ANN, BOSS));
+    }
+
+    function test_aHelperOfTwoWorkersHandsOneBackWithoutTheOthersTokens() public {
+        token.wrap("bob's", BOB, 7);
+        _recover(ANN, ANN, SPARE);
+        _recover(BOB, BOB, SPARE);
+        _recover(ANN, SPARE, OUTSIDER);
+        vm.assertTrue(_tokens(SPARE) == 7 && !firm.canRecoverTokens(ANN, SPARE));
     }
 
     function test_aKeyThatIsInUseAgainKeepsWhatItGets() public {

@@ -15,7 +15,7 @@ import {BackedOffice} from "./BackedOffice.sol";
 /// @dev It knows nothing of how a firm accounts. It has everybody take out all that they can, and
 /// counts the tokens.
 contract FirmSolvencyTest is BackedOffice {
-    uint256 private constant STEPS = 30;
+    uint256 private constant STEPS = 38;
 
     bytes32 private _dice;
     uint256 private _today;

@@ -55,8 +55,10 @@ contract StrandingTest is BackedOffice {
         _do(_handover(next, [uint256(77), 0]));
         signers[0] = 77;
         _pay(0, BOB, 0);
+        _pay(0, ANN, 0);
         _fund();
         vm.assertEq(_tokens(BOSS), 0);
+        vm.assertTrue(firm.remittableAt(BOSS) == 0 && _tokens(vm.addr(77)) > 0);
     }
 
     /// @dev The firm holds $100,000, and sets $1,000,000 aside where it meant $1,000.

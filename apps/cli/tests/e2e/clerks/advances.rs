@@ -1,9 +1,6 @@
-//! An advance beside a pay, a failure and a recovery, and the batches of those who may owe one.
+//! An advance beside a pay and a recovery, and the batches of those who may owe one.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, Ordering::SeqCst},
-};
+use std::sync::{Arc, OnceLock};
 
 use alloy_sol_types::SolEvent;
 use serde_json::{Value, json};
@@ -19,7 +16,7 @@ use crate::{
 };
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_advance_is_drawn_once_and_never_called_refused_while_it_can_be_drawn() {
+async fn an_advance_is_drawn_although_a_pay_overtakes_it_and_not_again_after_a_recovery() {
     let (desk, [ann, _]) = Desk::staffed().await;
     let spare = desk.party("spare");
     desk.net.fund(&[ann, spare]).await.unwrap();
@@ -45,20 +42,6 @@ async fn an_advance_is_drawn_once_and_never_called_refused_while_it_can_be_drawn
     });
     pay.succeeded();
     assert_shows(&drawn.json(), &[("/when", "now"), ("/headroom", "800.00")]);
-
-    let is_settling = AtomicBool::new(false);
-    route(&office, "poor.toml", move |method, params| {
-        is_settling.fetch_or(calls::<Contract::settleAdvanceCall>(params), SeqCst);
-        match (is_settling.load(SeqCst), method) {
-            (true, "eth_getBalance") => Handling::Answer(json!("0x0")),
-            (true, "eth_sendRawTransaction") => {
-                Handling::Fail(-32000, "insufficient funds for gas * price + value")
-            }
-            _ => Handling::Forward,
-        }
-    })
-    .await;
-    run_on(&office, "poor.toml", "ann", "advance 5").await.failed(8, "anyone can settle");
 
     office.run("ann", &format!("recovery set {spare}")).await.succeeded();
     office.run("spare", &format!("recovery use {ann}")).await.succeeded();

@@ -49,6 +49,7 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
 
     desk.run("ann", &format!("recovery set {spare}")).await.succeeded();
     desk.run("spare", &format!("recovery use {ann}")).await.succeeded();
+    desk.run("spare", "token withdraw 30 --reference late").await.failed(3, "earlier key");
     desk.run("spare", "token withdraw 3300 --reference all").await.succeeded();
     assert_shows(&desk.tokens("spare").await, &[("/balance", "0.00"), ("/plain", "3300.00")]);
     assert_shows(&desk.tokens("ann").await, &[("/balance", "0.00")]);
