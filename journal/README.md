@@ -369,7 +369,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`other-threshold-says-done`](bugs/other-threshold-says-done.md) | `add` with another `--threshold` said that all was as asked. | C2 | Fixed |
 | [`oversized-create-accepted`](bugs/oversized-create-accepted.md) | a creation with too much code was accepted and dropped, every time. |  | Fixed |
 | [`partial-totals-look-complete`](bugs/partial-totals-look-complete.md) | a part of a run looked like all of it. | Y10 | Fixed |
-| [`payee-learns-gross`](bugs/payee-learns-gross.md) | a payee learned the pay of a worker who was paid alone. | T9, B16 | Fixed |
+| [`payee-learns-gross`](bugs/payee-learns-gross.md) | a payee learned the pay of a worker who was paid alone. | T9, B16 | Partly fixed |
 | [`payee-wallet-deployed-later`](bugs/payee-wallet-deployed-later.md) | a payee whose address became a contract wallet was credited, and blocked a handover. | N29, N18 | Fixed |
 | [`payslip-redirects-an-advance`](bugs/payslip-redirects-an-advance.md) | opening a payslip could redirect another signer's advance. | C4 | Fixed |
 | [`pending-over-the-gas-cap`](bugs/pending-over-the-gas-cap.md) | a stranger's credits put a worker's pay beyond the relayer's gas. | T5, N22, N47 | Fixed |
@@ -380,7 +380,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`read-only-backup-not-restored`](bugs/read-only-backup-not-restored.md) | a read-only backup could not be restored. | L22 | Fixed |
 | [`recovered-cli-read-needs-gas`](bugs/recovered-cli-read-needs-gas.md) | a year's sums needed gas after a recovery. |  | Fixed |
 | [`recovery-address-without-a-key`](bugs/recovery-address-without-a-key.md) | a spare that could never act was taken. | N19, Y28, N29 | Fixed |
-| [`recovery-leaves-tokens`](bugs/recovery-leaves-tokens.md) | a worker who recovered a lost key got none of its tokens back. |  | Fixed |
+| [`recovery-leaves-tokens`](bugs/recovery-leaves-tokens.md) | a worker who recovered a lost key got none of its tokens back. |  | Partly fixed |
 | [`recovery-loses-year-to-date`](bugs/recovery-loses-year-to-date.md) | new payslips had no year to date after a recovery. | N19 | Fixed |
 | [`refresh-ends-gasless-advances`](bugs/refresh-ends-gasless-advances.md) | a refresh of the key nodes failed gasless advances. | M7 | Fixed |
 | [`relayer-pays-for-copies`](bugs/relayer-pays-for-copies.md) | the relayer paid for copies of a call. | C22 | Fixed |
@@ -474,7 +474,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`move-forgets-references`](bugs/move-forgets-references.md) | a deposit that was repeated after a move counted again. | Y7, C1 | Fixed |
 | [`move-forgives-a-deficit`](bugs/move-forgives-a-deficit.md) | a move turned a treasury below zero into zero. |  | Fixed |
 | [`move-hides-a-tax-read`](bugs/move-hides-a-tax-read.md) | a worker's page left out reads of its pay from before a move. | N70 | Fixed |
-| [`move-loses-statement-lines`](bugs/move-loses-statement-lines.md) | statements of a moved firm had only the gross and the taxes. |  | Fixed |
+| [`move-loses-statement-lines`](bugs/move-loses-statement-lines.md) | statements of a moved firm had only the gross and the taxes. |  | Partly fixed |
 | [`move-pays-half-month-twice`](bugs/move-pays-half-month-twice.md) | a move ignored periods named like 2027-02-a. | Y29 | Fixed |
 | [`move-races-a-clerk`](bugs/move-races-a-clerk.md) | a dismissal and a salary cut during a move were lost. | C2, Y16, N21 | Fixed |
 | [`move-revives-an-ended-limit`](bugs/move-revives-an-ended-limit.md) | a limit that was ended while a move waited came back. |  | Fixed |
@@ -516,6 +516,66 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`unchecked-store-says-computed`](bugs/unchecked-store-says-computed.md) | a dropped block's handles could be called computed until the store was checked. |  | Fixed |
 | [`unpaid-warning-vanishes`](bugs/unpaid-warning-vanishes.md) | The warning of an interrupted run goes once another run exists. |  | Fixed |
 | [`upgrade-drops-evidence`](bugs/upgrade-drops-evidence.md) | the upgrade dropped all evidence. | N1, R10, B15 | Fixed |
+| [`advance-refused-beside-a-pay`](bugs/advance-refused-beside-a-pay.md) | an advance that fitted was refused if a pay landed beside it. | C5 | Fixed |
+| [`approver-cannot-release`](bugs/approver-cannot-release.md) | the second approver could not release. | N16 | Fixed |
+| [`cancelled-proposal-is-approved`](bugs/cancelled-proposal-is-approved.md) | a cancelled proposal was called good. | C2 | Fixed |
+| [`cancelled-withdrawal-is-paid`](bugs/cancelled-withdrawal-is-paid.md) | a deposit paid a cancelled withdrawal out. | Y6, N16 | Fixed |
+| [`clean-files-stopped`](bugs/clean-files-stopped.md) | Clean files that the release took are stopped. | N28 | Fixed |
+| [`currency-in-other-words`](bugs/currency-in-other-words.md) | Another currency is paid as dollars under a longer header. | N28 | Fixed |
+| [`damage-test-races-a-sync`](bugs/damage-test-races-a-sync.md) | A test of a damaged store can wait for work that is not needed. |  | Fixed |
+| [`deposit-repeat-says-nothing-added`](bugs/deposit-repeat-says-nothing-added.md) | a repeat that finished a deposit said that nothing was added. |  | Fixed |
+| [`done-for-unpaid-withdrawal`](bugs/done-for-unpaid-withdrawal.md) | a withdrawal that never arrived was "done, and final". |  | Fixed |
+| [`empty-start-disarms-the-note`](bugs/empty-start-disarms-the-note.md) | one start on an empty folder let an old copy pass. |  | Fixed |
+| [`exit-3-after-a-transaction`](bugs/exit-3-after-a-transaction.md) | "nothing was sent" followed a transaction. | C3 | Fixed |
+| [`hand-back-takes-anothers-pay`](bugs/hand-back-takes-anothers-pay.md) | a helper who handed one worker back lost everybody's tokens. | N19 | Fixed |
+| [`handover-leaves-loose-ends`](bugs/handover-leaves-loose-ends.md) | a handover redirected a withdrawal, and broke the register. |  | Fixed |
+| [`handover-loses-registers`](bugs/handover-loses-registers.md) | nobody could read an earlier register after a handover. | Y18, Y2 | Fixed |
+| [`held-up-handover-outlives-its-opposite`](bugs/held-up-handover-outlives-its-opposite.md) | a handover landed after its opposite. | C2 | Fixed |
+| [`held-up-rehire-outlives-a-dismissal`](bugs/held-up-rehire-outlives-a-dismissal.md) | a rehire landed after a later dismissal. | C2, Y16 | Fixed |
+| [`interrupted-deposit-invisible`](bugs/interrupted-deposit-invisible.md) | a deposit was in neither the wallet nor the treasury. |  | Fixed |
+| [`line-marked-not-to-pay`](bugs/line-marked-not-to-pay.md) | A line that is marked not to be paid is paid. | N28 | Fixed |
+| [`linked-store-loses-its-catalog`](bugs/linked-store-loses-its-catalog.md) | A lost catalog behind a link is taken for a disk that is away. | O16 | Fixed |
+| [`move-forgets-a-dismissal`](bugs/move-forgets-a-dismissal.md) | After a move, an old staff file takes a dismissed debtor back. | Y16, Y17 | Fixed |
+| [`move-forgets-former-staff`](bugs/move-forgets-former-staff.md) | a moved firm took those who had left for strangers. |  | Fixed |
+| [`no-cancel-on-the-pages`](bugs/no-cancel-on-the-pages.md) | an approver could not take its signature back. |  | Fixed |
+| [`other-amounts-called-done`](bugs/other-amounts-called-done.md) | another clerk's amounts were released as the file's. | Y3 | Fixed |
+| [`pay-batch-over-the-gas-cap`](bugs/pay-batch-over-the-gas-cap.md) | some pay runs never fitted Ethereum's cap on gas. | D11 | Fixed |
+| [`pay-exits-0-after-a-reversal`](bugs/pay-exits-0-after-a-reversal.md) | `pay` said that it had paid a reversed payment. | Y2 | Fixed |
+| [`reader-key-releases-money`](bugs/reader-key-releases-money.md) | the firm's reader could pay a held run. | Y19 | Fixed |
+| [`recovery-draws-a-reference-twice`](bugs/recovery-draws-a-reference-twice.md) | after a recovery, a repeated advance was drawn again. | Y7, C1 | Fixed |
+| [`recovery-repeats-a-send`](bugs/recovery-repeats-a-send.md) | after a recovery, a repeated send paid again. | N36 | Partly fixed |
+| [`references-count-per-sender`](bugs/references-count-per-sender.md) | both officers deposited under one reference. | C1 | Fixed |
+| [`refused-advance-is-drawn`](bugs/refused-advance-is-drawn.md) | an advance that ran out of gas was called refused, and was then drawn. | C4, C5 | Fixed |
+| [`repeat-releases-a-hold`](bugs/repeat-releases-a-hold.md) | a repeated `pay` released another file. | C1 | Fixed |
+| [`repeated-fund-never-finishes`](bugs/repeated-fund-never-finishes.md) | an interrupted deposit never reached the treasury. | C1, N33, Y11 | Fixed |
+| [`repeated-replace-is-called-swapped`](bugs/repeated-replace-is-called-swapped.md) | a repeated `replace` of an operator who was no founder exited 3. |  | Fixed |
+| [`repeated-reverse-takes-another-period`](bugs/repeated-reverse-takes-another-period.md) | a repeated `reverse` took back the next period's pay. | C1 | Fixed |
+| [`restore-before-a-release-loses-the-key`](bugs/restore-before-a-release-loses-the-key.md) | a backup with the code of 0.2.0 cannot take a lost ceremony back. |  | Open |
+| [`restore-replays-a-relayed-spend`](bugs/restore-replays-a-relayed-spend.md) | after a restore, a recipient could send a lost payment again. | N55 | Fixed |
+| [`restore-replays-approvals`](bugs/restore-replays-approvals.md) | after a restore of the ledger, anyone could send a lost approval again. | N55, Y22 | Fixed |
+| [`restored-folder-called-old`](bugs/restored-folder-called-old.md) | a restored folder was refused once it had the ledger's usual name. |  | Fixed |
+| [`reversed-run-stays-due`](bugs/reversed-run-stays-due.md) | a run without payments counted as due. | N31, N33, Y5, C5 | Fixed |
+| [`short-stall-says-down`](bugs/short-stall-says-down.md) | a stall of a few seconds was called an outage. | N43 | Fixed |
+| [`silent-mirror-stalls-a-restored-ledger`](bugs/silent-mirror-stalls-a-restored-ledger.md) | after a restore, one silent endpoint of two slowed every call. |  | Fixed |
+| [`slow-clock-refuses-every-change`](bugs/slow-clock-refuses-every-change.md) | a slow clock made every approval expire. | C5, C1 | Fixed |
+| [`spent-proposal-says-done`](bugs/spent-proposal-says-done.md) | a proposal that was sent before was called done again. | C2 | Fixed |
+| [`staff-shows-a-salary-of-zero`](bugs/staff-shows-a-salary-of-zero.md) | a worker was listed as employed at no salary. | B5, N14 | Fixed |
+| [`stale-all-paid-notice`](bugs/stale-all-paid-notice.md) | "All that was due is paid" stood above due runs. |  | Fixed |
+| [`stale-release-prompt`](bugs/stale-release-prompt.md) | an open question released a run that it had not named. |  | Fixed |
+| [`statements-count-a-held-run`](bugs/statements-count-a-held-run.md) | statements counted a held run without a warning. | N11, N5 | Fixed |
+| [`terms-batch-over-the-gas-cap`](bugs/terms-batch-over-the-gas-cap.md) | new terms for 32 debtors never fitted Ethereum's cap on gas. | D11 | Fixed |
+| [`title-of-another-period`](bugs/title-of-another-period.md) | A title of another period raises no question. | N28 | Fixed |
+| [`twin-change-is-refused`](bugs/twin-change-is-refused.md) | a change was refused although it was done. | C1, C5, N41 | Partly fixed |
+| [`upgrade-opens-a-helpers-tokens`](bugs/upgrade-opens-a-helpers-tokens.md) | the new code let a worker take the tokens of a friend who had once stood in. | N19 | Fixed |
+| [`upper-header-over-several-columns`](bugs/upper-header-over-several-columns.md) | A heading over several columns counts only for the first. | N28 | Fixed |
+| [`use-token-forgets-references`](bugs/use-token-forgets-references.md) | a deposit for the books was repeated in real money. | Y7, C1 | Fixed |
+| [`waiting-withdrawal-blocks-payday`](bugs/waiting-withdrawal-blocks-payday.md) | a withdrawal that was too large could not be taken back. |  | Fixed |
+| [`wallet-approver-cannot-cancel`](bugs/wallet-approver-cannot-cancel.md) | a contract wallet could approve, but not cancel. | N16, N20 | Fixed |
+| [`wallet-approver-fund-never-ends`](bugs/wallet-approver-fund-never-ends.md) | a wallet approver's deposit never reached the treasury. | N20, C1, C4 | Fixed |
+| [`wallet-employer-is-refused`](bugs/wallet-employer-is-refused.md) | a contract wallet could not withdraw. | N20, N31 | Fixed |
+| [`wallet-signer-change-ends-the-firm`](bugs/wallet-signer-change-ends-the-firm.md) | a wallet's new signer could not run its firm. | T7, C2 | Fixed |
+| [`withdrawal-cannot-be-called-off`](bugs/withdrawal-cannot-be-called-off.md) | a held run forced a wrong withdrawal through. | N31 | Fixed |
+| [`withdrawal-to-a-founding-contract`](bugs/withdrawal-to-a-founding-contract.md) | money was withdrawn to the first release's contracts. | N29 | Fixed |
 
 ## Reads
 
@@ -611,6 +671,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Options that only served scripts of the first release](restarting-the-treasury.md) | 2027-01-09 | |
 | [Roles, and a hold that the contract knows](roles-and-holds.md) | 2027-01-09 | |
 | [A moved firm: what is copied, and what is asked for](a-moved-firm.md) | 2027-01-09 | |
+| [What a release pays](what-a-release-pays.md) | 2027-01-09 | |
 
 ## Measuring
 
@@ -625,6 +686,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Scenarios that nobody wrote](odd-scenarios.md) | 2027-01-04 | |
 | [Payday on many machines](many-machines.md) | 2027-01-04 | |
 | [Running 37 processes, and leaving none behind](local-network.md) | 2027-01-04 | |
+| [What the fixes cost on payday's path](what-the-fixes-cost.md) | 2027-01-09 | |
 
 ## Checks and reviews
 
@@ -651,3 +713,4 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [The checks of the second release](checks-of-the-second-release.md) | 2027-01-08 | |
 | [What held a key node at a national payday](national-key-nodes.md) | 2027-01-08 | |
 | [Key nodes without a lock](key-nodes-without-a-lock.md) | 2027-01-08 | |
+| [Checks of `4cd33282`, and of the first fixes to it](checks-of-the-first-fixes.md) | 2027-01-09 | |
