@@ -153,10 +153,7 @@ test-nginx: tools test-programs
 
 # Each script must still show its bug. See testing/open-bugs.
 test-open-bugs: tools check-web test-programs
-	tools/needs.sh '/usr/lib/*/faketime/libfaketimeMT.so.1' libfaketime
-	tools/needs.sh /usr/sbin/haproxy haproxy
-	first=$$(tools/released.sh b170554) && second=$$(tools/released.sh 4cd33282) && \
-		VEILPAY_OLD=$$first VEILPAY_RELEASE=$$second testing/open-bugs/run.py $(BUGS)
+	release=$$(tools/released.sh 4cd33282) && VEILPAY_RELEASE=$$release testing/open-bugs/run.py $(BUGS)
 
 # Writes nodes/gateway/openapi.json from the code.
 openapi:

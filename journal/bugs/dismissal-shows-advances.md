@@ -1,6 +1,6 @@
 # dismissal-shows-advances: an employer could read a worker's advances for a ten-thousandth of their sum
 
-**State:** fixed
+**State:** partly fixed. [An employer can still read an advance at no cost](../../testing/open-bugs/contracts/dismissal-shows-advances.md).
 
 **Found by.** An independent review of the fix of [employer-reads-advance](employer-reads-advance.md).
 

@@ -158,14 +158,19 @@ impl<H: Host> Worker<H> {
                 )) if firm.summary().await?.termsVersion != terms => {}
                 // A pay has changed the headroom, which voids the request.
                 Err(Error::Refused(Refusal::StaleHeadroom(_))) if self.record().await?.paidAt != paid_at => {}
-                drawn => return drawn.map(|()| true),
+                drawn => return drawn,
             }
         }
     }
 
-    async fn draw(&self, worker: &abi::Worker, cents: Cents, key: B256) -> Result<(), Error> {
+    /// Gives false if `key` turns out to have drawn before.
+    async fn draw(&self, worker: &abi::Worker, cents: Cents, key: B256) -> Result<bool, Error> {
         let (firm, account) = (&self.firm, self.account);
         let (credit, headroom) = self.credit().await?;
+        // An earlier request may have been settled just before that credit was read.
+        if firm.view(Contract::doneAtCall { account, idempotencyKey: key }).await? != 0 {
+            return Ok(false);
+        }
         let over_limit = |_| Error::OverLimit { asked: cents, headroom: Micros::from_cents(headroom) };
         let remainder = Cents(u64::try_from(headroom - i128::from(cents.0)).map_err(over_limit)?);
         self.cover_limit().await?;
@@ -188,7 +193,7 @@ impl<H: Host> Worker<H> {
                 Err(HostError::Unknown(format!("{cause}, and anyone can settle the request for an hour"))
                     .into())
             }
-            settled => settled.map(drop),
+            settled => settled.map(|_| true),
         }
     }
 

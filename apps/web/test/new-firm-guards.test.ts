@@ -311,11 +311,12 @@ test.each([
 )
 
 test.each([
-  { worker: BORROWERS[1] as Somebody, name: 'itself' },
-  { worker: penniless, name: 'the relayer' },
+  { worker: BORROWERS[1] as Somebody, name: 'itself', words: 'nothing was drawn now' },
+  // It has named a spare key, so the firm keeps the secret of its references.
+  { worker: penniless, name: 'the relayer', words: 'advanced already, and nothing more was drawn' },
 ])(
   'a wallet that signs at random, and loses a reply, does not draw twice: sent by $name',
-  async ({ worker }) => {
+  async ({ worker, words }) => {
     const page = await enter((await pageOf(worker, { signsAtRandom: true })).page, firm, 'worker')
     await page.evaluate(`{
     const ask = window.askWallet
@@ -333,7 +334,7 @@ test.each([
     })
     expect(await askFor(page, '1')).toContain('outcome is unknown')
     await card(page, 'Advance').getByRole('img', { name: 'encrypted' }).waitFor()
-    expect(await act(page, 'Advance', 'Take advance')).toContain('nothing was drawn now')
+    expect(await act(page, 'Advance', 'Take advance')).toContain(words)
     expect(await advancesOf(worker)).toBe(2)
   },
 )
