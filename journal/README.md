@@ -129,7 +129,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`deploy-never-ends`](bugs/deploy-never-ends.md) | `veilpay deploy` waited for ever, and `fund` and `quota` gave the wrong exit codes. |  | Fixed |
 | [`deployed-nothing`](bugs/deployed-nothing.md) | After a reorganization, `veilpay deploy` said "Deployed" and had created no contract. |  | Fixed |
 | [`deposit-during-a-run`](bugs/deposit-during-a-run.md) | While a run was unfinished, a new deposit was taken for the repeat of an old one. |  | Fixed |
-| [`dismissal-shows-advances`](bugs/dismissal-shows-advances.md) | An employer could read a worker's advances for a ten-thousandth of their sum. |  | Fixed |
+| [`dismissal-shows-advances`](bugs/dismissal-shows-advances.md) | An employer could read a worker's advances for a ten-thousandth of their sum. |  | Partly fixed |
 | [`done-in-a-dropped-block`](bugs/done-in-a-dropped-block.md) | A command said "that was done" of a block that a reorganization had dropped. |  | Fixed |
 | [`down-after-done`](bugs/down-after-done.md) | `abandon`, `dismiss`, `revoke` and `create` could exit 4 or 6 after taking effect. |  | Fixed |
 | [`ends-with-code-1`](bugs/ends-with-code-1.md) | A node could end by itself with code 1, where D1 allows only 3 and 7. |  | Partly fixed |
@@ -576,6 +576,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`wallet-signer-change-ends-the-firm`](bugs/wallet-signer-change-ends-the-firm.md) | a wallet's new signer could not run its firm. | T7, C2 | Fixed |
 | [`withdrawal-cannot-be-called-off`](bugs/withdrawal-cannot-be-called-off.md) | a held run forced a wrong withdrawal through. | N31 | Fixed |
 | [`withdrawal-to-a-founding-contract`](bugs/withdrawal-to-a-founding-contract.md) | money was withdrawn to the first release's contracts. | N29 | Fixed |
+| [`settled-advance-changes-the-headroom`](bugs/settled-advance-changes-the-headroom.md) | A repeated advance can be told only that its headroom has changed. |  | Fixed |
 
 ## Reads
 
