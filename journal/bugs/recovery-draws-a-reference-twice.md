@@ -1,6 +1,6 @@
 # recovery-draws-a-reference-twice: after a recovery, a repeated advance was drawn again
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** An independent test of the contracts and their clients.
 

@@ -8,6 +8,6 @@
 
 **Cause.** The tokens followed the worker, and its references did not.
 
-**Fix.** `veilpay token` refuses a reference that the hired key has used, if the firm is named. Without a firm, and in the SDK, references still count for each key.
+**Fix.** `veilpay token` refuses a reference that the hired key has used, if the firm is named. Without a firm, and in the SDK, references still count for each key, and so do those of a spare that was itself replaced.
 
 **Test.** `e2e/clerks/gasless.rs`.

@@ -83,6 +83,7 @@ contract FirmRecoveryTest is BackedOffice {
         }
         _recover(ANN, SPARE, vm.addr(9));
         vm.assertTrue(_tokens(OUTSIDER) == 5 && _tokens(BOSS) == 5 && _tokens(SPARE) == 5);
+        vm.assertTrue(_tokens(vm.addr(9)) == 0);
         vm.assertFalse(firm.canRecoverTokens(ANN, OUTSIDER) || firm.canRecoverTokens(ANN, BOSS));
     }
 
