@@ -542,7 +542,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`pay-batch-over-the-gas-cap`](bugs/pay-batch-over-the-gas-cap.md) | some pay runs never fitted Ethereum's cap on gas. | D11 | Fixed |
 | [`pay-exits-0-after-a-reversal`](bugs/pay-exits-0-after-a-reversal.md) | `pay` said that it had paid a reversed payment. | Y2 | Fixed |
 | [`reader-key-releases-money`](bugs/reader-key-releases-money.md) | the firm's reader could pay a held run. | Y19 | Fixed |
-| [`recovery-draws-a-reference-twice`](bugs/recovery-draws-a-reference-twice.md) | after a recovery, a repeated advance was drawn again. | Y7, C1 | Fixed |
+| [`recovery-draws-a-reference-twice`](bugs/recovery-draws-a-reference-twice.md) | after a recovery, a repeated advance was drawn again. | Y7, C1 | Partly fixed |
 | [`recovery-repeats-a-send`](bugs/recovery-repeats-a-send.md) | after a recovery, a repeated send paid again. | N36 | Partly fixed |
 | [`references-count-per-sender`](bugs/references-count-per-sender.md) | both officers deposited under one reference. | C1 | Fixed |
 | [`refused-advance-is-drawn`](bugs/refused-advance-is-drawn.md) | an advance that ran out of gas was called refused, and was then drawn. | C4, C5 | Fixed |
