@@ -24,8 +24,9 @@ Each had under half an hour.
 | Files | 5 | 1 | Terms, dismissals, names, the pages, workbooks from a real spreadsheet program |
 | The payroll client and the move | 7 | 2 lie in new behaviour | The pages, contract wallets. Holds and releases had only five minutes. |
 | Operators and reads | 2 | 2 | Evidence, hung disks, repair on a pruned ledger |
+| Later fixes to recoveries and reversals, and a new client on a network with the old code | 2 gaps, each seen once | 0 | Second approvers, races, faults, the pages |
 
-Nobody has tried to break the fixes of these finds. One run of operators under faults, seed 40427, failed with every operator exiting 3. Its program had been replaced under it by one with other contracts, which is the likely cause. On that program the seed ran without an exit or a wrong read, but was cut off before its last checks.
+Nobody has tried to break the fixes of the other finds. One run of operators under faults, seed 40427, failed with every operator exiting 3. Its program had been replaced under it by one with other contracts, which is the likely cause. On that program the seed ran without an exit or a wrong read, but was cut off before its last checks.
 
 ## Suspicions that nobody has followed
 
@@ -37,7 +38,7 @@ Nobody has tried to break the fixes of these finds. One run of operators under f
 
 ## The tests that the fixes changed
 
-An independent review read every test, rig, judge and planted bug that changed up to `59152123`. "Forced" means that it changed only as a deliberate change of behaviour forces. The first, second and fourth rows were then made strict again, and the promises reworded. The third is open, as `relayed-copies-untested`. Later changes were not reviewed.
+An independent review read every test, rig, judge and planted bug that changed up to `59152123`. "Forced" means that it changed only as a deliberate change of behaviour forces. The first, second and fourth rows were then made strict again, and the promises reworded. The third is open, as `relayed-copies-untested`. A second review read the changes up to `d851d066`. It found them as strict, but for `Recovery.t.sol`, which no longer expects a lost spare's tokens to move. That is the open part of [recovery-leaves-tokens](bugs/recovery-leaves-tokens.md).
 
 | Test or group | Change | Verdict |
 |---|---|---|
@@ -58,6 +59,21 @@ An independent review read every test, rig, judge and planted bug that changed u
 | Benchmark's load | Batches again wait for the last broadcast, as the shipped client's do. Quotas cover the funding's new operations, and approvals expire. | Deliberate, and no limit changed |
 | Two planted bugs, frozen networks' makers, all others | Context lines, moves, new fields and added cases | As strict |
 
+## Payroll under faults
+
+| Seed and play | Program | Result |
+|---|---|---|
+| 98101, `--token` | `c7994bf1` | Passed |
+| 98102, `--keys --token` | `c7994bf1` | **Failed** `done` 4 times and `right` 75 times |
+| 98103, `--move` | `c7994bf1` | **No verdict.** The rig damaged an old block of one replica, and later its index. The replica then refused to start, as the manual says, and so did the last `up`. |
+| 98104, `--move` | `4d7c6f58` | **Failed** `allowed` 32 times and `founded` once |
+
+The model of keys still has references start anew with a key, no year to date after a recovery, and a spare's tokens moving on. A draft without those left one of the 79: a payslip without its year to date, which the manual admits.
+A review refused that draft, so the model is unchanged. It has to allow that gap until the later payslips are opened, and to treat `recoverTokens` as a step of its own.
+
+In 98104, a worker who was dismissed before the move read its own payslip, which it now may. A separate count found 30 such reads, so two of the 32 are not explained. No payslip in that record went to somebody who was never paid, or to two readers. The refusal was of a second `reverse` without `--payment 2`.
+
 ## `make test`
 
 On `6b9d26b3`, 1,702 of 1,703 Rust tests and all TypeScript tests passed. The failure was [damage-test-races-a-sync](bugs/damage-test-races-a-sync.md).
+On `c7994bf1`, all Rust tests passed, and one browser test failed. It expected the words of a refusal where the page now recognizes the repeated advance.
