@@ -16,5 +16,5 @@ def test(net):
     seen = net.node("flood.mjs", steps=[[20, 150]], endS=20.2, width=16, limbs=4, readers=16)
     wait = max(it.get("median", 20) for it in seen["timeline"])
     print(f"{seen['opened']} of {seen['came']} were served, and the median wait had reached {wait:.1f} s.")
-    return seen["wrong"] or wait > ROUND_TRIP_MS / 1000 + 1.5
+    return seen["wrong"] or wait > ROUND_TRIP_MS / 1000 + 0.5
 main(test)
