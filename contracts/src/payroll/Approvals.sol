@@ -115,6 +115,8 @@ abstract contract Approvals is Backing {
         _officers = next;
         _checkBoth(_consentTo(next, next.reader), _consentTo(next, address(0)), consents);
         ++_termsVersion;
+        ++_keyChanges[address(this)];
+        delete _workerSecrets[address(this)];
         _show(_treasury, next.reader);
         _show(_reserved, next.reader);
         _show(_withdrawal.amount, next.reader);

@@ -10,6 +10,7 @@ import {Fundings} from "./Fundings.sol";
 import {Payments} from "./Payments.sol";
 import {Reissues} from "./Reissues.sol";
 import {Reversals} from "./Reversals.sol";
+import {Secrets} from "./Secrets.sol";
 import {Staffing} from "./Staffing.sol";
 import {Views} from "./Views.sol";
 import {WorkerKeys} from "./WorkerKeys.sol";
@@ -22,6 +23,7 @@ abstract contract Firm is
     Approvals,
     Payments,
     Views,
+    Secrets,
     Credit,
     Fundings,
     Staffing,
@@ -71,7 +73,7 @@ contract FirmPayments is Payments, Reversals, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmViews is Views, Module {
+contract FirmViews is Views, Secrets, Module {
     constructor(bytes32 next) Module(next) {}
 }
 

@@ -67,9 +67,9 @@ abstract contract State {
 
     // The roles, as bits. An officer decides, and a reader does not. Only whoever may read a value may
     // give a witness for it, since a false witness publishes the value.
-    uint256 private constant EMPLOYER = 1;
+    uint256 internal constant EMPLOYER = 1;
     uint256 private constant APPROVER = 2;
-    uint256 private constant READER = 4;
+    uint256 internal constant READER = 4;
     uint256 internal constant OFFICERS = EMPLOYER | APPROVER;
     uint256 internal constant WITNESSES = EMPLOYER | READER;
     uint256 internal constant INSIDERS = OFFICERS | READER;
@@ -155,10 +155,13 @@ abstract contract State {
     mapping(address payee => Pool) internal _pools;
     /// @dev The limit that `endCredit` met. Nothing is drawn under it.
     mapping(address account => eint) internal _endedLimits;
-    /// @dev The halves of a secret that the firm's reader is never granted.
+    /// @dev The halves of a secret that the firm's reader is never granted. Under the firm's own
+    /// address are those of its proposals' key.
     mapping(address account => eint[2]) internal _workerSecrets;
     /// @dev The worker who made a claim that is not confirmed yet.
     mapping(eint check => address account) internal _claimants;
+    /// @dev See `keyChangesOf`.
+    mapping(address account => uint32) internal _keyChanges;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

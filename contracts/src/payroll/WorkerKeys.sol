@@ -96,6 +96,7 @@ abstract contract WorkerKeys is Backing {
                 reader == _sender() || _hasConsented(account, reader, consent), InvalidKey(reader)
             );
             worker.reader = reader;
+            ++_keyChanges[account];
             // An advance that is on its way was asked for with the old reader as its recipient.
             _voidRequests(worker);
             _showAll(account, reader);

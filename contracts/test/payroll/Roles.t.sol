@@ -14,6 +14,7 @@ import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
+import {Secrets} from "../../src/payroll/Secrets.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
@@ -74,6 +75,14 @@ contract FirmRolesTest is BackedOffice {
         for (uint256 i; i < calls.length; ++i) {
             _assertRow(calls[i], State.NotAnOfficer.selector, [true, true, true, false, false]);
         }
+    }
+
+    function test_theEmployersSideMakesTheKeyOfProposalsAndOnlyAnOfficerPassesItOn() public {
+        bytes[2] memory halves;
+        bytes memory call = abi.encodeCall(Secrets.keepProposalKey, (halves));
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
+        call = abi.encodeCall(Secrets.showProposalKey, (OUTSIDER));
+        _assertRow(call, State.NotAnOfficer.selector, [true, true, false, false, false]);
     }
 
     /// @dev Arguments that are all zeros decode as empty ones.
