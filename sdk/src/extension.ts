@@ -54,6 +54,8 @@ import {
   sponsorApp,
 } from './actions/quotas.ts'
 import {
+  type ClaimTokensParameters,
+  claimTokens,
   createToken,
   getTokenBalance,
   type MoveTokensParameters,
@@ -117,6 +119,8 @@ export type VeilActions = {
   moveTokens: (
     parameters: MoveTokensParameters,
   ) => Promise<{ wasDoneBefore: boolean; fee?: bigint }>
+  /** Fetches what was sent to the account's address mistyped, and says whether there was any. */
+  claimTokens: (parameters: ClaimTokensParameters) => Promise<boolean>
 }
 
 /**
@@ -176,6 +180,7 @@ export function veilActions(config: VeilConfig) {
       verifyToken: onceVerified(verifyToken),
       getTokenBalance: waiting(getTokenBalance),
       moveTokens: waiting(moveTokens),
+      claimTokens: waiting(claimTokens),
     }
   }
 }

@@ -28,7 +28,12 @@ export {
   type Work,
 } from './actions/quotas.ts'
 export { isKeyless } from './actions/recipient.ts'
-export type { MoveTokensParameters, Token, TokenBalanceParameters } from './actions/token.ts'
+export type {
+  ClaimTokensParameters,
+  MoveTokensParameters,
+  Token,
+  TokenBalanceParameters,
+} from './actions/token.ts'
 export {
   type BlockId,
   getAncestorHash,

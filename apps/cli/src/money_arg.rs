@@ -1,5 +1,7 @@
 //! Amounts of a token, and their recipients, as they are typed.
 
+use std::str::FromStr;
+
 use alloy_primitives::utils::parse_units;
 use anyhow::{Context, Result, ensure};
 use veilpay_payroll::Micros;
@@ -36,6 +38,22 @@ pub fn recipient(text: &str) -> Result<Address> {
     let address = checksummed(text)?;
     ensure!(!veilpay_token::is_keyless(address), "nobody has its key");
     Ok(address)
+}
+
+/// A recipient, and whether a wrong character in it would have shown.
+#[derive(Clone, Copy)]
+pub struct Typed {
+    pub address: Address,
+    pub has_checksum: bool,
+}
+
+impl FromStr for Typed {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let address = recipient(text)?;
+        Ok(Self { address, has_checksum: address.to_checksum(None).ends_with(text) })
+    }
 }
 
 pub fn shown(units: u64) -> Micros {

@@ -10,13 +10,17 @@ use veilpay_chain::{Sender, Watcher};
 use veilpay_client::Client;
 use veilpay_node::identity_file;
 use veilpay_payroll::{Employee, Keys, Micros, Native};
-use veilpay_payroll_client::{Error as FirmError, Firm, HostError, Worker, abi};
+use veilpay_payroll_client::{
+    Error as FirmError, Firm, HostError, Worker,
+    abi::{self, Contract::ContractErrors as Refusal},
+    means,
+};
 use veilpay_protocol::{Address, Identity};
-use veilpay_token::{Account, Error, Movement, Outcome, TestDollars, Token};
+use veilpay_token::{Account, Error, Movement, Outcome, TestDollars, Token, is_in_use};
 
 use crate::{
     exit::Exit,
-    money_arg::{recipient, shown, units},
+    money_arg::{Typed, recipient, shown, units},
     network_arg::NetworkArg,
     output::Output,
     parties::send_within,
@@ -59,8 +63,19 @@ pub enum Command {
     Withdraw {
         #[command(flatten)]
         order: Order,
+        /// The recipient [default: you]. It needs its checksum, unless it has been used on this ledger
+        #[arg(long, value_name = "ADDRESS")]
+        to: Option<Typed>,
+    },
+    /// Fetch the tokens that went to your address, or to a firm's, with one or two wrong characters
+    Claim {
+        /// The address as it was mistyped
+        #[arg(value_name = "ADDRESS")]
+        typed: Address,
         #[command(flatten)]
         to: Recipient,
+        #[command(flatten)]
+        at: AtToken,
     },
     /// As a payee, fetch what a firm has set aside for you, once that has waited 35 days for a run of several workers
     Remit(AtToken),
@@ -133,6 +148,10 @@ enum Report {
     Remitted {
         remitted: bool,
     },
+    Claimed {
+        claimed: bool,
+        to: Address,
+    },
     Moved {
         /// What arrived.
         amount: Micros,
@@ -160,6 +179,8 @@ impl fmt::Display for Report {
                 write!(f, "What was set aside for you is now in your balance.")
             }
             Self::Remitted { remitted: false } => write!(f, "Nothing is set aside for you."),
+            Self::Claimed { claimed: true, to } => write!(f, "All that it held went to {to}."),
+            Self::Claimed { claimed: false, .. } => write!(f, "That address holds nothing."),
             Self::Moved { amount, fee, to, done_before } => {
                 let when = match done_before {
                     true => " earlier, and nothing was sent now. To do it once more, give a new --reference",
@@ -195,7 +216,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Remit(at) => return output.result(&remit(&at).await?),
         Command::Deposit { order, to } => (Movement::Wrap, order, to.to),
         Command::Send { order, to } => (Movement::Transfer, order, Some(to)),
-        Command::Withdraw { order, to } => (Movement::Unwrap, order, to.to),
+        Command::Claim { typed, to, at } => return output.result(&claim(&at, typed, to.to, output).await?),
+        Command::Withdraw { order, to } => {
+            if let Some(to) = to.filter(|it| !it.has_checksum) {
+                refuse_unused(&order.at.party, to.address).await?;
+            }
+            (Movement::Unwrap, order, to.map(|it| it.address))
+        }
     };
     let holder = order.at.open().await?;
     let host = holder.host.clone();
@@ -210,13 +237,9 @@ async fn move_money(
     to: Option<Address>,
     output: Output,
 ) -> Result<Report> {
-    let Holder { token, host, owner, worker } = holder;
+    let account = holder.account(&order.at).await?;
+    let Holder { token, owner, worker, .. } = holder;
     let to = to.unwrap_or(owner.address());
-    host.relay_without_gas().await?;
-    let employee =
-        order.at.payroll.zip(worker.as_ref()).map(|(firm, it)| Employee { firm, account: it.account() });
-    let account = Account::new(token.clone(), &watch(host.client()).await?, owner.clone())
-        .through(employee.and_then(|it| host.token_relayer(token.address(), it)));
     output.progress("Waiting for finality");
     // Whether or not the spend needs the pay, or the ledger would show a bound on its amount.
     if let Some(worker) = worker.filter(|_| movement != Movement::Wrap)
@@ -252,6 +275,37 @@ async fn move_money(
     };
     let (amount, fee) = (shown(order.amount - fee), (fee != 0).then(|| shown(fee)));
     Ok(Report::Moved { amount, fee, to, done_before: outcome == Outcome::DoneBefore })
+}
+
+/// No ERC-20 lets anybody claim what went to a mistyped address.
+async fn refuse_unused(party: &Party, to: Address) -> Result<()> {
+    let (client, owner) = party.connect().await?;
+    if to == owner.address() || is_in_use(client.rpc(), to).await.map_err(of_token)? {
+        return Ok(());
+    }
+    Err(Exit::BadInput.because(format!(
+        "nothing was sent now: {to:#x} has no checksum, and has sent nothing on this ledger, so a wrong character in it \
+         would lose the money. Copy it from its owner's wallet, or compare each character and give it as {to}"
+    )))
+}
+
+async fn claim(at: &AtToken, typed: Address, to: Option<Address>, output: Output) -> Result<Report> {
+    let holder = at.open().await?;
+    let to = to.unwrap_or(holder.owner.address());
+    if typed == to || !means(typed, to) {
+        return Err(Exit::BadInput.because(format!("{typed} is not {to} with one or two wrong characters")));
+    }
+    let account = holder.account(at).await?;
+    if let Some((firm, _)) = at.firm(holder.host.clone()).await? {
+        match firm.remit(typed).await {
+            Err(waits @ FirmError::Refused(Refusal::NotRemittable(_))) => {
+                output.warn(format!("more is to come: {waits}"))
+            }
+            remitted => _ = remitted?,
+        }
+    }
+    output.progress("Waiting for finality");
+    Ok(Report::Claimed { claimed: account.claim(typed, to).await.map_err(of_token)?, to })
 }
 
 async fn remit(at: &AtToken) -> Result<Report> {
@@ -310,6 +364,17 @@ struct Holder {
     owner: Arc<Identity>,
     /// The owner, if the firm that was named pays it in this token.
     worker: Option<Worker<Native>>,
+}
+
+impl Holder {
+    async fn account(&self, at: &AtToken) -> Result<Account> {
+        let Self { token, host, owner, worker } = self;
+        host.relay_without_gas().await?;
+        let employee =
+            at.payroll.zip(worker.as_ref()).map(|(firm, it)| Employee { firm, account: it.account() });
+        Ok(Account::new(token.clone(), &watch(host.client()).await?, owner.clone())
+            .through(employee.and_then(|it| host.token_relayer(token.address(), it))))
+    }
 }
 
 impl AtToken {

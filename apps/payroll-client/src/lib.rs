@@ -25,6 +25,7 @@ mod outsider;
 mod progress;
 mod secret;
 mod statement;
+mod typos;
 mod witness;
 mod worker;
 
@@ -45,6 +46,7 @@ pub use moving::{Intent, Move, Predecessor, Stage, check_cutoff};
 pub use progress::Progress;
 pub use secret::Names;
 pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};
+pub use typos::means;
 pub use veilpay_payroll_rules::{
     Cutoff, EarlierPeriod,
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay},

@@ -25,6 +25,8 @@ enum Request {
     Unpaid(PayPeriod),
     /// The keys of the worker that an address was hired as, or has recovered, if any.
     Keys(Address),
+    /// The address that was hired in place of this one, if it was mistyped.
+    Mistyped(Address),
     /// Each run that the sender may audit, with the block of its latest grant.
     Granted(()),
     Audit(u32),
@@ -77,6 +79,7 @@ pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
                 json(json!({ "account": account, "owner": it.owner, "reader": it.reader }))
             }
         },
+        Request::Mistyped(key) => json(firm.mistyped(key).await?),
         Request::Granted(()) => json(granted(&page, &firm).await?),
         Request::Audit(run) => json(firm.audit(sender, run).await?),
         Request::Taxes(worker, year) => json(firm.taxes(sender, worker, year).await?),

@@ -11,14 +11,17 @@ use veilpay_protocol::{Handle, Identity};
 
 use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
 use crate::abi::Token::{
-    AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, confidentialTransferCall,
-    depositCall, feeOfCall, finalizeCall, isDepositedCall, movementOfCall, unwrapCall, wrapCall,
+    AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, claimCall,
+    confidentialTransferCall, depositCall, feeOfCall, finalizeCall, isDepositedCall, movementOfCall,
+    unwrapCall, wrapCall,
 };
 use crate::{Error, Relayer, Token, relayed};
 
 const AMOUNT_LIMBS: u8 = 8;
 /// A credit is dearer if another lands first, and so is work that the quota no longer covers.
 const SPARE_GAS: u64 = 300_000;
+/// As in `Token.sol`.
+const CREDITS_PER_CLAIM: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// As `Token.Kind`.
@@ -96,6 +99,31 @@ impl Account {
     ) -> Result<Outcome, Error> {
         let wrap = self.attempt(Movement::Wrap, keccak256(reference), firm, amount);
         self.finish(Attempt { colleagues: Some(colleagues), ..wrap }).await
+    }
+
+    /// Fetches all that `typed` holds for `to`, of which it is a mistyping. That is the owner, or a firm. Says whether
+    /// it held anything.
+    pub async fn claim(&self, typed: Address, to: Address) -> Result<bool, Error> {
+        let claim = async {
+            self.sender.wait_for_earlier().await?;
+            if !self.token.can_reach(Movement::Transfer, to).await? {
+                return Err(Error::InvalidRecipient(to));
+            }
+            let held = self.token.holdings(typed, Tag::Finalized).await?;
+            if held.needs_release {
+                return Err(Error::NeedsRelease);
+            }
+            let has_more = held.available.is_some() || held.deposited != 0;
+            let calls = held.credits.len().div_ceil(CREDITS_PER_CLAIM).max(has_more.into());
+            // The oldest first, since a stranger can only add to the end.
+            for end in (1..=calls).map(|it| U256::from(it * CREDITS_PER_CLAIM)) {
+                self.transact(self.own(data(claimCall { typed, to, end })).await?).await?;
+            }
+            Ok(calls != 0)
+        };
+        tokio::time::timeout(self.token.timeout, claim)
+            .await
+            .map_err(|_| Error::Unknown("time ran out".into()))?
     }
 
     fn attempt(&self, movement: Movement, key: B256, to: Address, amount: u64) -> Attempt<'_> {

@@ -12,7 +12,7 @@ mod token;
 
 pub use account::{Account, Movement, Outcome};
 pub use error::Error;
-pub use recipient::is_keyless;
+pub use recipient::{is_in_use, is_keyless};
 pub use relayed::Relayer;
 pub use test_dollars::TestDollars;
 pub use token::{Balance, Token};

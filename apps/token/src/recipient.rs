@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, Bytes, hex};
 use serde_json::json;
-use veilpay_chain::Tag;
+use veilpay_chain::{Rpc, Tag};
 
 use crate::token::proxy_code;
 use crate::{Error, Movement, Token};
@@ -18,6 +18,11 @@ alloy_sol_types::sol! {
 /// Whether nobody has the key of this address: zero, a precompile, `0x…dEaD` or `0xff…ff`.
 pub fn is_keyless(address: Address) -> bool {
     address[..18] == [0; 18] || address == Address::repeat_byte(0xff)
+}
+
+/// Whether it has sent a transaction, or is a contract, whose count begins at one. No mistyped address is either.
+pub async fn is_in_use(rpc: &Rpc, address: Address) -> Result<bool, Error> {
+    Ok(rpc.nonce(address, Tag::Head).await? != 0)
 }
 
 impl Token {

@@ -3,14 +3,16 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
 import {Signatures} from "../lib/Signatures.sol";
+import {Typos} from "../lib/Typos.sol";
 import {Token} from "../token/Token.sol";
 import {Backing} from "./Backing.sol";
 import {Bindings} from "./Bindings.sol";
 import {SECRET_LIMBS, Worker} from "./Types.sol";
 
 /// @title A worker's keys, and moving to another after losing one
-/// @notice History, debts and tokens move only to an address that the worker named beforehand. The
-/// employer has no part in it, or it could name itself. It can only dismiss, and hire a new address.
+/// @notice History, debts and tokens move only to an address that the worker named beforehand, or that
+/// was meant where one was mistyped. The employer has no part in it, or it could name itself. It can
+/// only dismiss, and hire a new address.
 abstract contract WorkerKeys is Backing {
     bytes32 private constant READER_TYPE =
         keccak256("PayrollReader(address account,address owner)");
@@ -39,7 +41,7 @@ abstract contract WorkerKeys is Backing {
     /// tokens. The old key can do nothing more here.
     function recover(address account, address reader, bytes calldata consent) external {
         (Worker storage worker, address sender) = (_workers[account], _sender());
-        require(sender == worker.recovery, NotTheWorker(sender));
+        require(_mayTakeOver(account, sender), NotTheWorker(sender));
         address former = _ownerOf(account);
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
         if (_accountOf(sender) == address(0)) _recovered[sender] = account;
@@ -81,6 +83,14 @@ abstract contract WorkerKeys is Backing {
     /// @notice What `keepSecret` has kept. Unset before that.
     function secretOf(address account) external view returns (eint[2] memory) {
         return _workerSecrets[account];
+    }
+
+    /// @dev A key that was meant gets one turn, or it could undo its own recovery after a theft.
+    function _mayTakeOver(address account, address key) private view returns (bool) {
+        Worker storage worker = _workers[account];
+        if (Typos.means(worker.recovery, key)) return true;
+        bool isUnclaimed = worker.salaries != 0 && worker.owner == address(0);
+        return isUnclaimed && key != account && Typos.means(account, key);
     }
 
     /// @dev Only the key that was hired is known to hold nobody else's tokens. A later one may be a

@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {IAppRegistry, Program, Term, Veil, eint} from "../Veil.sol";
 import {Restores} from "../lib/Restores.sol";
 import {Signatures} from "../lib/Signatures.sol";
+import {Typos} from "../lib/Typos.sol";
 import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
@@ -135,12 +136,10 @@ contract Token is Upgradeable {
     error CreditTooWide();
     error NotSignedBy(address signer);
     error NotRelayable();
+    error NotMeant(address typed, address to);
 
     modifier onlyFirm() {
-        require(
-            Proxies.isGenuine(msg.sender, _registry, Proxies.ownReleases(), "payroll"),
-            NotAFirm(msg.sender)
-        );
+        require(_isFirm(msg.sender), NotAFirm(msg.sender));
         _;
     }
 
@@ -225,14 +224,15 @@ contract Token is Upgradeable {
         return _request(key, Movement(Kind.Unwrap, to, amount, Veil.asEint(amount)), proof);
     }
 
-    /// @notice Makes one of those three calls for the key that signed it, which so needs no gas.
+    /// @notice Makes one of those three calls, or `claim`, for the key that signed it, which so needs no gas.
     function relay(address signer, bytes calldata call, uint64 expiresAt, bytes calldata signature)
         external
     {
         bytes4 selector = bytes4(call);
         require(
             selector == this.applyPending.selector || selector == this.unwrap.selector
-                || selector == this.confidentialTransfer.selector,
+                || selector == this.confidentialTransfer.selector
+                || selector == this.claim.selector,
             NotRelayable()
         );
         require(block.timestamp <= expiresAt, SpendExpired());
@@ -290,17 +290,15 @@ contract Token is Upgradeable {
     /// available balance, all that was wrapped, and 12 credits.
     /// @param end The credits are those before this position, or the latest if it is past them all.
     function handOver(address from, address to, uint256 end) external onlyFirm {
-        fateOf[from] = Fate.HandedOver;
-        uint64 deposited = _deposited[from];
-        _deposited[from] = 0;
-        _deposited[to] += deposited;
-        if (end > _pending[from].length) end = _pending[from].length;
-        for (uint256 i; i < CREDITS_PER_HANDOVER && end != 0; ++i) {
-            _credit(from, to, _remove(from, --end));
-        }
-        eint balance = confidentialBalanceOf[from];
-        confidentialBalanceOf[from] = eint.wrap(0);
-        if (balance.isInitialized()) _credit(from, to, balance);
+        _handOver(from, to, end);
+    }
+
+    /// @notice The same for an address that is `to` mistyped. That is the caller, or any firm.
+    /// @dev Never from a contract, since whoever picks both addresses needs far fewer tries.
+    function claim(address typed, address to, uint256 end) external {
+        bool isTypo = typed != to && Typos.means(typed, to) && typed.code.length == 0;
+        require(isTypo && (to == _owner() || _isFirm(to)), NotMeant(typed, to));
+        _handOver(typed, to, end);
     }
 
     /// @notice Pays out of what a firm has taken. The firm has proved that it holds `amount`, and
@@ -375,6 +373,24 @@ contract Token is Upgradeable {
         _spends[_owner()][_idOf(check)] =
             Spend(movement, key, proof.balance, _keep(rest, _owner()), expiresAt);
         emit SpendRequested(_owner(), check.makePubliclyDecryptable());
+    }
+
+    function _handOver(address from, address to, uint256 end) private {
+        fateOf[from] = Fate.HandedOver;
+        uint64 deposited = _deposited[from];
+        _deposited[from] = 0;
+        _deposited[to] += deposited;
+        if (end > _pending[from].length) end = _pending[from].length;
+        for (uint256 i; i < CREDITS_PER_HANDOVER && end != 0; ++i) {
+            _credit(from, to, _remove(from, --end));
+        }
+        eint balance = confidentialBalanceOf[from];
+        confidentialBalanceOf[from] = eint.wrap(0);
+        if (balance.isInitialized()) _credit(from, to, balance);
+    }
+
+    function _isFirm(address account) private view returns (bool) {
+        return Proxies.isGenuine(account, _registry, Proxies.ownReleases(), "payroll");
     }
 
     function _owner() private view returns (address) {

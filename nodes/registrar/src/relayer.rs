@@ -222,6 +222,8 @@ async fn signed_for(
         _ => return Ok(None),
     };
     let worker = rpc.call(firm, &workerOfCall { account }, Tag::Head).await?.worker;
-    let takes_over = matches!(call, Ok(ContractCalls::recover(_))) && signer == worker.recovery;
+    let is_meant =
+        [worker.recovery, worker.owner].iter().any(|&it| veilpay_payroll_client::means(it, signer));
+    let takes_over = matches!(call, Ok(ContractCalls::recover(_))) && is_meant;
     Ok((signer == worker.owner || takes_over).then_some(account))
 }

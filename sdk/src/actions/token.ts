@@ -67,6 +67,8 @@ const KINDS = { wrap: 1, transfer: 2, unwrap: 3 }
 const MAX_IDLE_STEPS = 6
 /** A credit is dearer if another lands first, and so is work that the quota no longer covers. */
 const GAS = 2_000_000n
+/** As in `Token.sol`. */
+const CREDITS_PER_CLAIM = 12
 const NONCE_TAKEN = /nonce too low|replacement transaction underpriced/i
 
 /** One that runs this network's code. Anyone can make one, of any asset, so check that too. */
@@ -189,6 +191,36 @@ export async function moveTokens(
   }
 }
 
+export type ClaimTokensParameters = Pick<MoveTokensParameters, 'token' | 'to' | 'relay'> &
+  WaitOptions & {
+    /** It differs from `to` in one or two digits. */
+    typed: Address
+  }
+
+/** Fetches what a mistyped address holds, for the client's account or for a firm. Says whether it held anything. */
+export async function claimTokens(
+  context: Context,
+  { token, typed, relay, to = ownerOf(context).address }: ClaimTokensParameters,
+  wait: Wait,
+): Promise<boolean> {
+  if (!(await wait.forLedger(() => canReach(context, token, { to, isAsset: false }))))
+    throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
+  const { available, pending } = await wait.forLedger(() =>
+    finalState(context, token, zeroHash, typed),
+  )
+  const end = Math.max(pending.credits.length, available.length, pending.deposited ? 1 : 0)
+  // The oldest first, since a stranger can only add to the end.
+  for (let done = 0; done < end; done += CREDITS_PER_CLAIM) {
+    const args = [typed, to, BigInt(done + CREDITS_PER_CLAIM)]
+    await send(context, token.address, 'claim', args, wait, undefined, relay)
+    await wait.forChain(untilHeadIsFinal(context.ledger, wait.signal))
+  }
+  const left = await wait.forLedger(() => finalState(context, token, zeroHash, typed))
+  if (left.available.length + left.pending.credits.length > 0 || left.pending.deposited)
+    throw new TransactionUnknownError('some is left, so claim again')
+  return end > 0
+}
+
 /** A token that was only just created is in no final block yet. */
 async function untilItIsFinal({ ledger }: Context, { address }: Token, wait: Wait) {
   const code = () =>
@@ -198,8 +230,13 @@ async function untilItIsFinal({ ledger }: Context, { address }: Token, wait: Wai
 
 type State = Awaited<ReturnType<typeof finalState>>
 
-async function finalState(context: Context, { address, asset }: Token, key: Hex) {
-  const [{ ledger }, owner] = [context, ownerOf(context).address]
+async function finalState(
+  context: Context,
+  { address, asset }: Token,
+  key: Hex,
+  owner = ownerOf(context).address,
+) {
+  const { ledger } = context
   const { hash: blockHash } = await getNewestBlock(ledger, 'finalized')
   const token = { address, abi: tokenAbi, blockHash }
   const erc20 = { address: asset, abi: erc20Abi, blockHash }

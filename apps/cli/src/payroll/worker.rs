@@ -59,7 +59,7 @@ pub enum RecoveryCommand {
     },
     /// Take over a worker, with the key of the address that it named. Its old key can then do nothing more
     Use {
-        /// The address whose key is lost
+        /// The address whose key is lost, or that your employer typed in place of yours
         lost: Address,
         #[command(flatten)]
         who: WorkerArgs,
@@ -97,7 +97,15 @@ impl WorkerArgs {
     async fn worker(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
         let host = self.at.party.host().await?;
         name_employer(firm.summary().await?.officers.employer, output);
-        let worker = Worker::open(firm.clone(), self.hired_as.unwrap_or(host.actor())).await?;
+        let worker = Worker::open(firm.clone(), self.hired_as.unwrap_or(host.actor())).await;
+        if let Err(Error::NotAWorker(key)) = worker
+            && let Some(typed) = firm.mistyped(key).await?
+        {
+            return Err(Exit::Refused.because(format!(
+                "this firm hired {typed}, which is {key} mistyped. `veilpay recovery use {typed}` makes its pay yours"
+            )));
+        }
+        let worker = worker?;
         let record = worker.record().await?;
         if record.owner != host.actor() {
             return Err(Exit::Refused.because(format!(

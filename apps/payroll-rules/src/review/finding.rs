@@ -317,8 +317,8 @@ impl fmt::Display for Finding {
             Self::NewName { .. } => write!(f, "These names change."),
             Self::NoChecksum { .. } => write!(
                 f,
-                "These addresses lack the mix of capitals that is a checksum, so a wrong character would not show, \
-                 and pay to it would be lost. Copy them from the workers' wallets."
+                "These addresses lack the mix of capitals that is a checksum, so a wrong character would not show. \
+                 A worker can claim the pay of an address that has up to two, and is told so on looking for a payslip."
             ),
             Self::MaybeMisread { .. } => write!(f, "The file may not mean what was read of it."),
             Self::OtherPeriodInTitle { .. } => write!(f, "The file's title names another period."),

@@ -196,6 +196,7 @@ export type OfAnyone = {
   employers_purse: [null, Address]
   unpaid: [PayPeriod, Address[]]
   keys: [Address, Pick<WorkerRecord, 'account' | 'owner' | 'reader'> | null]
+  mistyped: [Address, Address | null]
   granted: [null, [run: number, block: number][]]
   audit: [number, Totals]
   taxes: [[worker: Address, year: number], Taxes]

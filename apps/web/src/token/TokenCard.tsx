@@ -11,6 +11,7 @@ import { Amount } from '../ui/Amount.tsx'
 import { useTask } from '../ui/hooks.ts'
 import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { TextField } from '../ui/TextField.tsx'
+import { ClaimForm } from './ClaimForm.tsx'
 import { type Movement, move, nextNumber, type Payer, plainBalance } from './movements.ts'
 
 type Props = {
@@ -63,11 +64,13 @@ export function TokenCard({ visitor, holder = visitor, payer, address, holdsFor 
   const [looking, moving] = [useTask<Seen>(), useTask<string>()]
   const seen = looking.result?.holdsFor === holdsFor ? looking.result : undefined
 
+  const find = () =>
+    holder.wallet.verifyToken({
+      address: address ?? parseAddress(typedToken.trim(), "the token's address"),
+    })
   const look = () =>
     looking.start(async (_, signal) => {
-      const token = await holder.wallet.verifyToken({
-        address: address ?? parseAddress(typedToken.trim(), "the token's address"),
-      })
+      const token = await find()
       const number = await nextNumber(holder, token)
       const balance = await holder.wallet.getTokenBalance({ token, signal })
       return {
@@ -166,6 +169,7 @@ export function TokenCard({ visitor, holder = visitor, payer, address, holdsFor 
       )}
       {moving.result && <Notice tone="good">{moving.result}</Notice>}
       <Failure error={moving.error ?? looking.error} />
+      <ClaimForm holder={holder} payer={payer} find={find} onClaimed={show} />
     </Card>
   )
 }

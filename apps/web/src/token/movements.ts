@@ -58,23 +58,32 @@ export type Movement = Omit<MoveTokensParameters, 'reference'> & { number: numbe
 /** How a holder gets gas: from the relayer, as a worker of a firm that pays in the token, or from its own wallet. */
 export type Payer = Employee | Sender
 
+/** `undefined` if the holder pays for its own gas. */
+export async function relayFor(
+  holder: Visitor,
+  {
+    token: { address: to },
+    signal: stop = new AbortController().signal,
+  }: Pick<Movement, 'token' | 'signal'>,
+  payer?: Payer,
+): Promise<Movement['relay']> {
+  if (payer && 'send' in payer)
+    return async (data) =>
+      (await payer.send({ to, data, isExact: true }, { stop, stepsLeft: 0 })).transactionHash
+  if (payer && (await needsRelayer(holder))) return (data) => relay(holder, to, data, payer)
+  if ((await holder.ledger.getBalance({ address: holder.address })) === 0n)
+    throw noGas(holder.address)
+  return undefined
+}
+
 /** Says whether this call moved the money, or an earlier one. */
 export async function move(
   holder: Visitor,
   { number, ...movement }: Movement,
   payer?: Payer,
 ): Promise<boolean> {
-  const {
-    token: { address: to },
-    signal: stop = new AbortController().signal,
-  } = movement
-  if (payer && 'send' in payer)
-    movement.relay = async (data) =>
-      (await payer.send({ to, data, isExact: true }, { stop, stepsLeft: 0 })).transactionHash
-  else if (payer && movement.kind !== 'wrap' && (await needsRelayer(holder)))
-    movement.relay = (data) => relay(holder, to, data, payer)
-  else if ((await holder.ledger.getBalance({ address: holder.address })) === 0n)
-    throw noGas(holder.address)
+  const isPaidFor = movement.kind !== 'wrap' || (payer && 'send' in payer)
+  movement.relay = await relayFor(holder, movement, isPaidFor ? payer : undefined)
   try {
     return !(await holder.wallet.moveTokens({ ...movement, reference: referenceOf(number) }))
       .wasDoneBefore

@@ -20,6 +20,7 @@ mod release;
 mod restoring;
 mod reviews;
 mod slips;
+mod typos;
 
 use std::{fs, path::Path};
 

@@ -10,7 +10,7 @@ import { useLoad, usePoll, useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { ReadersCard } from '../../ui/ReadersCard.tsx'
 import { hasCode } from '../accounts.ts'
-import { asWorker, deriveReader, deriveReaderTwice } from '../client.ts'
+import { asAnyone, asWorker, deriveReader, deriveReaderTwice } from '../client.ts'
 import { Origin } from '../Origin.tsx'
 import { readPayees } from '../payees.ts'
 import { useSummary } from '../useSummary.ts'
@@ -84,13 +84,21 @@ function Pay({ session, summary, hiredAs, error }: Visit & { hiredAs?: Address; 
 
 function NotHired({ session, summary: { token, terms_version } }: Visit) {
   const payees = useLoad(async () => (token ? readPayees(session) : []), [terms_version])
+  const typo = useLoad(() => asAnyone(session)('mistyped', session.address), [terms_version])
   return (
     <div class="stack narrow">
-      <Failure error={payees.error} />
+      <Failure error={payees.error ?? typo.error} />
+      {typo.result && (
+        <Notice tone="warn">
+          This firm hired <code>{getAddress(typo.result)}</code>, which is your address mistyped. To
+          make its pay yours, enter that under “Have you lost a key?”.
+        </Notice>
+      )}
       {payees.result?.some((it) => isAddressEqual(it, session.address)) ? (
         <Notice tone="info">You are a payee of what this firm withholds.</Notice>
       ) : (
-        payees.result && (
+        payees.result &&
+        !typo.result && (
           <Notice tone="info">
             This firm has not hired you. Give your employer this address:{' '}
             <code>{session.address}</code>
