@@ -19,8 +19,6 @@ class KeyBooks(PeriodBooks):
     approver: str | None = None
     owners: dict[str, str] = field(default_factory=dict)  # Of the workers who have recovered.
     spares: dict[str, str | None] = field(default_factory=dict)
-    paid_by_former_key: set[tuple[int, str]] = field(default_factory=set)
-    itemised_to: dict[tuple[str, int], str] = field(default_factory=dict)  # The key that got a year's last itemised payslip.
 
     def holder_for(self, address: str) -> str:
         return self.owners.get(address, address)
@@ -36,8 +34,8 @@ class KeyBooks(PeriodBooks):
         return verb not in OF_WORKERS | OF_ANYONE | OF_EITHER_OFFICER | {"approve"}
 
     def reference(self, errand: Json) -> tuple[object, ...]:  # type: ignore[override]
-        """The firm's references outlast its key. A worker's start anew."""
-        owner = "firm" if self.takes_approval(errand["verb"]) else errand.get("key", errand["who"])
+        """A firm's references outlast its keys, and so do a worker's."""
+        owner = "firm" if errand["verb"] in ("fund", "withdraw") else errand["who"]
         return tuple(super().reference({**errand, "who": owner}))
 
     def forbids(self, errand: Json) -> str | None:
@@ -63,8 +61,7 @@ class KeyBooks(PeriodBooks):
         verb, args = errand["verb"], errand["args"]
         # The earlier proposal may have landed since the later one was made.
         is_overtaken = verb == "approve" and args["is_repeat"]
-        is_unreadable = verb == "pay" and any((args["run"], it) in self.paid_by_former_key for it in args["bonuses"])
-        return bool(errand.get("is_cancelled") or is_overtaken or is_unreadable or super().may_refuse(errand))
+        return bool(errand.get("is_cancelled") or is_overtaken or super().may_refuse(errand))
 
     def shows_done(self, errand: Json) -> bool:
         args = errand["args"]
@@ -87,8 +84,6 @@ class KeyBooks(PeriodBooks):
                 yield "its approval was cancelled"
         match event["kind"]:
             case "OfficersChanged":
-                if event["employer"] != self.employer:
-                    self.paid_by_former_key = set(self.payments)
                 self.employer, self.approver = event["employer"], event["approver"]
             case "RecoveryNamed":
                 self.spares[event["worker"]] = event["spare"]
@@ -96,28 +91,8 @@ class KeyBooks(PeriodBooks):
                 if event["owner"] != errand["who"]:
                     yield "another key took over"
                 self.owners[event["worker"]], self.spares[event["worker"]] = errand["who"], None
-                for _, slip in self.workers[event["worker"]].payslips.values():
-                    slip.update(year_to_date=None, bonus_to_date=None, balance=None)
             case _:
                 yield from super().apply(event, self.as_hired(errand))
-
-    def post(self, event: Json, args: Json) -> Iterator[str]:
-        yield from super().post(event, args)
-        self.address_payslip(event, args["bonuses"][event["worker"]])
-
-    def reverse(self, event: Json) -> None:
-        line = self.payments[event["run"], event["worker"]].line
-        super().reverse(event)
-        self.paid_by_former_key.discard((event["run"], event["worker"]))
-        self.address_payslip(event, line)
-
-    def address_payslip(self, event: Json, line: object) -> None:
-        """A regular payslip takes a part of its year to date from the last itemised one."""
-        address, key = event["worker"], self.holder_for(event["worker"])
-        if isinstance(line, list):
-            self.itemised_to[address, self.year] = key
-        if self.itemised_to.get((address, self.year), key) != key:
-            self.workers[address].payslips[0][1]["year_to_date"] = None
 
     def answer(self, errand: Json) -> list[Json] | None:
         return super().answer(self.as_hired(errand))
@@ -125,6 +100,8 @@ class KeyBooks(PeriodBooks):
 
 @dataclass
 class KeyTokenBooks(KeyBooks, TokenBooks):
+    formers: dict[str, str] = field(default_factory=dict)  # The worker that has lost each key.
+
     def takes_approval(self, verb: str) -> bool:
         """A deposit is the employer's own money."""
         return verb != "fund" and super().takes_approval(verb)
@@ -139,6 +116,12 @@ class KeyTokenBooks(KeyBooks, TokenBooks):
             self.payees = [event["employer"] if it == self.employer else it for it in self.payees]
         if event["kind"] == "Recovered":
             self.tokens[errand["who"]] += self.tokens.pop(self.holder_for(event["worker"]), 0)
+            self.formers[self.holder_for(event["worker"])] = event["worker"]
+        if event["kind"] == "Fetched":
+            if self.formers.get(event["from"]) != errand["args"]["worker"] or event["to"] != errand["who"]:
+                yield "the tokens were not this worker's"
+            self.tokens[event["to"]] += self.tokens.pop(event["from"], 0)
+            return
         yield from super().apply(event, errand)
 
     def answer(self, errand: Json) -> list[Json] | None:

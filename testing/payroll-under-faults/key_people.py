@@ -22,7 +22,6 @@ class KeyFirm(PeriodFirm):
         self.approver: str | None = None
         self.keys = {it: [it, *(office.person() for _ in range(SPARES))] for it in self.workers[2:5:2]}
         self.lost = dict.fromkeys(self.keys, 0)
-        self.last_run_of_former_key = 0
 
     def begin(self) -> None:
         super().begin()
@@ -75,7 +74,6 @@ class KeyFirm(PeriodFirm):
         for heir in self.employers[self.employers.index(former) + 1 :][:1]:
             self.set_officers(heir, self.choices.choice([None, self.approver]))
         if self.employer != former:
-            self.last_run_of_former_key = self.run
             self.office.do(self.choices, self, former, "salary", worker=self.an_active_one(), cents=900_001)
             self.do("staff")
             self.do("statements", year=self.year)
@@ -99,7 +97,7 @@ class KeyFirm(PeriodFirm):
             return self.office.do(dice, self, who, verb, account=worker, **args)
 
         do(spare, "recover", worker=worker)
-        if not do(key, "name-recovery", spare=spare):
+        if not do(key, "name-recovery", spare=spare, **{"with-tokens": key != worker}):
             return
         do(dice.choice([self.employer, self.stranger]), "recover", worker=worker)
         if do(spare, "recover", worker=worker):
@@ -110,9 +108,7 @@ class KeyFirm(PeriodFirm):
             do(spare, "sums", year=self.year)
 
     def read_the_books(self, runs: Iterable[int]) -> Iterator[Any]:
-        """The documents say that a new key opens no register of an earlier run."""
-        reads = super().read_the_books(runs)
-        yield from (it for it in reads if it[3] != "register" or it[4]["run"] > self.last_run_of_former_key)
+        yield from super().read_the_books(runs)
         yield self.choices, self, self.employer, "staff", {}
         yield self.choices, self, self.employer, "statements", {"year": self.year}
         yield from ((self.choices, self, *self.as_worker(it, "sums", {"year": self.year})) for it in self.workers)
@@ -120,6 +116,9 @@ class KeyFirm(PeriodFirm):
 
 class KeyTokenFirm(KeyFirm, TokenFirm):
     unapproved = KeyFirm.unapproved | {"fund"}
+
+    def senders(self) -> list[str]:
+        return [*self.holders, *(key for keys in self.keys.values() for key in keys)]
 
     def lose_key(self, dice: random.Random, worker: str) -> None:
         super().lose_key(dice, worker)

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from model import WHOLE, Books, Worker
-from period_model import Json, PeriodBooks, before_repayment, for_employer
+from period_model import Json, PeriodBooks, before_repayment, for_employer, lines
 from token_model import PAYEES, TokenBooks
 
 
@@ -168,8 +168,10 @@ class MovedBooks(PeriodBooks):
         own = super().answer(errand)
         if verb == "totals" and not any(args.get("run") in (None, 0, it.run) for it in self.parts.values()):
             return old
-        if verb == "payslip" and who in self.workers:
+        if verb == "payslip":
             return own or old
+        if verb == "sums" and who not in self.workers and (sums := self.years_before(who).get(args["year"])):
+            return [{"amounts": lines(sums)}]
         if verb == "taxes" and self.was_paid_before(args["worker"], args["year"]):
             return old and (own or old)
         if verb == "statements" and own:

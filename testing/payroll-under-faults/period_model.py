@@ -80,7 +80,8 @@ class PeriodBooks(Books):
             payment = self.payments.get((args["run"], address))
             if payment and payment.part <= self.released:
                 return "the payment is paid"
-            return None if payment or (args["run"], address) in self.reversed else "there is no such payment"
+            is_repeat = (args["run"], address) in self.reversed and not args.get("payment")
+            return None if payment or is_repeat else "there is no such payment"
         if verb == "grant-auditor":
             return None if any(it.run == args["run"] for it in self.parts.values()) else "nobody was paid in the run"
         return super().forbids(errand)

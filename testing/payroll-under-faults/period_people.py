@@ -74,15 +74,17 @@ class PeriodFirm(Firm):
 
     def correct_a_run(self) -> None:
         file, worker = self.new_run(self.terms), self.an_active_one()
+        was_reversed = False
         if self.pay(file, hold=True) and worker in file:
             corrected = {**file, **self.new_file([worker], isinstance(file[worker], list))}
             self.do(self.choices.choice(["register", "totals"]), run=self.run)
             self.pay(corrected, hold=True)
-            if self.do("reverse", worker=worker, run=self.run):
+            if was_reversed := bool(self.do("reverse", worker=worker, run=self.run)):
                 self.files[self.run] = corrected
                 self.pay(corrected, hold=self.choices.random() < 0.5)
         self.do("release")
-        self.do("reverse", worker=self.an_active_one(), run=self.run)
+        paid = self.an_active_one()
+        self.do("reverse", worker=paid, run=self.run, payment=2 if was_reversed and paid == worker else None)
 
     def hire(self, workers: list[str], **args: Any) -> None:
         salaries = {it: self.choices.randint(150_000, 900_000) for it in workers}

@@ -22,9 +22,9 @@ def logs(url: str, address: str, signature: str, last: int) -> Iterator[tuple[An
         yield log, ["0x" + topic[-40:] for topic in log["topics"][1:]]
 
 
-def is_of_a_recovery(url: str, log: Any) -> bool:
-    data = call(url, "eth_getTransactionByHash", log["transactionHash"], timeout=30)["input"]
-    return any(keccak(it)[2:10] in data for it in (b"recover(address,address,bytes)", b"recoverTokens(address,address,uint256)"))
+def calls(url: str, log: Any, signature: bytes) -> bool:
+    """Directly, or through a relayer."""
+    return keccak(signature)[2:10] in call(url, "eth_getTransactionByHash", log["transactionHash"], timeout=30)["input"]
 
 
 def final_events(url: str, token: str, firm: str, holders: list[str], last: int) -> Iterator[Event]:
@@ -36,10 +36,16 @@ def final_events(url: str, token: str, firm: str, holders: list[str], last: int)
     for log, (_, to) in logs(url, token, "Wrapped(address,address,uint64)", last):
         if to == firm.lower():
             yield event_of("Funded", log)
+    fetches = set()
     for log, (sender, to, _) in logs(url, token, "ConfidentialTransfer(address,address,bytes32)", last):
         if to == firm.lower():
             yield event_of("Funded", log)
-        elif sender in holders and not is_of_a_recovery(url, log):
+        elif sender not in holders or log["transactionHash"] in fetches or calls(url, log, b"recover(address,address,bytes)"):
+            continue
+        elif calls(url, log, b"recoverTokens(address,address,uint256)"):
+            fetches.add(log["transactionHash"])
+            yield event_of("Fetched", log) | {"from": sender, "to": to}
+        else:
             yield event_of("Cashed" if to == NOBODY else "Sent", log) | {"worker": sender, "to": to}
 
 

@@ -48,8 +48,11 @@ class TokenFirm(PeriodFirm):
                 orders.append((verb, args))
             self.office.do(dice, self, who, verb, **args)
 
+    def senders(self) -> list[str]:
+        return self.holders
+
     def final_events(self, url: str, last: int) -> list[dict[str, Any]]:
-        events = [*super().final_events(url, last), *token_ledger.final_events(url, self.office.token, self.address, self.holders, last)]
+        events = [*super().final_events(url, last), *token_ledger.final_events(url, self.office.token, self.address, self.senders(), last)]
         return sorted(events, key=lambda it: (it["block"], it["position"]))
 
     def read_the_books(self, runs: Iterable[int]) -> Iterator[Any]:
