@@ -243,17 +243,9 @@ async fn move_money(
     output.progress("Waiting for finality");
     // Whether or not the spend needs the pay, or the ledger would show a bound on its amount.
     if let Some(worker) = worker.filter(|_| movement != Movement::Wrap)
-        && !account.has_used(owner.address(), &order.reference).await.map_err(of_token)?
+        && !account.has_used(&order.reference).await.map_err(of_token)?
         && token.can_reach(movement, to).await.map_err(of_token)?
     {
-        if worker.account() != owner.address()
-            && account.has_used(worker.account(), &order.reference).await.map_err(of_token)?
-        {
-            return Err(Exit::BadInput.because(format!(
-                "nothing was sent: your earlier key {} has moved money under this reference. If you mean that payment, it is done. For another, give a new --reference",
-                worker.account()
-            )));
-        }
         // In this order, no pay is missed that another process collects meanwhile.
         let pay = uncollected(&worker).await?;
         let held = token.balance(&owner).await.map_err(of_token)?.confidential;

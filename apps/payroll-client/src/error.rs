@@ -67,6 +67,10 @@ pub enum Error {
     DeadEnd(Address),
     #[error("that is the address that you use now. Name one with another key")]
     OwnSpare,
+    #[error(
+        "this key is not the one that was hired, so say whether its tokens go to the recovery address too"
+    )]
+    UndeclaredKey,
     #[error("a firm that began in the same way exists at {firm}, and is called \"{name}\"")]
     OtherFirmExists { firm: Address, name: String },
     #[error("this reference was used for {0}. Pay for other days needs a new one")]

@@ -21,6 +21,8 @@ const MOST_UNSUMMED: u16 = 32;
 const SUMMED_PER_CALL: u16 = 48;
 /// As in `Token.sol`.
 const CREDITS_PER_HANDOVER: usize = 12;
+/// As `Holder.Worker`.
+const HOLDER_IS_WORKER: u8 = 1;
 
 /// One worker of a firm. If the host sends from another account than the worker's, the worker needs no gas.
 #[derive(Clone)]
@@ -197,15 +199,48 @@ impl<H: Host> Worker<H> {
         }
     }
 
-    /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
-    pub async fn set_keys(&self, reader: Address, recovery: Option<Address>) -> Result<(), Error> {
+    /// Whether the tokens of the key that gets this worker's pay follow the worker to its next key. `None` until that
+    /// key has said so, unless it is the one that was hired.
+    pub async fn tokens_follow(&self) -> Result<Option<bool>, Error> {
+        let call = Contract::holderOfCall { account: self.account, key: self.record().await?.reader };
+        Ok(match self.firm.view(call).await? {
+            0 => None,
+            holder => Some(holder == HOLDER_IS_WORKER),
+        })
+    }
+
+    /// Says so, with that key.
+    pub async fn declare_key(&self, tokens_follow: bool) -> Result<(), Error> {
+        let call = Contract::declareKeyCall { account: self.account, isWorkers: tokens_follow };
+        self.firm.send_as(self.record().await?.reader, call).await.map(drop)
+    }
+
+    /// Names the address that may take over if this worker's key is lost. Either guess about the tokens could lose them.
+    pub async fn name_spare(&self, spare: Option<Address>, tokens_follow: Option<bool>) -> Result<(), Error> {
         let now = self.record().await?;
-        if let Some(spare) = recovery.filter(|it| *it != now.recovery) {
+        if let Some(spare) = spare.filter(|it| *it != now.recovery) {
             if spare == now.owner {
                 return Err(Error::OwnSpare);
             }
             self.firm.refuse_dead_ends(&[spare]).await?;
         }
+        if spare.is_some() && tokens_follow.is_none() && self.tokens_follow().await?.is_none() {
+            return Err(Error::UndeclaredKey);
+        }
+        // In this order, an address never has a right to tokens that was meant for another.
+        if tokens_follow == Some(false) {
+            self.declare_key(false).await?;
+        }
+        self.set_keys(now.reader, spare).await?;
+        if tokens_follow == Some(true) {
+            self.declare_key(true).await?;
+        }
+        Ok(())
+    }
+
+    /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
+    pub async fn set_keys(&self, reader: Address, recovery: Option<Address>) -> Result<(), Error> {
+        let now = self.record().await?;
         if recovery.is_some_and(|it| !it.is_zero()) && !now.drawnUnder.is_zero() {
             self.keep_secret(&now).await?;
         }
@@ -220,13 +255,13 @@ impl<H: Host> Worker<H> {
     /// Moves this worker and its tokens to the address that it named for that, whose key the host has. A repeat fetches
     /// whatever tokens the lost key has got since.
     pub async fn recover(&self, recovery: Address) -> Result<(), Error> {
-        let (account, former) = (self.account, self.record().await?.owner);
+        let (account, abi::Worker { owner: former, reader, .. }) = (self.account, self.record().await?);
         if former != recovery {
             self.firm
                 .send_as(recovery, Contract::recoverCall { account, reader: recovery, consent: Bytes::new() })
                 .await?;
         }
-        for former in std::collections::BTreeSet::from([account, former, self.opened_as]) {
+        for former in std::collections::BTreeSet::from([account, former, reader, self.opened_as]) {
             self.recover_tokens(former, recovery).await?;
         }
         Ok(())

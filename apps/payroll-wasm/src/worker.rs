@@ -31,6 +31,11 @@ enum Request {
         reader: Address,
         recovery: Option<Address>,
     },
+    NameSpare {
+        spare: Option<Address>,
+        tokens_follow: Option<bool>,
+    },
+    DeclareKey(bool),
     /// Takes over from the worker whose key is lost.
     Recover(Address),
 }
@@ -107,6 +112,10 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
         Request::Collect(()) => json(worker.collect().await?),
         Request::Advance(cents, reference) => json(worker.advance(cents, &reference).await?),
         Request::SetKeys { reader, recovery } => worker.set_keys(reader, recovery).await.map(json)?,
+        Request::NameSpare { spare, tokens_follow } => {
+            worker.name_spare(spare, tokens_follow).await.map(json)?
+        }
+        Request::DeclareKey(tokens_follow) => worker.declare_key(tokens_follow).await.map(json)?,
         Request::Recover(_) => worker.recover(visitor).await.map(json)?,
     }
 }

@@ -12,8 +12,8 @@ use veilpay_protocol::{Handle, Identity};
 use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
 use crate::abi::Token::{
     AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, claimCall,
-    confidentialTransferCall, depositCall, feeOfCall, finalizeCall, isDepositedCall, movementOfCall,
-    unwrapCall, wrapCall,
+    confidentialTransferCall, depositCall, feeOfCall, finalizeCall, formerUserOfCall, isDepositedCall,
+    movementOfCall, unwrapCall, wrapCall,
 };
 use crate::{Error, Relayer, Token, relayed};
 
@@ -147,19 +147,22 @@ impl Account {
         }
     }
 
-    /// Whether any movement of `account` has taken effect for good under `reference`.
-    pub async fn has_used(&self, account: Address, reference: &str) -> Result<bool, Error> {
-        let call = movementOfCall { account, key: keccak256(reference) };
-        Ok(self.token.read(&call, Tag::Finalized).await?.kind != 0)
+    /// Whether a movement of the owner, or of a key whose tokens it took over, is final under `reference`.
+    pub async fn has_used(&self, reference: &str) -> Result<bool, Error> {
+        let call = movementOfCall { account: self.owner.address(), key: keccak256(reference) };
+        Ok(self.token.read(&call, Tag::Finalized).await?.kind != 0
+            || self.former_user_of(call.key, Tag::Finalized).await?.is_some())
     }
 
-    /// What the asset kept of the final withdrawal under `reference`. The code of 0.2.0 records no fee.
+    /// What the asset kept of the final withdrawal under `reference`.
     pub async fn fee_of(&self, reference: &str) -> Result<u64, Error> {
         let call = feeOfCall { account: self.owner.address(), key: keccak256(reference) };
-        match self.sender.rpc().call(self.token.address(), &call, Tag::Finalized).await {
-            Err(RpcError::Reverted(_)) => Ok(0),
-            fee => Ok(fee?),
-        }
+        Ok(self.token.read_if_released(&call, Tag::Finalized).await?.unwrap_or(0))
+    }
+
+    async fn former_user_of(&self, key: B256, block: Tag) -> Result<Option<Address>, Error> {
+        let call = formerUserOfCall { account: self.owner.address(), key };
+        Ok(self.token.read_if_released(&call, block).await?.filter(|it| !it.is_zero()))
     }
 
     async fn send(&self, to: Address, call: Bytes) -> Result<Pending, Error> {
@@ -213,6 +216,10 @@ impl Attempt<'_> {
             if self.is_done_by(sender, block).await? {
                 return Ok(true);
             }
+        }
+        if let Some(former) = account.former_user_of(key, block).await? {
+            self.is_open = false;
+            return Err(Error::UsedByFormerKey(former));
         }
         if colleagues.is_none() {
             return Ok(false);

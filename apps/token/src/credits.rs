@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use alloy_primitives::{Address, U256};
 use futures::{StreamExt, TryStreamExt, stream};
-use veilpay_chain::{RpcError, Tag};
+use veilpay_chain::Tag;
 use veilpay_protocol::{Handle, Identity};
 
 use crate::abi::Token::{applyPendingCall, confidentialBalanceOfCall, creditsOfCall};
@@ -42,18 +42,11 @@ impl Token {
         let mut credits = Vec::new();
         loop {
             let (first, count) = (U256::from(credits.len()), U256::from(CREDITS_PER_PAGE));
-            let found = match self
-                .client
-                .rpc()
-                .call(self.address(), &creditsOfCall { account, first, count }, block)
-                .await
-            {
-                Err(RpcError::Reverted(_)) => {
-                    let credits =
-                        self.read(&pendingOfCall { account }, block).await?.into_iter().map(Handle).collect();
-                    return Ok(Holdings { available, deposited: 0, credits, needs_release: true });
-                }
-                found => found?,
+            let Some(found) = self.read_if_released(&creditsOfCall { account, first, count }, block).await?
+            else {
+                let credits =
+                    self.read(&pendingOfCall { account }, block).await?.into_iter().map(Handle).collect();
+                return Ok(Holdings { available, deposited: 0, credits, needs_release: true });
             };
             let is_last = found.page.len() < CREDITS_PER_PAGE;
             credits.extend(found.page.into_iter().map(Handle));

@@ -18,6 +18,11 @@ pub enum Error {
     #[error("this reference was used for another amount, recipient or command; give a new one")]
     ReferenceUsed,
     #[error(
+        "your earlier key {0} has moved money under this reference. If you mean that payment, it is done. For \
+         another, give a new reference"
+    )]
+    UsedByFormerKey(Address),
+    #[error(
         "this network still runs the contracts of 0.2.0. Its key nodes must first release this program's code, with \
          `veilpay network deploy-code` and `veilpay committee release`"
     )]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, Bytes, U256, hex};
 use alloy_sol_types::{SolCall, SolValue};
 use serde_json::json;
-use veilpay_chain::{SendError, Sender, Tag, Tx};
+use veilpay_chain::{RpcError, SendError, Sender, Tag, Tx};
 use veilpay_client::{App, AppCode, Client, Opened};
 use veilpay_protocol::{Contracts, Handle, Identity, code_name};
 
@@ -120,6 +120,18 @@ impl Token {
 
     pub(crate) async fn read<C: SolCall>(&self, call: &C, block: Tag) -> Result<C::Return, Error> {
         Ok(self.client.rpc().call(self.address(), call, block).await?)
+    }
+
+    /// `None` while the network runs the code of 0.2.0, which lacks this view.
+    pub(crate) async fn read_if_released<C: SolCall>(
+        &self,
+        call: &C,
+        block: Tag,
+    ) -> Result<Option<C::Return>, Error> {
+        match self.client.rpc().call(self.address(), call, block).await {
+            Err(RpcError::Reverted(_)) => Ok(None),
+            found => Ok(Some(found?)),
+        }
     }
 }
 

@@ -4,6 +4,7 @@ import type { Page } from 'playwright-core'
 import { getAddress } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
+import { veilActions } from '../../../sdk/src/index.ts'
 import { artifact } from '../../../sdk/test/support/localnet.ts'
 import { card, press, type Quirks, see } from './support/browser.ts'
 import { type Clerk, foundFirm } from './support/clerk.ts'
@@ -166,6 +167,24 @@ test('a worker with a little gas pays for itself while the relayer is away', asy
 // Known issue: no-record-of-sends. If the story did not get that far, this one passes, and so is reported.
 test.fails('a send is listed after a reload', () => {
   if (afterReload) expect(afterReload).toContain('$5,199.005')
+})
+
+test('a spare that is lost in turn hands its tokens on once it has said so, with the references that it used', async () => {
+  const [page, next] = [await visit(spare), somebody()]
+  const sdkOf = ({ key }: Somebody) =>
+    net.walletOf(key).extend(veilActions({ network: net.network }))
+  const funded = await veilpay(`fund --key funder.key ${spare.address} --dollars 1`)
+  const token = await sdkOf(spare).verifyToken({ address: funded.token })
+  const rent = { token, kind: 'unwrap', amount: 1_000_000n, reference: 'rent' } as const
+  await sdkOf(spare).moveTokens(rent)
+  const left = await sdkOf(spare).getTokenBalance({ token })
+
+  expect(await name(page, next.address)).toContain('say whether its tokens')
+  await page.getByLabel('I am this worker').check()
+  expect(await name(page, next.address)).toContain('is now your')
+  await takeOver(await visit(next), spare)
+  await expect(sdkOf(next).moveTokens(rent)).rejects.toThrow(`earlier key ${spare.address}`)
+  expect(await sdkOf(next).getTokenBalance({ token })).toBe(left)
 })
 
 test("a contract wallet's firm pays its employer where the employer can spend", async () => {

@@ -8,6 +8,7 @@ import {
     Advance,
     Claim,
     Cover,
+    Holder,
     Holding,
     Officers,
     PAYEES,
@@ -155,6 +156,7 @@ abstract contract State {
     mapping(address payee => Pool) internal _pools;
     /// @dev The limit that `endCredit` met. Nothing is drawn under it.
     mapping(address account => eint) internal _endedLimits;
+    mapping(address account => mapping(address key => Holder)) internal _holders;
     /// @dev The halves of a secret that the firm's reader is never granted. Under the firm's own
     /// address are those of its proposals' key.
     mapping(address account => eint[2]) internal _workerSecrets;

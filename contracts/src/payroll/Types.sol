@@ -130,6 +130,14 @@ struct Worker {
     eint drawnUnder;
 }
 
+/// @notice Whose tokens a key holds, which gets a worker's pay.
+enum Holder {
+    Unknown,
+    Worker,
+    /// @dev It stands in for the worker, and may hold its own or others' too.
+    Helper
+}
+
 /// @notice What a backed firm holds for one worker.
 struct Holding {
     /// @dev The worker's balance as of a funding. While a payment is due, that is the latest one.

@@ -7,7 +7,7 @@ import {Typos} from "../lib/Typos.sol";
 import {Token} from "../token/Token.sol";
 import {Backing} from "./Backing.sol";
 import {Bindings} from "./Bindings.sol";
-import {SECRET_LIMBS, Worker} from "./Types.sol";
+import {Holder, SECRET_LIMBS, Worker} from "./Types.sol";
 
 /// @title A worker's keys, and moving to another after losing one
 /// @notice History, debts and tokens move only to an address that the worker named beforehand, or that
@@ -22,7 +22,7 @@ abstract contract WorkerKeys is Backing {
     error InvalidKey(address key);
 
     /// @notice Names the key that reads for a worker, which a contract wallet needs, and the address
-    /// that may recover it, or zero. That address can then take all of the caller's tokens too.
+    /// that may recover it, or zero. That address can then take all the tokens of the worker's own keys.
     /// @param consent A new reader's signature, unless it is the caller. A wallet's money goes to its
     /// reader, so a stranger could otherwise aim credits at anyone.
     function setKeys(address account, address reader, address recovery, bytes calldata consent)
@@ -34,23 +34,32 @@ abstract contract WorkerKeys is Backing {
         require(!isUseless, InvalidKey(recovery));
         // An earlier choice may be held up at a relayer, and must not land after this one.
         if (msg.sender != address(this)) ++_nonces[msg.sender];
+        address former = _recipientOf(account);
         _setReader(account, reader, consent);
+        if (_isFormerKey(account, former)) _moveTokens(account, former);
     }
 
-    /// @notice Makes the caller, whom the worker named for that, its owner, and hands it the hired key's
+    /// @notice Says whether all that the caller holds is the worker's, and so follows it to its next key.
+    /// Nothing else can tell a worker's spare from a helper who stands in, and has tokens of its own.
+    function declareKey(address account, bool isWorkers) external {
+        require(_sender() == _recipientOf(account), NotTheWorker(_sender()));
+        _holders[account][_sender()] = isWorkers ? Holder.Worker : Holder.Helper;
+        if (msg.sender != address(this)) ++_nonces[msg.sender];
+    }
+
+    /// @notice Makes the caller, whom the worker named for that, its owner, and hands it the worker's
     /// tokens. The old key can do nothing more here.
     function recover(address account, address reader, bytes calldata consent) external {
         (Worker storage worker, address sender) = (_workers[account], _sender());
         require(_mayTakeOver(account, sender), NotTheWorker(sender));
-        address former = _ownerOf(account);
+        address former = _recipientOf(account);
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
         if (_accountOf(sender) == address(0)) _recovered[sender] = account;
         (worker.owner, worker.recovery) = (sender, address(0));
         _voidRequests(worker);
         _setReader(account, reader, consent);
-        if (_isBacked() && _isFormerKey(account, former) && _hasKey(_recipientOf(account))) {
-            _token.handOver(former, _recipientOf(account), type(uint256).max);
-        }
+        if (_isFormerKey(account, former)) _moveTokens(account, former);
+        else if (canRecoverTokens(account, account)) _moveTokens(account, account);
     }
 
     /// @notice Hands a worker the tokens that a former key still has, or has got since.
@@ -93,10 +102,20 @@ abstract contract WorkerKeys is Backing {
         return isUnclaimed && key != account && Typos.means(account, key);
     }
 
-    /// @dev Only the key that was hired is known to hold nobody else's tokens. A later one may be a
-    /// helper's who stood in, and a wallet's reader named nobody.
+    /// @notice What a key has declared. The one that was hired is the worker's unless it says otherwise.
+    function holderOf(address account, address key) public view returns (Holder holder) {
+        holder = _holders[account][key];
+        if (holder == Holder.Unknown && key == account) return Holder.Worker;
+    }
+
     function _isFormerKey(address account, address key) private view returns (bool) {
-        return key == account && key != _ownerOf(account) && key != _recipientOf(account);
+        return holderOf(account, key) == Holder.Worker && key != _ownerOf(account)
+            && key != _recipientOf(account);
+    }
+
+    function _moveTokens(address account, address former) private {
+        if (!_isBacked() || !_hasKey(_recipientOf(account))) return;
+        _token.handOver(former, _recipientOf(account), type(uint256).max);
     }
 
     function _setReader(address account, address reader, bytes calldata consent) private {

@@ -8,6 +8,8 @@ import {Typos} from "../lib/Typos.sol";
 import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
+import {Lineage} from "./Lineage.sol";
+import {QuotaReserve} from "./QuotaReserve.sol";
 
 /// @dev The largest bound of one credit. It always fits into a balance that was just spent from.
 uint256 constant MAX_CREDIT_BOUND = 2 ** 36;
@@ -34,6 +36,9 @@ interface IERC20 {
 /// Nobody may read all that a firm holds, so nobody could prove a spend of it. The token trusts the
 /// network's payroll code instead, to `credit` no more than it has taken. A bug there is a bug here.
 contract Token is Upgradeable {
+    using Lineage for Lineage.Former[];
+    using QuotaReserve for QuotaReserve.Rights;
+
     enum Kind {
         None,
         Wrap,
@@ -109,6 +114,10 @@ contract Token is Upgradeable {
     mapping(address account => Fate) public fateOf;
     /// @notice How much of an unwrap did not arrive, because the asset has begun to take a fee.
     mapping(address account => mapping(bytes32 key => uint64)) public feeOf;
+    mapping(address account => Lineage.Former[]) private _formers;
+    /// @dev The block of each movement that an account made after it was handed over.
+    mapping(address account => mapping(bytes32 key => uint256)) private _lateAt;
+    QuotaReserve.Rights private _reserve;
 
     bool private transient _isCallingAsset;
     /// @dev For whom the token is calling itself.
@@ -166,7 +175,7 @@ contract Token is Upgradeable {
 
         totalSupply += amount;
         _deposited[to] += amount;
-        _done[msg.sender][key] = Movement(Kind.Wrap, to, amount, eint.wrap(0));
+        _record(msg.sender, key, Movement(Kind.Wrap, to, amount, eint.wrap(0)));
         emit Wrapped(msg.sender, to, amount);
     }
 
@@ -199,7 +208,8 @@ contract Token is Upgradeable {
             sum = p.add(sum, p.load(credits[i]));
         }
         bool alwaysFits = credits.length == 0 || credits.length == 1 && balance.bound() <= 255;
-        balance = p.runFor(sum);
+        p.run(_reserve.admit(owner));
+        balance = p.valueOf(sum);
         require(alwaysFits || balance.bound() <= BALANCE_BOUND, TooManyCredits());
         (confidentialBalanceOf[owner], _deposited[owner]) = (_keep(balance, owner), 0);
         if (deposited != 0) emit ConfidentialTransfer(address(0), owner, p.valueOf(wrapped));
@@ -212,8 +222,9 @@ contract Token is Upgradeable {
         bytes calldata amount,
         Proof calldata proof
     ) external returns (eint check) {
-        eint sent = _keep(Veil.fromExternal(amount, AMOUNT_LIMBS, _owner()), _owner());
-        return _request(key, Movement(Kind.Transfer, to, 0, sent), proof);
+        Program memory p;
+        Term sent = p.fromExternal(amount, AMOUNT_LIMBS);
+        return _request(p, sent, _newSpend(key, Kind.Transfer, to, 0), proof);
     }
 
     /// @notice The same for paying out some of the asset.
@@ -221,7 +232,8 @@ contract Token is Upgradeable {
         external
         returns (eint check)
     {
-        return _request(key, Movement(Kind.Unwrap, to, amount, Veil.asEint(amount)), proof);
+        Program memory p;
+        return _request(p, p.asEint(amount), _newSpend(key, Kind.Unwrap, to, amount), proof);
     }
 
     /// @notice Makes one of those three calls, or `claim`, for the key that signed it, which so needs no gas.
@@ -255,11 +267,12 @@ contract Token is Upgradeable {
         Movement memory movement = spend.movement;
         require(movement.kind != Kind.None, NoSpend(from));
         require(block.timestamp <= spend.expiresAt, SpendExpired());
-        require(_done[from][spend.key].kind == Kind.None, KeyUsed());
+        _checkUnused(from, spend.key);
         _checkBalance(from, spend.balance);
         check.checkSignatures(0, signatures);
         delete _spends[from][_idOf(check)];
-        (confidentialBalanceOf[from], _done[from][spend.key]) = (spend.rest, movement);
+        confidentialBalanceOf[from] = spend.rest;
+        _record(from, spend.key, movement);
         if (movement.kind == Kind.Transfer) return _credit(from, movement.to, movement.amount);
 
         totalSupply -= movement.shown;
@@ -287,9 +300,10 @@ contract Token is Upgradeable {
     }
 
     /// @notice Moves the tokens of a worker's former key to the one that it named to take over: the
-    /// available balance, all that was wrapped, and 12 credits.
+    /// available balance, all that was wrapped, and 12 credits. The keys that it has used go along.
     /// @param end The credits are those before this position, or the latest if it is past them all.
     function handOver(address from, address to, uint256 end) external onlyFirm {
+        _formers[to].inherit(from, _formers[from]);
         _handOver(from, to, end);
     }
 
@@ -305,6 +319,7 @@ contract Token is Upgradeable {
     /// that this is not negative.
     function credit(address to, eint amount) external onlyFirm {
         require(amount.bound() <= MAX_CREDIT_BOUND, CreditTooWide());
+        _reserve.notePayout(msg.sender, to);
         _credit(msg.sender, to, amount);
     }
 
@@ -340,6 +355,18 @@ contract Token is Upgradeable {
         return _done[account][key];
     }
 
+    /// @notice Who used `key` before its tokens were handed over to `account`, or zero. Such a key is
+    /// used up for `account` too.
+    function formerUserOf(address account, bytes32 key) public view returns (address) {
+        Lineage.Former[] memory formers = _formers[account].latest();
+        for (uint256 i; i < formers.length; ++i) {
+            address former = formers[i].key;
+            if (_done[former][key].kind == Kind.None) continue;
+            if (_lateAt[former][key] < formers[i].until) return former;
+        }
+        return address(0);
+    }
+
     function name() external view returns (string memory) {
         return string.concat("Confidential ", asset.name());
     }
@@ -361,17 +388,35 @@ contract Token is Upgradeable {
         }
     }
 
-    function _request(bytes32 key, Movement memory movement, Proof calldata proof)
+    function _newSpend(bytes32 key, Kind kind, address to, uint64 shown)
+        private
+        view
+        returns (Spend memory spend)
+    {
+        _checkNew(key, to);
+        (spend.movement, spend.key) = (Movement(kind, to, shown, eint.wrap(0)), key);
+        spend.expiresAt = uint64(block.timestamp) + SPEND_LIFETIME;
+    }
+
+    /// @dev The check of `Veil.checkNotNegative`, but as one program, which may be best effort.
+    function _request(Program memory p, Term amount, Spend memory spend, Proof calldata proof)
         private
         returns (eint check)
     {
-        _checkNew(key, movement.to);
         _checkBalance(_owner(), proof.balance);
-        eint rest = proof.balance.sub(movement.amount);
-        (check, rest) = rest.checkNotNegative(proof.rest, proof.carries, _owner());
-        uint64 expiresAt = uint64(block.timestamp) + SPEND_LIFETIME;
-        _spends[_owner()][_idOf(check)] =
-            Spend(movement, key, proof.balance, _keep(rest, _owner()), expiresAt);
+        Term rest = p.fromExternal(proof.rest, AMOUNT_LIMBS);
+        Term difference = p.sub(p.sub(p.load(proof.balance), amount), rest);
+        Term normal = p.normalize(difference, AMOUNT_LIMBS, proof.carries);
+        p.bindSenders(_owner());
+        p.run(_reserve.admit(_owner()));
+        uint256 needed = p.valueOf(difference).carryInputs();
+        require(proof.carries.length >= needed, Veil.WrongCarryCount(needed));
+
+        spend.movement.amount = p.valueOf(amount);
+        if (spend.movement.kind == Kind.Transfer) _keep(spend.movement.amount, _owner());
+        (spend.balance, spend.rest) = (proof.balance, _keep(p.valueOf(rest), _owner()));
+        check = p.valueOf(normal);
+        _spends[_owner()][_idOf(check)] = spend;
         emit SpendRequested(_owner(), check.makePubliclyDecryptable());
     }
 
@@ -391,6 +436,11 @@ contract Token is Upgradeable {
 
     function _isFirm(address account) private view returns (bool) {
         return Proxies.isGenuine(account, _registry, Proxies.ownReleases(), "payroll");
+    }
+
+    function _record(address account, bytes32 key, Movement memory movement) private {
+        _done[account][key] = movement;
+        if (fateOf[account] != Fate.Kept) _lateAt[account][key] = block.number;
     }
 
     function _owner() private view returns (address) {
@@ -443,6 +493,11 @@ contract Token is Upgradeable {
 
     function _checkNew(bytes32 key, address to) private view {
         require(to != address(0) && to != address(this), InvalidRecipient(to));
-        require(_done[_owner()][key].kind == Kind.None, KeyUsed());
+        _checkUnused(_owner(), key);
+    }
+
+    function _checkUnused(address account, bytes32 key) private view {
+        require(_done[account][key].kind == Kind.None, KeyUsed());
+        require(formerUserOf(account, key) == address(0), KeyUsed());
     }
 }

@@ -95,6 +95,59 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertTrue(_tokens(SPARE) == 7 && !firm.canRecoverTokens(ANN, SPARE));
     }
 
+    function test_tokensFollowAWorkerThroughEveryKeyThatIsDeclaredItsOwn() public {
+        token.wrap("first", ANN, 5);
+        address owner = ANN;
+        for (uint256 i = 1; i <= 12; ++i) {
+            _recover(ANN, owner, vm.addr(100 + i));
+            _assertRelayable();
+            _declare(ANN, owner = vm.addr(100 + i), true);
+            token.wrap(_newKey(), owner, 1);
+            Tokens.applyAll(token, owner);
+        }
+        _spend(owner, owner, 17);
+        vm.assertEq(dollar.balanceOf(owner), 17);
+
+        token.wrap("own", owner, 3);
+        _declare(ANN, owner, false);
+        _recover(ANN, owner, SPARE);
+        vm.assertTrue(_tokens(owner) == 3 && !firm.canRecoverTokens(ANN, owner));
+    }
+
+    function test_aWalletsTokensFollowItToItsNextReaderAndToItsSpare() public {
+        address wallet = address(dollar);
+        _hire(wallet, SALARY, 0);
+        for (uint256 key = 9; key <= 10; ++key) {
+            vm.prank(wallet);
+            firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
+            _declare(wallet, vm.addr(key), true);
+            token.wrap(_newKey(), vm.addr(key), 5);
+        }
+        vm.assertEq(_tokens(vm.addr(10)), 10);
+        vm.prank(SPARE);
+        firm.recover(wallet, SPARE, "");
+        vm.assertEq(_tokens(SPARE), 10);
+    }
+
+    function test_aUsedReferenceFollowsTheTokensAndAThiefWithTheOldKeyCanUseUpNoOther() public {
+        _use(ANN, "rent");
+        _recover(ANN, ANN, SPARE);
+        _declare(ANN, SPARE, true);
+        _use(SPARE, "car");
+        _recover(ANN, SPARE, OUTSIDER);
+        vm.expectPartialRevert(Token.KeyUsed.selector);
+        _use(OUTSIDER, "rent");
+        vm.expectPartialRevert(Token.KeyUsed.selector);
+        _use(OUTSIDER, "car");
+        _use(ANN, "next");
+        _use(SPARE, "next");
+        _use(OUTSIDER, "next");
+
+        // A helper hands no tokens back, and yet the worker must not pay its rent again.
+        _recover(ANN, OUTSIDER, vm.addr(9));
+        vm.assertEq(token.formerUserOf(vm.addr(9), "rent"), ANN);
+    }
+
     function test_aKeyThatIsInUseAgainKeepsWhatItGets() public {
         _recover(ANN, ANN, SPARE);
         token.wrap("found", ANN, 5);
@@ -170,6 +223,16 @@ contract FirmRecoveryTest is BackedOffice {
             abi.encodeCall(Reissues.showPayments, (2027, new uint16[](2), payments)),
             Posting.UnknownPayment.selector
         );
+    }
+
+    function _use(address owner, bytes32 key) private {
+        vm.prank(owner);
+        token.wrap(key, BOB, 0);
+    }
+
+    function _declare(address account, address key, bool isWorkers) private {
+        vm.prank(key);
+        firm.declareKey(account, isWorkers);
     }
 
     function _recover(address account, address owner, address spare) private {

@@ -214,6 +214,7 @@ async fn signed_for(
         Ok(ContractCalls::collect(it)) => it.account,
         Ok(ContractCalls::sumUp(it)) => it.account,
         Ok(ContractCalls::setKeys(it)) => it.account,
+        Ok(ContractCalls::declareKey(it)) => it.account,
         Ok(ContractCalls::keepSecret(it)) => it.account,
         Ok(ContractCalls::recover(it)) => it.account,
         Ok(ContractCalls::recoverTokens(it)) => it.account,
@@ -225,5 +226,6 @@ async fn signed_for(
     let is_meant =
         [worker.recovery, worker.owner].iter().any(|&it| veilpay_payroll_client::means(it, signer));
     let takes_over = matches!(call, Ok(ContractCalls::recover(_))) && is_meant;
-    Ok((signer == worker.owner || takes_over).then_some(account))
+    let declares = matches!(call, Ok(ContractCalls::declareKey(_))) && signer == worker.reader;
+    Ok((signer == worker.owner || takes_over || declares).then_some(account))
 }

@@ -20,6 +20,7 @@ import {
   parseEventLogs,
   stringToHex,
   UserRejectedRequestError,
+  zeroAddress,
   zeroHash,
 } from 'viem'
 import {
@@ -174,6 +175,12 @@ export async function moveTokens(
         sent.count = 0
         throw new TokenRefusedError('this reference was used for another amount, recipient or kind')
       }
+      if (state.formerUser !== zeroAddress) {
+        sent.count = 0
+        throw new TokenRefusedError(
+          `your earlier key ${state.formerUser} has moved money under this reference`,
+        )
+      }
       const now = kind === 'wrap' ? state.plain : state.available[0]
       idleSteps = now === balance ? idleSteps + 1 : 0
       balance = now
@@ -240,20 +247,37 @@ async function finalState(
   const { hash: blockHash } = await getNewestBlock(ledger, 'finalized')
   const token = { address, abi: tokenAbi, blockHash }
   const erc20 = { address: asset, abi: erc20Abi, blockHash }
-  const [balance, pending, done, fee, plain, allowed] = await untilFound(() =>
+  const [balance, pending, done, fee, formerUser, plain, allowed] = await untilFound(() =>
     Promise.all([
       readContract(ledger, { ...token, functionName: 'confidentialBalanceOf', args: [owner] }),
       readPending(ledger, token, owner),
       readContract(ledger, { ...token, functionName: 'movementOf', args: [owner, key] }),
       readContract(ledger, { ...token, functionName: 'feeOf', args: [owner, key] }).catch(
-        (error: unknown) => (isRevert(error) ? 0n : Promise.reject(error)),
+        unlessReleased(0n),
+      ),
+      readContract(ledger, { ...token, functionName: 'formerUserOf', args: [owner, key] }).catch(
+        unlessReleased(zeroAddress),
       ),
       readContract(ledger, { ...erc20, functionName: 'balanceOf', args: [owner] }),
       readContract(ledger, { ...erc20, functionName: 'allowance', args: [owner, address] }),
     ]),
   )
-  return { available: balance === zeroHash ? [] : [balance], pending, done, fee, plain, allowed }
+  return {
+    available: balance === zeroHash ? [] : [balance],
+    pending,
+    done,
+    fee,
+    formerUser,
+    plain,
+    allowed,
+  }
 }
+
+/** The answer of a view that the code of 0.2.0 lacks. */
+const unlessReleased =
+  <T>(value: T) =>
+  (error: unknown) =>
+    isRevert(error) ? value : Promise.reject(error)
 
 async function isAsOrdered(context: Context, order: Order, { done }: State, wait: Wait) {
   if (done.kind !== KINDS[order.kind] || !isAddressEqual(done.to, order.to)) return false

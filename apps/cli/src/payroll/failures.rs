@@ -26,7 +26,7 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         }
         PaidBeyond(_) | BeyondTaxYear { .. } | MovedWithOtherDay => Exit::BadInput,
         ProposalOfOtherFirm(_) | ProposalTooLong | Indescribable => Exit::BadInput,
-        OwnSpare | OtherFirmExists { .. } | ReferenceOfOtherDays(_) => Exit::BadInput,
+        OwnSpare | UndeclaredKey | OtherFirmExists { .. } | ReferenceOfOtherDays(_) => Exit::BadInput,
         ProposalSpent | ReferenceOfBooks => Exit::BadInput,
         ProposalCancelled | ChangedSinceReview | OthersDue(_) | NoProofOfFunds => Exit::Refused,
         KeepsChanging => Exit::Delayed,
@@ -100,6 +100,7 @@ pub fn of_token(error: TokenError) -> anyhow::Error {
         TokenError::NoToken(_)
         | TokenError::UnfitAsset(_)
         | TokenError::InvalidRecipient(_)
+        | TokenError::UsedByFormerKey(_)
         | TokenError::ReferenceUsed => Exit::BadInput.because(error),
     }
 }

@@ -54,6 +54,12 @@ pub enum RecoveryCommand {
         /// Without it, nobody may
         #[arg(value_parser = recipient)]
         address: Option<Address>,
+        /// It gets all of this key's tokens too. That is the default only for the key that was hired
+        #[arg(long)]
+        with_tokens: bool,
+        /// This key only stands in for the worker, and keeps its tokens
+        #[arg(long, conflicts_with = "with_tokens")]
+        without_tokens: bool,
         #[command(flatten)]
         who: WorkerArgs,
     },
@@ -117,7 +123,7 @@ impl WorkerArgs {
         // A contract wallet has no key to read with.
         let key = self.at.party.identity()?.address();
         if record.reader != key {
-            output.progress(format!("Naming {key} as the key that reads for you"));
+            output.progress(format!("Naming {key} as the key that reads for you, and holds your tokens"));
             worker.set_keys(key, Some(record.recovery)).await?;
         }
         Ok(worker)
@@ -284,13 +290,20 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
     let (RecoveryCommand::Set { who, .. } | RecoveryCommand::Use { who, .. }) = &command;
     let done = async {
         let done = match command {
-            RecoveryCommand::Set { address, .. } => {
-                who.worker(&firm, output)
-                    .await?
-                    .set_keys(who.at.party.identity()?.address(), address)
-                    .await?;
+            RecoveryCommand::Set { address, with_tokens, without_tokens, .. } => {
+                let tokens_follow = (with_tokens || without_tokens).then_some(with_tokens);
+                let worker = who.worker(&firm, output).await?;
+                match worker.name_spare(address, tokens_follow).await {
+                    Err(error @ veilpay_payroll_client::Error::UndeclaredKey) => {
+                        return Err(Exit::BadInput.because(format!(
+                            "{error}. Give --with-tokens if they are all the worker's, or --without-tokens if you only stand in"
+                        )));
+                    }
+                    named => named?,
+                }
+                let tokens = if worker.tokens_follow().await? == Some(true) { "with" } else { "but not" };
                 address.map_or("Nobody may take over.".into(), |it| {
-                    format!("{it} may take over. Keep its key safe.")
+                    format!("{it} may take over, {tokens} this key's tokens. Keep its key safe.")
                 })
             }
             RecoveryCommand::Use { lost, .. } => {

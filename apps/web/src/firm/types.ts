@@ -212,5 +212,7 @@ export type OfWorker = {
   /** Gives what this request moved into the token. */
   collect: [null, string]
   set_keys: [{ reader: Address; recovery: Address | null }, null]
+  name_spare: [{ spare: Address | null; tokens_follow: boolean | null }, null]
+  declare_key: [boolean, null]
   recover: [Address, null]
 }

@@ -20,17 +20,38 @@ sol! {
 }
 
 /// Ann has $3,060 of pay to collect, and Bob $1,800.
-async fn after_payday() -> Desk {
-    let (desk, _) = Desk::backed().await;
+async fn after_payday() -> (Desk, Address) {
+    let (desk, token) = Desk::backed().await;
     for line in ["fund 15000", "hire staff.csv", "pay pay.csv --period 2027-01"] {
         desk.boss(line).await.succeeded();
     }
-    desk
+    (desk, token)
+}
+
+/// The first call that `who` signs. It changes nothing, so only its nonce stops a copy.
+fn signed_sum_up(desk: &Desk, who: &str, account: Address) -> Bytes {
+    let key = identity_file::read(&desk.dir().join(who)).unwrap();
+    let call = Bytes::from(Contract::sumUpCall { account, latest: Vec::new() }.abi_encode());
+    let signed =
+        PayrollCall { signer: key.address(), call: call.clone(), nonce: U256::ZERO, expiresAt: u64::MAX };
+    let (chain_id, firm) = (desk.net.network().chain_id, desk.payroll.parse().unwrap());
+    let domain =
+        eip712_domain! { name: "Veilpay", version: "1", chain_id: chain_id, verifying_contract: firm, };
+    let signature = key.sign(signed.eip712_signing_hash(&domain)).0.into();
+    Contract::relayCall { signer: signed.signer, call, expiresAt: u64::MAX, signature }.abi_encode().into()
+}
+
+/// The relayer's status and answer.
+async fn post(desk: &Desk, data: Bytes) -> (u16, String) {
+    let url = format!("{}/v1/relay", desk.net.network().registrar_url.as_ref().unwrap());
+    let order = json!({ "to": desk.payroll, "data": data });
+    let reply = veilpay_node::http::client().post(&url).json(&order).send().await.unwrap();
+    (reply.status().as_u16(), reply.text().await.unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
-    let desk = after_payday().await;
+    let (desk, token) = after_payday().await;
     let [ann, shop, spare] = ["ann", "shop", "spare"].map(|name| desk.party(name));
     desk.run("ann", "advance 300").await.succeeded();
     let slip = desk.line("ann", "token balance").replace(&desk.payroll, &shop.to_string());
@@ -53,27 +74,44 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     desk.run("spare", "token withdraw 3300 --reference all").await.succeeded();
     assert_shows(&desk.tokens("spare").await, &[("/balance", "0.00"), ("/plain", "3300.00")]);
     assert_shows(&desk.tokens("ann").await, &[("/balance", "0.00")]);
+
+    // The spare is lost in turn.
+    let heir = desk.party("heir");
+    desk.run("bob", &format!("token send 50 --to {spare} --reference gift")).await.succeeded();
+    desk.run("spare", &format!("recovery set {heir}")).await.failed(3, "--with-tokens");
+    desk.run("spare", &format!("recovery set {heir} --with-tokens")).await.succeeded();
+    desk.run("heir", &format!("recovery use {ann}")).await.succeeded();
+    let repeat = desk.line("heir", "token withdraw 30 --reference late");
+    let without_firm = repeat.replace(&format!("--payroll {}", desk.payroll), &format!("--token {token}"));
+    assert_ne!(repeat, without_firm);
+    veilpay(desk.dir(), &without_firm).await.failed(3, &format!("earlier key {ann}"));
+    assert_shows(&desk.tokens("heir").await, &[("/balance", "50.00")]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_of_a_call_that_arrive_together_cost_one_transaction_and_one_of_the_workers_calls() {
+    let (desk, _) = after_payday().await;
+    let [ann, firm] = [desk.party("ann"), desk.payroll.parse().unwrap()];
+    let data = signed_sum_up(&desk, "ann", ann);
+    // More than the 40 that a worker has in a day.
+    let replies = join_all((0..60).map(|_| post(&desk, data.clone()))).await;
+    let mut sent = Vec::from_iter(replies.into_iter().filter(|it| it.0 == 200));
+    assert_eq!(sent.len(), 1);
+
+    let rpc = desk.net.rpc();
+    let hash = serde_json::from_str::<Value>(&sent.remove(0).1).unwrap()["hash"].clone();
+    let found: Value = rpc.request("eth_getTransactionByHash", json!([hash])).await.unwrap();
+    let next: Value =
+        rpc.request("eth_getTransactionCount", json!([found["from"], "pending"])).await.unwrap();
+    let number = |it: &Value| it.as_str().unwrap().parse::<U256>().unwrap();
+    assert_eq!((number(&next), &found["to"]), (number(&found["nonce"]) + U256::ONE, &json!(firm)));
+    assert_eq!(desk.run("ann", "collect").await.json()["collected"], "3060.00");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn relaying_outlasts_a_new_sponsor_and_a_restart_and_serves_no_employer() {
-    let desk = after_payday().await;
-    let (ann, firm) = (desk.party("ann"), desk.payroll.parse::<Address>().unwrap());
-    let url = format!("{}/v1/relay", desk.net.network().registrar_url.as_ref().unwrap());
-    let post = async |data: Vec<u8>| {
-        let order = json!({ "to": firm, "data": Bytes::from(data) });
-        veilpay_node::http::client().post(&url).json(&order).send().await.unwrap().status()
-    };
-    let boss = identity_file::read(&desk.dir().join("boss")).unwrap();
-    let call = Bytes::from(Contract::sumUpCall { account: ann, latest: Vec::new() }.abi_encode());
-    let signed =
-        PayrollCall { signer: boss.address(), call: call.clone(), nonce: U256::ZERO, expiresAt: u64::MAX };
-    let chain_id = desk.net.network().chain_id;
-    let domain =
-        eip712_domain! { name: "Veilpay", version: "1", chain_id: chain_id, verifying_contract: firm, };
-    let signature = boss.sign(signed.eip712_signing_hash(&domain)).0.into();
-    let relayed = Contract::relayCall { signer: signed.signer, call, expiresAt: u64::MAX, signature };
-    assert_eq!(post(relayed.abi_encode()).await, 403);
+    let (desk, _) = after_payday().await;
+    assert_eq!(post(&desk, signed_sum_up(&desk, "boss", desk.party("ann"))).await.0, 403);
 
     desk.boss(&format!("sponsor {}", desk.party("heir"))).await.succeeded();
     assert_eq!(desk.run("bob", "collect").await.json()["collected"], "1800.00");
@@ -85,7 +123,7 @@ async fn relaying_outlasts_a_new_sponsor_and_a_restart_and_serves_no_employer() 
         desk.net.network().registrar_url.clone().unwrap(),
     );
     desk.write("front.toml", fs::read_to_string(file).unwrap().replace(&own, &front));
-    let desk = Arc::new(desk);
+    let (url, firm, desk) = (format!("{own}/v1/relay"), desk.payroll.clone(), Arc::new(desk));
     let shared = desk.clone();
     let relay = async move |Json(call): Json<Value>| {
         shared.net.restart_registrar().await.unwrap();

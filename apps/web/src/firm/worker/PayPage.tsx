@@ -130,6 +130,9 @@ function Reading(account: Account) {
         throw new Error(`Your pay is read by the key of ${getAddress(record.reader)}.`)
       const keys = { reader: reader.address, recovery: record.recovery }
       await asWorker(session, reader)('set_keys', keys, { signal })
+      // Or its tokens would be out of reach once the wallet has another signer.
+      if (isAddressEqual(record.account, session.address))
+        await asWorker(session, reader)('declare_key', true, { signal })
       return reader
     })
   return (
@@ -137,7 +140,7 @@ function Reading(account: Account) {
       <Card title="Open your pay">
         <p>
           {isOwnKey
-            ? 'Your wallet is a contract, and needs a key that reads for it. Setting that up takes two signatures and a transaction, once.'
+            ? 'Your wallet is a contract, and needs a key that reads for it. Setting that up takes two signatures and two transactions, once.'
             : 'One signature gives this tab the key that reads your pay.'}
         </p>
         <Failure error={unlocking.error} />

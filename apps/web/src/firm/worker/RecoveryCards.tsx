@@ -16,10 +16,12 @@ type Props = {
   /** Gives the words for its success. */
   act: (address: Address, signal: AbortSignal) => Promise<string>
   remove?: (signal: AbortSignal) => Promise<string>
+  /** What to ask before the address. */
+  question?: ComponentChildren
   children: ComponentChildren
 }
 
-function AddressCard({ title, label, action, act, remove, children }: Props) {
+function AddressCard({ title, label, action, act, remove, question, children }: Props) {
   const [typed, setTyped] = useState('')
   const task = useTask<string>()
   const send = () =>
@@ -27,6 +29,7 @@ function AddressCard({ title, label, action, act, remove, children }: Props) {
   return (
     <Card title={title}>
       <p class="muted">{children}</p>
+      {question}
       <TextField label={label} placeholder="0x…" value={typed} onInput={setTyped} />
       <div class="row">
         <button type="button" disabled={task.busy} onClick={send}>
@@ -50,6 +53,10 @@ function AddressCard({ title, label, action, act, remove, children }: Props) {
 }
 
 export function RecoveryAddressCard({ session, ask, summary, record }: Account) {
+  const [isOwn, setIsOwn] = useState<boolean | null>(null)
+  const wasHired = isAddressEqual(record.account, record.owner)
+  // A wallet's reader holds only what is the wallet's.
+  const ofHired = isAddressEqual(record.reader, record.owner) ? null : true
   const name: Props['act'] = async (recovery, signal) => {
     if (isAddressEqual(recovery, session.address))
       throw new Error('That is the address that you use now. Name one with another key.')
@@ -60,11 +67,12 @@ export function RecoveryAddressCard({ session, ask, summary, record }: Account) 
       !confirm("That key is your employer's, who could then take all your money. Name it anyway?")
     )
       throw new Error('Nothing was changed.')
-    await ask('set_keys', { reader: record.reader, recovery }, { signal })
+    const choice = { spare: recovery, tokens_follow: wasHired ? ofHired : isOwn }
+    await ask('name_spare', choice, { signal })
     return `${recovery} is now your recovery address.`
   }
   const remove = async (signal: AbortSignal) => {
-    await ask('set_keys', { reader: record.reader, recovery: null }, { signal })
+    await ask('name_spare', { spare: null, tokens_follow: null }, { signal })
     return 'You have no recovery address now.'
   }
   return (
@@ -73,6 +81,17 @@ export function RecoveryAddressCard({ session, ask, summary, record }: Account) 
       label="Recovery address"
       action="Name it"
       act={name}
+      question={
+        !wasHired &&
+        [true, false].map((it) => (
+          <label class="choice" key={String(it)}>
+            <input type="radio" checked={isOwn === it} onChange={() => setIsOwn(it)} />
+            {it
+              ? 'I am this worker. That address gets all my tokens too.'
+              : 'I only stand in for this worker, and keep my tokens.'}
+          </label>
+        ))
+      }
       remove={record.recovery ? remove : undefined}
     >
       {record.recovery ? (
