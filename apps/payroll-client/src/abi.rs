@@ -29,6 +29,7 @@ pub(crate) mod network {
         );
 
         function appThatGranted(address reader, bytes32[] list) returns (address);
+        function originOf(address app) returns (address creator, bytes32 codeHash);
         function create(bytes code, bytes arguments, bytes32 salt) returns (address);
     }
 }
@@ -36,7 +37,6 @@ pub(crate) mod network {
 pub(crate) mod token {
     alloy_sol_types::sol! {
         function confidentialBalanceOf(address account) returns (bytes32);
-        function isDeposited(address to, bytes32 key, uint64 amount) returns (bool);
         function creditsOf(address account, uint256 first, uint256 count)
             returns (uint64 deposited, uint256 total, bytes32[] page);
         /// In its place, while a network still runs the code of 0.2.0.

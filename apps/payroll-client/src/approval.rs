@@ -1,5 +1,7 @@
 //! Steps, and the one signature that approves them all (`Approvals.sol`).
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::{Address, B256, Bytes, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
 use serde::{Deserialize, Serialize};
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Message, Network,
     abi::{Approvals, Contract},
+    employer::Keyring,
     message::PayrollApproval,
     secret::Secret,
 };
@@ -26,27 +29,37 @@ impl Step {
     }
 }
 
-/// All that a second approver needs, beside the job, to make the very same steps. Whoever has it can read the
-/// job's amounts and the firm's names, so pass it on as you would the pay file.
-#[derive(Clone, Serialize, Deserialize)]
+/// All that a second approver needs, beside the job, to make the very same steps. Whoever has it can read the job's
+/// amounts and the firm's names, so it travels as a [`ProposalFile`](crate::ProposalFile), which seals what is
+/// serialized here.
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
-    /// A file of release 0.2.0 names none, and so fits no firm.
-    #[serde(default)]
+    #[serde(skip)]
     pub(crate) firm: Address,
+    #[serde(skip)]
     pub(crate) root: B256,
     /// What it was checked against. Compare it with the version that a review saw.
+    #[serde(skip)]
     pub terms_version: u64,
     /// In Unix seconds.
+    #[serde(skip)]
     pub expires_at: u64,
+    /// The second approver's. It is empty until then, and in a firm that has none.
+    #[serde(skip)]
+    pub countersignature: Bytes,
     pub(crate) seed: B256,
+    /// The firm's, before any renewal.
     pub(crate) secret: Secret,
     /// As the firm's own profile has it.
     pub firm_name: String,
     /// The parts of the calls that only their preparer can make, and that the contract checks: carries and consents.
     pub(crate) evidence: Vec<Bytes>,
-    /// The second approver's. It is empty until then, and in a firm that has none.
-    pub countersignature: Bytes,
+    /// Whose secrets it renews. Were that found anew each time, a worker could void it by changing its keys.
+    pub(crate) exposed: BTreeMap<Address, u32>,
+    /// It follows from the rest, and from the ledger.
+    #[serde(skip)]
+    pub(crate) keyring: Keyring,
 }
 
 impl Proposal {
@@ -65,11 +78,13 @@ impl Proposal {
 }
 
 /// A job that is encrypted, and ready to be approved.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Prepared {
     /// What to give a second approver.
     pub proposal: Proposal,
     pub(crate) steps: Vec<Step>,
+    /// So many of the first steps renew the firm's secret, and so many of the next the workers'.
+    pub(crate) renewals: [usize; 2],
 }
 
 impl Prepared {

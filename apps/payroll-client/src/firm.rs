@@ -11,6 +11,7 @@ use crate::{
     Error, Host, HostError, Message, Names, Network, Opening, PayPeriod, PaymentId,
     abi::{Contract, Contract::ContractErrors as Refusal, Holds, Rates, Run, Views, network, token},
     bindings,
+    lineage::Lineage,
     secret::Secret,
 };
 
@@ -360,14 +361,17 @@ impl<H: Host> Firm<H> {
         &self,
         reader: Address,
         account: Address,
-    ) -> Result<Option<(Secret, Names)>, Error> {
+    ) -> Result<Option<(Lineage, Names)>, Error> {
         let profile = self.view(Contract::profilesOfCall { accounts: vec![account] }).await?.remove(0);
         if profile.secret[0].is_zero() {
             return Ok(None);
         }
-        let halves = self.open_list(reader, &profile.secret).await?;
-        let secret = Secret::from_halves(halves[0], halves[1]);
-        Ok(Some((secret, secret.unseal(&profile.text).unwrap_or_default())))
+        let secret = self.open_secret(reader, &profile.secret).await?;
+        Ok(Some(Lineage::open(secret, &profile.text).unwrap_or((Lineage::first(secret), Names::default()))))
+    }
+
+    pub(crate) async fn open_secret(&self, reader: Address, halves: &[B256; 2]) -> Result<Secret, Error> {
+        self.open_list(reader, halves).await.map(|it| Secret::from_halves(it[0], it[1]))
     }
 }
 

@@ -30,8 +30,8 @@ pub(crate) fn excess_bytes(value: &impl Serialize) -> usize {
     serde_json::to_vec(value).expect("it is made of strings").len().saturating_sub(MAX_TEXT)
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Secret(B128);
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Secret(pub B128);
 
 impl Secret {
     pub fn derive(material: &[u8]) -> Self {
@@ -48,8 +48,15 @@ impl Secret {
         [((whole >> 64) as u64, 8), (whole as u64, 8)]
     }
 
-    pub fn of_worker(self, account: Address) -> Self {
-        Self::derive(self.mac(b"work", account.as_slice()).as_slice())
+    /// A worker's secret, after so many renewals.
+    pub fn of_worker(self, account: Address, renewals: usize) -> Self {
+        let count = if renewals == 0 { String::new() } else { renewals.to_string() };
+        Self::derive(self.mac(b"work", &[account.as_slice(), count.as_bytes()].concat()).as_slice())
+    }
+
+    /// Hides the secret that this one replaces from all who lack this one. Applied again, it gives that back.
+    pub fn mask(self, earlier: Self) -> Self {
+        Self(earlier.0 ^ B128::from_slice(&self.mac(b"link", &[])[..16]))
     }
 
     /// The first half stands for the reference and the second for the amount, so the contract can refuse a second
@@ -65,14 +72,19 @@ impl Secret {
 
     /// The nonce follows from `seed` and the text, so that an approver gets the same bytes.
     pub fn seal(self, seed: B256, value: &impl Serialize) -> Result<Bytes, Error> {
-        let mut text = serde_json::to_vec(value).expect("it is made of strings");
-        if text.len() > MAX_TEXT {
-            return Err(Error::TextTooLong(MAX_TEXT));
+        match excess_bytes(value) {
+            0 => Ok(self.seal_padded(seed, value, BLOCK)),
+            _ => Err(Error::TextTooLong(MAX_TEXT)),
         }
-        text.resize(text.len().next_multiple_of(BLOCK), b' ');
+    }
+
+    /// For a value of any length, which then shows only to `block` bytes.
+    pub fn seal_padded(self, seed: B256, value: &impl Serialize, block: usize) -> Bytes {
+        let mut text = serde_json::to_vec(value).expect("its keys are strings");
+        text.resize(text.len().next_multiple_of(block), b' ');
         let nonce = &self.mac(b"salt", &[seed.as_slice(), &text].concat())[..NONCE];
-        let sealed = self.cipher().encrypt(nonce.into(), &text[..]).expect("the text is short");
-        Ok([nonce, &sealed].concat().into())
+        let sealed = self.cipher().encrypt(nonce.into(), &text[..]).expect("it fits in memory");
+        [nonce, &sealed].concat().into()
     }
 
     /// `None` if it was not sealed under this secret.
@@ -98,10 +110,10 @@ mod tests {
     #[test]
     fn a_name_opens_only_under_its_workers_secret_and_its_length_does_not_show() {
         let firm = Secret::derive(b"firm");
-        let [(high, _), (low, _)] = firm.of_worker(Address::ZERO).halves();
+        let [(high, _), (low, _)] = firm.of_worker(Address::ZERO, 0).halves();
         let (ann, bob) =
-            (Secret::from_halves(high.into(), low.into()), firm.of_worker(Address::repeat_byte(1)));
-        let seal = |name| firm.of_worker(Address::ZERO).seal(B256::ZERO, &name).unwrap();
+            (Secret::from_halves(high.into(), low.into()), firm.of_worker(Address::repeat_byte(1), 0));
+        let seal = |name| firm.of_worker(Address::ZERO, 0).seal(B256::ZERO, &name).unwrap();
         let (short, long) = (seal("Al"), seal("Zoë \"Ann\" Müller-Lüdenscheidt"));
         assert_eq!(short.len(), long.len());
         assert_ne!(short[..NONCE], long[..NONCE]);

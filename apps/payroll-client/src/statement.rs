@@ -138,12 +138,12 @@ pub struct Payslip {
     pub lines: Lines,
     /// How much of the gross is a bonus.
     pub bonus: Micros,
-    /// The year up to it, without what was reversed since. `None` if that went to a former key of the worker.
-    pub to_date: Option<Lines>,
-    /// The year's bonuses up to it. `None` likewise.
-    pub bonus_to_date: Option<Micros>,
-    /// All net pay up to it, without advances. `None` likewise.
-    pub balance: Option<Micros>,
+    /// The year up to it, without what was reversed since.
+    pub to_date: Lines,
+    /// The year's bonuses up to it.
+    pub bonus_to_date: Micros,
+    /// All net pay up to it, without advances.
+    pub balance: Micros,
     /// What the employer wrote.
     pub note: String,
 }

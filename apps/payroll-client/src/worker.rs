@@ -137,15 +137,12 @@ impl<H: Host> Worker<H> {
     /// Draws an advance once for each `reference`, and says whether this call did.
     pub async fn advance(&self, cents: Cents, reference: &str) -> Result<bool, Error> {
         let (firm, account, worker) = (&self.firm, self.account, self.record().await?);
-        let key = self.own_secret(&worker).await?.idempotency_key("advance", cents, reference);
+        let key = self.key_of_advance(&worker, cents, reference).await?;
         let done_at = || firm.view(Contract::doneAtCall { account, idempotencyKey: key });
         match done_at().await? {
             0 => {}
             block if reference.is_empty() => return Err(Error::NeedsReference { block }),
             _ => return Ok(false),
-        }
-        if !worker.recovery.is_zero() {
-            self.keep_secret(&worker).await?;
         }
         loop {
             let (terms, paid_at) = (firm.summary().await?.termsVersion, self.record().await?.paidAt);
@@ -173,8 +170,7 @@ impl<H: Host> Worker<H> {
         if firm.view(Contract::doneAtCall { account, idempotencyKey: key }).await? != 0 {
             return Ok(false);
         }
-        let over_limit = |_| Error::OverLimit { asked: cents, headroom: Micros::from_cents(headroom) };
-        let remainder = Cents(u64::try_from(headroom - i128::from(cents.0)).map_err(over_limit)?);
+        let remainder = remainder(headroom, cents)?;
         self.cover_limit().await?;
         let mut inputs =
             firm.encrypt(bindings::worker(account), [amount(cents)?, amount(remainder)?]).await?;
@@ -241,8 +237,11 @@ impl<H: Host> Worker<H> {
     /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
     pub async fn set_keys(&self, reader: Address, recovery: Option<Address>) -> Result<(), Error> {
         let now = self.record().await?;
-        if recovery.is_some_and(|it| !it.is_zero()) && !now.drawnUnder.is_zero() {
-            self.keep_secret(&now).await?;
+        if recovery.is_some_and(|it| !it.is_zero())
+            && !now.drawnUnder.is_zero()
+            && self.kept_secret().await?.is_none()
+        {
+            self.keep_secret(&now, self.derived_secret(&now).await?).await?;
         }
         let (owner, recovery) = (now.owner, recovery.unwrap_or_default());
         let consent = self.consent_of(reader, owner).await?;
@@ -348,4 +347,10 @@ impl<H: Host> Worker<H> {
         let claims = limits.map(|it| Claim { account, pay, limit: (it, cents[&it]), net_rate, net: None });
         Ok((worker, claims.collect()))
     }
+}
+
+/// What an advance leaves of a headroom in cents.
+fn remainder(headroom: i128, asked: Cents) -> Result<Cents, Error> {
+    let over_limit = |_| Error::OverLimit { asked, headroom: Micros::from_cents(headroom) };
+    u64::try_from(headroom - i128::from(asked.0)).map(Cents).map_err(over_limit)
 }

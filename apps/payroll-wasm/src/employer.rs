@@ -2,9 +2,9 @@
 
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, from_str, from_value, json};
+use serde_json::{from_str, json};
 use veilpay_payroll_client::{
-    Backing, Due, Employer, Firm, Founding, Host, Job, PayPeriod, Proposal, Submitted, Waiting,
+    Backing, Due, Employer, Firm, Founding, Host, Job, PayPeriod, Proposal, ProposalFile, Submitted, Waiting,
     abi::{Contract, Rates},
 };
 use veilpay_payroll_rules::{Cents, Rate};
@@ -17,6 +17,7 @@ use crate::{Json, host::Page, json};
 enum Request {
     Name(()),
     Staff(()),
+    PresentStaff(()),
     Terms(Vec<Address>),
     Debt(Address),
     Treasury(()),
@@ -26,16 +27,18 @@ enum Request {
     Outsiders(()),
     Release(Due),
     CallOff(Waiting),
-    Cancel(Proposal),
+    Cancel(ProposalFile),
     DepositReference(Cents, String),
     TakeDeposits(()),
     Revoke(Address),
     /// Does it, or gives its proposal if the firm has a second approver. With the version of the terms that its
     /// review showed, it does so only under those.
     Apply(Order, Option<u64>),
-    Countersign(Order, Proposal),
+    /// Opens the text of a request with this key, or with the firm's reader, and says what it does.
+    Describe(String, Option<Address>),
+    Countersign(ProposalFile, Address),
     /// Sends a proposal that has its second approval.
-    Finish(Order, Proposal),
+    Finish(ProposalFile),
     /// The sender's agreement to this employer and this second approver.
     Consent(Address, Option<Address>, Address),
 }
@@ -73,17 +76,21 @@ impl Order {
     }
 }
 
-/// Reads the file that carries an order to a second approver and back, and says what it does.
-#[wasm_bindgen]
-pub fn read_request(file: &str) -> Json {
-    let mut fields: Map<_, _> = from_str(file)?;
-    let written = fields.remove("order").unwrap_or_default();
-    let (order, proposal): (_, Proposal) =
-        (Order::deserialize(&written)?, from_value(Value::Object(fields))?);
-    if json!(order) != written {
-        return Err(JsError::new("its order has something that this page would not have written"));
+/// Opens the file that carries an order to a second approver and back.
+async fn open(
+    employer: &Employer<Page>,
+    file: &ProposalFile,
+    key: Option<Address>,
+) -> Result<(Proposal, Order), JsError> {
+    let (proposal, written) = employer.open_proposal(file, key).await?;
+    match Order::deserialize(&written) {
+        Ok(order) if json!(order) == written => Ok((proposal, order)),
+        _ => Err(no_request()),
     }
-    json(json!({ "order": written, "proposal": proposal, "description": order.job()?.describe()? }))
+}
+
+fn no_request() -> JsError {
+    JsError::new("that file is not a request that this page has saved")
 }
 
 /// Answers one request of an officer, or of somebody who is to become one.
@@ -94,6 +101,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
     match from_str(&request)? {
         Request::Name(()) => json(employer.name().await?),
         Request::Staff(()) => json(employer.staff().await?),
+        Request::PresentStaff(()) => json(employer.staff_with_terms(|it| it.is_employed).await?),
         Request::Terms(workers) => json(employer.terms(&workers).await?),
         Request::Debt(worker) => json(employer.debt(worker).await?),
         Request::Treasury(()) => json(employer.funds().await?),
@@ -103,7 +111,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Outsiders(()) => json(employer.outsiders().await?),
         Request::Release(seen) => employer.release(&seen).await.map(json)?,
         Request::CallOff(seen) => employer.call_off(seen).await.map(json)?,
-        Request::Cancel(proposal) => employer.cancel(&proposal).await.map(json)?,
+        Request::Cancel(file) => employer.cancel(&file.outline()).await.map(json)?,
         Request::DepositReference(cents, reference) => {
             employer.deposit_reference(cents, &reference).await.map(json)?
         }
@@ -118,15 +126,24 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             match employer.submit(&order.clone().job()?, None, reviewed, report).await? {
                 Submitted::Sent(sent) => json(json!({ "steps": sent.steps })),
                 Submitted::Proposed(it) => {
-                    json(json!({ "steps": it.steps(), "proposal": it.proposal, "order": order }))
+                    let file = employer.seal_proposal(&it.proposal, &json!(order)).await?;
+                    json(json!({ "steps": it.steps(), "proposal": file }))
                 }
             }
         }
-        Request::Countersign(order, mut proposal) => {
-            employer.countersign(&order.job()?, &mut proposal).await?;
-            json(proposal)
+        Request::Describe(text, key) => {
+            let file = from_str(&text).map_err(|_| no_request())?;
+            let (_, order) = open(&employer, &file, key).await?;
+            json(json!({ "order": order, "proposal": file, "description": order.job()?.describe()? }))
         }
-        Request::Finish(order, proposal) => {
+        Request::Countersign(mut file, key) => {
+            let (mut proposal, order) = open(&employer, &file, Some(key)).await?;
+            employer.countersign(&order.job()?, &mut proposal).await?;
+            file.countersignature = proposal.countersignature;
+            json(file)
+        }
+        Request::Finish(file) => {
+            let (proposal, order) = open(&employer, &file, None).await?;
             let job = order.job()?;
             let sent = employer.send(&job, &employer.resume(&job, proposal).await?, report).await?;
             json(json!({ "steps": sent.steps }))

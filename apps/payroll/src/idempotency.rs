@@ -2,14 +2,10 @@
 
 use alloy_primitives::B256;
 use serde::Serialize;
-use veilpay_chain::Tag;
 pub(crate) use veilpay_payroll_client::Intent;
 use veilpay_protocol::{Address, Identity};
 
 use crate::{Error, Firm, contract::Payroll};
-
-/// Long enough for a script's retries, and shorter than the time between any two of its regular turns.
-const REPEAT_WINDOW_S: u64 = 3_600;
 
 /// Whether a call did something, or found that an earlier one had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -26,17 +22,12 @@ fn key_of(intent: Intent, identity: &Identity, chain_id: u64, firm: Address) -> 
     intent.key(signatures.each_ref().map(|it| it.0.as_slice()))
 }
 
-/// Without a reference, next month's money is asked for in the same words as a repeat.
-fn is_repeat(intent: Intent, age_s: u64, was_paid_since: bool) -> bool {
-    !intent.reference.is_empty() || (age_s <= REPEAT_WINDOW_S && !was_paid_since)
-}
-
 impl Firm {
     pub(crate) fn idempotency_key(&self, identity: &Identity, intent: Intent) -> B256 {
         key_of(intent, identity, self.client.network().chain_id, self.address())
     }
 
-    /// For a deposit whose key is used up. Only a reference shows that the caller does not mean a second one.
+    /// For a deposit or an advance whose key is used up. Only a reference shows that the caller does not mean a second one.
     pub(crate) async fn refuse_without_reference(
         &self,
         intent: Intent<'_>,
@@ -48,23 +39,6 @@ impl Firm {
         }
         let block = self.view_final(Payroll::doneAtCall { account, idempotencyKey: key }).await?;
         Err(Error::DoneLongAgo { action: intent.action, amount: intent.amount, block })
-    }
-
-    /// For an advance whose key is used up. Fails if the caller may as well want the amount anew, since "done" would then be
-    /// false. `paid_at` is the block of the latest pay that bears on it.
-    pub(crate) async fn refuse_unless_repeat(
-        &self,
-        intent: Intent<'_>,
-        account: Address,
-        key: B256,
-        paid_at: u64,
-    ) -> Result<(), Error> {
-        let block = self.view_final(Payroll::doneAtCall { account, idempotencyKey: key }).await?;
-        let (then, now) = (self.rpc().final_header(block).await?, self.rpc().header(Tag::Finalized).await?);
-        match is_repeat(intent, now.timestamp.saturating_sub(then.timestamp), paid_at >= block) {
-            true => Ok(()),
-            false => Err(Error::DoneLongAgo { action: intent.action, amount: intent.amount, block }),
-        }
     }
 }
 
@@ -106,14 +80,6 @@ mod tests {
         assert_ne!(key(1, 1, 1, "deposit", 100, "march"), key(1, 1, 1, "deposit", 250, "march"));
         assert_ne!(half(100, "march"), half(100, "april"));
         assert_ne!(half(100, ""), half(250, ""));
-    }
-
-    #[test]
-    fn tomorrows_equal_amount_is_not_taken_for_a_repeat_unless_a_reference_says_so() {
-        let intent = |reference| Intent { action: "advance", amount: Cents(100), reference };
-        assert!(is_repeat(intent(""), 600, false));
-        assert!(!is_repeat(intent(""), 23 * 3_600, false));
-        assert!(is_repeat(intent("march"), 90 * 24 * 3_600, true));
     }
 
     /// The pages' tests hold the same bytes.

@@ -71,7 +71,7 @@ impl Worker {
     }
 
     /// Draws an advance, to be repaid from the next pay. An amount is drawn once for each `reference`. With an
-    /// empty one, only a prompt repeat counts as done.
+    /// empty one, an equal amount is refused from then on.
     pub async fn advance(
         &self,
         draw: Cents,
@@ -88,9 +88,7 @@ impl Worker {
         let headroom = match remainder {
             Some(remainder) => remainder.into(),
             None => {
-                let account = self.address();
-                let paid_at = self.firm.view_final(Payroll::workerOfCall { account }).await?.paidAt;
-                self.firm.refuse_unless_repeat(intent, account, key, paid_at).await?;
+                self.firm.refuse_without_reference(intent, self.address(), key).await?;
                 match self.headroom().await {
                     Err(Error::Refused(_) | Error::NoCredit(_) | Error::LimitNotCovered { .. }) => Micros(0),
                     headroom => headroom?,

@@ -221,8 +221,8 @@ test('a worker who has no gas takes an advance, which the relayer sends and cann
   expect(await advancesOf(penniless)).toBe(1)
   expect(await ledger.getBalance(penniless)).toBe(0n)
   expect(await ledger.getTransactionCount(penniless)).toBe(0)
-  // The proof of the limit and the request, each with its settlement.
-  expect(await ledger.getTransactionCount(relayer)).toBe(before + 4)
+  // The secret of its references, and then the proof of the limit and the request, each with its settlement.
+  expect(await ledger.getTransactionCount(relayer)).toBe(before + 5)
   const [, headroom] = (await read('creditOf', penniless.address)) as [number, Hex]
   const reading = ledger.extend(veilActions({ network: net.network }))
   await expect(reading.decrypt({ account: relayer, handles: [headroom] })).rejects.toThrow(
@@ -311,12 +311,11 @@ test.each([
 )
 
 test.each([
-  { worker: BORROWERS[1] as Somebody, name: 'itself', words: 'nothing was drawn now' },
-  // It has named a spare key, so the firm keeps the secret of its references.
-  { worker: penniless, name: 'the relayer', words: 'advanced already, and nothing more was drawn' },
+  { worker: BORROWERS[1] as Somebody, name: 'itself' },
+  { worker: penniless, name: 'the relayer' },
 ])(
   'a wallet that signs at random, and loses a reply, does not draw twice: sent by $name',
-  async ({ worker, words }) => {
+  async ({ worker }) => {
     const page = await enter((await pageOf(worker, { signsAtRandom: true })).page, firm, 'worker')
     await page.evaluate(`{
     const ask = window.askWallet
@@ -334,7 +333,9 @@ test.each([
     })
     expect(await askFor(page, '1')).toContain('outcome is unknown')
     await card(page, 'Advance').getByRole('img', { name: 'encrypted' }).waitFor()
-    expect(await act(page, 'Advance', 'Take advance')).toContain(words)
+    expect(await act(page, 'Advance', 'Take advance')).toContain(
+      'advanced already, and nothing more was drawn',
+    )
     expect(await advancesOf(worker)).toBe(2)
   },
 )

@@ -29,6 +29,7 @@ import {
   turnTo,
   veilpay,
 } from './support/office.ts'
+import { edited } from './support/secrets.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 const [boss, heir, approver] = [somebody(), somebody(), somebody()]
@@ -142,16 +143,21 @@ test('with a second approver, only what that approver was shown can be sent', as
   await choosePay(page, '2027-02', file('777.77'))
   const request = await savedBy(page, () => send(page, 'Pay run'))
   expect(await outcomeOf(card(page, 'Pay run'))).toContain('Nothing was sent yet')
+  expect(request).not.toContain('777.77')
   await finish(page, request)
   expect(await outcomeOf(card(page, SECOND))).toContain('has not signed')
 
   await upload(card(second, SECOND), 'pay.csv', 'address,bonus')
   await see(second, 'is not a request')
-  await upload(card(second, SECOND), 'request.json', request.replace('777.77', '7.77'))
+  await upload(
+    card(second, SECOND),
+    'request.json',
+    await edited(approver, request, '777.77', '7.77'),
+  )
   await see(second, 'Bonuses are $7.77')
   expect(await act(second, SECOND, 'Check and approve')).toContain('not for this file')
   const approved = await countersign(second, request)
-  await finish(page, approved.replace('777.77', '7.77'))
+  await finish(page, await edited(approver, approved, '777.77', '7.77'))
   expect(await outcomeOf(card(page, SECOND))).toContain('not for this file')
   await finish(page, approved)
   expect(await outcomeOf(card(page, SECOND))).toContain('It is done')

@@ -19,6 +19,7 @@ import {
   somebody,
   veilpay,
 } from './support/office.ts'
+import { edited } from './support/secrets.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 const [boss, cfo, ann, irs] = [somebody(), somebody(), somebody(), somebody()]
@@ -109,8 +110,8 @@ test('an approver is shown the sums that it signs, and a file with more in it is
   const request = await savedBy(page, () => send(page, 'Pay run'))
 
   const second = await visit(cfo)
-  const edited = request.replace('"bonus_cents"', '"note":"-2475.00","bonus_cents"')
-  await upload(card(second, 'Second approval'), 'request.json', edited)
+  const padded = await edited(cfo, request, '"bonus_cents"', '"note":"-2475.00","bonus_cents"')
+  await upload(card(second, 'Second approval'), 'request.json', padded)
   await see(second, 'is not a request')
   await upload(card(second, 'Second approval'), 'request.json', request)
   await see(second, 'Itemised pay takes $2,500.00')

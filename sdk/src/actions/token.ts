@@ -56,6 +56,7 @@ import { type App, deployApp, verifyApp } from './apps.ts'
 import { isRevert, pickCredits, readPending } from './credits.ts'
 import { decrypt } from './decrypt.ts'
 import { decryptPublic } from './decryptPublic.ts'
+import { depositByAnother } from './deposits.ts'
 import { encryptWitness } from './encryptCarries.ts'
 import { encryptInput } from './encryptInput.ts'
 import { canReach } from './recipient.ts'
@@ -70,6 +71,8 @@ const MAX_IDLE_STEPS = 6
 const GAS = 2_000_000n
 /** As in `Token.sol`. */
 const CREDITS_PER_CLAIM = 12
+const NEEDS_RELEASE =
+  "this network's key nodes must first release the new code, with `veilpay network deploy-code` and `veilpay committee release`"
 const NONCE_TAKEN = /nonce too low|replacement transaction underpriced/i
 
 /** One that runs this network's code. Anyone can make one, of any asset, so check that too. */
@@ -132,11 +135,17 @@ export type MoveTokensParameters = WaitOptions & {
   reference: string
   /** With one, a transfer or an unwrap needs no gas: the account only signs. */
   relay?: Relay
+  /**
+   * Makes a wrap happen once for its reference, recipient and amount, whoever sends it. It is refused if
+   * one of these accounts has used the reference for anything else.
+   */
+  colleagues?: readonly Address[]
 }
 
 type Order = Required<Pick<MoveTokensParameters, 'token' | 'kind' | 'amount' | 'to'>> & {
   key: Hex
   relay?: Relay
+  colleagues?: readonly Address[]
 }
 
 type Sent = {
@@ -149,7 +158,15 @@ type Sent = {
 /** Each step is decided from a final block, so a movement that was cut short is simply begun again. */
 export async function moveTokens(
   context: Context,
-  { token, kind, amount, reference, relay, to = ownerOf(context).address }: MoveTokensParameters,
+  {
+    token,
+    kind,
+    amount,
+    reference,
+    relay,
+    colleagues,
+    to = ownerOf(context).address,
+  }: MoveTokensParameters,
   wait: Wait,
 ): Promise<{ wasDoneBefore: boolean; fee?: bigint }> {
   // Plain JavaScript can pass anything.
@@ -161,14 +178,27 @@ export async function moveTokens(
   if (amount <= 0n || amount >> 64n !== 0n) throw new ValueOutOfRangeError(MAX_LIMBS)
   if (!(await wait.forLedger(() => canReach(context, token, { to, isAsset: kind === 'unwrap' }))))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
-  const order = { token, kind, amount, to, relay, key: keccak256(stringToHex(reference)) }
+  const order = {
+    token,
+    kind,
+    amount,
+    to,
+    relay,
+    colleagues,
+    key: keccak256(stringToHex(reference)),
+  }
   await untilItIsFinal(context, token, wait)
   const sent: Sent = { count: 0 }
   let [balance, idleSteps]: [Handle | bigint | undefined, number] = [undefined, 0]
   try {
     for (;;) {
       const state = await wait.forLedger(() => finalState(context, token, order.key))
-      if (state.done.kind !== 0) {
+      if (colleagues && state.pending.needsRelease) throw new TokenRefusedError(NEEDS_RELEASE)
+      const others =
+        state.done.kind === 0 &&
+        (await wait.forLedger(() => depositByAnother(context.ledger, order, state.blockHash)))
+      if (others === 'same') return { wasDoneBefore: true }
+      if (others || state.done.kind !== 0) {
         const isSame = await isAsOrdered(context, order, state, wait)
         if (isSame)
           return { wasDoneBefore: sent.count === 0, ...(state.fee !== 0n && { fee: state.fee }) }
@@ -270,6 +300,7 @@ async function finalState(
     formerUser,
     plain,
     allowed,
+    blockHash,
   }
 }
 
@@ -288,7 +319,7 @@ async function isAsOrdered(context: Context, order: Order, { done }: State, wait
 
 async function wrap(
   context: Context,
-  { token, key, to, amount }: Order,
+  { token, key, to, amount, colleagues }: Order,
   { plain, allowed }: State,
   wait: Wait,
   sent: Sent,
@@ -303,7 +334,14 @@ async function wrap(
       await send(context, token.asset, 'approve', [token.address, next], wait)
       nonce++
     }
-    await send(context, token.address, 'wrap', [key, to, amount], wait, sent)
+    await send(
+      context,
+      token.address,
+      colleagues ? 'deposit' : 'wrap',
+      [key, to, amount],
+      wait,
+      sent,
+    )
   } catch (error) {
     // All of an owner's deposits share one allowance, so a refusal counts only if none came in between.
     if (!(isRevert(error) || isOvertaken(error)) || (await nextNonce()) === nonce) throw error
@@ -325,10 +363,7 @@ async function spend(
   if (pending.deposited + sum(values) < order.amount)
     throw new TokenRefusedError('the balance is too small')
   const isShort = sum(values.slice(0, available.length)) < order.amount
-  if (pending.needsRelease && isShort)
-    throw new TokenRefusedError(
-      "this network's key nodes must first release the new code, with `veilpay network deploy-code` and `veilpay committee release`",
-    )
+  if (pending.needsRelease && isShort) throw new TokenRefusedError(NEEDS_RELEASE)
   const picked = pickCredits(available[0], pending, values.slice(available.length))
   if (picked && (isShort || !(sent.hasApplied || pending.needsRelease))) {
     await send(context, order.token.address, 'applyPending', picked, wait, undefined, order.relay)

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use veilpay_payroll::{Error as HostError, Micros, Native};
-use veilpay_payroll_client::{Employer, Firm, Lines, PayPeriod, Totals as Books, abi::Run};
+use veilpay_payroll_client::{Employer, Firm, Lines, PayPeriod, StaffMember, Totals as Books, abi::Run};
 use veilpay_protocol::Address;
 
 use super::{
@@ -96,14 +96,10 @@ impl Office<'_> {
 
     pub async fn staff(&self, search: Option<&str>) -> Result<()> {
         let search = search.unwrap_or_default().to_lowercase();
-        let read = async || {
-            let mut staff = self.employer.staff().await?;
-            staff.retain(|it| format!("{}\n{}", it.name, it.worker).to_lowercase().contains(&search));
-            Ok((self.employer.terms(&staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?, staff))
-        };
-        let (terms, staff) = self.firm().under_one_version(read).await?;
+        let is_wanted =
+            |it: &StaffMember| format!("{}\n{}", it.name, it.worker).to_lowercase().contains(&search);
         let mut table = Table::of_workers(["status", "salary", "limit"]);
-        for (it, (salary, limit)) in staff.into_iter().zip(terms) {
+        for (it, (salary, limit)) in self.employer.staff_with_terms(is_wanted).await? {
             let status = if it.is_employed {
                 "employed"
             } else if it.owes {

@@ -69,15 +69,12 @@ impl Office<'_> {
         }
         let amount = u64::try_from(Micros::from(cents).0)
             .map_err(|_| Exit::BadInput.because(format!("no token can hold {cents}")))?;
-        let (once, _) = self.employer.deposit_reference(cents, reference).await?;
+        let (once, colleagues) = self.employer.deposit_reference(cents, reference).await?;
         let token =
             Token::open(client, self.summary.token).await.map_err(of_token)?.with_timeout(party.timeout());
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
-        let outcome = account
-            .deposit(firm, amount, &once, &[self.summary.officers.employer, self.summary.officers.approver])
-            .await
-            .map_err(of_token)?;
+        let outcome = account.deposit(firm, amount, &once, &colleagues).await.map_err(of_token)?;
         self.employer.take_deposits().await.map_err(|error| {
             Exit::Unknown.because(format!(
                 "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"

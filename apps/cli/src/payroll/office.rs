@@ -4,10 +4,13 @@ use std::{cell::Cell, fs, io::ErrorKind, path::Path, time::Instant};
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
+use serde_json::Value;
 use veilpay_client::Work;
 use veilpay_node::whole_file;
 use veilpay_payroll::{Error as HostError, Native};
-use veilpay_payroll_client::{Employer, Firm, Job, Progress, Proposal, Sent, Submitted, abi::Views::Summary};
+use veilpay_payroll_client::{
+    Employer, Firm, Job, Progress, Proposal, ProposalFile, Sent, Submitted, abi::Views::Summary,
+};
 
 use super::{
     command::QuotaArg,
@@ -95,7 +98,7 @@ impl<'a> Office<'a> {
         };
         let sent = match self.employer.submit(job, earlier, self.reviewed.take(), report).await? {
             Submitted::Sent(sent) => sent,
-            Submitted::Proposed(prepared) => return self.propose(&prepared.proposal).map(|()| None),
+            Submitted::Proposed(prepared) => return self.propose(&prepared.proposal).await.map(|()| None),
         };
         if matches!(job, Job::Hire { .. } | Job::SetTerms(_)) {
             self.fund_limits().await;
@@ -108,14 +111,16 @@ impl<'a> Office<'a> {
         match (self.summary.officers.approver.is_zero(), &self.at.proposal) {
             (true, None) => {}
             (true, Some(_)) => return Err(no_approver()),
-            _ if self.is_approver() => _ = self.employer.resume(job, self.read_proposal()?).await?,
+            _ if self.is_approver() => {
+                _ = self.employer.resume(job, self.open_proposal(&self.read_proposal()?).await?).await?
+            }
             _ => _ = read(self.proposal_file()?)?,
         }
         Ok(())
     }
 
     pub async fn cancel(&self, file: &Path) -> Result<()> {
-        self.employer.cancel(&read(file)?.ok_or_else(|| no_proposal(file))?).await?;
+        self.employer.cancel(&read(file)?.ok_or_else(|| no_proposal(file))?.outline()).await?;
         self.warn_of_withdrawal().await?;
         self.output.result(&Done::new(
             "Nothing more of that proposal can be sent, and any withdrawal of it that was not paid out is called off.".into(),
@@ -135,7 +140,7 @@ impl<'a> Office<'a> {
     }
 
     /// What `--proposal` holds. Fails if the firm needs that option and lacks it, or the other way round.
-    pub fn earlier_proposal(&self) -> Result<Option<Proposal>> {
+    pub fn earlier_proposal(&self) -> Result<Option<ProposalFile>> {
         match self.summary.officers.approver.is_zero() {
             true if self.at.proposal.is_some() => Err(no_approver()),
             true => Ok(None),
@@ -143,30 +148,35 @@ impl<'a> Office<'a> {
         }
     }
 
-    fn propose(&self, proposal: &Proposal) -> Result<()> {
+    async fn propose(&self, proposal: &Proposal) -> Result<()> {
         let (file, approver) = (self.proposal_file()?, self.summary.officers.approver);
         // The approver may have signed that very file meanwhile.
-        if read(file)?.is_none_or(|it| !it.is_same(proposal)) {
-            write(file, proposal)?;
+        if read(file)?.is_none_or(|it| !it.outline().is_same(proposal)) {
+            write(file, &self.employer.seal_proposal(proposal, &Value::Null).await?)?;
         }
         Err(Exit::Delayed.because(format!(
-            "nothing was sent: {} waits for {approver}, who approves it with the same command. Then run this again. \
-             The file shows all amounts and names, so pass it on as you would a pay file",
+            "this change was not sent: {} waits for {approver}, who approves it with the same command. Then run this again",
             file.display()
         )))
     }
 
     async fn countersign(&self, job: &Job) -> Result<()> {
-        let mut proposal = self.read_proposal()?;
+        let mut file = self.read_proposal()?;
+        let mut proposal = self.open_proposal(&file).await?;
         self.employer.countersign(job, &mut proposal).await?;
-        write(self.proposal_file()?, &proposal)?;
+        file.countersignature = proposal.countersignature;
+        write(self.proposal_file()?, &file)?;
         let until = Timestamp::from_second(proposal.expires_at.try_into()?)?.strftime("%F %R UTC");
         self.output.result(&Done::new(format!(
             "The proposal does just what this command says, and you have approved it. The employer can send it until {until}."
         )))
     }
 
-    fn read_proposal(&self) -> Result<Proposal> {
+    async fn open_proposal(&self, file: &ProposalFile) -> Result<Proposal> {
+        Ok(self.employer.open_proposal(file, Some(self.at.party.identity()?.address())).await?.0)
+    }
+
+    fn read_proposal(&self) -> Result<ProposalFile> {
         let file = self.proposal_file()?;
         read(file)?.ok_or_else(|| no_proposal(file))
     }
@@ -182,19 +192,27 @@ impl<'a> Office<'a> {
 }
 
 /// `None` if there is no such file. Any other file is refused, so that none is overwritten.
-fn read(file: &Path) -> Result<Option<Proposal>> {
+fn read(file: &Path) -> Result<Option<ProposalFile>> {
     let bad = |why: &dyn std::fmt::Display| {
         Exit::BadInput.because(format!("{} is no proposal: {why}", file.display()))
     };
     match fs::read(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        // One of 0.2.0 is not sealed, and counts as none.
+        Ok(bytes)
+            if serde_json::from_slice(&bytes).is_ok_and(|it: Value| {
+                ["root", "seed", "secret"].iter().all(|name| it[name].is_string())
+            }) =>
+        {
+            Ok(None)
+        }
         bytes => serde_json::from_slice(&bytes.map_err(|error| bad(&error))?)
             .map(Some)
             .map_err(|error| bad(&error)),
     }
 }
 
-fn write(file: &Path, proposal: &Proposal) -> Result<()> {
+fn write(file: &Path, proposal: &ProposalFile) -> Result<()> {
     whole_file::replace(file, whole_file::SECRET, &serde_json::to_vec(proposal)?)
         .with_context(|| format!("cannot write {}", file.display()))
 }

@@ -34,11 +34,10 @@ pub struct Payslip {
     pub is_reversal: bool,
     pub amounts: Lines,
     pub bonus: Micros,
-    /// `None`, like the next two, if it went to a former key.
-    pub year_to_date: Option<Lines>,
-    pub bonus_to_date: Option<Micros>,
+    pub year_to_date: Lines,
+    pub bonus_to_date: Micros,
     /// All net pay from this firm up to this payment.
-    pub balance: Option<Micros>,
+    pub balance: Micros,
     pub note: String,
     /// That pay went to a former key, which alone can read it.
     #[serde(skip_serializing_if = "Not::not")]
@@ -218,18 +217,10 @@ impl fmt::Display for Payslip {
             }
         }
         writeln!(f, "{:<18}{}, in tax year {}", "Period", self.period, self.year)?;
-        let columns: Vec<_> = [self.amounts].into_iter().chain(self.year_to_date).collect();
-        write_row(
-            f,
-            "Payslip",
-            [format!("Run {}", self.run), "Year to date".into()].iter().take(columns.len()),
-        )?;
+        let columns = [self.amounts, self.year_to_date];
+        write_row(f, "Payslip", [format!("Run {}", self.run), "Year to date".into()])?;
         write_lines(f, &columns)?;
-        write_row(
-            f,
-            "Bonuses",
-            [self.bonus].into_iter().chain(self.bonus_to_date.filter(|_| columns.len() > 1)),
-        )?;
+        write_row(f, "Bonuses", [self.bonus, self.bonus_to_date])?;
         if self.is_reversal {
             writeln!(
                 f,
@@ -237,12 +228,6 @@ impl fmt::Display for Payslip {
             )?;
         } else if self.is_due {
             writeln!(f, "DUE: this is not paid yet, and your employer may still correct it.")?;
-        }
-        if self.year_to_date.is_none() {
-            writeln!(
-                f,
-                "The year to date went to your former key. It shows again once you have opened each later payslip."
-            )?;
         }
         note_move(f, self.lacks_pay_before_move)?;
         note_fractions(f, &columns)

@@ -4,8 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use veilpay_chain::Tag;
-use veilpay_payroll::{self as old, Cents, Micros, Native, When};
+use veilpay_payroll::{Cents, Micros, Native, When};
 use veilpay_payroll_client::{Error, Firm, Intent, Worker};
 use veilpay_protocol::{Address, Handle};
 
@@ -21,9 +20,6 @@ use super::{
     statements::{Payslip, Year},
 };
 use crate::{exit::Exit, money_arg::recipient, output::Output};
-
-/// Long enough for a script's retries, and shorter than the time between any two of its regular turns.
-const REPEAT_WINDOW_S: u64 = 3_600;
 
 #[derive(Args)]
 pub struct PayslipArgs {
@@ -220,8 +216,8 @@ async fn open_payslip(
     let (earlier, earlier_bonuses) = part.known();
     output.result(&Payslip {
         lacks_pay_before_move: part == Part::Unreadable,
-        year_to_date: slip.to_date.map(|own| own + earlier),
-        bonus_to_date: slip.bonus_to_date.map(|own| Micros(own.0 + earlier_bonuses.0)),
+        year_to_date: slip.to_date + earlier,
+        bonus_to_date: Micros(slip.bonus_to_date.0 + earlier_bonuses.0),
         ..Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip)
     })
 }
@@ -252,26 +248,13 @@ async fn draw(
     let was_drawn = !reference.is_empty()
         && account == who.at.party.identity()?.address()
         && firm.was_done_before_move(account, Intent { action: "advance", amount, reference }).await?;
-    let when = match if was_drawn { Ok(false) } else { worker.advance(amount, reference).await } {
-        Ok(true) => When::Now,
-        Ok(false) => When::Before,
-        Err(Error::NeedsReference { block }) if is_repeat(host, &worker, block).await? => When::Before,
-        Err(error) => return Err(error.into()),
-    };
+    let when = if !was_drawn && worker.advance(amount, reference).await? { When::Now } else { When::Before };
     let headroom = match worker.headroom().await {
         // The credit has ended since, which does not undo the advance.
         Err(Error::Refused(_)) => Micros(0),
         headroom => headroom?,
     };
     output.result(&Credit { drawn: Some(amount.into()), when: Some(when), headroom })
-}
-
-/// Without a reference, next month's advance is asked for in the same words as a repeat.
-async fn is_repeat(host: &Native, worker: &Worker<Native>, block: u64) -> Result<bool> {
-    let rpc = host.client().rpc();
-    let (then, now) =
-        tokio::try_join!(rpc.final_header(block), rpc.header(Tag::Finalized)).map_err(old::Error::from)?;
-    Ok(now.timestamp - then.timestamp <= REPEAT_WINDOW_S && worker.record().await?.paidAt.to::<u64>() < block)
 }
 
 pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {

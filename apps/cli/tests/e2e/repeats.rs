@@ -77,15 +77,19 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     assert_eq!(office.run("boss", second).await.json()["when"], "before");
 
     let twice = tokio::join!(office.run("ann", "advance 300"), office.run("ann", "advance 300"));
-    for ran in <[Ran; 2]>::from(twice) {
-        assert_eq!(ran.json()["headroom"], "500.00");
+    let (drawn, refused) = if twice.0.code == 0 { twice } else { (twice.1, twice.0) };
+    assert_eq!(drawn.json()["headroom"], "500.00");
+    match refused.code {
+        0 => assert_eq!(refused.json()["headroom"], "500.00"),
+        _ => refused.failed(3, "it is done"),
     }
     assert_eq!(
         office.run("ann", "advance 300 --reference rent").await.json(),
         json!({ "drawn": "300.00", "when": "now", "headroom": "200.00" })
     );
+    office.run("ann", "advance 300").await.failed(3, "--reference");
     assert_eq!(
-        office.run("ann", "advance 300").await.json(),
+        office.run("ann", "advance 300 --reference rent").await.json(),
         json!({ "drawn": "300.00", "when": "before", "headroom": "200.00" })
     );
     office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02 --again").await.succeeded();

@@ -7,9 +7,11 @@
 mod books;
 mod checks;
 mod funding;
+mod keyring;
 mod money;
 mod outsiders;
 mod paying;
+mod proposals;
 mod register;
 mod releasing;
 mod reviews;
@@ -20,18 +22,22 @@ mod years;
 
 use std::{cell::Cell, collections::BTreeSet};
 
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::{Address, Bytes};
 use alloy_sol_types::SolCall;
 use futures::{StreamExt, stream};
 use veilpay_payroll_rules::sheet::{Row, SheetError};
 
-pub use self::{paying::Paid, register::StaffMember, submitting::Submitted, years::YearLine};
+pub(crate) use self::keyring::Keyring;
+pub use self::{
+    paying::Paid, proposals::ProposalFile, register::StaffMember, submitting::Submitted, years::YearLine,
+};
 use crate::{
-    Error, Firm, Founding, Host, HostError, Intent, Job, Message, Prepared, Progress, Proposal,
+    Error, Firm, Founding, Host, HostError, Intent, Job, Message, Names, Prepared, Progress, Proposal,
     abi::Contract,
     approval::Tree,
     bindings::Digest,
     firm::{VALIDITY_S, events},
+    lineage::Lineage,
     message::PayrollOffice,
     secret::Secret,
 };
@@ -109,42 +115,54 @@ impl<H: Host> Employer<H> {
         let (host, summary) = (&self.firm.host, self.firm.summary().await?);
         let profile = match job.needs_secret() {
             true => self.firm.profile(summary.officers.reader, self.firm.address()).await?,
-            false => Some(Default::default()),
+            false => None,
         };
-        let (secret, names) = match (profile, job) {
-            (Some(profile), _) => profile,
-            (None, Job::Name(_)) => (Secret::derive(host.random().as_slice()), Default::default()),
-            (None, _) => return Err(Error::Unnamed),
+        let (secret, firm_name) = match (&profile, job) {
+            (Some((secrets, names)), _) => (secrets.present, names.firm.clone()),
+            (None, Job::Name(_)) => (Secret::derive(host.random().as_slice()), String::new()),
+            (None, _) if job.needs_secret() => return Err(Error::Unnamed),
+            (None, _) => Default::default(),
         };
         let mut proposal = Proposal {
             firm: self.firm.address(),
-            root: B256::ZERO,
             terms_version: summary.termsVersion,
             expires_at: host.now().await? + valid_s,
             seed: host.random(),
             secret,
-            firm_name: names.firm,
-            evidence: Vec::new(),
-            countersignature: Bytes::new(),
+            firm_name,
+            ..Proposal::default()
         };
         self.check(job).await?;
         self.vet(job).await?;
         proposal.evidence = self.evidence(job).await?;
-        let steps = self.steps(job, &proposal).await?;
+        let keyring = self.keyring(job, secret).await?;
+        if profile.is_some() {
+            proposal.exposed = self.exposed(&keyring).await?;
+        }
+        self.plan(job, proposal, keyring).await
+    }
+
+    async fn plan(&self, job: &Job, mut proposal: Proposal, keyring: Keyring) -> Result<Prepared, Error> {
+        proposal.keyring = keyring.renewed(&proposal);
+        let own = self.steps(job, &proposal).await?;
+        let first = if own.is_empty() { Default::default() } else { self.renewal_steps(&proposal).await? };
+        let renewals = first.each_ref().map(Vec::len);
+        let steps = Vec::from_iter(first.into_iter().flatten().chain(own));
         proposal.root = Tree::new(&steps).root();
-        Ok(Prepared { proposal, steps })
+        Ok(Prepared { proposal, steps, renewals })
     }
 
     /// Makes the steps of a proposal again. It fails unless they do just what `job` says, and can still be sent.
     pub async fn resume(&self, job: &Job, proposal: Proposal) -> Result<Prepared, Error> {
         self.vet_proposal(job, &proposal).await?;
         self.vet(job).await?;
-        let steps = self.steps(job, &proposal).await?;
-        if Tree::new(&steps).root() != proposal.root {
+        let (root, keyring) = (proposal.root, self.keyring(job, proposal.secret).await?);
+        let prepared = self.plan(job, proposal, keyring).await?;
+        if prepared.proposal.root != root {
             return Err(Error::OtherProposal);
         }
-        self.refuse_dead(&proposal, steps.len()).await?;
-        Ok(Prepared { proposal, steps })
+        self.refuse_dead(&prepared.proposal, prepared.steps()).await?;
+        Ok(prepared)
     }
 
     /// Signs a proposal as the second approver, if it does just what `job` says. It decrypts nothing.
@@ -229,7 +247,11 @@ impl<H: Host> Employer<H> {
 
     /// The firm's name.
     pub async fn name(&self) -> Result<String, Error> {
-        Ok(self.firm.profile(self.reader().await?, self.firm.address()).await?.ok_or(Error::Unnamed)?.1.firm)
+        Ok(self.own_profile().await?.1.firm)
+    }
+
+    async fn own_profile(&self) -> Result<(Lineage, Names), Error> {
+        self.firm.profile(self.reader().await?, self.firm.address()).await?.ok_or(Error::Unnamed)
     }
 
     async fn evidence(&self, job: &Job) -> Result<Vec<Bytes>, Error> {
@@ -278,8 +300,15 @@ impl<H: Host> Employer<H> {
             }
             sent => sent,
         };
-        let transactions = prepared.transactions(signatures).take_while(|_| !has_failed.get());
-        let mut outcomes = stream::iter(transactions).map(send).buffer_unordered(STEPS_IN_FLIGHT);
+        // A stage begins only once all of the one before it is final.
+        let [of_firm, of_workers] = prepared.renewals;
+        let stages = [(0, of_firm), (of_firm, of_workers), (of_firm + of_workers, usize::MAX)];
+        let mut outcomes = stream::iter(stages).flat_map(|(first, count)| {
+            let transactions = prepared.transactions(signatures.clone()).skip(first).take(count);
+            stream::iter(transactions.take_while(|_| !has_failed.get()))
+                .map(send)
+                .buffer_unordered(STEPS_IN_FLIGHT)
+        });
         let (mut progress, mut failure) = (Progress { done: 0, total: prepared.steps() }, None);
         while let Some(outcome) = outcomes.next().await {
             match outcome {
@@ -352,7 +381,14 @@ impl Job {
         use Job::*;
         matches!(
             self,
-            Name(_) | Deposit { .. } | Withdraw(_) | Hire { .. } | SetTerms(_) | Pay(_) | Reverse { .. }
+            Name(_)
+                | Deposit { .. }
+                | Carry { .. }
+                | Withdraw(_)
+                | Hire { .. }
+                | SetTerms(_)
+                | Pay(_)
+                | Reverse { .. }
         )
     }
 }

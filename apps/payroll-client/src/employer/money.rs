@@ -1,14 +1,17 @@
 //! Money into and out of a backed firm's treasury.
 
-use alloy_primitives::{B256, keccak256};
+use std::collections::BTreeSet;
+
+use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::{Cents, Micros};
 
 use super::Employer;
 use crate::{
-    Backing, Error, Host, HostError, Proposal, Step, Waiting, Withdrawal,
-    abi::{Contract, Contract::ContractErrors as Refusal, token},
+    Backing, Error, Host, Proposal, Step, Waiting, Withdrawal,
+    abi::{Contract, Contract::ContractErrors as Refusal},
     bindings,
+    lineage::Lineage,
     secret::Secret,
 };
 
@@ -36,13 +39,19 @@ impl<H: Host> Employer<H> {
         }
     }
 
-    /// The token's reference for a deposit, and whether any officer is known to have made that one.
-    pub async fn deposit_reference(&self, cents: Cents, reference: &str) -> Result<(String, bool), Error> {
-        let (to, summary) = (self.firm.address(), self.firm.summary().await?);
+    /// The token's reference for a deposit, and who else may have used it: the officers, and the first employer.
+    pub async fn deposit_reference(
+        &self,
+        cents: Cents,
+        reference: &str,
+    ) -> Result<(String, Vec<Address>), Error> {
+        let (to, officers) = (self.firm.address(), self.firm.summary().await?.officers);
         let amount = u64::try_from(Micros::from(cents).0).map_err(|_| Error::TooLarge)?;
         // The token knows nothing of deposits from before the firm had it, and an approver cannot look for them.
-        if !reference.is_empty() && summary.officers.employer == self.firm.host.actor() {
-            match self.is_done(self.secret().await?.idempotency_key("deposit", cents, reference)).await {
+        if !reference.is_empty() && officers.employer == self.firm.host.actor() {
+            let key = |it: Secret| it.idempotency_key("deposit", cents, reference);
+            match async { self.is_done(self.key_under(&self.own_profile().await?.0, key).await?).await }.await
+            {
                 Ok(true) | Err(Error::Refused(Refusal::ReferenceUsed(_))) => {
                     return Err(Error::ReferenceOfBooks);
                 }
@@ -54,15 +63,8 @@ impl<H: Host> Employer<H> {
             "" => format!("deposit of {amount} at {to}"),
             _ => format!("deposit at {to}: {reference}"),
         };
-        match self
-            .firm
-            .view_at(summary.token, &[token::isDepositedCall { to, key: keccak256(&text), amount }])
-            .await
-        {
-            // The code of 0.2.0 keeps references only for each sender.
-            Err(Error::Host(HostError::Reverted(_))) => Ok((text, false)),
-            found => Ok((text, found?[0])),
-        }
+        let colleagues = BTreeSet::from([officers.employer, officers.approver, self.founder().await?]);
+        Ok((text, colleagues.into_iter().filter(|it| !it.is_zero()).collect()))
     }
 
     /// Returns the withdrawal that was seen waiting to the treasury. Either officer may, whatever else is due.
@@ -72,7 +74,7 @@ impl<H: Host> Employer<H> {
 
     /// Pays out a withdrawal that waits, unless that would pay anything else. Says whether it is paid out.
     pub async fn pay_out(&self, withdrawal: &Withdrawal) -> Result<bool, Error> {
-        let (key, due) = (withdrawal.key(self.secret().await?), self.firm.due().await?);
+        let (key, due) = (self.key_of(withdrawal).await?, self.firm.due().await?);
         if due.runs.is_empty() && due.withdrawal.is_some_and(|it| it.key == key) {
             match self.release(&due).await {
                 Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_))) => {}
@@ -84,14 +86,14 @@ impl<H: Host> Employer<H> {
 
     /// Whether a funding has paid it out.
     pub async fn has_withdrawn(&self, withdrawal: &Withdrawal) -> Result<bool, Error> {
-        self.is_done(withdrawal.key(self.secret().await?)).await
+        self.is_done(self.key_of(withdrawal).await?).await
     }
 
     /// The one that it calls off comes back to the treasury first.
     pub(super) async fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Result<(), Error> {
         let (asked, funds) = (withdrawal.cents, self.funds().await?);
         let is_covered = Micros::from(asked).0 <= funds.free().0 + funds.withdrawing.unwrap_or_default().0;
-        match is_covered || self.is_requested(withdrawal.key(self.secret().await?)).await? {
+        match is_covered || self.is_requested(self.key_of(withdrawal).await?).await? {
             true => Ok(()),
             false => Err(Error::OverTreasury { asked, funds }),
         }
@@ -119,7 +121,7 @@ impl<H: Host> Employer<H> {
         withdrawal: &Withdrawal,
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
-        let key = withdrawal.key(on.secret);
+        let key = self.key_under(&on.keyring.firm, |it| withdrawal.key(it)).await?;
         if self.is_requested(key).await? {
             return Ok(Vec::new());
         }
@@ -147,8 +149,23 @@ impl<H: Host> Employer<H> {
             != 0)
     }
 
-    async fn secret(&self) -> Result<Secret, Error> {
-        Ok(self.firm.profile(self.reader().await?, self.firm.address()).await?.ok_or(Error::Unnamed)?.0)
+    async fn key_of(&self, withdrawal: &Withdrawal) -> Result<B256, Error> {
+        self.key_under(&self.own_profile().await?.0, |it| withdrawal.key(it)).await
+    }
+
+    /// A reference keeps the key that it was used with. A new one takes the present secret, or a former officer could
+    /// guess its amount. A renewal voids every approval that was made under the last.
+    pub(super) async fn key_under(
+        &self,
+        secrets: &Lineage,
+        key: impl Fn(Secret) -> B256,
+    ) -> Result<B256, Error> {
+        for &earlier in &secrets.earlier {
+            if self.is_requested(key(earlier)).await? {
+                return Ok(key(earlier));
+            }
+        }
+        Ok(key(secrets.present))
     }
 }
 

@@ -168,6 +168,7 @@ fn inputs_in(prepared: &Prepared) -> BTreeMap<Address, Vec<Bytes>> {
     let calls = prepared
         .steps
         .iter()
+        .skip(prepared.renewals.iter().sum())
         .flat_map(|step| &step.calls)
         .flat_map(|it| Contract::payCall::abi_decode_raw(&it[4..]));
     calls.flat_map(|call| call.payments).map(|payment| (payment.account, payment.inputs)).collect()

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::{Address, B256};
 use alloy_sol_types::SolEvent;
 use serde::Serialize;
+use veilpay_payroll_rules::Cents;
 
 use super::Employer;
 use crate::{
-    Amounts, Error, Host, HostError, Lines, Names, PayPeriod, RegisterLine,
+    Amounts, Error, Host, HostError, Lines, PayPeriod, RegisterLine,
     abi::{Contract, Entry, Posting::Payment, Views::Standing, network::GrantedForever},
     bindings::{self, Digest, digest},
     firm::{events, in_parallel},
@@ -32,19 +33,31 @@ pub struct StaffMember {
 impl<H: Host> Employer<H> {
     /// Everyone who was ever hired, by name. It takes one decryption, however many there are.
     pub async fn staff(&self) -> Result<Vec<StaffMember>, Error> {
-        let (secret, _) =
-            self.firm.profile(self.reader().await?, self.firm.address()).await?.ok_or(Error::Unnamed)?;
+        let (secrets, _) = self.own_profile().await?;
         let members = self.firm.members().await?;
         let accounts: Vec<_> = members.iter().map(|member| member.account).collect();
         let profiles =
             self.firm.view_list(&accounts, |accounts| Contract::profilesOfCall { accounts }).await?;
         let staff = members.iter().zip(profiles).map(|(member, profile)| StaffMember {
             worker: member.account,
-            name: secret.of_worker(member.account).unseal::<Names>(&profile.text).unwrap_or_default().worker,
+            name: secrets.open_worker(member.account, &profile.text).unwrap_or_default().1.worker,
             is_employed: !member.salary.is_zero(),
             owes: !member.owed.is_zero(),
         });
         Ok(staff.collect())
+    }
+
+    /// Those of them who are wanted, each with its salary and limit, all as they were at one time.
+    pub async fn staff_with_terms(
+        &self,
+        is_wanted: impl Fn(&StaffMember) -> bool,
+    ) -> Result<Vec<(StaffMember, (Cents, Option<Cents>))>, Error> {
+        let read = async || {
+            let staff = Vec::from_iter(self.staff().await?.into_iter().filter(&is_wanted));
+            let terms = self.terms(&Vec::from_iter(staff.iter().map(|it| it.worker))).await?;
+            Ok(staff.into_iter().zip(terms).collect())
+        };
+        self.firm.under_one_version(read).await
     }
 
     /// A line for each worker who has a payment for this period.

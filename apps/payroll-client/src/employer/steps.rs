@@ -141,7 +141,8 @@ impl<H: Host> Employer<H> {
         is_whole: bool,
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
-        let key = on.secret.idempotency_key(if is_whole { "restart" } else { "deposit" }, cents, reference);
+        let action = if is_whole { "restart" } else { "deposit" };
+        let key = self.key_under(&on.keyring.firm, |it| it.idempotency_key(action, cents, reference)).await?;
         let block = self
             .firm
             .view(Contract::doneAtCall { account: self.firm.address(), idempotencyKey: key })
@@ -164,7 +165,8 @@ impl<H: Host> Employer<H> {
         let reference = format!("{} less {}", treasury.unwrap_or_default().0, deficit.0);
         let mut calls = Vec::new();
         for (action, amount) in treasury.map(|it| ("opening", it)).into_iter().chain([("deficit", deficit)]) {
-            let key = on.secret.idempotency_key(action, amount, &reference);
+            let key =
+                self.key_under(&on.keyring.firm, |it| it.idempotency_key(action, amount, &reference)).await?;
             if self
                 .firm
                 .view(Contract::doneAtCall { account: self.firm.address(), idempotencyKey: key })
@@ -228,19 +230,6 @@ impl<H: Host> Employer<H> {
         Ok(sealed.chunks(batching.workers).map(step).collect())
     }
 
-    async fn profile(
-        &self,
-        account: Address,
-        names: &Names,
-        is_first: bool,
-        on: &Proposal,
-    ) -> Result<Staffing::NewProfile, Error> {
-        let own = if account == self.firm.address() { on.secret } else { on.secret.of_worker(account) };
-        let halves = own.halves().into_iter().filter(|_| is_first);
-        let secret = self.seal(on, bindings::profile(account), halves).await?.try_into().unwrap_or_default();
-        Ok(Staffing::NewProfile { account, secret, text: own.seal(on.seed, names)? })
-    }
-
     async fn pay_steps(&self, payday: &Payday, on: &Proposal) -> Result<Vec<Step>, Error> {
         let (period, accounts) = (payday.period.encode()?, self.accounts(&payday.rows).await?);
         let rows =
@@ -254,8 +243,9 @@ impl<H: Host> Employer<H> {
         let due = pays.into_iter().zip(self.hints(&accounts).await?).zip(accounts);
         let payments = in_parallel(due.map(async |((pay, sums), account)| {
             let inputs = self.seal(on, bindings::pay(&period, account), pay.amounts.inputs()?).await?;
-            let note =
-                has_notes.then(|| on.secret.of_worker(account).seal(on.seed, &pay.note)).transpose()?;
+            let note = has_notes
+                .then(|| on.keyring.of_worker(account).present.seal(on.seed, &pay.note))
+                .transpose()?;
             Ok(Payment { account, inputs, sums, note: note.unwrap_or_default() })
         }));
         let (regular, itemised): (Vec<_>, Vec<_>) =
@@ -289,7 +279,7 @@ impl<H: Host> Employer<H> {
             account,
             inputs: self.firm.inputs_of(account, id.run, id.index).await?,
             sums: self.hints(&[account]).await?.remove(0),
-            note: on.secret.of_worker(account).seal(on.seed, &note)?,
+            note: on.keyring.of_worker(account).present.seal(on.seed, &note)?,
         };
         Ok(vec![Step::of(Contract::reverseCall { index: id.index, payment }, None)])
     }

@@ -2,7 +2,7 @@
 
 use super::{Employer, Sent};
 use crate::{
-    Error, Host, Job, Prepared, Progress, Proposal,
+    Error, Host, Job, Prepared, Progress, Proposal, ProposalFile,
     abi::{Contract, Contract::ContractErrors as Refusal},
     firm::VALIDITY_S,
 };
@@ -23,7 +23,7 @@ impl<H: Host> Employer<H> {
     pub async fn submit(
         &self,
         job: &Job,
-        earlier: Option<Proposal>,
+        earlier: Option<ProposalFile>,
         reviewed: Option<u64>,
         report: impl Fn(Progress),
     ) -> Result<Submitted, Error> {
@@ -31,12 +31,14 @@ impl<H: Host> Employer<H> {
         let valid_s = if is_alone { VALIDITY_S } else { Proposal::VALID_S };
         let mut prepared = match earlier {
             None => self.prepare(job, valid_s).await?,
-            Some(proposal) => match self.resume(job, proposal).await {
-                Err(Error::OtherProposal | Error::ProposalOfOtherFirm(_) | Error::ProposalSpent) => {
-                    self.prepare(job, valid_s).await?
+            Some(file) => {
+                match async { self.resume(job, self.open_proposal(&file, None).await?.0).await }.await {
+                    Err(Error::OtherProposal | Error::ProposalOfOtherFirm(_) | Error::ProposalSpent) => {
+                        self.prepare(job, valid_s).await?
+                    }
+                    resumed => resumed?,
                 }
-                resumed => resumed?,
-            },
+            }
         };
         if prepared.steps() == 0 && job.has_opposite() {
             self.void_approvals().await?;

@@ -3,7 +3,7 @@
 use alloy_sol_types::SolCall;
 
 use super::{Employer, refuse};
-use crate::{Error, Host, Job, Names, PayPeriod, Proposal, abi::Contract};
+use crate::{Error, Host, Job, PayPeriod, Proposal, abi::Contract, lineage::Lineage};
 
 /// By so much the employer's endpoint may be ahead of the approver's.
 const LAG_S: u64 = 600;
@@ -72,6 +72,15 @@ impl<H: Host> Employer<H> {
     pub(super) async fn vet_proposal(&self, job: &Job, proposal: &Proposal) -> Result<(), Error> {
         self.vet_firm(proposal)?;
         let (summary, now) = (self.firm.summary().await?, self.firm.host.now().await?);
+        if summary.termsVersion != proposal.terms_version && self.firm.dues().await?.is_some() {
+            // Its own steps raise the version too, as a renewal does.
+            let own = self.firm.view(Contract::progressOfCall { id: self.message(proposal).digest }).await?;
+            if own.isCancelled
+                && summary.termsVersion.checked_sub(own.changes) == Some(proposal.terms_version)
+            {
+                return Err(Error::ProposalCancelled);
+            }
+        }
         if summary.termsVersion != proposal.terms_version || proposal.expires_at < now {
             return Err(Error::OtherProposal);
         }
@@ -82,7 +91,9 @@ impl<H: Host> Employer<H> {
             // Under another secret a reference would count anew. Only the true one opens the firm's profile.
             let accounts = vec![self.firm.address()];
             let profile = self.firm.view(Contract::profilesOfCall { accounts }).await?.remove(0);
-            if proposal.secret.unseal::<Names>(&profile.text).is_none_or(|it| it.firm != proposal.firm_name) {
+            if Lineage::open(proposal.secret, &profile.text)
+                .is_none_or(|(_, it)| it.firm != proposal.firm_name)
+            {
                 return Err(Error::OtherProposal);
             }
         }
@@ -105,7 +116,6 @@ impl<H: Host> Employer<H> {
     pub(super) fn vet_firm(&self, proposal: &Proposal) -> Result<(), Error> {
         match proposal.firm {
             firm if firm == self.firm.address() => Ok(()),
-            firm if firm.is_zero() => Err(Error::OtherProposal),
             firm => Err(Error::ProposalOfOtherFirm(firm)),
         }
     }

@@ -68,8 +68,8 @@ impl<H: Host> Worker<H> {
         let figures = async {
             let (own, slip) = self.payment(&worker, posting, run.year).await?;
             match self.sums_on(&worker, posting, slip, run.year).await? {
-                Some(sums) => Ok((own, Some(sums))),
-                None => Ok((own, self.sums_backwards(&worker, posting, run.year).await?)),
+                Some(sums) => Ok((own, sums)),
+                None => Ok((own, self.sums_anew(&worker, posting, run.year).await?)),
             }
         };
         let ((own, sums), profile) = futures::try_join!(figures, firm.profile(worker.reader, self.account))?;
@@ -82,9 +82,9 @@ impl<H: Host> Worker<H> {
             is_reversal: posting.is_taken_back(),
             lines: own.lines,
             bonus: own.bonus,
-            to_date: sums.map(|it| it.lines),
-            bonus_to_date: sums.map(|it| it.bonus),
-            balance: sums.map(|it| it.balance),
+            to_date: sums.lines,
+            bonus_to_date: sums.bonus,
+            balance: sums.balance,
         })
     }
 
@@ -157,28 +157,50 @@ impl<H: Host> Worker<H> {
         Ok(Some(sums))
     }
 
-    /// The year's sums as they now stand, less the payments since. `None` if one of those would take a transaction of its
-    /// own, so the payslips of a former key get their sums back from the newest to the oldest.
-    async fn sums_backwards(
-        &self,
-        worker: &abi::Worker,
-        posting: &Posting,
-        year: u16,
-    ) -> Result<Option<Figures>, Error> {
+    /// For a payslip whose sums went to a former key: the year's payments up to it, or the year less those since. Each
+    /// that is not open yet takes a transaction, so it goes the shorter way.
+    async fn sums_anew(&self, worker: &abi::Worker, posting: &Posting, year: u16) -> Result<Figures, Error> {
         let (firm, is_it) = (&self.firm, |it: &Posting| it.payslip == posting.payslip);
         let (mut sums, handles) = self.reissued_year(worker, year).await?;
         let postings = firm.postings(self.account, 0, |found| found.iter().any(is_it)).await?;
         let since: Vec<_> =
             postings.iter().skip_while(|it| it.sums() != handles).take_while(|it| !is_it(it)).collect();
         let is_reversed = |paid: &Posting| since.iter().any(|it| it.is_reversal && it.id() == paid.id());
-        for later in since.iter().filter(|it| !is_reversed(it)) {
-            let lists = [later.payslip.clone(), own_lines(&later.payslip)];
-            if !firm.have_granted(worker.reader, lists).await?.contains(&true) {
-                return Ok(None);
+        let later = Vec::from_iter(since.iter().copied().filter(|it| !is_reversed(it)));
+        let lists = later.iter().flat_map(|it| [it.payslip.clone(), own_lines(&it.payslip)]);
+        let granted = firm.have_granted(worker.reader, Vec::from_iter(lists)).await?;
+        let unopened = granted.chunks(2).filter(|it| !it.contains(&true)).count();
+        if usize::from(posting.index) < unopened {
+            match self.sums_forwards(worker, posting, year, sums).await {
+                Err(Error::Host(HostError::Pruned)) => {}
+                found => return found,
             }
-            sums = sums.less(self.payment(worker, later, year).await?.0);
         }
-        Ok(Some(sums))
+        for it in later {
+            sums = sums.less(self.payment(worker, it, year).await?.0);
+        }
+        Ok(sums)
+    }
+
+    async fn sums_forwards(
+        &self,
+        worker: &abi::Worker,
+        posting: &Posting,
+        year: u16,
+        whole: Figures,
+    ) -> Result<Figures, Error> {
+        let up_to_it = |found: &[Posting]| {
+            let earlier = &found[found.iter().position(|it| it.payslip == posting.payslip)?..];
+            Some(earlier[..=earlier.iter().position(|it| !it.is_reversal && it.index == 0)?].to_vec())
+        };
+        let postings = self.firm.postings(self.account, 0, |found| up_to_it(found).is_some()).await?;
+        let mut later = Figures { balance: whole.lines.net, ..whole };
+        for it in up_to_it(&postings).ok_or(HostError::Pruned)? {
+            if !it.is_taken_back() {
+                later = later.less(self.payment(worker, &it, year).await?.0);
+            }
+        }
+        Ok(whole.less(later))
     }
 
     /// With the handles of the eight sums.

@@ -1,9 +1,12 @@
 //! The secret that keys a worker's references, so that nobody can guess an advance from its idempotency key.
 //!
-//! It follows from a signature of the worker's key. Once the worker has both drawn and named a spare, the firm keeps it
-//! too, for the spare.
+//! The firm keeps it from the first advance on, so it outlives a key, and a wallet need not sign alike twice. It begins
+//! as a signature of the worker's key, as did that of every advance under 0.2.0.
 
-use super::Worker;
+use alloy_primitives::B256;
+use veilpay_payroll_rules::Cents;
+
+use super::{Worker, remainder};
 use crate::{
     Error, Host, Message,
     abi::{self, Contract, Contract::ContractErrors as Refusal},
@@ -14,32 +17,55 @@ use crate::{
 };
 
 impl<H: Host> Worker<H> {
-    pub(super) async fn own_secret(&self, worker: &abi::Worker) -> Result<Secret, Error> {
-        let firm = &self.firm;
-        match firm.view(Contract::secretOfCall { account: self.account }).await {
-            Ok(kept) if !kept[0].is_zero() => {
-                let halves = firm.open_list(worker.reader, &kept).await?;
-                return Ok(Secret::from_halves(halves[0], halves[1]));
-            }
-            Ok(_) | Err(Error::Refused(Refusal::UnknownFunction(_))) => {}
-            Err(error) => return Err(error),
+    pub(super) async fn key_of_advance(
+        &self,
+        worker: &abi::Worker,
+        cents: Cents,
+        reference: &str,
+    ) -> Result<B256, Error> {
+        let (firm, account) = (&self.firm, self.account);
+        let key = |secret: Secret| secret.idempotency_key("advance", cents, reference);
+        if let Some(kept) = self.kept_secret().await? {
+            return firm.open_secret(worker.reader, &kept).await.map(key);
         }
-        let purpose =
-            "Recognize my advances at this firm. Sign this only on a payroll page that you trust.".into();
-        let message = Message::new(&firm.host.network(), firm.address(), &PayrollKey { purpose });
-        Ok(Secret::derive(reader_secret(&firm.host.sign(worker.owner, &message).await?).as_slice()))
+        let derived = self.derived_secret(worker).await?;
+        // Nothing is sent for an advance that is done, or that does not fit.
+        let fits = async { remainder(self.credit().await?.1, cents) }.await;
+        if firm.view(Contract::doneAtCall { account, idempotencyKey: key(derived) }).await? != 0 {
+            return Ok(key(derived));
+        }
+        fits?;
+        self.keep_secret(worker, derived).await?;
+        match self.kept_secret().await? {
+            // Another process may have come first.
+            Some(kept) => firm.open_secret(worker.reader, &kept).await.map(key),
+            None if self.derived_secret(worker).await? == derived => Ok(key(derived)),
+            None => Err(Error::Refused(Refusal::UnknownFunction(Contract::UnknownFunction))),
+        }
     }
 
-    /// Has the firm keep it, unless it does already, or its code cannot yet.
-    pub(super) async fn keep_secret(&self, worker: &abi::Worker) -> Result<(), Error> {
-        let (firm, account) = (&self.firm, self.account);
-        match firm.view(Contract::secretOfCall { account }).await {
-            Ok(kept) if kept[0].is_zero() => {}
-            Ok(_) | Err(Error::Refused(Refusal::UnknownFunction(_))) => return Ok(()),
-            Err(error) => return Err(error),
+    pub(super) async fn kept_secret(&self) -> Result<Option<[B256; 2]>, Error> {
+        match self.firm.view(Contract::secretOfCall { account: self.account }).await {
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(None),
+            kept => Ok(Some(kept?).filter(|it| !it[0].is_zero())),
         }
-        let mut inputs =
-            firm.encrypt(bindings::worker(account), self.own_secret(worker).await?.halves()).await?;
+    }
+
+    pub(super) async fn derived_secret(&self, worker: &abi::Worker) -> Result<Secret, Error> {
+        let host = &self.firm.host;
+        let purpose =
+            "Recognize my advances at this firm. Sign this only on a payroll page that you trust.".into();
+        let message = Message::new(&host.network(), self.firm.address(), &PayrollKey { purpose });
+        Ok(Secret::derive(reader_secret(&host.sign(worker.owner, &message).await?).as_slice()))
+    }
+
+    /// Has the firm keep it, unless it has one already, or its code cannot yet.
+    pub(super) async fn keep_secret(&self, worker: &abi::Worker, secret: Secret) -> Result<(), Error> {
+        let (firm, account) = (&self.firm, self.account);
+        if firm.dues().await?.is_none() {
+            return Ok(());
+        }
+        let mut inputs = firm.encrypt(bindings::worker(account), secret.halves()).await?;
         let halves = [inputs.remove(0), inputs.remove(0)];
         firm.send_as(worker.owner, Contract::keepSecretCall { account, halves }).await.map(drop)
     }

@@ -14,7 +14,7 @@ import { callAt } from './refusals.ts'
 import { needsRelayer } from './relayer.ts'
 import { Sender } from './sender.ts'
 import { sponsor, untilSponsored } from './sponsorship.ts'
-import type { Backing, OfAnyone, OfEmployer, OfWorker, Plan, Purpose, Request } from './types.ts'
+import type { Backing, OfAnyone, OfEmployer, OfWorker, Plan, Purpose } from './types.ts'
 
 async function answer<T>(call: () => Promise<string> | string): Promise<T> {
   await loadRules()
@@ -61,15 +61,13 @@ export const asWorker = (session: Session, reader?: LocalAccount, hiredAs?: Addr
     ['advance', 'collect', 'set_keys', 'name_spare', 'declare_key', 'recover', 'payslip'],
   )
 
-/** For an officer who reads nothing, and only signs. */
-export const asSigner = (session: Session) =>
-  asking<Pick<OfEmployer, 'countersign' | 'consent' | 'cancel'>>(
+/** For an officer who reads only requests, and signs. A contract wallet needs a `reader` for that. */
+export const asSigner = (session: Session, reader?: LocalAccount) =>
+  asking<Pick<OfEmployer, 'describe' | 'countersign' | 'consent' | 'cancel'>>(
     wasm.as_employer,
-    keysOf(session),
+    keysOf(session, reader),
     session.firm,
   )
-
-export const readRequest = (file: string) => answer<Request>(() => wasm.read_request(file))
 
 /** One signature gives the key that reads for a wallet. It is kept in memory only. */
 export const deriveReader = async (visitor: Visitor): Promise<LocalAccount> =>

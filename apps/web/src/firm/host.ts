@@ -42,8 +42,6 @@ export type Watch = OpenWatch & {
   onEncrypted?: (limbs: number) => void
   onOpened?: (count: number) => void
   onSigned?: () => void
-  /** May throw, and the call is then not sent. */
-  beforeSending?: (data: Hex) => void
   /** Called with each call that has succeeded, once it is final. */
   onSent?: (data: Hex) => void
   onSteps?: (steps: Steps) => void
@@ -179,7 +177,6 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
         return receipt.logs
       }),
     async send(to: Address, data: Hex, gas: number | null) {
-      watch.beforeSending?.(data)
       const transaction = { to, data, gas: gas === null ? undefined : BigInt(gas) }
       const receipt = await (sender?.send(transaction, errand) ??
         (isRelayed ? sendByRelayer : sendByWallet)(transaction))

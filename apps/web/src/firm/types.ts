@@ -114,7 +114,7 @@ export type Payslip = {
   year: number
   lines: Lines
   bonus: string
-  to_date: Lines | null
+  to_date: Lines
   note: string
 }
 
@@ -162,12 +162,13 @@ export type Purpose =
 export type Plan = { job?: Job; review?: Review; version?: number; problems: Problem[] }
 
 /** With no steps, all of it had been done before. With a proposal, nothing was sent yet. */
-type Applied = { steps: number; proposal?: Proposal; order?: Order }
+type Applied = { steps: number; proposal?: Proposal }
 
 /** Each request's argument and answer. */
 export type OfEmployer = {
   name: [null, string]
   staff: [null, StaffMember[]]
+  present_staff: [null, [StaffMember, [salary: string, limit: string | null]][]]
   terms: [Address[], [salary: string, limit: string | null][]]
   debt: [Address, string | null]
   treasury: [null, { treasury: string; set_aside: string; withdrawing: string | null }]
@@ -178,14 +179,18 @@ export type OfEmployer = {
   release: [Due, null]
   call_off: [Waiting, null]
   cancel: [Proposal, null]
-  deposit_reference: [[dollars: string, reference: string], [reference: string, isDone: boolean]]
+  deposit_reference: [
+    [dollars: string, reference: string],
+    [reference: string, colleagues: Address[]],
+  ]
   /** Says whether there were any. */
   take_deposits: [null, boolean]
   /** Says whether the outsider held anything. */
   revoke: [Address, boolean]
   apply: [[Order, reviewed: number | null], Applied]
-  countersign: [[Order, Proposal], Proposal]
-  finish: [[Order, Proposal], Applied]
+  describe: [[text: string, key: Address | null], Request]
+  countersign: [[Proposal, key: Address], Proposal]
+  finish: [Proposal, Applied]
   consent: [[employer: Address, approver: Address | null, reader: Address], Hex]
 }
 export type OfAnyone = {

@@ -13,6 +13,7 @@ import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { TextField } from '../ui/TextField.tsx'
 import { ClaimForm } from './ClaimForm.tsx'
 import { type Movement, move, nextNumber, type Payer, plainBalance } from './movements.ts'
+import { Record } from './Record.tsx'
 
 type Props = {
   visitor: Session
@@ -165,6 +166,7 @@ export function TokenCard({ visitor, holder = visitor, payer, address, holdsFor 
             Anyone can see whom you send to, but not how much. Withdrawing to your plain balance and
             depositing from it show their amounts.
           </p>
+          <Record holder={holder} token={seen.token} nextNumber={seen.number} />
         </>
       )}
       {moving.result && <Notice tone="good">{moving.result}</Notice>}

@@ -5,6 +5,7 @@
 
 import {
   type MoveTokensParameters,
+  type NewestTag,
   readNewest,
   type Token,
   TokenRefusedError,
@@ -13,25 +14,46 @@ import {
 import { type Address, erc20Abi, keccak256, parseAbi, stringToHex } from 'viem'
 import { type Employee, NotRelayedError, needsRelayer, relay } from '../firm/relayer.ts'
 import type { Sender } from '../firm/sender.ts'
-import { noGas } from '../payroll/contract.ts'
+import { noGas, pausesWhileMoving } from '../payroll/contract.ts'
 import type { Visitor } from '../session.ts'
 
-const abi = parseAbi([
-  'function movementOf(address account, bytes32 key) view returns (uint8 kind)',
+export const abi = parseAbi([
+  'struct Movement { uint8 kind; address to; uint64 shown; bytes32 amount; }',
+  'struct Spend { Movement movement; bytes32 key; bytes32 balance; bytes32 rest; uint64 expiresAt; }',
+  'function movementOf(address account, bytes32 key) view returns (Movement)',
+  'function spendOf(address account, bytes32 check) view returns (Spend)',
+  'function confidentialBalanceOf(address account) view returns (bytes32)',
+  'event SpendRequested(address indexed from, bytes32 indexed check)',
 ])
 
 const referenceOf = (number: number) => `page-${number}`
 
-async function isUsed({ ledger, address }: Visitor, token: Token, number: number) {
+export function movementOf(
+  { ledger, address }: Visitor,
+  token: Token,
+  number: number,
+  tag: NewestTag = 'finalized',
+) {
   const args = [address, keccak256(stringToHex(referenceOf(number)))] as const
   const call = { address: token.address, abi, functionName: 'movementOf', args } as const
-  return (
-    (await readNewest(ledger, 'finalized', (at) => ledger.readContract({ ...call, ...at }))) !== 0
-  )
+  return readNewest(ledger, tag, (at) => ledger.readContract({ ...call, ...at }))
 }
 
-/** Read it before the balance, so that it is never the newer of the two. */
+const isUsed = async (...which: Parameters<typeof movementOf>) =>
+  (await movementOf(...which)).kind !== 0
+
+/**
+ * Read it before the balance, so that it is never the newer of the two. It waits for a movement that is in a block
+ * and not final, as after a reload, or the balance would still have that money.
+ */
 export async function nextNumber(holder: Visitor, token: Token): Promise<number> {
+  for (const pause = pausesWhileMoving(holder.ledger); ; await pause()) {
+    const number = await firstUnused(holder, token)
+    if (!(await isUsed(holder, token, number, 'latest'))) return number
+  }
+}
+
+async function firstUnused(holder: Visitor, token: Token): Promise<number> {
   let [used, free] = [0, 1]
   while (await isUsed(holder, token, free)) [used, free] = [free, 2 * free]
   while (free - used > 1) {

@@ -2,7 +2,7 @@
 
 import { AccessDeniedError, type DecryptParameters, type Handle, type Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import type { Session } from '../session.ts'
+import type { Visitor } from '../session.ts'
 import { useTask } from './hooks.ts'
 
 /** An outsider's copy has a byte in each limb but the last, whatever its bound. This allows for $288 billion in a run. */
@@ -27,7 +27,7 @@ export function useVault(): Vault {
  * A task that decrypts, into the vault, those of some handles that are not there yet. Each goes in as it opens.
  * Unless `isOutsider`, they are the reader's own, and the ledger denies them only if they are no longer on it.
  */
-export function useOpener({ wallet }: Session, vault: Vault, { isOutsider = false } = {}) {
+export function useOpener({ wallet }: Visitor, vault: Vault, { isOutsider = false } = {}) {
   const task = useTask<void, Progress>()
   const open = (wanted: Handle[], how?: Pick<DecryptParameters, 'grants' | 'urgent'>) =>
     task.start(async (onProgress, signal) => {

@@ -15,6 +15,7 @@ mod outsiders;
 mod proposals;
 mod pruned;
 mod quotas;
+mod recovered;
 mod relayed;
 mod release;
 mod restoring;

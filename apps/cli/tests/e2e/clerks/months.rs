@@ -32,7 +32,7 @@ async fn three_months_with_mistakes_end_with_every_figure_right() {
 
     // February: an advance, a raise from a file, and a bonus between paydays.
     assert_eq!(desk.run("ann", "advance 300 --payer boss").await.json()["headroom"], "700.00");
-    assert_eq!(desk.run("ann", "advance 300 --payer boss").await.json()["when"], "before");
+    desk.run("ann", "advance 300 --payer boss").await.failed(3, "give it a new reference");
     desk.run("ann", "advance 701 --payer boss").await.failed(4, "can still be drawn");
     desk.write("raises.csv", format!("address,salary,name\n{bob},3500,Bob Lee\n"));
     desk.boss("terms raises.csv").await.succeeded();

@@ -15,6 +15,15 @@ impl Desk {
         self.boss(&format!("officers {officers} {}", self.consent("cfo", &officers).await)).await.succeeded();
     }
 
+    /// What a dishonest employer could seal.
+    async fn resealed(&self, file: &Value, field: &str, value: Value) -> Value {
+        let (employer, file) = (self.client().await, serde_json::from_value(file.clone()).unwrap());
+        let mut sealed = json!(employer.open_proposal(&file, None).await.unwrap().0);
+        sealed[field] = value;
+        let file = employer.seal_proposal(&serde_json::from_value(sealed).unwrap(), &Value::Null).await;
+        json!(file.unwrap())["sealed"].clone()
+    }
+
     fn proposal(&self) -> Value {
         serde_json::from_slice(&fs::read(self.dir().join("job.json")).unwrap()).unwrap()
     }
@@ -40,7 +49,11 @@ async fn an_approver_checks_all_that_a_proposal_says() {
     ];
     for (field, value, reason) in edits {
         let mut edited = honest.clone();
-        edited[field] = value;
+        if ["secret", "firm_name"].contains(&field) {
+            edited["sealed"] = desk.resealed(&honest, field, value).await;
+        } else {
+            edited[field] = value;
+        }
         desk.write("job.json", edited.to_string());
         desk.run("cfo", &raise).await.failed(3, reason);
     }

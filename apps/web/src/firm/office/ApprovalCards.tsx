@@ -1,14 +1,17 @@
 /**
- * A second approval travels as a file, which has the order in the clear. The client makes the
- * ciphertexts again from that order, so what is shown here is all that a signature can allow.
+ * A second approval travels as a file, which only the officers can open. The client makes the
+ * ciphertexts again from its order, so what is shown here is all that a signature can allow.
  */
 
+import { useRef } from 'preact/hooks'
 import { getAddress } from 'viem'
+import type { Session } from '../../session.ts'
 import { download, downloadCsv } from '../../ui/download.ts'
 import { useTask } from '../../ui/hooks.ts'
 import { Paged } from '../../ui/Paged.tsx'
 import { Card, Failure } from '../../ui/parts.tsx'
-import { asSigner, readRequest } from '../client.ts'
+import { hasCode } from '../accounts.ts'
+import { asSigner, deriveReader } from '../client.ts'
 import type { Watch } from '../host.ts'
 import { finishBeforeMove } from '../predecessor.ts'
 import type { Description, Proposal, Request } from '../types.ts'
@@ -16,34 +19,31 @@ import type { Books, Visit } from './books.ts'
 import { JobState, type Outcome, useJob } from './job.tsx'
 import { WITHDRAWING } from './treasury.ts'
 
-/** Room for a file of the largest size, as JSON. */
-const MAX_BYTES = 128 << 20
+/** Room for a file of the largest size, as sealed JSON. */
+const MAX_BYTES = 256 << 20
 
-async function read(file: File): Promise<Request> {
-  try {
-    if (file.size > MAX_BYTES) throw new Error('It is too large.')
-    return await readRequest(await file.text())
-  } catch (cause) {
-    throw new Error(`${file.name} is not a request that this page has saved.`, { cause })
-  }
+async function textOf(file: File): Promise<string> {
+  if (file.size > MAX_BYTES) throw new Error(`${file.name} is too large to be a request.`)
+  return file.text()
 }
 
 type Props = {
   title: string
   label: string
   action: string
+  read: (text: string, watch: Watch) => Promise<Request>
   act: (request: Request, watch: Watch) => Promise<Outcome>
   cancel: (proposal: Proposal, watch: Watch) => Promise<null>
 }
 
-function RequestCard({ title, label, action, act, cancel }: Props) {
+function RequestCard({ title, label, action, read, act, cancel }: Props) {
   const reading = useTask<Request>()
   const job = useJob()
   const request = reading.result
   const pick = ({ currentTarget: input }: { currentTarget: HTMLInputElement }) => {
     const [file] = input.files ?? []
     job.reset()
-    if (file) reading.start(() => read(file))
+    if (file) reading.start(async (_, signal) => read(await textOf(file), { signal }))
     input.value = ''
   }
   const makeVoid: Props['act'] = ({ proposal }, watch) =>
@@ -59,6 +59,7 @@ function RequestCard({ title, label, action, act, cancel }: Props) {
     <Card title={title}>
       <JobState job={job} />
       <Failure error={reading.error} />
+      {reading.busy && <p class="muted">Opening the request…</p>}
       {request && (
         <>
           <p class="breakable">
@@ -124,10 +125,25 @@ function Rows({ rows }: Description) {
   )
 }
 
+async function approverOf(session: Session) {
+  const reader = (await hasCode(session, session.address)) ? await deriveReader(session) : undefined
+  return { ask: asSigner(session, reader), key: reader?.address ?? session.address }
+}
+
 export function CountersignCard({ session }: Visit) {
-  const act: Props['act'] = async ({ order, proposal }, watch) => {
-    const signed = await asSigner(session)('countersign', [order, proposal], watch)
-    download('approved.json', JSON.stringify({ ...signed, order }), 'application/json')
+  const approver = useRef<Awaited<ReturnType<typeof approverOf>>>()
+  const signIn = async () => {
+    approver.current ??= await approverOf(session)
+    return approver.current
+  }
+  const read: Props['read'] = async (text, watch) => {
+    const { ask, key } = await signIn()
+    return ask('describe', [text, key], watch)
+  }
+  const act: Props['act'] = async ({ proposal }, watch) => {
+    const { ask, key } = await signIn()
+    const signed = await ask('countersign', [proposal, key], watch)
+    download('approved.json', JSON.stringify(signed), 'application/json')
     return 'You have approved it. Give approved.json to the employer, who sends it.'
   }
   const label = "Choose the employer's request.json"
@@ -136,6 +152,7 @@ export function CountersignCard({ session }: Visit) {
       title="Second approval"
       label={label}
       action="Check and approve"
+      read={read}
       act={act}
       cancel={(it, watch) => asSigner(session)('cancel', it, watch)}
     />
@@ -150,7 +167,7 @@ export function FinishCard({
   const act: Props['act'] = async ({ order, proposal }, watch) => {
     if (proposal.countersignature === '0x')
       throw new Error('The second approver has not signed this one. Choose approved.json.')
-    await office.ask('finish', [order, proposal], watch)
+    await office.ask('finish', proposal, watch)
     await finishBeforeMove(office.session, summary, order, watch)
     if ('close_debt' in order) reloadStaff()
     if ('job' in order && 'withdraw' in order.job) return WITHDRAWING
@@ -163,6 +180,7 @@ export function FinishCard({
       title="Second approval"
       label={label}
       action="Approve and send"
+      read={(text, watch) => office.ask('describe', [text, null], watch)}
       act={act}
       cancel={(it, watch) => office.ask('cancel', it, watch)}
     />

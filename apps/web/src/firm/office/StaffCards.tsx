@@ -38,12 +38,9 @@ export function StaffCard({ office, summary, staff, reloadStaff }: Books) {
     )
   const save = () =>
     job.start(async (watch) => {
-      const workers = employed.map((it) => it.worker)
-      const terms = await office.ask('terms', workers, watch)
-      const rows = employed.map(({ name, worker }, i) => {
-        const [salary = '', limit] = terms[i] ?? []
-        return [name, getAddress(worker), salary, limit ?? '']
-      })
+      const rows = (await office.ask('present_staff', null, watch)).map(
+        ([{ name, worker }, [salary, limit]]) => [name, getAddress(worker), salary, limit ?? ''],
+      )
       downloadCsv('staff.csv', [['name', 'address', 'salary', 'limit'], ...rows])
       return 'staff.csv is saved. To change terms, edit it and drop it on “Raises and other changes”.'
     })

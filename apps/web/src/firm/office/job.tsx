@@ -92,17 +92,13 @@ export async function carryOut(
   done: string,
   { doneBefore = DONE_BEFORE, reviewed }: { doneBefore?: Outcome; reviewed?: number } = {},
 ): Promise<Outcome> {
-  const { steps, proposal, ...request } = await office.ask(
-    'apply',
-    [order, reviewed ?? null],
-    watch,
-  )
+  const { steps, proposal } = await office.ask('apply', [order, reviewed ?? null], watch)
   if (!proposal) return steps > 0 ? done : doneBefore
-  download('request.json', JSON.stringify({ ...proposal, ...request }), 'application/json')
+  download('request.json', JSON.stringify(proposal), 'application/json')
   return {
     tone: 'info',
     words:
-      'Nothing was sent yet. Give request.json to the second approver, as privately as a pay file. Send what you get back under “Second approval”.',
+      'Nothing was sent yet. Give request.json to the second approver. Send what you get back under “Second approval”.',
   }
 }
 

@@ -26,21 +26,20 @@ export function deposit(books: Books, entry: Entry, watch: Watch): Promise<Outco
 
 async function depositTokens({ office }: Books, address: Address, entry: Entry, watch: Watch) {
   const [{ wallet, firm }, amount] = [office.session, microsOf(entry.cents)]
-  const [reference, isDone] = await office.ask(
+  const [reference, colleagues] = await office.ask(
     'deposit_reference',
     [entry.cents, entry.reference],
     watch,
   )
-  const { wasDoneBefore } = isDone
-    ? { wasDoneBefore: true }
-    : await wallet.moveTokens({
-        token: await wallet.verifyToken({ address }),
-        kind: 'wrap',
-        to: firm,
-        amount,
-        reference,
-        signal: AbortSignal.any([watch.signal ?? [], watch.stop ?? []].flat()),
-      })
+  const { wasDoneBefore } = await wallet.moveTokens({
+    token: await wallet.verifyToken({ address }),
+    kind: 'wrap',
+    to: firm,
+    amount,
+    reference,
+    colleagues,
+    signal: AbortSignal.any([watch.signal ?? [], watch.stop ?? []].flat()),
+  })
   const hasTaken = await office.ask('take_deposits', null, watch).catch((cause: unknown) => {
     throw new Error(
       `${explain(cause)} The firm has the money. Repeat this deposit to add it to the treasury.`,

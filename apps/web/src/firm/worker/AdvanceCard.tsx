@@ -15,11 +15,10 @@ const abi = parseAbi([
   'function relay(address signer, bytes call, uint64 expiresAt, bytes signature)',
 ])
 
-/** The version of the credit, if this call asks for an advance. */
-function versionAskedIn(data: Hex): number | undefined {
-  if (!abi.some((it) => data.startsWith(toFunctionSelector(it)))) return undefined
+function isRequest(data: Hex): boolean {
+  if (!abi.some((it) => data.startsWith(toFunctionSelector(it)))) return false
   const call = decodeFunctionData({ abi, data })
-  return call.functionName === 'relay' ? versionAskedIn(call.args[1]) : call.args[0].version
+  return call.functionName !== 'relay' || isRequest(call.args[1])
 }
 
 export function AdvanceCard(account: Account) {
@@ -43,18 +42,13 @@ export function AdvanceCard(account: Account) {
   )
 }
 
-/** Draws once, and only on the credit that the worker was shown, which has this `version`. */
+/** Draws once for the credit that the worker was shown, which has this `version`. */
 async function draw(ask: Account['ask'], dollars: string, version: number, how: Watch) {
   let isRequested = false
   const watch: Watch = {
     ...how,
-    // A wallet that signs differently each time gives a repeat another key, so the reference alone would not do.
-    beforeSending(data) {
-      if ((versionAskedIn(data) ?? version) !== version)
-        throw new Error('Your headroom has changed, so nothing was drawn now. Look at it again.')
-    },
     onSent(data) {
-      isRequested ||= versionAskedIn(data) !== undefined
+      isRequested ||= isRequest(data)
     },
   }
   return ask('advance', [dollars, `page-${version}`], watch).catch((cause: unknown) => {

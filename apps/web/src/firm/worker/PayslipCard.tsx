@@ -15,8 +15,6 @@ import type { Lines, Payslip, Posting } from '../types.ts'
 import type { Account } from './account.ts'
 
 const PAYSLIPS_PER_STEP = 12
-const NO_SUMS =
-  'The year to date went to your former key. It shows again once you have opened each later payslip.'
 
 const idOf = ({ net, is_reversal }: Posting) => `${net} ${is_reversal}`
 
@@ -93,7 +91,6 @@ function Slip(props: SlipProps) {
       const first = { handle: net, onValue: setNetAlone }
       const slip = await ask('payslip', { place, net, is_reversal }, { onProgress, signal, first })
       const { year, to_date: toDate } = slip
-      if (!toDate) return { ...slip, gap: NO_SUMS }
       if (!summary.predecessor) return slip
       const sums = { account: record.account, year, toDate }
       return { ...slip, ...(await withPayBeforeMove(session, summary.predecessor, sums, signal)) }
@@ -145,7 +142,7 @@ function Slip(props: SlipProps) {
   )
 }
 
-const linesOf = ({ lines, to_date }: Payslip) => (to_date ? [lines, to_date] : [lines])
+const linesOf = ({ lines, to_date }: Payslip) => [lines, to_date]
 
 function describeBonus({ bonus }: Payslip): string | undefined {
   const micros = microsOf(bonus)
@@ -161,10 +158,7 @@ function Figures({ slip }: { slip: Opened }) {
   return (
     <>
       {slip.note && <Notice tone="idle">{slip.note}</Notice>}
-      <Statement
-        headings={['This pay', `${slip.year} to date`].slice(0, columns.length)}
-        columns={columnsOf(...columns)}
-      />
+      <Statement headings={['This pay', `${slip.year} to date`]} columns={columnsOf(...columns)} />
       {remark && <p class="muted">{remark}</p>}
     </>
   )

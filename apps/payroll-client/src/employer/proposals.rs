@@ -1,0 +1,90 @@
+//! The file that carries a proposal to the second approver and back.
+//!
+//! All of it that tells of amounts or names is sealed, under a key that the network keeps for the present officers.
+
+use alloy_primitives::{Address, B256, Bytes};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::Employer;
+use crate::{Error, Host, Proposal, abi::Contract, bindings, secret::Secret};
+
+/// The length of what is sealed shows only to this many bytes.
+const BLOCK: usize = 4_096;
+
+/// A [`Proposal`], as anyone may see it.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProposalFile {
+    firm: Address,
+    root: B256,
+    terms_version: u64,
+    expires_at: u64,
+    /// The second approver's. It is empty until then.
+    pub countersignature: Bytes,
+    sealed: Bytes,
+}
+
+impl ProposalFile {
+    /// What needs no key. That is enough to tell it from another, and to cancel it.
+    pub fn outline(&self) -> Proposal {
+        self.around(Proposal::default())
+    }
+
+    fn around(&self, sealed: Proposal) -> Proposal {
+        let Self { firm, root, terms_version, expires_at, .. } = *self;
+        Proposal {
+            firm,
+            root,
+            terms_version,
+            expires_at,
+            countersignature: self.countersignature.clone(),
+            ..sealed
+        }
+    }
+}
+
+impl<H: Host> Employer<H> {
+    /// `order` goes with it, for an approver who has no copy of the job. The officers' first takes a transaction.
+    pub async fn seal_proposal(&self, proposal: &Proposal, order: &Value) -> Result<ProposalFile, Error> {
+        let (host, reader) = (&self.firm.host, self.reader().await?);
+        if self.handles_of_key().await?[0].is_zero() {
+            let halves = Secret::derive(host.random().as_slice()).halves();
+            let mut inputs = self.firm.encrypt(bindings::worker(self.firm.address()), halves).await?;
+            self.firm
+                .send(Contract::keepProposalKeyCall { halves: [inputs.remove(0), inputs.remove(0)] })
+                .await?;
+        }
+        let sealed = self.proposal_key(reader).await?.seal_padded(host.random(), &(proposal, order), BLOCK);
+        let Proposal { firm, root, terms_version, expires_at, .. } = *proposal;
+        Ok(ProposalFile { firm, root, terms_version, expires_at, countersignature: Bytes::new(), sealed })
+    }
+
+    /// Gives the proposal and its order. A second approver reads with its own `key`. If that is not its address, as
+    /// with a contract wallet, the first time takes a transaction.
+    pub async fn open_proposal(
+        &self,
+        file: &ProposalFile,
+        key: Option<Address>,
+    ) -> Result<(Proposal, Value), Error> {
+        self.vet_firm(&file.outline())?;
+        let key = self.proposal_key(key.unwrap_or(self.reader().await?)).await?;
+        let (sealed, order) = key.unseal(&file.sealed).ok_or(Error::OtherProposal)?;
+        Ok((file.around(sealed), order))
+    }
+
+    async fn proposal_key(&self, reader: Address) -> Result<Secret, Error> {
+        let handles = self.handles_of_key().await?;
+        if handles[0].is_zero() {
+            return Err(Error::OtherProposal);
+        }
+        if !self.firm.has_granted(reader, &handles[..1]).await? {
+            self.send_as_officer(Contract::showProposalKeyCall { reader }).await?;
+        }
+        self.firm.open_secret(reader, &handles).await
+    }
+
+    async fn handles_of_key(&self) -> Result<[B256; 2], Error> {
+        self.firm.view(Contract::secretOfCall { account: self.firm.address() }).await
+    }
+}

@@ -1,0 +1,85 @@
+/** Money moves once, and the page can say afterwards what has moved. */
+
+import { toFunctionSelector } from 'viem'
+import { expect, test } from 'vitest'
+import { card, press, see } from './support/browser.ts'
+import { type Clerk, foundFirm } from './support/clerk.ts'
+import {
+  act,
+  deposit,
+  enter,
+  openOffice,
+  pageOf,
+  type Somebody,
+  savedBy,
+  somebody,
+  turnTo,
+  veilpay,
+} from './support/office.ts'
+import { net, startForFile } from './support/stage.ts'
+import { MONEY, move } from './support/token.ts'
+
+const [boss, heir, ann, bob] = [somebody(), somebody(), somebody(), somebody()]
+let clerk: Clerk
+
+const run = (who: Somebody, line: string) => veilpay(`${line} --payroll ${clerk.firm}`, who)
+
+startForFile()
+
+test('after a reload, a worker sees what it has sent, and what it has only begun to', async () => {
+  clerk = await foundFirm(boss)
+  await veilpay(`fund --key funder.key ${ann.address} --dollars 900`)
+  await veilpay('token deposit 900 --reference in', ann)
+  const page = await enter((await pageOf(ann)).page, clerk.firm, 'worker')
+  await press(page, 'Show balance')
+  expect(await move(page, 'Send', '200', bob.address)).toContain('$200.00 sent')
+  await page.evaluate(`{
+    const ask = window.askWallet
+    window.askWallet = (call) =>
+      call.params?.[0].data?.startsWith('${toFunctionSelector('finalize(address,bytes32,bytes)')}')
+        ? Promise.reject({ code: 4001, message: 'declined' })
+        : ask(call)
+  }`)
+  expect(await move(page, 'Send', '30', heir.address)).toContain('not finished')
+  await page.reload()
+  await press(page, 'Show balance')
+  await see(card(page, MONEY), 'Not finished')
+  await see(card(page, MONEY), `Payment to ${bob.address}`)
+  await press(page, 'Open their amounts')
+  await see(card(page, MONEY), `Payment of $200.00 to ${bob.address}`)
+  await see(card(page, MONEY), `Not finished: Payment of $30.00 to ${heir.address}`)
+})
+
+test("the staff's export has the names and the terms of one time", async () => {
+  await clerk.run('hire rows.csv --yes', 'name,address,salary', `Ann,${ann.address},1000`)
+  const { page } = await openOffice(boss, clerk.firm)
+  await turnTo(page, 'Staff')
+  await see(card(page, 'Staff'), '1 worker')
+  let resolve = () => {}
+  const changed = new Promise<void>((it) => {
+    resolve = it
+  })
+  await page.route(net.network.ledger, (route) => changed.then(() => route.fallback()))
+  const saved = savedBy(page, () => act(page, 'Staff', 'Export the staff'))
+  await clerk.run('terms rows.csv --yes', 'name,address,salary', `Ann Lee,${ann.address},1100`)
+  resolve()
+  expect(await saved).toContain(`Ann Lee,${ann.address},1100.00`)
+})
+
+test("a deposit on the page counts once, also for the employer's next key", async () => {
+  await veilpay(`fund --key funder.key ${boss.address} ${heir.address} --dollars 5000`)
+  const depositAs = async (who: Somebody, dollars: string) => {
+    const { page } = await openOffice(who, clerk.firm)
+    await page.getByLabel('Its reference').fill('may')
+    return deposit(page, dollars)
+  }
+  expect(await depositAs(boss, '2000')).toContain('is final')
+  const officers = `--employer ${heir.address}`
+  await clerk.run(
+    `officers ${officers} --consent ${await run(heir, `payroll consent ${officers}`)}`,
+  )
+  expect(await depositAs(heir, '2000')).toContain('Nothing was added')
+  expect(await depositAs(heir, '2100')).toContain('used for another amount')
+  expect((await run(heir, 'payroll fund 2000 --reference may')).when).toBe('before')
+  expect((await run(heir, 'payroll treasury')).treasury).toBe('102000.00')
+})
