@@ -48,6 +48,8 @@ pub struct Proposal {
     /// The second approver's. It is empty until then, and in a firm that has none.
     #[serde(skip)]
     pub countersignature: Bytes,
+    /// The most that a step may take. A ledger's limit can change, and an approver must get the same steps.
+    pub(crate) step_gas: u64,
     pub(crate) seed: B256,
     /// The firm's, before any renewal.
     pub(crate) secret: Secret,

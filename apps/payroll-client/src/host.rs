@@ -25,6 +25,9 @@ pub trait Host: Clone {
     /// The time of the ledger's newest block, in Unix seconds. Contracts judge by that, whatever this machine's clock says.
     async fn now(&self) -> Result<u64, HostError>;
 
+    /// The most gas that one transaction should ask of this ledger.
+    async fn most_gas(&self) -> Result<u64, HostError>;
+
     /// Secret random bytes.
     fn random(&self) -> B256;
 

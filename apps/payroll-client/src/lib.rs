@@ -35,7 +35,7 @@ pub use cover::Claim;
 pub use dead_ends::is_keyless;
 pub use describe::Description;
 pub use due::{Due, DueRun, Waiting};
-pub use employer::{Employer, Paid, ProposalFile, Sent, StaffMember, Submitted, YearLine};
+pub use employer::{Employer, Paid, ProposalFile, Sent, StaffMember, Submitted, Work, YearLine};
 pub use error::Error;
 pub use firm::{Backing, Firm, Founding};
 pub use funds::Funds;

@@ -93,6 +93,10 @@ impl Host for Page {
         self.later("now", NONE).await
     }
 
+    async fn most_gas(&self) -> Result<u64, HostError> {
+        self.later("mostGas", NONE).await
+    }
+
     fn random(&self) -> B256 {
         self.at_once("random", NONE)
     }

@@ -44,7 +44,7 @@ type Planned = Result<Value, Error>;
 async fn pay(employer: &Employer<Page>, period: PayPeriod, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = layout.payments(file)?;
     let review = employer.review_pay(period, &sheet).await?;
-    planned(Job::Pay(Payday { period, label: 0, is_held: true, rows: sheet.rows }), review)
+    planned(employer, Job::Pay(Payday { period, label: 0, is_held: true, rows: sheet.rows }), review).await
 }
 
 async fn hire(
@@ -62,21 +62,21 @@ async fn hire(
     let contracts =
         sheet.rows.iter().zip(codes).filter(|(_, code)| is_contract(code)).map(|(row, _)| row.worker);
     review.doubt_contracts(&sheet.rows, &Vec::from_iter(contracts));
-    planned(job, review)
+    planned(employer, job, review).await
 }
 
 async fn terms(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = layout.new_terms(file)?;
     let review = employer.review_terms(&sheet).await?;
-    planned(Job::SetTerms(sheet.rows), review)
+    planned(employer, Job::SetTerms(sheet.rows), review).await
 }
 
 async fn dismiss(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = layout.leavers(file)?;
     let review = employer.review_dismissals(&sheet).await?;
-    planned(Job::Dismiss(sheet.rows.iter().map(|row| row.worker).collect()), review)
+    planned(employer, Job::Dismiss(sheet.rows.iter().map(|row| row.worker).collect()), review).await
 }
 
-fn planned(job: Job, review: Review) -> Planned {
-    Ok(json!({ "review": review, "job": job }))
+async fn planned(employer: &Employer<Page>, job: Job, review: Review) -> Planned {
+    Ok(json!({ "review": review, "work": employer.work(&job).await?, "job": job }))
 }

@@ -36,7 +36,7 @@ pub const FUNDING_LIMBS: u8 = 6;
 /// The most workers that one transaction hires or pays.
 pub const MAX_BATCH: usize = 200;
 /// The most that fit Ethereum's cap on a transaction's gas.
-pub const DEFAULT_BATCH: usize = ((MAX_TX_GAS - BATCH_GAS) / GAS_PER_PAYMENT) as usize;
+pub const DEFAULT_BATCH: usize = batch_within(MAX_TX_GAS);
 const _: () = assert!(SMALL_CALL_GAS + GAS_PER_HIRE * DEFAULT_BATCH as u64 <= MAX_TX_GAS);
 /// How far a new run's number may be above the latest.
 pub const MAX_RUN_STEP: u32 = 100_000_000;
@@ -117,6 +117,11 @@ pub fn pay_from_file(
     Tx::call(payroll, &Payroll::payFromFileCall { run, file, start, workers, bonuses })
         .gas(gas)
         .known_widths()
+}
+
+/// How many payments, or hires, fit into a transaction of so much gas.
+pub const fn batch_within(gas: u64) -> usize {
+    (gas.saturating_sub(BATCH_GAS) / GAS_PER_PAYMENT) as usize
 }
 
 fn pay_gas(workers: usize) -> u64 {

@@ -334,6 +334,10 @@ impl Host for Native {
         Ok(self.patiently(|| self.client().rpc().header(Tag::Latest)).await.map_err(failure)?.timestamp)
     }
 
+    async fn most_gas(&self) -> Result<u64, HostError> {
+        Ok(self.patiently(|| self.client().rpc().header(Tag::Latest)).await.map_err(failure)?.most_tx_gas())
+    }
+
     fn random(&self) -> B256 {
         B256::new(rand::random())
     }

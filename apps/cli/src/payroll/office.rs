@@ -128,7 +128,13 @@ impl<'a> Office<'a> {
     }
 
     /// Warns if the firm's quota does not cover `work`. Says whether that is all that was asked for.
-    pub async fn forecast(&self, work: Work, quota: &QuotaArg) -> Result<bool> {
+    pub async fn forecast(
+        &self,
+        work: Option<veilpay_payroll_client::Work>,
+        quota: &QuotaArg,
+    ) -> Result<bool> {
+        let work =
+            work.map(|it| Work { adds: it.adds, muls: it.muls, inputs: it.inputs }).unwrap_or_default();
         let quotas = self.host.client().quotas();
         let shortfall = quotas.shortfall(self.firm().address(), work).await.map_err(HostError::from)?;
         if quota.check_quota {

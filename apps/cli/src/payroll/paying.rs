@@ -2,10 +2,9 @@
 
 use alloy_primitives::aliases::U24;
 use anyhow::Result;
-use veilpay_client::Work;
-use veilpay_payroll::{Outcome, contract::PAYMENT, sheet::Layout};
+use veilpay_payroll::{Outcome, sheet::Layout};
 use veilpay_payroll_client::{
-    Amounts, Error, Job, PayPeriod, Payday,
+    Error, Job, PayPeriod, Payday,
     abi::Contract::{self, ContractErrors as Refusal},
 };
 use veilpay_payroll_rules::{Finding, Summary};
@@ -20,9 +19,6 @@ use super::{
     review::ReviewArgs,
 };
 use crate::exit::Exit;
-
-/// What an itemised payment takes from the firm's quota (`Recipe.sol`).
-const ITEMISED: Work = Work { adds: 32, muls: 8, inputs: 9 };
 
 const PROVING: &str = "Proving that the treasury covers the payments";
 
@@ -43,19 +39,17 @@ impl Office<'_> {
         if !self.is_approver() {
             self.begin_review().await?;
             self.employer.refuse_crowd(&sheet.rows).await?;
-            let due = self.employer.due(&payday).await?.into_iter();
-            let work = due.map(|it| if matches!(it, Amounts::Items(_)) { ITEMISED } else { PAYMENT });
-            let work = work.fold(Work::default(), |sum, it| sum + it);
+            let work = self.employer.work(&Job::Pay(payday.clone())).await?;
             if self.forecast(work, quota).await? {
                 return Ok(());
             }
-            if !hold && work != Work::default() {
+            if !hold && work.is_some() {
                 self.employer
                     .check_release(&payday)
                     .await
                     .map_err(|it| advise(it, "nothing was sent", Exit::BadInput))?;
             }
-            if review.dry_run || work != Work::default() || sheet.states_salaries() {
+            if review.dry_run || work.is_some() || sheet.states_salaries() {
                 let mut found = self.employer.review_pay(period, &sheet).await?;
                 if self.warn_of_deposits().await? {
                     found.findings.retain(|it| !matches!(it, Finding::TreasuryShort { .. }));

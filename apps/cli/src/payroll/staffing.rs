@@ -3,11 +3,10 @@
 use anyhow::Result;
 use veilpay_payroll::{
     Cents, Error as HostError, Outcome,
-    contract::TERM,
     sheet::{Layout, Row},
 };
 use veilpay_payroll_client::{Error, Job, NewTerms, abi::Contract};
-use veilpay_payroll_rules::{Summary, is_unusual_raise};
+use veilpay_payroll_rules::is_unusual_raise;
 use veilpay_protocol::Address;
 
 use super::{
@@ -28,19 +27,14 @@ impl Office<'_> {
         quota: &QuotaArg,
     ) -> Result<()> {
         let sheet = file.read(Layout::newcomers)?;
-        let (size, mut now) = (sheet.rows.len(), 0);
+        let size = sheet.rows.len();
         let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
         if !self.is_approver() {
             self.begin_review().await?;
             self.employer.check(&job).await.map_err(advise_on_hire)?;
             let mut found = self.employer.review_hire(&sheet).await?;
-            if let Summary::Hire { workers, .. } = found.summary {
-                now = workers;
-            }
             found.doubt_contracts(&sheet.rows, &self.host.contracts_among(&sheet.rows).await?);
-            // A salary, the halves of a secret, and perhaps a limit.
-            let limits = sheet.rows.iter().filter(|row| row.value.terms.limit.is_some()).count();
-            if self.forecast(TERM * (3 * now + limits.min(now)), quota).await? {
+            if self.forecast(self.employer.work(&job).await?, quota).await? {
                 return Ok(());
             }
             review.settle(&found, self.output)?;

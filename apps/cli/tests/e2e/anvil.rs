@@ -23,7 +23,10 @@ pub async fn on_anvil(options: Options, rules: &[&str], test: impl AsyncFnOnce(T
     let address = ports.take().unwrap();
     let mut anvil = tool("anvil");
     // A block is final after two epochs, which makes the usual six blocks.
-    anvil.args(["--block-time", "0.5", "--slots-in-an-epoch", "3", "--gas-limit", "2000000000"]);
+    anvil.args(["--block-time", "0.5", "--slots-in-an-epoch", "3"]);
+    if !rules.contains(&"--gas-limit") {
+        anvil.args(["--gas-limit", "2000000000"]);
+    }
     anvil.args(["--balance", "1000000000", "--quiet", "--port", &address.port().to_string()]);
     let _anvil = group.spawn(anvil.args(rules), &dir.path().join("anvil.log")).unwrap();
     let url = format!("http://{address}");

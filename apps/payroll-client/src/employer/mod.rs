@@ -4,6 +4,7 @@
 //! officer, and then sent. Preparing follows from the job, the final state and a seed alone, so a second approver
 //! checks the ciphertexts against its own file by making them again.
 
+mod batching;
 mod books;
 mod checks;
 mod funding;
@@ -18,6 +19,7 @@ mod reviews;
 mod steps;
 mod submitting;
 mod vetting;
+mod work;
 mod years;
 
 use std::{cell::Cell, collections::BTreeSet};
@@ -29,7 +31,8 @@ use veilpay_payroll_rules::sheet::{Row, SheetError};
 
 pub(crate) use self::keyring::Keyring;
 pub use self::{
-    paying::Paid, proposals::ProposalFile, register::StaffMember, submitting::Submitted, years::YearLine,
+    paying::Paid, proposals::ProposalFile, register::StaffMember, submitting::Submitted, work::Work,
+    years::YearLine,
 };
 use crate::{
     Error, Firm, Founding, Host, HostError, Intent, Job, Message, Names, Prepared, Progress, Proposal,
@@ -127,6 +130,7 @@ impl<H: Host> Employer<H> {
             firm: self.firm.address(),
             terms_version: summary.termsVersion,
             expires_at: host.now().await? + valid_s,
+            step_gas: host.most_gas().await?,
             seed: host.random(),
             secret,
             firm_name,

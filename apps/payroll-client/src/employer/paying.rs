@@ -36,13 +36,6 @@ impl<H: Host> Employer<H> {
         Ok(Paid { now, before: rows - now })
     }
 
-    /// The amounts of those rows whose workers have no pay for the period yet.
-    pub async fn due(&self, payday: &Payday) -> Result<Vec<Amounts>, Error> {
-        let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
-        let rows = payday.rows.iter().zip(standings);
-        Ok(rows.filter(|(_, it)| it.daysPaid == 0).map(|(row, _)| row.value.amounts).collect())
-    }
-
     pub(super) async fn check_payday(&self, payday: &Payday) -> Result<(), Error> {
         let (summary, period) = (self.firm.summary().await?, payday.period.encode()?);
         if summary.isMoving {

@@ -6,7 +6,10 @@ use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::{Cents, sheet::Row};
 
-use super::Employer;
+use super::{
+    Employer,
+    batching::{ITEMISED, REGULAR, TERMS, TERMS_AND_PROFILE, WITH_CREDIT},
+};
 use crate::{
     Error, Host, HostError, Job, Names, NewTerms, Payday, PaymentId, Proposal,
     abi::{Contract, Officers, Period, Posting::Payment, Staffing},
@@ -15,26 +18,6 @@ use crate::{
     firm::in_parallel,
     job::{Inputs, amount},
 };
-
-// Measured in contracts/test/payroll/{Costs,Batches}.t.sol, and rounded up. Every step fits Ethereum's cap of 2^24.
-const STEP_GAS: u64 = 1_200_000;
-const REGULAR: Batching = Batching { workers: 32, gas_each: 480_000 };
-const ITEMISED: Batching = Batching { workers: 9, gas_each: 1_300_000 };
-const TERMS: Batching = Batching { workers: 32, gas_each: 480_000 };
-/// Regular pay, or new terms, for workers who may owe an advance. Who does owe can change after a proposal.
-const WITH_CREDIT: Batching = Batching { workers: 25, gas_each: 600_000 };
-const TERMS_AND_PROFILE: Batching = Batching { workers: 12, gas_each: 1_250_000 };
-
-struct Batching {
-    workers: usize,
-    gas_each: u64,
-}
-
-impl Batching {
-    fn gas(&self, workers: usize) -> Option<u64> {
-        Some(STEP_GAS + self.gas_each * workers as u64)
-    }
-}
 
 impl Step {
     /// The width of a deposit.
@@ -113,7 +96,7 @@ impl<H: Host> Employer<H> {
                 let step = |some: &[Address]| {
                     Step::of(Contract::dismissCall { accounts: some.to_vec() }, TERMS.gas(some.len()))
                 };
-                Ok(staying.chunks(TERMS.workers).map(step).collect())
+                Ok(staying.chunks(TERMS.within(on.step_gas)).map(step).collect())
             }
             Job::AdoptToken(backing) => self.adoption_steps(*backing).await,
             Job::Pay(payday) => self.pay_steps(payday, on).await,
@@ -227,7 +210,7 @@ impl<H: Host> Employer<H> {
             );
             step
         };
-        Ok(sealed.chunks(batching.workers).map(step).collect())
+        Ok(sealed.chunks(batching.within(on.step_gas)).map(step).collect())
     }
 
     async fn pay_steps(&self, payday: &Payday, on: &Proposal) -> Result<Vec<Step>, Error> {
@@ -258,7 +241,7 @@ impl<H: Host> Employer<H> {
             let step =
                 |batch: &[Payment]| Step::pay(period.clone(), is_itemised, payday.label, batch.to_vec());
             let sized = |batch: &[Payment]| Step { gas: batching.gas(batch.len()), ..step(batch) };
-            steps.extend(payments.chunks(batching.workers).map(sized));
+            steps.extend(payments.chunks(batching.within(on.step_gas)).map(sized));
         }
         Ok(if is_held { steps.into_iter().map(Step::held).collect() } else { steps })
     }

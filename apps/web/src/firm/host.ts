@@ -148,6 +148,8 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
   const later = {
     ...keys.predecessor,
     now: async () => Number((await ledger.getBlock()).timestamp),
+    // A transaction that asks for a whole block waits for an empty one.
+    mostGas: async () => Math.min(2 ** 24, Number(((await ledger.getBlock()).gasLimit / 4n) * 3n)),
     isFirm: (address: Address) => isFirm(visitor, address),
     async codesOf(accounts: Address[]) {
       const codes: Hex[] = []

@@ -119,7 +119,7 @@ export class Sender {
     errand.stop.throwIfAborted()
     gas ??= least(
       ((await estimate(ledger, { from: account.address, to, data })) * 5n) / 4n,
-      MAX_TX_GAS,
+      least(MAX_TX_GAS, (await ledger.getBlock()).gasLimit),
     )
     const { nonce, maxFeePerGas, maxPriorityFeePerGas } = await this.#reserve(gas, errand)
     const raw = await account.signTransaction({

@@ -1,6 +1,6 @@
 /** The JSON of `apps/payroll-wasm`. Amounts are dollars, as text. Addresses are in small letters. */
 
-import type { Handle } from '@veilpay/sdk'
+import type { Handle, Work } from '@veilpay/sdk'
 import type { Address, Hex } from 'viem'
 import type { Dates, Problem, Review } from '../payroll/rules.ts'
 
@@ -159,7 +159,13 @@ export type Purpose =
   | { dismiss: null }
   | { pay: { period: string; off_cycle: string } }
 /** `version` is that of the terms from before the review. */
-export type Plan = { job?: Job; review?: Review; version?: number; problems: Problem[] }
+export type Plan = {
+  job?: Job
+  review?: Review
+  work?: Work | null
+  version?: number
+  problems: Problem[]
+}
 
 /** With no steps, all of it had been done before. With a proposal, nothing was sent yet. */
 type Applied = { steps: number; proposal?: Proposal }

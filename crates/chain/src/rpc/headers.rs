@@ -39,6 +39,9 @@ pub struct Header {
     /// By all its transactions.
     #[serde(default, deserialize_with = "quantity")]
     pub gas_used: u64,
+    /// The most that they may use. Zero if the ledger does not say.
+    #[serde(default, deserialize_with = "quantity")]
+    pub gas_limit: u64,
     /// Transaction hashes, in the order of the block's receipts.
     pub transactions: Vec<B256>,
 }
@@ -47,6 +50,11 @@ impl Header {
     /// Its number and hash.
     pub fn id(&self) -> BlockId {
         BlockId { number: self.number, hash: self.hash }
+    }
+
+    /// The most gas that a transaction should ask for. One that asks for a whole block waits for an empty one.
+    pub fn most_tx_gas(&self) -> u64 {
+        if self.gas_limit == 0 { crate::MAX_TX_GAS } else { crate::MAX_TX_GAS.min(self.gas_limit / 4 * 3) }
     }
 
     /// Names this very block, so that several reads see one state.

@@ -30,6 +30,9 @@ use stall::Stall;
 pub use tx::{MAX_TX_GAS, Tx};
 pub use watcher::Watcher;
 
+/// Up to this, nobody asks the ledger how much its blocks hold.
+const FITS_ANY_BLOCK_GAS: u64 = 8_000_000;
+
 use crate::{Rpc, RpcError, Tag, until_found};
 
 const FINALITY_POLL: Duration = Duration::from_millis(250);
@@ -76,7 +79,12 @@ impl Sender {
             };
             // The state may change before the transaction runs. But no margin is worth passing Ethereum's cap for.
             let most = if estimate <= MAX_TX_GAS { MAX_TX_GAS } else { u64::MAX };
-            tx.gas = Some(estimate.saturating_add(estimate / 4 + tx.spare_gas).min(most));
+            let mut gas = estimate.saturating_add(estimate / 4 + tx.spare_gas).min(most);
+            if gas > FITS_ANY_BLOCK_GAS {
+                let block_gas = self.rpc().header(Tag::Head).await?.gas_limit;
+                gas = if estimate <= block_gas { gas.min(block_gas) } else { gas };
+            }
+            tx.gas = Some(gas);
         }
         let (sender, status) = watch::channel(Status::Waiting);
         self.account.submit(&self.watcher.shared, &tx, &sender).await?;

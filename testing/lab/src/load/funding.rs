@@ -150,6 +150,10 @@ impl Host for Clerk {
         self.native.now().await
     }
 
+    async fn most_gas(&self) -> Result<u64, HostError> {
+        Ok(veilpay_chain::MAX_TX_GAS)
+    }
+
     fn random(&self) -> B256 {
         self.native.random()
     }

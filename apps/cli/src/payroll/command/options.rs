@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use veilpay_payroll::{
     Cents, Rate,
-    contract::{DEFAULT_BATCH, MAX_BATCH, Rates},
+    contract::{MAX_BATCH, Rates},
 };
 use veilpay_protocol::Address;
 
@@ -154,15 +154,15 @@ pub struct QuotaArg {
 
 #[derive(Args)]
 pub struct BatchArg {
-    /// Workers in one transaction. The default fits Ethereum's cap on a transaction's gas
+    /// Workers in one transaction. The default fits the ledger's limits on gas
     #[arg(help_heading = FIRST_RELEASE)]
     #[arg(long, value_parser = value_parser!(u8).range(1..=MAX_BATCH as i64))]
     pub batch: Option<u8>,
 }
 
 impl BatchArg {
-    pub fn size(&self) -> usize {
-        self.batch.map_or(DEFAULT_BATCH, usize::from)
+    pub fn apply_to(&self, employer: veilpay_payroll::Employer) -> veilpay_payroll::Employer {
+        self.batch.into_iter().fold(employer, |it, workers| it.with_batch_size(workers.into()))
     }
 }
 

@@ -9,7 +9,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use veilpay_chain::Watcher;
 use veilpay_client::Error as ClientError;
-use veilpay_payroll::{Employer, Error, Firm, Founding, PayOptions, Progress, Rate, When, sheet::Layout};
+use veilpay_payroll::{
+    Employer, Error, Firm, Founding, PayOptions, Progress, Rate, When, contract::batch_within, sheet::Layout,
+};
+use veilpay_payroll_client::{Error as FirmError, Host};
 use veilpay_protocol::{Address, Identity};
 
 use self::moving::Guard;
@@ -77,7 +80,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 sheet.rows.iter_mut().for_each(|row| _ = row.value.limit.get_or_insert_default());
             }
             let rows = &sheet.rows;
-            let employer = at.employer().await?.with_batch_size(batch.size());
+            let employer = batch.apply_to(at.employer().await?);
             if quota.check_quota && !rehire {
                 employer.refuse_rehire(rows).await?;
             }
@@ -107,7 +110,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let run = run
                 .ok_or_else(|| Exit::BadInput.because("this firm needs a number for each run: give --run"))?;
             let sheet = file.read(Layout::bonuses)?;
-            let employer = at.employer().await?.with_batch_size(batch.size());
+            let employer = batch.apply_to(at.employer().await?);
             let rest = rest || rest_of.is_some();
             let options =
                 PayOptions { period, rest, rest_of, again, despite_runs: despite_run, despite_change };
@@ -262,7 +265,8 @@ impl AtFirm {
 
     async fn employer(&self) -> Result<Employer> {
         let (firm, identity) = self.open().await?;
-        Ok(Employer::new(firm, identity)?)
+        let workers = batch_within(self.party.host().await?.most_gas().await.map_err(FirmError::from)?);
+        Ok(Employer::new(firm, identity)?.with_batch_size(workers))
     }
 }
 

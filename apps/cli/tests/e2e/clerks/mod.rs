@@ -3,6 +3,7 @@
 mod advances;
 mod attacks;
 mod figures;
+mod forecasts;
 mod gasless;
 mod guards;
 mod holds;

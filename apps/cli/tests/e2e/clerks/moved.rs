@@ -20,10 +20,7 @@ impl Desk {
     /// An old firm that withholds 40%. Ann earns $5,000 and Bob $3,000, and each may draw $1,000.
     async fn of_first_release(dollars: u32) -> (Self, [Address; 2]) {
         let mut desk = Self::open().await;
-        let create =
-            "payroll create --first-release --year 2027 --federal 20 --state 5 --social 10 --retirement 5";
-        let line = format!("{create} --json --key boss --network {}", desk.net.network_file().display());
-        desk.payroll = veilpay(desk.dir(), &line).await.json()["payroll"].as_str().unwrap().into();
+        desk.create_old().await;
         let [ann, bob] = ["ann", "bob"].map(|name| desk.party(name));
         desk.net.fund(&[ann, bob]).await.unwrap();
         desk.write("staff.csv", format!("address,salary,limit\n{ann},5000,1000\n{bob},3000,1000\n"));
@@ -31,6 +28,13 @@ impl Desk {
         desk.boss(&format!("fund {dollars} --reference first")).await.succeeded();
         desk.boss("hire staff.csv").await.succeeded();
         (desk, [ann, bob])
+    }
+
+    pub(super) async fn create_old(&mut self) {
+        let create =
+            "payroll create --first-release --year 2027 --federal 20 --state 5 --social 10 --retirement 5";
+        let line = format!("{create} --json --key boss --network {}", self.net.network_file().display());
+        self.payroll = veilpay(self.dir(), &line).await.json()["payroll"].as_str().unwrap().into();
     }
 
     async fn pay_old(&self, run: u32, period: &str) {

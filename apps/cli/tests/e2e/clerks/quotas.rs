@@ -6,7 +6,7 @@ use super::{Desk, assert_shows};
 use crate::{registrar::AS_REGISTRAR, support::command::veilpay};
 
 impl Desk {
-    async fn set_quota(&self, core_seconds: &str) {
+    pub(super) async fn set_quota(&self, core_seconds: &str) {
         let line = format!("quota set {} --capacity {core_seconds} --refill 0", self.party("boss"));
         let line = format!("{line} {AS_REGISTRAR} --network network.toml");
         veilpay(self.net.plan().dir(), &line).await.succeeded();
@@ -28,7 +28,7 @@ async fn a_file_that_exceeds_the_quota_is_warned_of_and_then_done_in_full() {
 
     desk.set_quota("0.4").await;
     let pay = "pay pay.csv --period 2027-01";
-    assert_shows(&desk.boss(&format!("{pay} --check-quota")).await.json(), &[("/shortfall/cost_ms", "560")]);
+    assert_shows(&desk.boss(&format!("{pay} --check-quota")).await.json(), &[("/shortfall/cost_ms", "980")]);
     let paid = desk.boss(pay).await;
     assert!(paid.stderr.contains("Waiting will not make it fit"), "{paid:?}");
     assert_eq!(paid.json()["now"], 2, "checking paid nobody");

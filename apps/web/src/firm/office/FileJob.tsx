@@ -1,3 +1,4 @@
+import type { Quota } from '@veilpay/sdk'
 import type { ComponentChildren } from 'preact'
 import { useEffect, useMemo, useState } from 'preact/hooks'
 import { formatCount, plural } from '../../format.ts'
@@ -9,11 +10,13 @@ import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { withNames } from './names.ts'
 import { Problems } from './Problems.tsx'
+import { QuotaWarning } from './QuotaCard.tsx'
 import { Approval, Summary } from './Review.tsx'
 
 type Props = {
   office: Office
   staff?: StaffMember[]
+  quota?: Quota
   purpose: Purpose
   /** Says what is missing before a file can be reviewed. */
   lacks?: string
@@ -85,6 +88,7 @@ export function FileJob(props: Props) {
             </Notice>
           )}
           {remarks?.(planned, workers)}
+          {plan.work && <QuotaWarning quota={props.quota} work={plan.work} />}
           <Approval
             review={plan.review}
             action={workers === 0 && 'pay' in planned ? 'Approve, and pay nobody' : words.action}

@@ -113,7 +113,7 @@ function OpenBooks({ office, ask, summary }: Pick<Books, 'office' | 'ask' | 'sum
               <QuotaCard quota={quota} />
             </>,
           ),
-          Staff: columns(<StaffCard {...books} />, <StaffFileCards {...books} />),
+          Staff: columns(<StaffCard {...books} />, <StaffFileCards {...books} quota={quota} />),
           Reports: columns(<YearCard {...books} />, <OutsidersCard {...books} />),
           Settings: columns(
             <>

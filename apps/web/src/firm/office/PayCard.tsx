@@ -1,15 +1,13 @@
-import type { Quota, Work } from '@veilpay/sdk'
+import type { Quota } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { getAddress } from 'viem'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { downloadCsv } from '../../ui/download.ts'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import type { Job } from '../types.ts'
 import type { Books } from './books.ts'
 import { FileJob } from './FileJob.tsx'
 import { PayLines } from './PayLines.tsx'
-import { payments, QuotaWarning } from './QuotaCard.tsx'
 
 const ITEMS: Field[] = [
   'gross',
@@ -40,12 +38,6 @@ const WORDS = {
   done: 'The payments are final and due. You can correct them until you release them.',
 }
 
-/** The operations of `Recipe.sol`. A file has only one kind of payment. */
-const workOf = (job: Job, count: number): Work =>
-  'pay' in job && job.pay.rows.some((row) => 'items' in row.value.amounts)
-    ? { adds: 31 * count, muls: 8 * count, inputs: 9 * count }
-    : payments(count)
-
 export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quota }) {
   const [period, setPeriod] = useState('')
   const [reference, setReference] = useState('')
@@ -73,12 +65,10 @@ export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quo
         fields={fields}
         words={WORDS}
         holdsFor={summary.funded_runs}
-        remarks={(job, workers) => (
-          <>
-            {'pay' in job && workers > 0 && <PayLines rows={job.pay.rows} staff={staff} />}
-            <QuotaWarning quota={quota} work={workOf(job, workers)} />
-          </>
-        )}
+        quota={quota}
+        remarks={(job, workers) =>
+          'pay' in job && workers > 0 && <PayLines rows={job.pay.rows} staff={staff} />
+        }
       >
         <div class="fields">
           <TextField

@@ -4,12 +4,8 @@ import { type Quota, shortfallOf, type Work } from '@veilpay/sdk'
 import { formatCount, formatDuration, plural } from '../../format.ts'
 import { Card, Meter, Notice } from '../../ui/parts.tsx'
 
-/** Payroll's recipe, for so many workers. */
-export const payments = (count: number): Work => ({
-  adds: 21 * count,
-  muls: 5 * count,
-  inputs: count,
-})
+/** Regular pay, as in `Recipe.sol`. */
+const PAYMENT: Work = { adds: 21, muls: 5, inputs: 1 }
 
 const seconds = (ms: number) => (ms / 1000).toLocaleString('en-US')
 
@@ -17,7 +13,7 @@ const seconds = (ms: number) => (ms / 1000).toLocaleString('en-US')
 export function QuotaCard({ quota }: { quota?: Quota }) {
   if (!quota) return null
   const { capacityMs, availableMs, refillMsPerSecond } = quota
-  const paymentMs = shortfallOf({ ...quota, availableMs: 0 }, payments(1))?.costMs ?? 1
+  const paymentMs = shortfallOf({ ...quota, availableMs: 0 }, PAYMENT)?.costMs ?? 1
   return (
     <Card title="Quota">
       {capacityMs === 0 ? (

@@ -1,3 +1,4 @@
+import type { Quota } from '@veilpay/sdk'
 import { useMemo, useState } from 'preact/hooks'
 import { getAddress } from 'viem'
 import { formatMicros, microsOf, plural } from '../../format.ts'
@@ -137,7 +138,7 @@ const DISMISSING = {
 }
 const termFields = (): Field[] => ['address', 'name', 'salary', 'limit']
 
-export function StaffFileCards({ office, staff }: Books) {
+export function StaffFileCards({ office, staff, quota }: Books & { quota?: Quota }) {
   const [takesBack, setTakesBack] = useState(false)
   return (
     <>
@@ -148,6 +149,7 @@ export function StaffFileCards({ office, staff }: Books) {
           purpose={{ hire: { takes_back: takesBack } }}
           fields={termFields}
           words={HIRING}
+          quota={quota}
         >
           {staff?.some((it) => !it.is_employed) && (
             <label class="choice">
