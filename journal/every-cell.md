@@ -12,7 +12,23 @@ Text and workbooks become one table. A cell has what it shows, what it holds, an
 | Is not used, and may matter | A Check |
 | Is not used, and is a name, a date, a label or mere words | Held against the ledger where that is possible, and otherwise listed in a Note |
 
-Mere words cannot be doubted as such, or every file with departments would need a yes. So what words say about amounts is still found by lists, in `sheet/words.rs`, and only in English. The exception is a word right above the header of an amount, which is doubted unless it is known to be harmless.
+Mere words cannot be doubted as such, or every file with departments would need a yes. A word right above the header of an amount is doubted unless it is known to be harmless.
+
+## Words
+
+The first reader found the rest by lists of English words, and each word that a list lacked was [a misread](bugs/words-beside-amounts.md).
+
+| Option | Result |
+|---|---|
+| Doubt every column and title that is not known to be harmless | `Abteilung: Vertrieb` and `Turnus: wöchentlich` have the same shape. Ordinary exports have dozens of such columns, so clerks would learn to give `--yes`. |
+| Longer lists | The next file has the next word. |
+| **Shape and comparison first, and lists only for closed sets** | Chosen |
+
+- **Shape** (`prose.rs`). A number among words is doubted in any language. Its lists only spare a question, so a gap in them costs a yes and no money.
+- **Comparison** (`peers.rs`). One cell that is understood shows what its column answers, and every other answer is then doubted. A salary's time is compared with the firm's own period, so `Weekly` passes in a weekly firm.
+- **Closed sets.** There are twelve months, seven times and some 150 currencies. These have lists, since no shape shows them.
+
+So a column that says only `viikko`, under a header that is unknown too, still passes with a Note. We found no design that doubts it and not a department.
 
 ## Reading workbooks
 

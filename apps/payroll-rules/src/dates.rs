@@ -8,7 +8,27 @@ use jiff::civil::Date;
 use crate::{
     Period,
     period::{month, named_month, small, words, year},
+    sheet::{SUBJECTS, has_any},
 };
+
+/// In German, French, Spanish, Portuguese, Italian and Dutch, where they are not the beginning of the English.
+const OTHER_MONTHS: [(&str, &str); 12] = [
+    ("jan", "jänner janvier enero janeiro gennaio januari"),
+    ("feb", "février fevrier febrero fevereiro febbraio februari"),
+    ("mar", "märz maerz mars marzo março maart"),
+    ("apr", "avril abril aprile"),
+    ("may", "mai mayo maio maggio mei"),
+    ("jun", "juni juin junio junho giugno"),
+    ("jul", "juli juillet julio julho luglio"),
+    ("aug", "août aout agosto augustus"),
+    ("sep", "septembre septiembre setembro settembre"),
+    ("oct", "oktober octobre octubre outubro ottobre"),
+    ("nov", "novembre noviembre novembro"),
+    ("dec", "dezember décembre decembre diciembre dezembro dicembre"),
+];
+/// People and firms are called so too.
+const ALSO_NAMES: &str = "jan mar march mars april avril abril may mai mayo mei maggio jun june juni juli julio august \
+    augustus agosto janeiro sep dec";
 
 /// `01/02/2027` is another day on each side of the Atlantic, and `Jan-27` is a day or a month.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,11 +53,46 @@ pub(crate) fn of_cells<'a>(cells: impl Iterator<Item = &'a str>, near: Date) -> 
         .collect()
 }
 
-/// The same for a title, in which only whole dates and months with their years count. The flag says that it has
-/// just one day, which may be any.
+/// The same for a title, in which whole dates and months with their years count, or else a month alone. The flag says
+/// that it has just one day, which may be any.
 pub(crate) fn of_title(title: &str, near: Date) -> Vec<(Period, bool)> {
     let read = |reading| span(scan(title, reading, near, true)?).map(|it| (it, it.first == it.last));
-    [Reading::MonthFirst, Reading::DayFirst].into_iter().filter_map(read).collect()
+    let readings = Vec::from_iter([Reading::MonthFirst, Reading::DayFirst].into_iter().filter_map(read));
+    if readings.is_empty() { lone_months(title, near).map(|it| (it, false)).collect() } else { readings }
+}
+
+pub(crate) fn is_month(word: &str) -> bool {
+    named_month(&in_english(word)).is_some()
+}
+
+/// One that may be a name counts only as the whole title, or beside what the file is about.
+fn lone_months(title: &str, near: Date) -> impl Iterator<Item = Period> {
+    let all = Vec::from_iter(title.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty()));
+    (0..all.len()).filter_map(move |index| {
+        let month = named_month(&in_english(all[index]))?;
+        let mut neighbours = [index.wrapping_sub(1), index + 1].into_iter().filter_map(|it| all.get(it));
+        let is_month = all.len() == 1
+            || !has_any(all[index], ALSO_NAMES)
+            || neighbours.any(|it| has_any(it, SUBJECTS) || has_any(it, "for month period"));
+        Period::months(nearest_year(month, near), month, 1).filter(|_| is_month)
+    })
+}
+
+fn nearest_year(month: i8, near: Date) -> i16 {
+    near.year() + i16::from((near.month() - month) / 7)
+}
+
+/// One word in small letters, with a month's English name, and `2027-01` for `01/2027`.
+fn in_english(word: &str) -> String {
+    let word = word.to_lowercase();
+    if let Some((month, year)) = word.split_once(['/', '.', '-']).and_then(|(m, y)| small(m).zip(year(y))) {
+        return format!("{year}-{month:02}");
+    }
+    let may_be_foreign = word.len() > 2 && !word.contains(|it: char| it.is_ascii_digit());
+    OTHER_MONTHS
+        .iter()
+        .find(|(_, names)| may_be_foreign && has_any(&word, names))
+        .map_or(word, |(it, _)| (*it).into())
 }
 
 fn of_cell(cell: &str, reading: Reading, near: Date) -> Option<Period> {
@@ -56,15 +111,14 @@ fn span(periods: Vec<Period>) -> Option<Period> {
 /// `None` if the text has a date that does not exist in this reading.
 fn scan(text: &str, reading: Reading, near: Date, is_title: bool) -> Option<Vec<Period>> {
     let is_time = |it: &&str| it.split_once(':').is_some_and(|(hour, _)| small(hour).is_some());
-    let text =
-        Vec::from_iter(text.split_whitespace().filter(|it| !is_time(it))).join(" ").to_ascii_lowercase();
+    let text = Vec::from_iter(text.split_whitespace().filter(|it| !is_time(it)).map(in_english)).join(" ");
     let mut all = words(&text);
-    all.retain(|word| !["st", "nd", "rd", "th", "of", "to"].contains(word));
+    all.retain(|word| !["st", "nd", "rd", "th", "of", "de", "to"].contains(word));
 
     let any_year =
         |word: &str| year(word).or(small(word).filter(|_| word.len() == 2).map(|it| 2000 + i16::from(it)));
     let day = |y, m, d: &str| Date::new(y, m, small(d)?).ok().map(|it| Period { first: it, last: it });
-    let nearest = |m: i8| near.year() + i16::from((near.month() - m) / 7);
+    let nearest = |month| nearest_year(month, near);
     let is_named = |word| named_month(word).is_some();
     let is_small = |word| small(word).is_some();
     let (mut rest, mut found) = (&all[..], Vec::new());

@@ -27,7 +27,7 @@ const STRANGERS_NAMED: usize = 1000;
 impl<H: Host> Employer<H> {
     /// What hiring from a file would do, and what may be wrong with that. A contract wallet can be hired.
     pub async fn review_hire(&self, sheet: &Sheet<Newcomer>) -> Result<Review, Error> {
-        let sheet = sheet.clone().under(&self.accounts(&sheet.rows).await?);
+        let sheet = self.timed(sheet.clone()).await?.under(&self.accounts(&sheet.rows).await?);
         let employed = self.employed().await?;
         let new = sheet.rows.iter().filter(|row| !employed.contains_key(&row.worker));
         self.refuse_long_names(new.map(|row| (row, &row.value.name))).await?;
@@ -58,7 +58,7 @@ impl<H: Host> Employer<H> {
         let changes = sheet.rows.iter().zip(present);
         let changes = changes
             .map(|(row, now)| (Terms { salary: now.salary, limit: Some(now.limit) }, row.value.clone()));
-        let sheet = sheet.with_values(changes).under(&self.accounts(&sheet.rows).await?);
+        let sheet = self.timed(sheet.with_values(changes)).await?.under(&self.accounts(&sheet.rows).await?);
         Ok(rules::review_terms(&sheet, &self.names().await?, &salaries))
     }
 
@@ -142,6 +142,15 @@ impl<H: Host> Employer<H> {
         let reason =
             |worker: &String| too_long("name", &Names { firm: firm.clone(), worker: worker.clone() });
         Ok(refuse(names.map(|(row, name)| (row, reason(name))))?)
+    }
+
+    async fn timed<T>(&self, sheet: Sheet<T>) -> Result<Sheet<T>, Error> {
+        if !sheet.states_times() {
+            return Ok(sheet);
+        }
+        let summary = self.firm.summary().await?;
+        let last = self.last_period(summary.runs.to()).await?;
+        Ok(sheet.paid_like(last.first().and_then(|it| it.dates(summary.year))))
     }
 
     async fn names(&self) -> Result<rules::Names, Error> {

@@ -5,23 +5,26 @@ use jiff::ToSpan;
 use super::{Finding, about};
 use crate::{
     Period, dates,
-    sheet::{About, Dated, Problem, Row, has_any, quoted},
+    sheet::{About, Dated, Problem, Row, Sheet, has_any, quoted},
 };
 
 /// Pay is seldom later than this after its period.
 const MAX_ARREARS_DAYS: i32 = 45;
 
-pub(super) fn contradictions(
-    lines: &[&Row<About>],
-    remarks: &[(u64, String)],
-    period: Period,
-) -> Vec<Finding> {
+pub(super) fn contradictions<T>(lines: &[&Row<About>], sheet: &Sheet<T>, period: Period) -> Vec<Finding> {
     let unnamed = |index: usize| lines[index].value.dates.iter().find(|(it, _)| *it == Dated::Unnamed);
     let is_one_date = lines.len() > 1 && (1..lines.len()).all(|index| unnamed(index) == unnamed(0));
     let paydays = if is_one_date { &[Dated::Payday, Dated::Unnamed][..] } else { &[Dated::Payday] };
     let of_lines =
         about(lines, |row| of_line(&row.value, period, paydays), |lines| Finding::OtherPeriod { lines });
-    of_lines.into_iter().chain(of_titles(remarks, period)).collect()
+    // A tab is often left as it was copied, so it counts only if no title names a period.
+    let tab = Vec::from_iter(sheet.timing.tab.clone().map(|it| (1, it)));
+    let others = match of_titles(&sheet.remarks, period, "") {
+        Some(others) if others.is_empty() => of_titles(&tab, period, "the sheet's name "),
+        others => others,
+    };
+    let of_titles = others.filter(|it| !it.is_empty()).map(|lines| Finding::OtherPeriodInTitle { lines });
+    of_lines.into_iter().chain(of_titles).collect()
 }
 
 fn of_line(About { dates, .. }: &About, period: Period, paydays: &[Dated]) -> Option<String> {
@@ -71,8 +74,8 @@ fn without_other_days(title: &str) -> String {
     Vec::from_iter(title.split("period").map(|part| &part[..end(part)])).join(" period ")
 }
 
-/// Titles may name several periods, so it is enough that one of them agrees.
-fn of_titles(remarks: &[(u64, String)], period: Period) -> Option<Finding> {
+/// The titles that name other periods. They may name several, so it is `None` if one of them agrees.
+fn of_titles(remarks: &[(u64, String)], period: Period, place: &str) -> Option<Vec<Problem>> {
     let mut others = Vec::new();
     for (line, text) in remarks {
         let is_of_period = has_any(text, "period ending ended");
@@ -90,7 +93,9 @@ fn of_titles(remarks: &[(u64, String)], period: Period) -> Option<Finding> {
         if readings.iter().any(|(days, _)| days.overlaps(period)) {
             return None;
         }
-        others.extend(readings.first().map(|_| Problem { line: *line, reason: quoted(text) }));
+        others.extend(
+            readings.first().map(|_| Problem { line: *line, reason: format!("{place}{}", quoted(text)) }),
+        );
     }
-    (!others.is_empty()).then_some(Finding::OtherPeriodInTitle { lines: others })
+    Some(others)
 }

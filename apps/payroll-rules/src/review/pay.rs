@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Cents, ChosenPeriod, EarlierPeriod, Micros,
     history::{Overlap, overlaps},
-    sheet::{self, About, Column, Row, Sheet},
+    sheet::{self, About, Column, Row, Sheet, Time},
 };
 
 /// A thirteenth month or a quarter's commission passes. A bonus of $150 that lost its decimal point does not.
@@ -96,7 +96,7 @@ pub fn review_pay(sheet: &Sheet<Cents>, facts: &PayFacts) -> Review {
     findings.extend(length(facts));
     findings.extend(gap(facts));
     if let Some(dates) = period.and_then(|it| it.dates) {
-        findings.extend(days::contradictions(&due_lines, &sheet.remarks, dates));
+        findings.extend(days::contradictions(&due_lines, sheet, dates));
     }
     let misnamed = Directory::new(&facts.names).lines(due_lines.iter().copied(), |fit| fit >= Fit::Unlike);
     findings.extend(of_lines(misnamed, |lines| Finding::OtherName { lines }));
@@ -162,12 +162,11 @@ fn tax_year(facts: &PayFacts) -> Option<Finding> {
     (!years.contains(&year)).then_some(Finding::OtherTaxYear { period, year })
 }
 
-/// Months have 28 to 31 days and their halves 13 to 16, so a half more or less is another kind of period.
 fn length(facts: &PayFacts) -> Option<Finding> {
     let period = facts.period.filter(|period| !period.has_begun)?.dates?;
     let previous = facts.earlier.iter().max_by_key(|other| other.run)?.dates(facts.year)?;
-    let (short, long) = (period.days().min(previous.days()), period.days().max(previous.days()));
-    (2 * long > 3 * short).then_some(Finding::UnusualLength { period, previous })
+    (!Time(period.days()).is_like(Time(previous.days())))
+        .then_some(Finding::UnusualLength { period, previous })
 }
 
 /// A weekend between two working weeks is no gap.

@@ -12,10 +12,13 @@ mod export;
 mod field;
 mod header;
 mod kinds;
+mod peers;
+mod prose;
 mod remarks;
 mod rows;
 mod table;
 mod text;
+mod times;
 mod totals;
 mod unused;
 mod words;
@@ -38,8 +41,8 @@ pub use self::{
     kinds::{Amounts, Items, NewTerms, Newcomer, Pay, Terms},
     unused::Column,
 };
-pub(crate) use self::{table::quoted, unused::Dated, words::has_any};
-use crate::Cents;
+pub(crate) use self::{prose::SUBJECTS, table::quoted, times::Time, unused::Dated, words::has_any};
+use crate::{Cents, Period};
 
 /// The largest file that is read.
 pub const MAX_BYTES: usize = 32 << 20;
@@ -59,6 +62,32 @@ pub struct Sheet<T> {
     pub(crate) remarks: Vec<(u64, String)>,
     /// Whatever suggests that the file does not mean what was read of it.
     pub(crate) doubts: Vec<Problem>,
+    pub(crate) timing: Timing,
+}
+
+/// What a file says of times, which only its firm can show to be wrong.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Timing {
+    /// The name of the workbook's sheet.
+    pub tab: Option<String>,
+    /// Each line that says what time salaries are for, with where it does.
+    pub claims: Vec<(u64, String, Time)>,
+    /// The firm's last period, if it has had one.
+    pub period: Option<Period>,
+}
+
+impl Timing {
+    /// The claims that do not fit the firm. Until it has paid, it is taken to pay by the month.
+    pub fn doubts(&self) -> impl Iterator<Item = Problem> {
+        let usual = self.period.map_or(Time::MONTH, |it| Time(it.days()));
+        let last = self.period.map(|it| format!(", and the last had {} days", it.days())).unwrap_or_default();
+        self.claims.iter().filter(move |(.., time)| !time.is_like(usual)).map(move |(line, place, _)| {
+            Problem {
+                line: *line,
+                reason: format!("{place} changes nothing: the whole salary is paid in each period{last}"),
+            }
+        })
+    }
 }
 
 /// What a line says of whom and of which days it is for.
@@ -85,7 +114,19 @@ impl<T> Sheet<T> {
             lines: self.lines.clone(),
             remarks: self.remarks.clone(),
             doubts: self.doubts.clone(),
+            timing: self.timing.clone(),
         }
+    }
+
+    /// The same file, for a firm whose last period this was. A review holds a `Weekly` in it against that.
+    pub fn paid_like(mut self, period: Option<Period>) -> Self {
+        self.timing.period = period;
+        self
+    }
+
+    /// Whether it says what time its salaries are for.
+    pub fn states_times(&self) -> bool {
+        !self.timing.claims.is_empty()
     }
 
     /// The same file, with each row's worker under the address that it was hired at.
@@ -212,7 +253,8 @@ impl Layout {
         form: Form,
         value: impl Fn(&rows::Cells) -> Result<T, String>,
     ) -> Result<Sheet<T>, SheetError> {
-        let Sheet { rows: cells, unused, skipped, lines, remarks, doubts } = rows::read(table, form, self)?;
+        let Sheet { rows: cells, unused, skipped, lines, remarks, doubts, timing } =
+            rows::read(table, form, self)?;
         let (mut rows, mut problems) = (Vec::new(), Vec::new());
         for Row { line, worker, value: cells } in cells {
             match value(&cells) {
@@ -223,15 +265,20 @@ impl Layout {
         if !problems.is_empty() {
             return Err(SheetError(problems));
         }
-        Ok(Sheet { rows, unused, skipped, lines, remarks, doubts })
+        Ok(Sheet { rows, unused, skipped, lines, remarks, doubts, timing })
     }
 
     fn table(&self, file: &[u8], sheets: &mut Vec<String>) -> Result<Table, String> {
+        let mut tab = None;
         let (records, separator) = match file {
             _ if file.len() > MAX_BYTES => {
                 return Err(format!("the file is larger than {} MiB", MAX_BYTES >> 20));
             }
-            [b'P', b'K', 3, 4, ..] => (self.chosen_sheet(file, sheets)?, None),
+            [b'P', b'K', 3, 4, ..] => {
+                let (name, records) = self.chosen_sheet(file, sheets)?;
+                tab = Some(name);
+                (records, None)
+            }
             [0xd0, 0xcf, 0x11, 0xe0, ..] => {
                 return Err(
                     "this workbook is an old .xls, or has a password. Save it as plain .xlsx or CSV".into()
@@ -262,16 +309,16 @@ impl Layout {
         };
         let (header, _) = header::find(&records, self)
             .ok_or("there is no header. The first line must have one column named \"address\"")?;
-        Ok(Table { records, header, separator })
+        Ok(Table { records, header, separator, tab })
     }
 
-    fn chosen_sheet(&self, file: &[u8], names: &mut Vec<String>) -> Result<Vec<Record>, String> {
+    fn chosen_sheet(&self, file: &[u8], names: &mut Vec<String>) -> Result<(String, Vec<Record>), String> {
         let mut sheets = workbook::sheets(file).map_err(|error| error.to_string())?;
         sheets.retain(|(_, records)| records.iter().any(Record::has_address));
         names.extend(sheets.iter().map(|(name, _)| name.clone()));
         sheets.retain(|(name, _)| self.sheet.as_ref().is_none_or(|chosen| chosen.eq_ignore_ascii_case(name)));
         match <[_; 1]>::try_from(sheets) {
-            Ok([(_, records)]) => Ok(records),
+            Ok([sheet]) => Ok(sheet),
             Err(_) if names.is_empty() => Err("no sheet of the workbook has a worker's address".into()),
             Err(_) => {
                 let names: Vec<_> = names.iter().take(30).map(|name| quoted(name)).collect();

@@ -1,7 +1,8 @@
 //! The rows above the header and below the last worker. Each is harmless, or it is named.
 
 use super::{
-    Field,
+    Field, Time,
+    prose::{has_stray_number, without_names},
     rows::Reader,
     table::{Record, clipped, quoted},
     totals::{Sums, says_total},
@@ -69,7 +70,6 @@ impl Reader<'_> {
             return None;
         }
         let text = sentence(record);
-        let doubt = |what| Some(Objection::Doubt(format!("{} {what}", quoted(&text))));
         let is_sum = |column| {
             let cents =
                 self.notation.cents(record.text(column).rsplit([':', ' ']).next().unwrap_or_default());
@@ -79,15 +79,28 @@ impl Reader<'_> {
             let is_among_amounts = self.amount_columns().any(|(_, it)| it == column);
             (has_money(cell) || (is_among_amounts && self.is_amount(record, column))) && !is_sum(column)
         };
-        let is_of_salary = self.form.is_amount(Field::Salary) && says_other_time(&text);
-        if record.filled().any(is_money) && !sums.is_head_count(record) {
-            doubt("has an amount, but is no worker's line, so it counts for nothing")
-        } else if title_says_other_unit(&text) {
-            doubt("changes nothing: the amounts count as dollars")
-        } else if is_of_salary || says_running_sum(&text) {
-            doubt("changes nothing: each amount counts in full for one period")
+        let is_known = |cents| sums.all.amounts.values().any(|&sum| sum == cents);
+        // A letterhead is full of numbers, and a closing remark is not.
+        let has_number =
+            || record.line > self.header.line && has_stray_number(&without_names(&text), "", is_known);
+        if (record.filled().any(is_money) || has_number()) && !sums.is_head_count(record) {
+            let reason = "has an amount, but is no worker's line, so it counts for nothing";
+            return Some(Objection::Doubt(format!("{} {reason}", quoted(&text))));
+        }
+        self.judge_words(&text, quoted(&text))
+    }
+
+    /// What the words of a title say against the amounts. `place` names it in a message.
+    pub fn judge_words(&self, title: &str, place: String) -> Option<Objection> {
+        let text = self.form.has_amounts().then(|| without_names(title))?;
+        let doubt = |what| Some(Objection::Doubt(format!("{place} changes nothing: {what}")));
+        if title_says_other_unit(&text) {
+            doubt("the amounts count as dollars")
+        } else if says_running_sum(&text) {
+            doubt("each amount counts in full for one period")
         } else {
-            None
+            let time = Time::in_title(&text).filter(|_| self.columns.contains_key(&Field::Salary))?;
+            Some(Objection::Claim(place, time))
         }
     }
 

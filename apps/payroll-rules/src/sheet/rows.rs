@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use alloy_primitives::Address;
 
 use super::{
-    About, Field, Layout, Problem, Row, Sheet, SheetError,
+    About, Field, Layout, Problem, Row, Sheet, SheetError, Time, Timing,
     amount::Notation,
     cuts::Seam,
     export::unguarded,
@@ -77,6 +77,7 @@ struct Tally<'a> {
     seams: Vec<Seam<'a>>,
     problems: Vec<Problem>,
     doubts: Vec<Problem>,
+    claims: Vec<(u64, String, Time)>,
 }
 
 impl Tally<'_> {
@@ -85,6 +86,13 @@ impl Tally<'_> {
             Some(Objection::Wrong(reason)) => self.problems.push(Problem { line, reason }),
             Some(Objection::Doubt(reason)) if self.doubts.len() < MAX_PROBLEMS => {
                 self.doubts.push(Problem { line, reason });
+            }
+            // Beyond what anybody would read, one of each time is enough.
+            Some(Objection::Claim(place, time))
+                if self.claims.len() < MAX_PROBLEMS
+                    || self.claims[MAX_PROBLEMS - 1..].iter().all(|it| it.2 != time) =>
+            {
+                self.claims.push((line, place, time));
             }
             _ => {}
         }
@@ -130,7 +138,9 @@ pub(super) fn read<'a>(
         let objection = is_stacked.then(|| reader.judge_upper_header(record)).flatten();
         tally.object(record.line, objection.or_else(|| reader.judge_remark(record, &tally.sums)));
     }
-    let Tally { rows, lines, watches, mut problems, mut doubts, .. } = tally;
+    let tab = table.tab.as_deref().map(|it| clipped(it, 100));
+    tally.object(1, tab.and_then(|it| reader.judge_words(it, format!("the sheet's name {}", quoted(it)))));
+    let Tally { rows, lines, watches, mut problems, mut doubts, claims, .. } = tally;
     if !problems.is_empty() {
         problems.sort_by_key(|it| it.line);
         return Err(SheetError(problems));
@@ -139,12 +149,14 @@ pub(super) fn read<'a>(
         return Err(Problem { line: header.line, reason: "there is a header but no worker".into() }.into());
     }
     doubts.extend(watches.iter().flatten().filter_map(|it| it.unanswered(lines.iter().map(|row| row.line))));
+    doubts.extend(watches.iter().flatten().filter_map(|it| it.peers.doubt(&it.column.name)));
     let watches = watches.into_iter().flatten().filter(|it| it.has_header || !it.column.numbers.is_empty());
     let remarks: Vec<_> = above.iter().chain(below).map(|it| (it.line, sentence(it))).collect();
     skipped.extend(remarks.iter().map(|(line, _)| line));
     skipped.sort_unstable();
     doubts.sort_by_key(|it| it.line);
-    Ok(Sheet { rows, unused: watches.map(|it| it.column).collect(), skipped, lines, remarks, doubts })
+    let timing = Timing { tab: tab.map(String::from), claims, period: None };
+    Ok(Sheet { rows, unused: watches.map(|it| it.column).collect(), skipped, lines, remarks, doubts, timing })
 }
 
 impl<'a> Reader<'a> {
@@ -247,6 +259,7 @@ impl<'a> Reader<'a> {
             address: record.text(self.columns[&Field::Address]),
             has_amounts: self.form.has_amounts(),
             has_salary: amounts.get(&Field::Salary).is_some_and(|it| it.0 != 0),
+            amounts,
             notation: self.notation,
             wants_doubts: tally.doubts.len() < MAX_PROBLEMS,
         };

@@ -15,6 +15,8 @@ pub(super) struct Table {
     pub header: usize,
     /// A workbook has none.
     pub separator: Option<char>,
+    /// The name of a workbook's sheet.
+    pub tab: Option<String>,
 }
 
 impl Table {

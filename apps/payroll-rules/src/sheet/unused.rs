@@ -1,21 +1,24 @@
 //! The columns of a file that nothing is paid from. Each of their cells is harmless, or the review is told of it.
 
 use super::{
-    Field, Problem,
+    Field, Problem, Time,
     amount::Notation,
     answers::{Question, is_yes, says_to_wait},
     header::simplified,
+    peers::{Answer, Peers},
+    prose::has_stray_number,
+    rows::Amounts,
     table::{Cell, Flaw, Record, begins_as_address, clipped, quoted},
     words::{
-        has_any, has_digit, has_only, is_among, is_date, is_number, is_written_as_money, says_dollars,
-        says_other_time, says_other_unit, words,
+        has_any, has_digit, has_only, is_among, is_date, is_number, is_written_as_money, is_year,
+        names_dollars, says_dollars, says_other_unit, words,
     },
 };
 
 /// A header that ends in one of these words announces numbers that are no money.
 const IDENTIFIERS: &str = "id no nr num number code ref reference";
 /// These do so unless the header also has a quantity, as `Commission Call Center` does.
-const LABELS: &str = "zip postcode ssn tin ein iban dept department center centre grade badge";
+const LABELS: &str = "zip postcode ssn tin ein iban dept department center centre grade badge initials";
 /// Under these, a phone number or `1 Mill Lane` is in its place, but a lone 50 may be an allowance or a tax.
 const PLACES: &str =
     "phone mobile tel telephone fax address street city email team division location office title position";
@@ -25,6 +28,8 @@ const QUANTITIES: [&str; 9] =
     ["salary", "limit", "bonus", "hours", "commission", "overtime", "amount", "total", "allowance"];
 /// Dates under these are not those of the pay.
 const OTHER_TIMES: &str = "birth hire hired joined joining probation notice review anniversary vesting leave";
+/// Longer cells are remarks.
+const MAX_ANSWER_BYTES: usize = 24;
 const MAX_DATE_COLUMNS: usize = 8;
 
 /// A column that is not used.
@@ -140,6 +145,8 @@ impl Role {
 pub(super) enum Objection {
     Wrong(String),
     Doubt(String),
+    /// It says that salaries are for this time, which may be the firm's period.
+    Claim(String, Time),
 }
 
 /// The worker's line that a cell is in.
@@ -148,6 +155,7 @@ pub(super) struct Line<'a> {
     pub address: &'a str,
     pub has_amounts: bool,
     pub has_salary: bool,
+    pub amounts: &'a Amounts,
     pub notation: Notation,
     /// Not once the file has more than anybody would read.
     pub wants_doubts: bool,
@@ -163,8 +171,11 @@ pub(super) struct Watch {
     question: Option<Question>,
     /// Such as `Local currency`, which may or may not be that of the amounts.
     may_name_currency: bool,
-    /// Under `Shift` or `Role`, a `Day` says nothing of the salary.
-    names_work: bool,
+    /// Under `Shift` or `Review`, a `Day` or a `Yearly` says nothing of the salary.
+    is_of_other_times: bool,
+    /// Such as `Pay frequency`, under which every cell is a time.
+    names_time: bool,
+    pub peers: Peers,
     /// The lines on which a column of approvals is filled in.
     answered: Vec<u64>,
     has_yes: bool,
@@ -191,7 +202,14 @@ impl Watch {
                 has_header: !text.is_empty(),
                 question: Question::of(text).or((role == Role::Approval).then_some(Question::Go)),
                 may_name_currency: ["currency", "ccy"].iter().any(|it| simplified(text).contains(it)),
-                names_work: words(text).next_back().is_some_and(|it| is_among(it, "shift role job")),
+                is_of_other_times: words(text).next_back().is_some_and(|it| is_among(it, "shift role job"))
+                    || has_any(text, OTHER_TIMES)
+                    || has_any(text, "bonus commission"),
+                names_time: has_any(text, "frequency freq per")
+                    && has_only(text, "pay payment salary frequency freq per"),
+                peers: Peers::new(
+                    words(text).next_back().is_some_and(|it| is_among(it, "by manager approver")),
+                ),
                 answered: Vec::new(),
                 has_yes: false,
             }
@@ -214,11 +232,15 @@ impl Watch {
             self.has_yes |= self.role == Role::Approval || is_yes(text);
             self.answered.push(line);
         }
-        let is_kept = self.may_be_money(cell);
+        let is_kept = self.may_be_money(cell, on);
         if is_kept {
             self.column.numbers.push((line, clipped(text, 60).into()));
         }
-        let has = |what: &str| format!("{} under {} {what}", quoted(text), quoted(&self.column.name));
+        let time = self.time_in(text, on);
+        let answer = self.answer(text, on, time);
+        answer.into_iter().for_each(|answer| self.peers.see(line, text, answer));
+        let place = || format!("{} under {}", quoted(text), quoted(&self.column.name));
+        let has = |what: &str| format!("{} {what}", place());
         let doubt = |what| Some(Objection::Doubt(has(what)));
         match self.role {
             Role::Currency if on.has_amounts && !says_dollars(text) => {
@@ -238,6 +260,11 @@ impl Watch {
             _ if self.may_name_currency && on.has_amounts && !has_digit(text) && !says_dollars(text) => {
                 doubt("changes nothing: the amounts count as dollars")
             }
+            _ if time.is_some() => time.map(|time| Objection::Claim(place(), time)),
+            _ if self.names_time && on.has_salary => {
+                doubt("changes nothing: the whole salary is paid in each period")
+            }
+            _ if matches!(answer, Some(Answer::Code)) => None,
             Role::Unknown | Role::Quantity if text.starts_with(|it: char| it.is_ascii_digit()) => None,
             Role::Unknown | Role::Quantity if on.has_amounts && says_other_unit(text) => {
                 doubt("changes nothing: the amounts count as dollars")
@@ -245,17 +272,36 @@ impl Watch {
             Role::Unknown | Role::Quantity if says_to_wait(text) => {
                 doubt("does not keep the line from counting")
             }
-            Role::Unknown | Role::Quantity | Role::Date(Dated::Period)
-                if on.has_salary
-                    && !self.names_work
-                    && text.len() < 20
-                    && says_other_time(text)
-                    && !has_any(&self.column.name, OTHER_TIMES) =>
-            {
-                doubt("changes nothing: the whole salary is paid in each period")
-            }
             _ => None,
         }
+    }
+
+    fn time_in(&self, text: &str, on: &Line) -> Option<Time> {
+        let may_say = matches!(self.role, Role::Unknown | Role::Quantity | Role::Date(Dated::Period));
+        (may_say && on.has_salary && !self.is_of_other_times).then_some(())?;
+        Time::in_cell(text).or_else(|| self.names_time.then(|| Time::in_title(&format!("per {text}")))?)
+    }
+
+    fn answer(&self, text: &str, on: &Line, time: Option<Time>) -> Option<Answer> {
+        if self.question == Some(Question::Go) {
+            return Some(if is_yes(text) || is_among(text, "ok approved") {
+                Answer::Agrees
+            } else {
+                Answer::Unknown
+            });
+        }
+        let is_short = text.len() <= MAX_ANSWER_BYTES;
+        (is_short && on.has_amounts && matches!(self.role, Role::Unknown | Role::Quantity)).then_some(())?;
+        Some(match () {
+            _ if names_dollars(text) || (time.is_some() && words(text).nth(1).is_none()) => Answer::Agrees,
+            _ if text.len() == 3
+                && text.bytes().all(|it| it.is_ascii_alphabetic())
+                && says_other_unit(text) =>
+            {
+                Answer::Code
+            }
+            _ => Answer::Unknown,
+        })
     }
 
     /// The first of the workers' `lines` that lacks the approval which others have.
@@ -267,7 +313,7 @@ impl Watch {
         Some(Problem { line, reason })
     }
 
-    fn may_be_money(&self, cell: &Cell) -> bool {
+    fn may_be_money(&self, cell: &Cell, on: &Line) -> bool {
         let text = clipped(&cell.text, 300);
         match self.role {
             // Nobody knows what these would show.
@@ -279,11 +325,18 @@ impl Watch {
             Role::Quantity if cell.flaw == Some(Flaw::Failed) => true,
             _ if !text.bytes().any(|byte| matches!(byte, b'1'..=b'9')) => false,
             Role::Date(_) if crate::dates::names_days(text) => is_written_as_money(text),
+            // No year has more weeks, and a longer number of a period begins with its year.
+            Role::Date(_) if self.numbers_label && !text.get(..4).is_some_and(is_year) => {
+                is_written_as_money(text) || Notation::Point.cents(text).is_some_and(|it| it.0 > 5_300)
+            }
             _ if self.numbers_label => is_written_as_money(text),
             Role::Place => {
                 is_written_as_money(text) || Notation::Point.cents(text).is_some_and(|it| it.0 < 100_000_000)
             }
             Role::Quantity => !is_date(text),
+            Role::Unknown if !is_number(text) => {
+                has_stray_number(text, &self.column.name, |cents| on.amounts.values().any(|&it| it == cents))
+            }
             _ => is_number(text),
         }
     }

@@ -1,6 +1,6 @@
 //! What the words of a title, a header or a cell say about the amounts near them.
 
-use super::table::clipped;
+use super::{table::clipped, times::Time};
 
 /// Codes that are also common words or names, such as ALL, count only under a header such as `Currency`.
 const CURRENCIES: &str = "aed ars aud bdt bgn brl btc cad chf clp cny czk dkk egp eth eur gbp ghs hkd huf idr ils \
@@ -62,6 +62,11 @@ pub(super) fn says_dollars(text: &str) -> bool {
     has_only(text, DOLLARS) && !has_foreign_sign(text)
 }
 
+/// The same for any cell, in which `US` would be a country.
+pub(super) fn names_dollars(text: &str) -> bool {
+    (text.contains('$') || has_any(text, "usd dollar dollars")) && says_dollars(text)
+}
+
 /// Such as `CHF 9,000` or `R$ 5`.
 pub(super) fn has_other_currency(text: &str) -> bool {
     has_foreign_sign(text) || has_any(text, CURRENCIES)
@@ -98,11 +103,9 @@ pub(super) fn says_running_sum(text: &str) -> bool {
     has_any(text, "ytd qtd cumulative") || ["year", "to", "date"].iter().all(|word| has_any(text, word))
 }
 
-/// Whether it says that a salary is for another time than a pay period.
+/// Whether it says that a salary is for a time that is nobody's pay period.
 pub(super) fn says_other_time(text: &str) -> bool {
-    let unit = "year yr hour hr day";
-    has_any(text, "annual annually annualized annualised annum yearly hourly daily")
-        || (has_any(text, unit) && (has_any(text, "per") || has_only(text, unit)))
+    Time::in_title(text).is_some_and(Time::is_no_period)
 }
 
 /// Such as `160`, `(1.250,50 €)`, `CHF 800` or `40 x 25`, and not a date, an address or a sentence.
@@ -110,7 +113,7 @@ pub(super) fn is_number(cell: &str) -> bool {
     let before = cell.split(|it: char| it.is_ascii_digit()).next().unwrap_or_default();
     let is_unit = match before.chars().filter(|it| it.is_alphabetic()).count() {
         0 => true,
-        3 if before.ends_with(' ') => true,
+        3 if before.ends_with(' ') && !before.contains(char::is_lowercase) => true,
         _ => has_only(before, CURRENCIES) || (before.len() > 2 && has_only(before, DOLLARS)),
     };
     let is_other = || is_date(cell) || cell.starts_with("0x") || (cell.contains('@') && !cell.contains(' '));

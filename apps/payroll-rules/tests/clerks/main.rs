@@ -4,6 +4,7 @@ mod formats;
 mod people;
 mod spoiled;
 mod tables;
+mod units;
 mod wordings;
 mod xlsx;
 

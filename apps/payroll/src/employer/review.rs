@@ -38,8 +38,13 @@ impl Employer {
         let (employed, new) =
             self.partition(&sheet.rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
         let employed = employed.iter().map(|row| row.worker).collect();
+        let mut last = None;
+        if sheet.states_times() {
+            let (periods, year) = (self.firm.periods().await?, self.firm.year().await?);
+            last = periods.iter().filter_map(|it| it.dates(year)).max_by_key(|it| it.last);
+        }
         Ok(review_hire(
-            sheet,
+            &sheet.clone().paid_like(last),
             &HireFacts {
                 employed,
                 contracts: contracts_among(self.firm.rpc(), &new).await?,

@@ -1,0 +1,62 @@
+//! A cell is judged by the others in its column, so a word need not be known to be noticed.
+//!
+//! A column in which one line says `USD`, `Monthly` or `yes` answers that question for every line. Whatever else it
+//! holds is then another answer.
+
+use super::{Problem, table::quoted};
+
+/// What one cell is, beside its peers.
+#[derive(Clone, Copy)]
+pub(super) enum Answer {
+    /// It confirms how its line is read.
+    Agrees,
+    /// Three capitals that are a currency, or somebody's initials.
+    Code,
+    Unknown,
+}
+
+/// The first cell of each sort in a column, with its line.
+#[derive(Default)]
+pub(super) struct Peers {
+    agreeing: Option<String>,
+    code: Option<(u64, String)>,
+    unknown: Option<(u64, String)>,
+    has_initials: bool,
+}
+
+impl Peers {
+    pub fn new(names_people: bool) -> Self {
+        Self { has_initials: names_people, ..Self::default() }
+    }
+
+    pub fn see(&mut self, line: u64, text: &str, answer: Answer) {
+        match answer {
+            Answer::Agrees => _ = self.agreeing.get_or_insert_with(|| quoted(text)),
+            Answer::Code => _ = self.code.get_or_insert_with(|| (line, quoted(text))),
+            Answer::Unknown if !text.contains(char::is_alphabetic) => {}
+            Answer::Unknown => {
+                self.has_initials |=
+                    text.len() <= 4 && text.bytes().all(|it| it.is_ascii_uppercase()) && !is_iso_code(text);
+                self.unknown.get_or_insert_with(|| (line, quoted(text)));
+            }
+        }
+    }
+
+    pub fn doubt(&self, header: &str) -> Option<Problem> {
+        let header = quoted(header);
+        if let (Some((line, code)), false) = (&self.code, self.has_initials && self.agreeing.is_none()) {
+            let reason = format!("{code} under {header} changes nothing: the amounts count as dollars");
+            return Some(Problem { line: *line, reason });
+        }
+        let ((line, odd), usual) = self.unknown.as_ref().zip(self.agreeing.as_ref())?;
+        Some(Problem {
+            line: *line,
+            reason: format!("{odd} under {header} changes nothing: every line counts as if it had {usual}"),
+        })
+    }
+}
+
+/// The codes of ISO 4217 that `words.rs` leaves out, since they are words or names too.
+fn is_iso_code(text: &str) -> bool {
+    super::words::is_among(text, "all amd bam bob cop crc cup dop gel mad mop pen ron sos top try")
+}
