@@ -46,6 +46,13 @@ impl Work {
 impl<H: Host> Employer<H> {
     /// For what is left to do of a hire or a payday, up to its funding. `None` for any other job, or if nothing is left.
     pub async fn work(&self, job: &Job) -> Result<Option<Work>, Error> {
+        let Some(work) = self.own_work(job).await? else { return Ok(None) };
+        let keyring = self.keyring(job, self.own_profile().await?.0.present).await?;
+        Ok(Some(work.and(INPUT, 2 * self.exposed(&keyring).await?.len())))
+    }
+
+    /// Without the secrets that it renews.
+    async fn own_work(&self, job: &Job) -> Result<Option<Work>, Error> {
         let rows = match job {
             Job::Hire { rows, .. } => rows,
             Job::Pay(payday) => return self.work_of_payday(payday).await,
