@@ -40,4 +40,11 @@ By reading, no cheaper way to an advance is left. Only the employer's changes of
 
 One thing was untrue. The dismissed worker's last payslip lists an instalment as repaid, and the page said only that there is no credit limit. It now says that all advances are owed and that instalments went back, which `the employer reads a dismissed worker's debt…` in `apps/web/test/story/workers.ts` asserts. It shows no amount. A second review read that notice against the contract, and it held: only a dismissed worker with a debt can see it, and every such dismissal hands the instalments back. It goes when the employer closes the debt.
 
+**Why the rest stays.** All that was sent to a firm can be paid out (T7). Once a debtor has left, the employer can take out its deposits less gross pay less the debt, and it knows the first two. So it learns the debt in any design in which it bears it, and Y11, Y16, N24 and N33 promise that it does. No contract can make that cost anything, since the employer sets every later pay, at the worker's old address or a new one. These were weighed, and not built:
+
+- **A debt that stays sealed for some weeks, and that a new hire takes up again.** The employer waits, reads, hires and deducts as before. Meanwhile the treasury lacks a figure that those four promises name. Only a way for a leaver to repay would turn the wait into privacy, and a firm that only keeps books has no money to repay with.
+- **A new hire that needs the worker's consent.** The debt is read by then, and the worker must choose between that and its job.
+
+The manual no longer says that the price deters anyone.
+
 **Commits.** 8885beb, 4b39de7.

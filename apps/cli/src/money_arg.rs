@@ -10,6 +10,13 @@ use veilpay_protocol::Address;
 const DECIMALS: u8 = 6;
 
 pub fn units(dollars: &str) -> Result<u64> {
+    let units = u64::try_from(micros(dollars)?.0)?;
+    ensure!(units > 0, "it must be above zero");
+    Ok(units)
+}
+
+/// It may be zero.
+pub fn micros(dollars: &str) -> Result<Micros> {
     let (whole, fraction) = dollars.split_once('.').unwrap_or((dollars, "0"));
     let is_number = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
     ensure!(
@@ -17,9 +24,7 @@ pub fn units(dollars: &str) -> Result<u64> {
         "it must be a plain number with at most six decimals, such as 1234.50"
     );
     let units = parse_units(dollars, DECIMALS).ok().and_then(|units| units.get_absolute().try_into().ok());
-    units
-        .filter(|&units| units > 0)
-        .with_context(|| format!("it must be above zero, and at most {}", shown(u64::MAX)))
+    units.map(shown).with_context(|| format!("it must be at most {}", shown(u64::MAX)))
 }
 
 /// Nobody has the key of a mistyped address. One that is all in one case has no checksum.

@@ -26,7 +26,7 @@ pub struct Claim {
     pub limit: (B256, Cents),
     /// In basis points.
     pub net_rate: u16,
-    /// The input of an itemised net, and its period. `None` for the present salary.
+    /// The input of `pay`, and the period of an itemised net. `None` for the present salary.
     pub net: Option<(Bytes, abi::Period)>,
 }
 
@@ -76,7 +76,8 @@ impl<H: Host> Firm<H> {
     pub(crate) async fn prove(&self, claim: Claim, signer: Address, prover: Address) -> Result<(), Error> {
         let (pay, limit, share) = (claim.pay.0, claim.limit.0, claim.share());
         let known = self.view(Contract::shareCoveredCall { pay, limit, netRate: claim.net_rate }).await?;
-        if claim.net_rate == 0 || known >= share {
+        // `checkCovers` wants a proof even that a net covers nothing.
+        if claim.net_rate == 0 || known >= share && (share != 0 || claim.net.is_none()) {
             return Ok(());
         }
         let values = claim.values(|limbs, bound| self.host.carries(limbs, bound)).ok_or(Error::TooLarge)?;

@@ -56,17 +56,18 @@ impl Job {
                 "{}Take the old firm's deficit of {deficit} from the treasury.",
                 treasury.map(|it| format!("Set the treasury to {it}. ")).unwrap_or_default()
             ),
-            Self::Withdraw(Withdrawal { cents, to, reference, replaces }) => {
+            Self::Withdraw(Withdrawal { amount, to, reference, replaces }) => {
                 let other =
                     replaces.map(|it| format!(" This calls off the withdrawal that waits for {}.", it.to));
                 format!(
-                    "Take {cents} from the treasury, for {to}{}.{}",
+                    "Take {amount} from the treasury, for {to}{}.{}",
                     under(reference),
                     other.unwrap_or_default()
                 )
             }
             Self::AdoptToken(Backing { token, payees }) => format!(
-                "Pay in the token {token} from now on, for good. The treasury starts at zero. {}",
+                "Pay in the token {token} from now on, for good. The treasury starts at zero. While anybody owes an \
+                 advance, only stop all credit instead. {}",
                 of_payees(payees)
             ),
             Self::Hire { rows, takes_back } => format!(

@@ -59,6 +59,11 @@ pub enum Error {
         "this reference was used for a deposit before the firm had a token. One of real money needs a new reference"
     )]
     ReferenceOfBooks,
+    #[error(
+        "the firm has no token yet, because {0} of the staff owe an advance. It now lends no more, until it has its \
+         token or a worker gets a new limit. Ask again after the next pay is released, which repays them"
+    )]
+    DebtsBeforeToken(usize),
     #[error("that proposal would last over four days, so it is not as the employer's program wrote it")]
     ProposalTooLong,
     #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]
@@ -78,7 +83,7 @@ pub enum Error {
     #[error("the payments are due, but not paid: the treasury lacks {0}")]
     TreasuryShort(Micros),
     #[error("{asked} is more than the treasury, which is {funds}")]
-    OverTreasury { asked: Cents, funds: Funds },
+    OverTreasury { asked: Micros, funds: Funds },
     #[error("payments were sent, but the file is not paid as it stands: {}", lines(.0))]
     NotAsInFile(SheetError),
     #[error(
@@ -122,6 +127,16 @@ pub enum Error {
          run, which repays them unseen, and then move again, with that run's last day"
     )]
     DebtsBeforeMove(usize),
+}
+
+impl Error {
+    /// The same, once all of a job's steps are done.
+    pub(crate) fn after(self, steps: usize) -> Self {
+        match steps {
+            0 => self,
+            _ => Self::Stopped { progress: Progress { done: steps, total: steps }, cause: self.into() },
+        }
+    }
 }
 
 impl From<HostError> for Error {
@@ -200,6 +215,11 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::BalanceFull(it) => format!("{} can get no more payments from this firm", it.account),
         Refusal::NoKeyToSpendWith(it) => format!("{} must first name a key that reads for it", it.wallet),
         Refusal::RunHeld(it) => format!("run {} is held, and an officer must release it", it.run),
+        Refusal::FundingExpired(_) => "the proof of funds has expired; ask again".into(),
+        Refusal::CoverMissing(it) => format!("{} has drawn an advance meanwhile; ask again", it.account),
+        Refusal::ReserveNotProved(it) => {
+            format!("the credit of {} has changed meanwhile; ask again", it.account)
+        }
         Refusal::StaleDues(_) => "what is due has changed meanwhile; look at it again".into(),
         Refusal::WithdrawalWaiting(_) => "another withdrawal is waiting, and must be called off first".into(),
         Refusal::NoSuchWithdrawal(_) => "that withdrawal is not waiting any more".into(),

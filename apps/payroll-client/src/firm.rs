@@ -201,22 +201,6 @@ impl<H: Host> Firm<H> {
         Ok(numbers.zip(records.await?).collect())
     }
 
-    /// The present staff who lack pay for some days of a period. Nobody is missed in off-cycle pay.
-    pub async fn unpaid(&self, period: &PayPeriod) -> Result<Vec<Address>, Error> {
-        if period.off_cycle.is_some() { Ok(Vec::new()) } else { self.staff_without(period).await }
-    }
-
-    /// The same, but for off-cycle pay it gives all who have had none under its reference.
-    pub async fn staff_without(&self, period: &PayPeriod) -> Result<Vec<Address>, Error> {
-        let members = self.members().await?.into_iter().filter(|it| !it.salary.is_zero());
-        let staff: Vec<_> = members.map(|it| it.account).collect();
-        let standings = self.standings(period, &staff).await?.into_iter().zip(staff);
-        Ok(standings
-            .filter(|(it, _)| u32::from(it.daysPaid) < period.dates.days())
-            .map(|(_, it)| it)
-            .collect())
-    }
-
     pub(crate) async fn standings(
         &self,
         period: &PayPeriod,

@@ -6,7 +6,7 @@ use alloy_primitives::{Address, Bytes};
 use jiff::{ToSpan, civil::Date};
 use serde::{Deserialize, Serialize};
 use veilpay_payroll_rules::{
-    AMOUNT_LIMBS, AmountError, Cents, Period, PeriodName,
+    AMOUNT_LIMBS, AmountError, Cents, Micros, Period, PeriodName,
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay, Row},
 };
 
@@ -101,7 +101,7 @@ pub enum Job {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Withdrawal {
-    pub cents: Cents,
+    pub amount: Micros,
     pub to: Address,
     pub reference: String,
     /// The one that waits, and that this calls off.

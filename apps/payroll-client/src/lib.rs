@@ -27,6 +27,7 @@ mod progress;
 mod secret;
 mod statement;
 mod typos;
+mod unpaid;
 mod witness;
 mod worker;
 
@@ -48,6 +49,7 @@ pub use progress::Progress;
 pub use secret::Names;
 pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};
 pub use typos::means;
+pub use unpaid::Unpaid;
 pub use veilpay_payroll_rules::{
     Cutoff, EarlierPeriod,
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay},

@@ -26,6 +26,16 @@ pub enum Unit {
     Cents,
 }
 
+impl Unit {
+    /// The width of an input that counts it.
+    pub(crate) fn limbs(self) -> u8 {
+        match self {
+            Self::Micros => LIMBS as u8,
+            Self::Cents => 6,
+        }
+    }
+}
+
 impl Sum {
     /// From the limbs of `handle`.
     pub fn new(handle: B256, limbs: &[i64]) -> Self {
@@ -51,10 +61,7 @@ impl Sum {
         unit: Unit,
         carries: impl FnOnce(&[i64], u64) -> Option<Vec<u64>>,
     ) -> Option<Vec<(u64, u8)>> {
-        let (scale, width): (u16, _) = match unit {
-            Unit::Micros => (1, LIMBS as u8),
-            Unit::Cents => (10_000, 6),
-        };
+        let (scale, width): (u16, _) = (if matches!(unit, Unit::Cents) { 10_000 } else { 1 }, unit.limbs());
         let value = u64::try_from(self.value() / i128::from(scale)).ok()?;
         let difference: [_; LIMBS] = array::from_fn(|i| self.limbs[i] - limb_of_product(value, scale, i));
         let carries = carries(&difference, self.bound + 255 * u64::from(scale % 256 + scale / 256))?;

@@ -25,8 +25,6 @@ import { browser, net, startForFile } from './support/stage.ts'
 
 const [boss, ann, bo, cy, auditor] = [somebody(), somebody(), somebody(), somebody(), somebody()]
 let clerk: Clerk
-/** What the totals said of a run that had paid everybody, once somebody else was hired. */
-let afterHire: string | undefined
 
 const onPhone = async (who: Somebody, path?: string) =>
   enter((await pageOf(who, {}, PHONE)).page, clerk.firm, path)
@@ -141,13 +139,9 @@ test('no advance is offered on a headroom that a pay has changed, and the worker
   expect(await act(page, 'Advance', 'Show headroom')).toContain('once your employer has released')
 
   await clerk.run('hire rows.csv --yes', 'name,address,salary', `Cy,${cy.address},4000`)
-  afterHire = JSON.stringify(await clerk.run('totals --period 2027-02'))
-  expect(afterHire).toContain('"workers_unpaid":')
-})
-
-// Known issue: new-hire-shown-unpaid. If the test before did not get that far, this one passes, and so is reported.
-test.fails('somebody who was hired after a run is not called unpaid', () => {
-  if (afterHire) expect(afterHire).toContain('"workers_unpaid":0')
+  const afterHire = JSON.stringify(await clerk.run('totals --period 2027-02'))
+  expect(afterHire).toContain('"workers_unpaid":0')
+  expect(afterHire).toContain('"workers_hired_since":1')
 })
 
 test('an approver sees all of an address on a phone', async () => {

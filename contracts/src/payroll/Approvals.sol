@@ -79,11 +79,14 @@ abstract contract Approvals is Backing {
         emit StepDone(id, step.index);
     }
 
-    /// @notice Voids the steps of an approval that are not taken yet, and calls off its withdrawal.
+    /// @notice Voids the steps of an approval that are not taken yet, calls off its withdrawal, and
+    /// holds its payments if they are still due.
     /// @param id The hash that was signed.
     function cancel(bytes32 id) external only(OFFICERS) {
         _progress[id].isCancelled = true;
         if (id == _withdrawalApproval) _callOffWithdrawal();
+        uint24 run = _progress[id].run;
+        if (run > _fundedRuns) (_heldAt[run], _duesVersion) = (_releases, _duesVersion + 1);
         emit ApprovalCancelled(id);
     }
 

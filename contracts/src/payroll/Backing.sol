@@ -114,7 +114,7 @@ abstract contract Backing is State {
     }
 
     /// @dev Sets a worker's new limit aside in place of the old. Under a debt, the limit that it was
-    /// drawn under stays too, since the new one may be below what was drawn.
+    /// drawn under stays too, since the new one may be below what was drawn. See `Reserves`.
     /// @param cents What the batch sets aside so far, for `_chargeReserves`.
     function _reserve(address account, eint cents) internal returns (eint) {
         if (!_isBacked()) return cents;

@@ -28,8 +28,6 @@ abstract contract Credit is Coverage, Idempotency {
     }
 
     uint16 private constant MAX_ADVANCES_BETWEEN_PAYS = 256;
-    /// @dev Anyone can settle a request, so one that its worker gave up on must not last.
-    uint256 private constant REQUEST_LIFETIME = 1 hours;
 
     /// @param check Publicly decryptable. Settling needs the key nodes' word that it is zero.
     event AdvanceRequested(address indexed account, eint indexed check, uint48 creditVersion);
@@ -84,6 +82,8 @@ abstract contract Credit is Coverage, Idempotency {
         Program memory p;
         Term owed = p.mul(p.sub(p.load(worker.limit), p.load(advance.remainder)), MICROS_PER_CENT);
         p.run(advance.isSponsored);
+        // The salary or the rates may have changed, and a pay may have been prepared without this debt.
+        require(_coversAll(advance.account, worker.limit), LimitNotCovered());
         if (_isBacked()) {
             // It may have been requested before the firm had a token.
             require(_holdings[advance.account].reservedBy != 0, LimitNotFunded());
@@ -104,10 +104,7 @@ abstract contract Credit is Coverage, Idempotency {
     function checkCredit(address account) public view {
         Worker storage worker = _employed(account);
         require(!_isMoving, StillMoving());
-        require(
-            worker.limit.isInitialized() && !_isSame(worker.limit, _endedLimits[account]),
-            NoCredit(account)
-        );
+        require(worker.limit.isInitialized(), NoCredit(account));
         if (_isBacked()) {
             uint64 reservedBy = _holdings[account].reservedBy;
             require(reservedBy != 0 && reservedBy <= _fundingCount, LimitNotFunded());
@@ -120,6 +117,7 @@ abstract contract Credit is Coverage, Idempotency {
                 && _coversAll(account, worker.drawnUnder),
             DebtInInstalments()
         );
+        require(!_isSame(worker.limit, _endedLimits[account]), NoCredit(account));
         _checkNoRepaymentDue(account);
         require(_coversAll(account, worker.limit), LimitNotCovered());
     }

@@ -9,6 +9,7 @@ import {Founding} from "./Founding.sol";
 import {Fundings} from "./Fundings.sol";
 import {Payments} from "./Payments.sol";
 import {Reissues} from "./Reissues.sol";
+import {Reserves} from "./Reserves.sol";
 import {Reversals} from "./Reversals.sol";
 import {Secrets} from "./Secrets.sol";
 import {Staffing} from "./Staffing.sol";
@@ -27,6 +28,7 @@ abstract contract Firm is
     Credit,
     Fundings,
     Staffing,
+    Reserves,
     Disclosures,
     Reversals,
     Reissues,
@@ -81,7 +83,7 @@ contract FirmMoney is Fundings, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmStaff is Credit, Staffing, Module {
+contract FirmStaff is Credit, Staffing, Reserves, Module {
     constructor(bytes32 next) Module(next) {}
 }
 

@@ -85,6 +85,7 @@ abstract contract Founding is Backing, Upgradeable {
             address account = _members[--_unreserved];
             Worker storage worker = _workers[account];
             if (!worker.isEmployed || !worker.limit.isInitialized()) continue;
+            _endedLimits[account] = eint.wrap(0);
             // Its limit was set since. A debt may come back to that reserve, which must not shrink.
             if (_holdings[account].reservedBy != 0) continue;
             _voidRequests(worker);

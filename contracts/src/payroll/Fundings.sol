@@ -23,8 +23,6 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
         bytes[] carries;
     }
 
-    uint8 private constant MICROS_LIMBS = 8;
-
     /// @param checks Publicly decryptable. `finalizeFunding` needs the key nodes' word that each is zero.
     event FundingRequested(eint[] checks);
     /// @param runs All runs up to this one are paid.
@@ -41,11 +39,61 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
     function requestFunding(eint basis, Witness[] calldata witnesses)
         external
         only(WITNESSES)
+        returns (eint[] memory)
+    {
+        return _request(basis, witnesses, new bytes[](0));
+    }
+
+    /// @notice The same, where payments of zero may make one worker's pay look like a sum of several.
+    /// @param waiting For the regular gross and each itemised withholding that has a witness, the part
+    /// that the witness leaves out, in the same form. It is set aside as a lone worker's share is.
+    /// Nobody else can tell whether these are zero.
+    function requestFundingInParts(eint basis, Witness[] calldata witnesses, bytes[] memory waiting)
+        external
+        only(WITNESSES)
+        returns (eint[] memory)
+    {
+        return _request(basis, witnesses, waiting);
+    }
+
+    /// @notice Makes every due payment a paid one, and credits the payees, unless more than deposits has
+    /// changed the treasury, or a run is held. Anyone may, within an hour of a request or a release.
+    /// @dev The input takes the treasury's place, so that its bound starts afresh.
+    function finalizeFunding(eint[] calldata checks, bytes[] calldata signatures) external {
+        bytes32 id = _idOf(checks);
+        Funding memory funding = _fundings[id];
+        bool isUnchanged = _isSame(funding.basis, _treasury);
+        require(
+            isUnchanged || _requestedAt != 0 && _isSame(funding.basis, _requestedOn),
+            StaleTreasury()
+        );
+        _checkReleased();
+        require(signatures.length == checks.length, LengthMismatch());
+        for (uint256 i; i < checks.length; ++i) {
+            checks[i].checkSignatures(0, signatures[i]);
+        }
+        delete _fundings[id];
+        (_fundingCount, _awaitsFunding) = (_fundingCount + 1, false);
+        if (funding.reserved.isInitialized()) {
+            _reserved = _keep(funding.reserved, _officers.reader);
+        }
+        // Clients watch the handle, so it is new in either case.
+        _setTreasury(isUnchanged ? _plus(_reserved, funding.free) : _treasury.add(_zero));
+        if (_isBacked()) {
+            _remit(funding);
+            _payWithdrawal();
+        }
+        emit Funded(_fundedRuns = _runCount, _treasury);
+    }
+
+    function _request(eint basis, Witness[] calldata witnesses, bytes[] memory waiting)
+        private
         returns (eint[] memory checks)
     {
         require(_isSame(basis, _treasury), StaleTreasury());
         Funding memory funding;
         if (_isBacked()) (funding.regular, funding.itemised) = _due();
+        if (waiting.length != 0) _takeWaiting(funding, waiting);
         uint256 first = funding.regular.isInitialized() ? 2 : 1;
         uint256 end = first + funding.itemised.length;
         require(witnesses.length == end + (_reserved.bound() > 255 ? 1 : 0), LengthMismatch());
@@ -68,32 +116,24 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
             checks[i].makePubliclyDecryptable();
         }
         (_fundings[_idOf(checks)], _requestedAt) = (funding, uint64(block.number));
+        (_wantedAt, _requestedOn) = (uint40(block.timestamp), basis);
         emit FundingRequested(checks);
     }
 
-    /// @notice Makes every due payment a paid one, and credits the payees, unless the treasury has
-    /// changed or a run is held. Anyone may.
-    /// @dev The input takes the treasury's place, so that its bound starts afresh.
-    function finalizeFunding(eint[] calldata checks, bytes[] calldata signatures) external {
-        bytes32 id = _idOf(checks);
-        Funding memory funding = _fundings[id];
-        require(_isSame(funding.basis, _treasury), StaleTreasury());
-        _checkNoneHeld();
-        require(signatures.length == checks.length, LengthMismatch());
-        for (uint256 i; i < checks.length; ++i) {
-            checks[i].checkSignatures(0, signatures[i]);
+    /// @dev What is left of each sum has an unsigned witness, so no part can be more than its sum.
+    function _takeWaiting(Funding memory funding, bytes[] memory waiting) private {
+        uint256 first = funding.regular.isInitialized() ? 1 : 0;
+        funding.waitingItemised = new eint[](funding.itemised.length == 0 ? 0 : WITHHOLDINGS);
+        require(waiting.length == first + funding.waitingItemised.length, LengthMismatch());
+        if (first == 1) {
+            funding.waitingRegular = _input(waiting[0], TOTAL_LIMBS, Bindings.firm()).allowThis();
+            funding.regular = funding.regular.sub(funding.waitingRegular.mul(MICROS_PER_CENT));
         }
-        delete _fundings[id];
-        (_fundingCount, _awaitsFunding) = (_fundingCount + 1, false);
-        if (funding.reserved.isInitialized()) {
-            _reserved = _keep(funding.reserved, _officers.reader);
+        for (uint256 i; i < funding.waitingItemised.length; ++i) {
+            eint part = _input(waiting[first + i], MICROS_LIMBS, Bindings.firm());
+            funding.waitingItemised[i] = part.allowThis();
+            funding.itemised[i] = funding.itemised[i].sub(part);
         }
-        _setTreasury(_plus(_reserved, funding.free));
-        if (_isBacked()) {
-            _remit(funding);
-            _payWithdrawal();
-        }
-        emit Funded(_fundedRuns = _runCount, _treasury);
     }
 
     /// @dev A firm can bring an earlier treasury's handle back, by showing the same input again. Only

@@ -12,19 +12,31 @@ abstract contract Holds is State {
         /// @dev What `release` names.
         uint64 version;
         uint24[] heldRuns;
-        /// @dev The block of the latest `FundingRequested`, or 0 if the treasury has changed since.
+        /// @dev The block of the latest `FundingRequested`, or 0 if that is stale.
         uint64 requestedAt;
     }
 
+    event RunsHeld(uint24[] runs);
     event HoldsReleased(uint64 duesVersion);
 
     error RunHeld(uint24 run);
     error StaleDues();
+    error FundingExpired();
 
-    /// @notice Lets the next funding pay all that is due, unless that has changed since it was seen.
+    /// @notice Holds runs that are due already, and voids any release that is on its way.
+    function hold(uint24[] calldata runs) external only(OFFICERS) {
+        for (uint256 i; i < runs.length; ++i) {
+            require(_fundedRuns < runs[i] && runs[i] <= _runCount, StaleDues());
+            _heldAt[runs[i]] = _releases;
+        }
+        ++_duesVersion;
+        emit RunsHeld(runs);
+    }
+
+    /// @notice Lets a funding pay all that is due, unless that has changed since it was seen.
     function release(uint64 version) external only(OFFICERS) {
         require(version == _duesVersion, StaleDues());
-        ++_releases;
+        (_releases, _wantedAt) = (_releases + 1, uint40(block.timestamp));
         emit HoldsReleased(version);
     }
 
@@ -32,9 +44,10 @@ abstract contract Holds is State {
         return Dues(_duesVersion, _heldRuns(), _requestedAt);
     }
 
-    function _checkNoneHeld() internal view {
+    function _checkReleased() internal view {
         uint24[] memory held = _heldRuns();
         if (held.length != 0) revert RunHeld(held[0]);
+        require(block.timestamp <= _wantedAt + REQUEST_LIFETIME, FundingExpired());
     }
 
     function _heldRuns() private view returns (uint24[] memory held) {

@@ -32,42 +32,61 @@ abstract contract Payees is Backing {
         return _pools[payee].opensAt;
     }
 
-    /// @dev What each payee is owed with this funding, or unset if that adds nothing. The rates cannot
-    /// change while a payment is due.
+    /// @dev What each payee may be credited with this funding, or unset if that adds nothing. Of a
+    /// funding in parts this may be zero, so what has waited must not go with it.
     function _shares(Funding memory funding) internal returns (eint[PAYEES] memory shares) {
-        Rates memory r = _rates;
-        uint16[PAYEES] memory rates = [r.federal, r.state, r.social, r.retirement, 0, 0];
+        shares = _sharesOf(funding.regular, funding.itemised);
+        if (funding.waitingRegular.isInitialized() || funding.waitingItemised.length != 0) {
+            return shares;
+        }
         for (uint256 i; i < PAYEES; ++i) {
-            eint share;
-            if (funding.regular.isInitialized() && rates[i] != 0) {
-                share = funding.regular.mul(rates[i]);
+            if (shares[i].isInitialized()) {
+                shares[i] = _plus(_pools[_payees[i]].lines[i], shares[i]);
             }
-            if (funding.itemised.length != 0) share = _plus(share, funding.itemised[i]);
-            if (share.isInitialized()) shares[i] = _plus(_pools[_payees[i]].lines[i], share);
         }
     }
 
     /// @dev The runs that it is for must still be due.
     function _remit(Funding memory funding) internal {
         eint[PAYEES] memory shares = _shares(funding);
+        eint[PAYEES] memory waiting = _sharesOf(funding.waitingRegular, funding.waitingItemised);
         (bool isSummed, address purse) = (_paysSeveralOrAll(), _purseOf(_officers));
         for (uint256 i; i < PAYEES; ++i) {
-            if (!shares[i].isInitialized()) continue;
-            address payee = _payees[i];
-            Pool storage pool = _pools[payee];
+            (eint share, eint rest, address payee) = (shares[i], waiting[i], _payees[i]);
+            if (!share.isInitialized()) continue;
+            if (rest.isInitialized()) rest = _plus(_pools[payee].lines[i], rest);
             // A garnishment or another deduction is no share of the gross, and so shows nothing of it.
-            if (isSummed || i >= WITHHOLDINGS || payee == purse) {
-                _clear(pool, i);
-                _payOut(payee, shares[i]);
-            } else {
-                pool.lines[i] = shares[i].allowThis();
-                if (pool.opensAt == 0) pool.opensAt = uint40(block.timestamp + MAX_WAIT);
+            if (i >= WITHHOLDINGS || payee == purse) {
+                (share, rest) = (_plus(rest, share), eint.wrap(0));
+            } else if (!isSummed) {
+                (share, rest) = (eint.wrap(0), _plus(rest, share));
             }
+            if (share.isInitialized()) _payOut(payee, share);
+            if (rest.isInitialized()) _setAside(_pools[payee], i, rest);
+            else _clear(_pools[payee], i);
         }
     }
 
     function _plus(eint sum, eint part) internal returns (eint) {
         return sum.isInitialized() ? sum.add(part) : part;
+    }
+
+    /// @dev The rates cannot change while a payment is due.
+    function _sharesOf(eint regular, eint[] memory itemised)
+        private
+        returns (eint[PAYEES] memory shares)
+    {
+        Rates memory r = _rates;
+        uint16[PAYEES] memory rates = [r.federal, r.state, r.social, r.retirement, 0, 0];
+        for (uint256 i; i < PAYEES; ++i) {
+            if (regular.isInitialized() && rates[i] != 0) shares[i] = regular.mul(rates[i]);
+            if (i < itemised.length) shares[i] = _plus(shares[i], itemised[i]);
+        }
+    }
+
+    function _setAside(Pool storage pool, uint256 line, eint sum) private {
+        pool.lines[line] = sum.allowThis();
+        if (pool.opensAt == 0) pool.opensAt = uint40(block.timestamp + MAX_WAIT);
     }
 
     /// @dev A run pays each of its workers once.

@@ -100,6 +100,7 @@ abstract contract Payments is Posting, Debts {
         if (paid == 0) return 0;
         _showInputs(inputs, paid, batch.recipe.inputs.length);
         _closeBatch(batch, _runs[batch.run].payments + paid);
+        if (_officers.approver != address(0)) _progress[_approval].run = batch.run;
         return batch.run;
     }
 

@@ -36,8 +36,7 @@ abstract contract Staffing is Debts {
     error NoDebt(address account);
 
     /// @notice Hires workers. An empty limit gives no credit. One who comes back keeps its history and keys.
-    /// @dev A debt must be closed first. A dismissal shows it to the employer, who could otherwise
-    /// read every advance at no cost, by dismissing and hiring in one block.
+    /// @dev A debt must be closed first. The treasury has borne it, so no pay may repay it too.
     /// @param paidUntil New workers count as paid for the days before this one, as somebody is who
     /// lost a key and had named no recovery. Mostly 0.
     function hire(Terms[] calldata hires, uint16 paidUntil) external approved {
@@ -50,6 +49,7 @@ abstract contract Staffing is Debts {
             require(worker.advances == 0, StillOwes(account));
             if (worker.salaries == 0) _enrol(account, paidUntil);
             worker.isEmployed = true;
+            if (_runCount != 0) _hiredAfter[account] = _runCount;
             _setSalary(account, hires[i].salary);
             if (hires[i].limit.length != 0) {
                 reserved = _setLimit(account, hires[i].limit, reserved);
@@ -78,8 +78,8 @@ abstract contract Staffing is Debts {
         _chargeReserves(reserved);
     }
 
-    /// @notice Lets these workers draw nothing until they get a new limit. Under a limit of zero they
-    /// could still draw zero, and so count as debtors.
+    /// @notice Lets these workers draw nothing until they get a new limit, or the firm a token. Under a
+    /// limit of zero they could still draw zero, and so count as debtors.
     function endCredit(address[] calldata accounts) external approved {
         _beginChange(accounts.length);
         for (uint256 i; i < accounts.length; ++i) {
@@ -129,6 +129,7 @@ abstract contract Staffing is Debts {
                     _input(next.secret[half], SECRET_LIMBS, Bindings.profile(next.account));
                 profile.secret[half] = _keep(secret, reader);
             }
+            require(next.text.length <= MAX_TEXT_SIZE, TextTooLong());
             profile.text = next.text;
             emit ProfileChanged(next.account);
         }

@@ -29,6 +29,8 @@ abstract contract State {
         bool isCancelled;
         /// @dev How often the approval's own steps have raised the version of the terms.
         uint64 changes;
+        /// @dev The run that it last paid into. Kept only under a second approver.
+        uint24 run;
         mapping(uint256 group => uint256 bits) done;
     }
 
@@ -46,6 +48,9 @@ abstract contract State {
         eint[] itemised;
         /// @dev Unset if the reserves have not changed since the last funding.
         eint reserved;
+        /// @dev The parts that wait for a funding of several workers, and that those two leave out.
+        eint waitingRegular;
+        eint[] waitingItemised;
     }
 
     struct Move {
@@ -65,6 +70,10 @@ abstract contract State {
     }
 
     uint256 internal constant MAX_BATCH = 200;
+    /// @dev Anyone can finish a request, so one that its sender gave up on must not last.
+    uint256 internal constant REQUEST_LIFETIME = 1 hours;
+    /// @dev Of a profile or a note. A longer one could keep a worker from reading its payslips.
+    uint256 internal constant MAX_TEXT_SIZE = 1_024;
 
     // The roles, as bits. An officer decides, and a reader does not. Only whoever may read a value may
     // give a witness for it, since a false witness publishes the value.
@@ -147,8 +156,10 @@ abstract contract State {
     /// @dev Raised by every change of what the next funding would pay out.
     uint64 internal _duesVersion;
     uint32 internal _releases;
-    /// @dev The block of the latest `FundingRequested`, or 0 if the treasury has changed since.
+    /// @dev The block of the latest `FundingRequested`, or 0 if more than deposits has changed the treasury since.
     uint64 internal _requestedAt;
+    /// @dev When a funding was last requested or released, in Unix seconds.
+    uint40 internal _wantedAt;
     /// @dev See `Holds`.
     mapping(uint24 run => uint32 releases) internal _heldAt;
     /// @dev The approval that made the withdrawal which waits.
@@ -164,6 +175,10 @@ abstract contract State {
     mapping(eint check => address account) internal _claimants;
     /// @dev See `keyChangesOf`.
     mapping(address account => uint32) internal _keyChanges;
+    /// @dev The treasury of the latest `FundingRequested`.
+    eint internal _requestedOn;
+    /// @dev How many runs the firm had when it last hired a worker.
+    mapping(address account => uint24 runs) internal _hiredAfter;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;
@@ -176,6 +191,7 @@ abstract contract State {
     error NotEmployed(address account);
     error BatchOutOfRange(uint256 size);
     error LengthMismatch();
+    error TextTooLong();
     error StaleTerms();
     error StillMoving();
     error RepaymentDue(address account);
@@ -279,7 +295,7 @@ abstract contract State {
         if (value.isInitialized()) value.allowReadForever(reader);
     }
 
-    function _input(bytes calldata input, uint8 limbs, address sender) internal returns (eint) {
+    function _input(bytes memory input, uint8 limbs, address sender) internal returns (eint) {
         Program memory p;
         Term term = p.fromExternal(input, limbs);
         p.bindSenders(sender);

@@ -11,6 +11,7 @@ import {MICROS_PER_CENT, Withdrawal} from "./Types.sol";
 abstract contract Treasury is Backing, Idempotency {
     /// @dev Up to $2.8 trillion, in cents.
     uint8 internal constant TOTAL_LIMBS = 6;
+    uint8 internal constant MICROS_LIMBS = 8;
 
     event Deposited(eint treasury, bool isWhole);
     event Deducted(eint treasury);
@@ -45,8 +46,8 @@ abstract contract Treasury is Backing, Idempotency {
     }
 
     /// @notice Adds to the treasury all that was wrapped for this firm, and its latest 32 transfers.
-    /// @dev It makes a funding stale, so no stranger may. The first come as one plain number, and the
-    /// others are computed already, so nobody can put a backlog beneath the treasury.
+    /// @dev It makes a proof stale that is being prepared, so no stranger may. The first come as one plain
+    /// number, and the others are computed already, so nobody can put a backlog beneath the treasury.
     function takeDeposits() external only(INSIDERS) backed {
         (uint64 deposited, eint[] memory credits) = _token.take();
         if (deposited == 0 && credits.length == 0) return;
@@ -56,7 +57,8 @@ abstract contract Treasury is Backing, Idempotency {
         for (uint256 i; i < credits.length; ++i) {
             sum = p.add(sum, p.load(credits[i]));
         }
-        _setTreasury(p.runFor(sum));
+        // A funding that was requested before stays true.
+        _treasury = _keep(p.runFor(sum), _officers.reader);
         emit DepositsTaken(_treasury);
     }
 
@@ -67,16 +69,20 @@ abstract contract Treasury is Backing, Idempotency {
         approved
         backed
     {
-        _checkNotDone(address(this), idempotencyKey);
-        require(_withdrawal.to == address(0), WithdrawalWaiting(_withdrawal.idempotencyKey));
-        _checkPayee(to);
         Program memory p;
-        Term amount = _micros(p, idempotencyKey, cents);
-        _setTreasury(p.runFor(p.sub(p.add(p.load(_treasury), p.load(_withdrawal.amount)), amount)));
-        _withdrawal = Withdrawal(to, idempotencyKey, _keep(p.valueOf(amount), _officers.reader));
-        (_withdrawalApproval, _awaitsFunding) = (_approval, true);
-        ++_duesVersion;
-        emit WithdrawalRequested(to, _treasury);
+        _withdraw(p, idempotencyKey, to, _micros(p, idempotencyKey, cents));
+    }
+
+    /// @notice The same in micro-dollars, since anyone can send a firm a part of a cent.
+    function withdrawMicros(bytes32 idempotencyKey, address to, bytes calldata micros)
+        external
+        approved
+        backed
+    {
+        Program memory p;
+        Term amount = p.fromExternal(micros, MICROS_LIMBS);
+        p.bindSenders(Bindings.deposit(idempotencyKey));
+        _withdraw(p, idempotencyKey, to, amount);
     }
 
     /// @notice Returns the withdrawal that waits under this key to the treasury. Its key stays unused.
@@ -96,6 +102,17 @@ abstract contract Treasury is Backing, Idempotency {
     /// was used for another amount. The account of a deposit or a withdrawal is the firm.
     function doneAt(address account, bytes32 idempotencyKey) external view returns (uint64) {
         return _doneAt(account, idempotencyKey);
+    }
+
+    function _withdraw(Program memory p, bytes32 idempotencyKey, address to, Term amount) private {
+        _checkNotDone(address(this), idempotencyKey);
+        require(_withdrawal.to == address(0), WithdrawalWaiting(_withdrawal.idempotencyKey));
+        _checkPayee(to);
+        _setTreasury(p.runFor(p.sub(p.load(_treasury), amount)));
+        _withdrawal = Withdrawal(to, idempotencyKey, _keep(p.valueOf(amount), _officers.reader));
+        (_withdrawalApproval, _awaitsFunding) = (_approval, true);
+        ++_duesVersion;
+        emit WithdrawalRequested(to, _treasury);
     }
 
     function _micros(Program memory p, bytes32 idempotencyKey, bytes calldata cents)

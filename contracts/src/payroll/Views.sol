@@ -104,6 +104,14 @@ abstract contract Views is Sums {
         }
     }
 
+    /// @notice How many runs the firm had when it last hired each of these. Zero if 0.2.0 hired it.
+    function hiredAfter(address[] calldata accounts) external view returns (uint24[] memory runs) {
+        runs = new uint24[](accounts.length);
+        for (uint256 i; i < accounts.length; ++i) {
+            runs[i] = _hiredAfter[accounts[i]];
+        }
+    }
+
     function workerOf(address account) external view returns (Worker memory worker, eint salary) {
         (worker, salary) = (_workers[account], _salaryOf(account));
         (worker.owner, worker.reader) = (_ownerOf(account), _readerOf(account));

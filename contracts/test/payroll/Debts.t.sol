@@ -116,12 +116,15 @@ contract FirmDebtsTest is Office {
         _assertUnsettled(pending, Credit.StaleHeadroom.selector);
     }
 
-    function test_aRequestThatSettlesAfterAnUnprovedCutMakesNoNetPayNegativeAndErasesNothing()
-        public
-    {
+    function test_anUnprovedCutStopsARequestMakesNoNetPayNegativeAndErasesNothing() public {
         eint pending = _ask(_request(LIMIT, 0));
+        _evaluate();
+        uint256 snapshot = vm.snapshotState();
         _setSalary(42_000, 0);
+        _assertUnsettled(pending, Credit.LimitNotCovered.selector);
+        vm.revertToState(snapshot);
         _settle(pending);
+        _setSalary(42_000, 0);
         vm.assertEq(_netOf(1), 42_000 * NET_RATE);
         _do(_dismissal(ANN));
         vm.assertEq(_treasury(), -int256(42_000 + LIMIT) * 10_000);

@@ -2,8 +2,10 @@
 pragma solidity ^0.8.28;
 
 import {Backing} from "../../src/payroll/Backing.sol";
+import {Bindings} from "../../src/payroll/Bindings.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
-import {Officers} from "../../src/payroll/Types.sol";
+import {Officers, Period} from "../../src/payroll/Types.sol";
 import {Payees} from "../../src/payroll/Payees.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
@@ -23,6 +25,29 @@ contract FirmPayeesTest is BackedOffice {
         vm.assertEq(Tokens.credits(token, _payee(0)).length, 1);
         vm.assertEq(_tokens(_payee(0)), FEDERAL + 2 * int256(SALARY) * 1_000);
         vm.assertEq(uint256(firm.remittableAt(_payee(0))), 0);
+    }
+
+    function test_aShareBesideAPaymentOfZeroWaitsThoughItsFundingLooksLikeAnyOther() public {
+        _payInParts("lone", [uint256(123_400), 0], 123_400);
+        _payInParts("both", [uint256(100), 200], 0);
+        vm.assertEq(Tokens.credits(token, _payee(0)).length, 2);
+        vm.assertEq(_tokens(_payee(0)), 300 * 2_200);
+        _pay(0, ANN, 0);
+        _pay(0, BOB, 0);
+        _fund();
+        vm.assertEq(_tokens(_payee(0)), 123_700 * 2_200 + 2 * FEDERAL);
+        vm.assertEq(uint256(firm.remittableAt(_payee(0))), 0);
+    }
+
+    function test_noPartThatWaitsIsMoreThanWasWithheld() public {
+        _deposit(100_000e6);
+        _pay(0, ANN, 0);
+        bytes[] memory waiting = _one(_seal(1, 6, Bindings.firm()));
+        _fails(
+            BOSS,
+            _finalizing(firm.requestFundingInParts(firm.summary().treasury, _witnesses(), waiting)),
+            UNKNOWN_SIGNER
+        );
     }
 
     function test_noEmployerKeepsAShareBackOrRedirectsIt() public {
@@ -64,5 +89,16 @@ contract FirmPayeesTest is BackedOffice {
         _pay(1, ANN, 0);
         _fund();
         vm.assertEq(_tokens(_payee(0)), 2 * FEDERAL);
+    }
+
+    function _payInParts(bytes32 name, uint256[2] memory bonuses, uint256 waiting) private {
+        _deposit(100_000e6);
+        Period memory period = Period(NEW_YEAR, NEW_YEAR, name);
+        _pay(period, _bonus(period, ANN, bonuses[0]));
+        _pay(period, _bonus(period, BOB, bonuses[1]));
+        Fundings.Witness[] memory witnesses = _witnesses();
+        witnesses[1] = _witness(bonuses[0] + bonuses[1] - waiting, 6);
+        bytes[] memory parts = _one(_seal(waiting, 6, Bindings.firm()));
+        _send(_finalizing(firm.requestFundingInParts(firm.summary().treasury, witnesses, parts)));
     }
 }

@@ -13,6 +13,7 @@ import {Holds} from "../../src/payroll/Holds.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
+import {Reserves} from "../../src/payroll/Reserves.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {Secrets} from "../../src/payroll/Secrets.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
@@ -40,7 +41,9 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_onlyAnOfficerDecidesAnythingAlone() public {
-        bytes[5] memory calls = [
+        bytes[7] memory calls = [
+            abi.encodeCall(Holds.hold, (new uint24[](0))),
+            abi.encodeCall(Reserves.trimReserves, (new address[](0), new bytes[](0))),
             abi.encodeCall(Approvals.cancel, (0)),
             abi.encodeCall(Approvals.voidApprovals, ()),
             abi.encodeCall(Disclosures.revokeAccess, (OUTSIDER)),
@@ -57,6 +60,8 @@ contract FirmRolesTest is BackedOffice {
             Fundings.requestFunding, (firm.summary().treasury, _alone(_witness(0, 8)))
         );
         _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
+        call = bytes.concat(Fundings.requestFundingInParts.selector, new bytes(96));
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
         call = abi.encodeCall(Coverage.claimCover, (ANN, claim, _blank()));
         _assertRow(call, State.NotAnOfficer.selector, [true, false, true, true, false]);
         call = abi.encodeCall(Coverage.claimCover, (BOB, claim, _blank()));
@@ -64,7 +69,8 @@ contract FirmRolesTest is BackedOffice {
     }
 
     function test_anyInsiderTakesDepositsAndShowsTheReaderWhatItMayRead() public {
-        bytes[6] memory calls = [
+        bytes[7] memory calls = [
+            abi.encodeCall(Reserves.freeReserves, (_only(ANN))),
             abi.encodeCall(Treasury.takeDeposits, ()),
             abi.encodeCall(Treasury.showWithdrawal, ()),
             abi.encodeCall(Staffing.showTerms, (_only(BOB))),
@@ -87,7 +93,7 @@ contract FirmRolesTest is BackedOffice {
 
     /// @dev Arguments that are all zeros decode as empty ones.
     function test_nobodyChangesTheFirmAlone() public {
-        bytes4[23] memory calls = [
+        bytes4[24] memory calls = [
             Staffing.hire.selector,
             Staffing.setTerms.selector,
             Staffing.dismiss.selector,
@@ -100,6 +106,7 @@ contract FirmRolesTest is BackedOffice {
             Treasury.deposit.selector,
             Treasury.deduct.selector,
             Treasury.withdraw.selector,
+            Treasury.withdrawMicros.selector,
             Founding.setRates.selector,
             Founding.setPayees.selector,
             Founding.adoptToken.selector,

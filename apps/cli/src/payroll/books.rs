@@ -51,7 +51,7 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
         None => None,
     };
     // Totals take long to open, and more of the period may have landed since. The runs are read last, so they show it.
-    let workers_unpaid = firm.unpaid(&found.period).await?.len();
+    let unpaid = firm.unpaid(&found.period).await?;
     let mut now = firm.runs().await?;
     now.retain(|(_, run)| PayPeriod::of(run).is_same(&found.period));
     let is_unseen = |(number, run): &(u32, Run)| {
@@ -61,7 +61,8 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
         run,
         period: found.period,
         workers_paid,
-        workers_unpaid,
+        workers_unpaid: unpaid.missed.len(),
+        workers_hired_since: unpaid.hired_since.len(),
         workers_paid_since: now.iter().map(|(_, it)| it.payments).sum::<u32>().saturating_sub(workers_paid),
         is_due: books.iter().any(|it| it.is_due),
         is_outdated: books.len() < now.len()

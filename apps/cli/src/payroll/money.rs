@@ -99,20 +99,20 @@ impl Office<'_> {
         self.output.result(&Done::of_deposit(cents, false, when))
     }
 
-    pub async fn withdraw(&self, cents: Cents, to: Option<Address>, reference: &str) -> Result<()> {
+    pub async fn withdraw(&self, amount: Micros, to: Option<Address>, reference: &str) -> Result<()> {
         self.require_token()?;
         self.host.wait_for_earlier().await?;
-        if cents == Cents(0) {
+        if amount == Micros(0) {
             return self.call_off().await;
         }
         let (to, replaces) =
             (to.unwrap_or(self.firm().employers_purse().await?), self.firm().due().await?.withdrawal);
-        let when = self.pay_out(Withdrawal { cents, to, reference: reference.into(), replaces }).await?;
+        let when = self.pay_out(Withdrawal { amount, to, reference: reference.into(), replaces }).await?;
         let done = match when {
             None => return Ok(()),
-            Some(When::Now) => format!("{cents} went to {to}, in the firm's token."),
+            Some(When::Now) => format!("{amount} went to {to}, in the firm's token."),
             Some(When::Before) => {
-                format!("{cents} went to {to} before, and nothing was sent now. {HOW_TO_REPEAT}")
+                format!("{amount} went to {to} before, and nothing was sent now. {HOW_TO_REPEAT}")
             }
         };
         self.output.result(&Done { done, when })
@@ -145,8 +145,7 @@ impl Office<'_> {
                 return Err(Exit::Refused
                     .because("nothing was sent: the payments that are due must be released first"));
             }
-            if self.employer.has_deposits().await?
-                && self.employer.funds().await?.free() < withdrawal.cents.into()
+            if self.employer.has_deposits().await? && self.employer.funds().await?.free() < withdrawal.amount
             {
                 self.take_deposits_for(None).await?;
             }

@@ -80,8 +80,10 @@ pub struct Totals {
     pub run: u32,
     pub period: PayPeriod,
     pub workers_paid: u32,
-    /// The present staff who lack pay for these days.
+    /// The present staff who lack pay for these days, but for the next.
     pub workers_unpaid: usize,
+    /// Those who lack it, and were hired after the period's latest run began.
+    pub workers_hired_since: usize,
     /// Those who were paid after these figures were read, or an auditor's copy was made.
     pub workers_paid_since: u32,
     pub is_due: bool,
@@ -103,6 +105,7 @@ impl Totals {
             period: books.period,
             workers_paid: books.payments,
             workers_unpaid: 0,
+            workers_hired_since: 0,
             workers_paid_since: 0,
             is_due: books.is_due,
             is_outdated: books.is_outdated,
@@ -166,7 +169,7 @@ impl Summary {
             latest_period,
             paid_in_latest_run: runs.iter().map(|(_, run)| run.payments).sum(),
             unpaid_in_latest_run: match latest_period {
-                Some(period) => firm.unpaid(&period).await?.len(),
+                Some(period) => firm.unpaid(&period).await?.missed.len(),
                 None => 0,
             },
             has_payments_due: !due.runs.is_empty(),
@@ -253,6 +256,9 @@ impl fmt::Display for Totals {
         write_row(f, "Workers paid", [self.workers_paid])?;
         if self.workers_unpaid != 0 {
             write_row(f, "Staff NOT paid", [self.workers_unpaid])?;
+        }
+        if self.workers_hired_since != 0 {
+            write_row(f, "Hired after it", [self.workers_hired_since])?;
         }
         write_lines(f, &[self.amounts])?;
         write_row(f, "Treasury after it", [self.treasury])?;

@@ -39,8 +39,8 @@ impl<H: Host> Employer<H> {
 
     /// Fails unless so much can be paid or withdrawn.
     pub async fn check_funds(&self, asked: Cents) -> Result<(), Error> {
-        let funds = self.funds().await?;
-        if Micros::from(asked) <= funds.free() { Ok(()) } else { Err(Error::OverTreasury { asked, funds }) }
+        let (asked, funds) = (Micros::from(asked), self.funds().await?);
+        if asked <= funds.free() { Ok(()) } else { Err(Error::OverTreasury { asked, funds }) }
     }
 
     /// A run's books.

@@ -5,7 +5,7 @@ use alloy_sol_types::SolCall;
 use futures::future::try_join_all;
 use veilpay_payroll_rules::Micros;
 
-use super::Employer;
+use super::{Employer, payees::Remittance};
 use crate::{
     Due, Error, Host, Opening,
     abi::{Contract, Contract::ContractErrors as Refusal, Fundings::Witness, Run, Views::Summary},
@@ -17,9 +17,12 @@ use crate::{
 const GROSS: usize = 0;
 /// Where an itemised run's books have each payee's line.
 const PAYEE_LINES: [usize; 6] = [1, 2, 3, 4, 7, 8];
+/// The last lines are garnishments and other deductions, which never wait.
+const NEVER_WAITING: usize = 2;
 
 impl<H: Host> Employer<H> {
     /// Proves that the treasury covers all that is due, which is then paid and can no longer be reversed. No prompt.
+    /// Unlike [`release`](Self::release), it takes it that no payment is zero.
     pub async fn fund(&self) -> Result<(), Error> {
         self.fund_as_of(&self.firm.summary().await?).await
     }
@@ -39,7 +42,9 @@ impl<H: Host> Employer<H> {
         if is_done(summary) {
             return Ok(());
         }
-        match async { self.finalize_funding(self.request_funding(summary).await?).await }.await {
+        match async { self.finalize_funding(self.request_funding(summary, Remittance::ByCount).await?).await }
+            .await
+        {
             // Another clerk has funded the same runs. Any other change is not for this call to make final.
             Err(Error::Refused(Refusal::StaleTreasury(_))) if is_done(&self.firm.summary().await?) => Ok(()),
             outcome => outcome,
@@ -47,7 +52,11 @@ impl<H: Host> Employer<H> {
     }
 
     /// Gives the checks, which are zero if the treasury covers all that is due.
-    pub(super) async fn request_funding(&self, summary: &Summary) -> Result<Vec<B256>, Error> {
+    pub(super) async fn request_funding(
+        &self,
+        summary: &Summary,
+        remittance: Remittance,
+    ) -> Result<Vec<B256>, Error> {
         let (firm, basis) = (&self.firm, summary.treasury);
         let open = async |handle: B256| match handle.is_zero() {
             true => Ok(Sum::new(handle, &[])),
@@ -60,10 +69,25 @@ impl<H: Host> Employer<H> {
             return Err(Error::TreasuryShort(Micros(-free.value())));
         }
         let reserved = reserved.has_grown().then_some((reserved, Unit::Micros));
-        let shown = [(free, Unit::Micros)].into_iter().chain(due).chain(reserved);
-        let witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
+        let shown = [(free, Unit::Micros)].into_iter().chain(due.clone()).chain(reserved);
+        let mut witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
 
-        let logs = firm.send(Contract::requestFundingCall { basis, witnesses }).await?;
+        let logs = if remittance == Remittance::ByCount || firm.dues().await?.is_none() {
+            firm.send(Contract::requestFundingCall { basis, witnesses }).await?
+        } else {
+            // Of each sum's two parts, one is zero. So the carries are the same either way.
+            let parts = if due.len() < PAYEE_LINES.len() { &due } else { &due[..due.len() - NEVER_WAITING] };
+            let mut waiting = firm
+                .encrypt(bindings::firm(), Vec::from_iter(parts.iter().map(|(_, unit)| (0, unit.limbs()))))
+                .await?;
+            if remittance == Remittance::Later {
+                waiting
+                    .iter_mut()
+                    .zip(&mut witnesses[1..])
+                    .for_each(|(zero, it)| std::mem::swap(zero, &mut it.value));
+            }
+            firm.send(Contract::requestFundingInPartsCall { basis, witnesses, waiting }).await?
+        };
         let requested = events::<Contract::FundingRequested>(firm.address(), &logs).next();
         Ok(requested.ok_or(Error::NotAFirm(firm.address()))?.checks)
     }

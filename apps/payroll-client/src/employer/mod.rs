@@ -4,17 +4,21 @@
 //! officer, and then sent. Preparing follows from the job, the final state and a seed alone, so a second approver
 //! checks the ciphertexts against its own file by making them again.
 
+mod adoption;
 mod batching;
 mod books;
 mod checks;
+mod covers;
 mod funding;
 mod keyring;
 mod money;
 mod outsiders;
+mod payees;
 mod paying;
 mod proposals;
 mod register;
 mod releasing;
+mod reserves;
 mod reviews;
 mod steps;
 mod submitting;
@@ -24,7 +28,7 @@ mod years;
 
 use std::{cell::Cell, collections::BTreeSet};
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, Log};
 use alloy_sol_types::SolCall;
 use futures::{StreamExt, stream};
 use veilpay_payroll_rules::sheet::{Row, SheetError};
@@ -36,7 +40,7 @@ pub use self::{
 };
 use crate::{
     Error, Firm, Founding, Host, HostError, Intent, Job, Message, Names, Prepared, Progress, Proposal,
-    abi::Contract,
+    abi::{Contract, Contract::ContractErrors as Refusal},
     approval::Tree,
     bindings::Digest,
     firm::{VALIDITY_S, events},
@@ -186,15 +190,28 @@ impl<H: Host> Employer<H> {
         report: impl Fn(Progress),
     ) -> Result<Sent, Error> {
         report(Progress { done: 0, total: prepared.steps() });
+        let is_newly_held = match job {
+            Job::Pay(payday) if payday.is_held => self.hold(payday).await?,
+            _ => false,
+        };
         let mut sent = match prepared.steps() {
             0 => Sent::default(),
             _ => self.sign_and_send(job, prepared, report).await?,
         };
-        if let Job::Pay(payday) = job {
-            sent.confirmed =
-                self.confirm(payday, self.digests_in(payday, prepared)?, prepared.steps()).await?;
+        match job {
+            Job::Pay(payday) => {
+                sent.confirmed =
+                    self.confirm(payday, self.digests_in(payday, prepared)?, prepared.steps()).await?;
+                // Another clerk may have made some of the payments meanwhile, with no hold.
+                if payday.is_held && prepared.steps() != 0 && sent.payments != payday.rows.len() {
+                    self.hold(payday).await.map_err(|it| it.after(prepared.steps()))?;
+                }
+            }
+            Job::SetTerms(_) => self.trim_reserves().await.map_err(|it| it.after(prepared.steps()))?,
+            Job::AdoptToken(_) => self.confirm_adoption().await?,
+            _ => {}
         }
-        if sent.steps != 0 && !prepared.proposal.countersignature.is_empty() {
+        if is_newly_held || sent.steps != 0 && !prepared.proposal.countersignature.is_empty() {
             // The job is done in any case, and an approver who finds no proof is told so.
             let _ = self.leave_proof().await;
         }
@@ -218,9 +235,14 @@ impl<H: Host> Employer<H> {
         }
         let signature = self.firm.host.sign(officers.employer, &self.message(&prepared.proposal)).await?;
         if let Job::Pay(payday) = job {
-            self.cover_debts(payday, prepared).await?;
+            self.cover_debts(payday, prepared, None).await?;
         }
-        self.send_steps(prepared, [signature, countersignature], report).await
+        let is_alone = countersignature.is_empty();
+        match self.send_steps(job, prepared, [signature, countersignature], report).await {
+            // A proposal is meant to stand for days, and its officers have its file to cancel it with.
+            Err(error) if is_alone => Err(self.take_back(prepared, error).await),
+            sent => sent,
+        }
     }
 
     /// Voids whatever of a proposal is not sent yet, and calls off its withdrawal if that is not paid out yet.
@@ -291,19 +313,14 @@ impl<H: Host> Employer<H> {
     /// After a failure no more steps are sent, and those on their way are awaited, so none lands after the error.
     async fn send_steps(
         &self,
+        job: &Job,
         prepared: &Prepared,
         signatures: [Bytes; 2],
         report: impl Fn(Progress),
     ) -> Result<Sent, Error> {
         let mut sent = Sent::default();
-        let (host, firm, has_failed) = (&self.firm.host, self.firm.address(), Cell::new(false));
-        let send = async |(data, gas): (Bytes, Option<u64>)| match host.send(firm, data.clone(), gas).await {
-            // The formula allows for no hint that has gone stale.
-            Err(HostError::Reverted(reason)) if reason.is_empty() && gas.is_some() => {
-                host.send(firm, data, None).await
-            }
-            sent => sent,
-        };
+        let (firm, has_failed) = (self.firm.address(), Cell::new(false));
+        let send = |(data, gas)| self.send_step(job, prepared, data, gas);
         // A stage begins only once all of the one before it is final.
         let [of_firm, of_workers] = prepared.renewals;
         let stages = [(0, of_firm), (of_firm, of_workers), (of_firm + of_workers, usize::MAX)];
@@ -323,7 +340,7 @@ impl<H: Host> Employer<H> {
                     progress.done += 1;
                     report(progress);
                 }
-                Err(error) if failure.is_none() || matches!(error, HostError::Unknown(_)) => {
+                Err(error) if failure.is_none() || matches!(error, Error::Host(HostError::Unknown(_))) => {
                     failure = Some(error)
                 }
                 Err(_) => {}
@@ -332,8 +349,36 @@ impl<H: Host> Employer<H> {
         }
         match failure {
             None => Ok(sent),
-            Some(error) if progress.done == 0 => Err(error.into()),
-            Some(error) => Err(Error::Stopped { progress, cause: Box::new(error.into()) }),
+            Some(error) if progress.done == 0 => Err(error),
+            Some(error) => Err(Error::Stopped { progress, cause: error.into() }),
+        }
+    }
+
+    async fn send_step(
+        &self,
+        job: &Job,
+        prepared: &Prepared,
+        data: Bytes,
+        mut gas: Option<u64>,
+    ) -> Result<Vec<Log>, Error> {
+        let mut covered = BTreeSet::new();
+        loop {
+            match (
+                self.firm.host.send(self.firm.address(), data.clone(), gas).await.map_err(Error::from),
+                job,
+            ) {
+                // The formula allows for no hint that has gone stale.
+                (Err(Error::Host(HostError::Reverted(reason))), _) if reason.is_empty() && gas.is_some() => {
+                    gas = None
+                }
+                // An advance came first. A cover holds for ever, so each worker can cause this once.
+                (Err(Error::Refused(Refusal::CoverMissing(it))), Job::Pay(payday))
+                    if covered.insert(it.account) =>
+                {
+                    self.cover_debts(payday, prepared, Some(it.account)).await?
+                }
+                (sent, _) => return sent,
+            }
         }
     }
 

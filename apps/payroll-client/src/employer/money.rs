@@ -8,18 +8,15 @@ use veilpay_payroll_rules::{Cents, Micros};
 
 use super::Employer;
 use crate::{
-    Backing, Error, Host, Proposal, Step, Waiting, Withdrawal,
+    Error, Host, Proposal, Step, Waiting, Withdrawal,
     abi::{Contract, Contract::ContractErrors as Refusal},
     bindings,
     lineage::Lineage,
     secret::Secret,
 };
 
-/// As in `Founding.sol`.
-const RESERVES_PER_CALL: u32 = 100;
-// No estimate would do, since a step's members depend on the order. `Adoption.t.sol` holds these.
-const ADOPTION_GAS: u64 = 1_200_000;
-const RESERVE_GAS: u64 = 120_000;
+/// As in `Treasury.sol`.
+const MICROS_LIMBS: u8 = 8;
 
 impl<H: Host> Employer<H> {
     /// Whether anyone has sent the firm tokens that are not in its treasury yet.
@@ -33,9 +30,14 @@ impl<H: Host> Employer<H> {
         if !self.has_deposits().await? {
             return Ok(());
         }
+        self.send_as_insider(Contract::takeDepositsCall {}).await
+    }
+
+    /// Makes a call that the reader may make too.
+    pub(super) async fn send_as_insider(&self, call: impl SolCall) -> Result<(), Error> {
         match self.firm.host.sender() == self.reader().await? {
-            true => self.firm.send(Contract::takeDepositsCall {}).await.map(drop),
-            false => self.send_as_officer(Contract::takeDepositsCall {}).await,
+            true => self.firm.send(call).await.map(drop),
+            false => self.send_as_officer(call).await,
         }
     }
 
@@ -91,29 +93,12 @@ impl<H: Host> Employer<H> {
 
     /// The one that it calls off comes back to the treasury first.
     pub(super) async fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Result<(), Error> {
-        let (asked, funds) = (withdrawal.cents, self.funds().await?);
-        let is_covered = Micros::from(asked).0 <= funds.free().0 + funds.withdrawing.unwrap_or_default().0;
+        let (asked, funds) = (withdrawal.amount, self.funds().await?);
+        let is_covered = asked.0 <= funds.free().0 + funds.withdrawing.unwrap_or_default().0;
         match is_covered || self.is_requested(self.key_of(withdrawal).await?).await? {
             true => Ok(()),
             false => Err(Error::OverTreasury { asked, funds }),
         }
-    }
-
-    /// The steps are all alike, and each takes the next members.
-    pub(super) async fn adoption_steps(
-        &self,
-        Backing { token, payees }: Backing,
-    ) -> Result<Vec<Step>, Error> {
-        let now = self.firm.summary().await?;
-        let members = if now.token == token { now.unreserved } else { now.members.to::<u32>().max(1) };
-        let gas = Some(ADOPTION_GAS + RESERVE_GAS * u64::from(members.min(RESERVES_PER_CALL)));
-        let step = |_| Step::of(Contract::adoptTokenCall { token, payees }, gas);
-        let mut steps: Vec<_> = (0..members.div_ceil(RESERVES_PER_CALL)).map(step).collect();
-        // Only the first `adoptToken` takes the payees.
-        if now.token == token && self.firm.view(Contract::payeesCall {}).await? != payees {
-            steps.push(Step::of(Contract::setPayeesCall { next: payees }, None));
-        }
-        Ok(steps)
     }
 
     pub(super) async fn withdrawal_steps(
@@ -125,10 +110,20 @@ impl<H: Host> Employer<H> {
         if self.is_requested(key).await? {
             return Ok(Vec::new());
         }
-        let value = (withdrawal.cents.within(Step::DEPOSIT_LIMBS)?.0, Step::DEPOSIT_LIMBS);
-        let cents = self.seal(on, bindings::deposit(key), [value]).await?.remove(0);
-        let mut step =
-            Step::of(Contract::withdrawCall { idempotencyKey: key, to: withdrawal.to, cents }, None);
+        let (to, micros) = (withdrawal.to, u64::try_from(withdrawal.amount.0).map_err(|_| Error::TooLarge)?);
+        let seal =
+            async |value| self.seal(on, bindings::deposit(key), [value]).await.map(|mut it| it.remove(0));
+        let mut step = match (withdrawal.in_cents(), self.firm.dues().await?) {
+            // The code of 0.2.0 takes only cents.
+            ((cents, 0), None) => {
+                let cents = seal((cents.within(Step::DEPOSIT_LIMBS)?.0, Step::DEPOSIT_LIMBS)).await?;
+                Step::of(Contract::withdrawCall { idempotencyKey: key, to, cents }, None)
+            }
+            _ => {
+                let micros = seal((micros, MICROS_LIMBS)).await?;
+                Step::of(Contract::withdrawMicrosCall { idempotencyKey: key, to, micros }, None)
+            }
+        };
         if self.firm.due().await?.withdrawal != withdrawal.replaces {
             return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
         }
@@ -172,9 +167,18 @@ impl<H: Host> Employer<H> {
 impl Withdrawal {
     /// Its second half stands for the recipient too, so that the contract refuses another under the same reference.
     fn key(&self, secret: Secret) -> B256 {
-        let mut key = secret.idempotency_key("withdraw", self.cents, &self.reference);
-        let whole = keccak256([key.as_slice(), self.to.as_slice()].concat());
+        let (cents, rest) = self.in_cents();
+        let mut key = secret.idempotency_key("withdraw", cents, &self.reference);
+        // Whole cents keep the keys that 0.2.0 gave them.
+        let rest = if rest == 0 { String::new() } else { rest.to_string() };
+        let whole = keccak256([key.as_slice(), self.to.as_slice(), rest.as_bytes()].concat());
         key[16..].copy_from_slice(&whole[16..]);
         key
+    }
+
+    /// With the micro-dollars that are left over.
+    fn in_cents(&self) -> (Cents, i128) {
+        let (Micros(amount), Micros(cent)) = (self.amount, Cents(1).into());
+        (Cents((amount / cent) as u64), amount % cent)
     }
 }

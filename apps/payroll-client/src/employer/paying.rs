@@ -3,20 +3,18 @@
 //! The contract skips whoever has pay for the period, whatever that pay was. So it is checked here that each such
 //! worker got just what its row says, before anything is sent and again afterwards.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use alloy_primitives::{Address, Bytes};
-use alloy_sol_types::SolCall;
+use alloy_primitives::Address;
 use serde::Serialize;
-use veilpay_payroll_rules::{Rate, sheet::SheetError};
+use veilpay_payroll_rules::sheet::SheetError;
 
 use super::{Employer, refuse};
 use crate::{
-    Amounts, Error, Host, Job, Payday, Prepared, Progress,
+    Error, Host, Job, Payday, Prepared, Progress,
     abi::{Contract, Contract::ContractErrors as Refusal, Views::Standing},
     bindings::{self, Digest},
-    cover::Claim,
-    firm::{VALIDITY_S, in_parallel},
+    firm::VALIDITY_S,
 };
 
 /// How many of a file's workers were still to be paid, and how many had been before.
@@ -54,7 +52,7 @@ impl<H: Host> Employer<H> {
 
     pub(super) fn digests_in(&self, payday: &Payday, prepared: &Prepared) -> Result<BTreeSet<Digest>, Error> {
         let (network, period) = (self.firm.host.network(), payday.period.encode()?);
-        let digests = inputs_in(prepared).into_iter().map(|(account, inputs)| {
+        let digests = prepared.inputs().into_iter().map(|(account, inputs)| {
             let handle = |input| {
                 bindings::handle(&network, self.firm.address(), bindings::pay(&period, account), input)
             };
@@ -74,13 +72,11 @@ impl<H: Host> Employer<H> {
             let accounts = self.accounts(&payday.rows).await?;
             self.compare(payday, &accounts, &mut known, |_| Some("had its payment reversed".into())).await
         };
-        let progress = Progress { done: steps, total: steps };
         match comparison.await {
             Ok(Ok(())) => Ok(known),
             Ok(Err(lines)) if steps == 0 => Err(Error::Lines(lines)),
             Ok(Err(lines)) => Err(Error::NotAsInFile(lines)),
-            Err(cause) if steps == 0 => Err(cause),
-            Err(cause) => Err(Error::Stopped { progress, cause: cause.into() }),
+            Err(cause) => Err(cause.after(steps)),
         }
     }
 
@@ -118,51 +114,4 @@ impl<H: Host> Employer<H> {
         own.extend(standings.iter().map(|it| it.entry.inputs).filter(|_| verdict.is_ok()));
         Ok(verdict)
     }
-
-    /// Proves what each payment to a worker in debt covers, unless that is known, as it is after an ordinary advance.
-    pub(super) async fn cover_debts(&self, payday: &Payday, prepared: &Prepared) -> Result<(), Error> {
-        let (firm, inputs, period) = (&self.firm, inputs_in(prepared), payday.period.encode()?);
-        let (summary, accounts) = (firm.summary().await?, self.accounts(&payday.rows).await?);
-        let mut debtors: Vec<_> =
-            firm.workers(&accounts).await?.into_iter().zip(accounts).zip(&payday.rows).collect();
-        debtors.retain(|((it, account), _)| it.worker.advances != 0 && inputs.contains_key(account));
-        let terms = debtors
-            .iter()
-            .flat_map(|((it, account), _)| [(*account, it.salary), (*account, it.worker.drawnUnder)]);
-        let cents = self.open_terms(terms).await?;
-
-        let claims = debtors.iter().filter_map(|&((ref it, account), row)| {
-            let limit = (it.worker.drawnUnder, cents[&it.worker.drawnUnder]);
-            Some(match row.value.amounts {
-                Amounts::Bonus(_) if payday.period.off_cycle.is_some() => return None,
-                Amounts::Bonus(_) => Claim {
-                    account,
-                    pay: (it.salary, cents[&it.salary]),
-                    limit,
-                    net_rate: summary.rates.net(),
-                    net: None,
-                },
-                Amounts::Items(items) => {
-                    let (net, sender) = (inputs[&account][0].clone(), bindings::pay(&period, account));
-                    let pay =
-                        (bindings::handle(&firm.host.network(), firm.address(), sender, &net), items.net);
-                    Claim { account, pay, limit, net_rate: Rate::WHOLE.0, net: Some((net, period.clone())) }
-                }
-            })
-        });
-        in_parallel(claims.map(|claim| firm.prove(claim, firm.host.sender(), bindings::firm())))
-            .await
-            .map(drop)
-    }
-}
-
-/// `pay` and `payHeld` take the same arguments.
-fn inputs_in(prepared: &Prepared) -> BTreeMap<Address, Vec<Bytes>> {
-    let calls = prepared
-        .steps
-        .iter()
-        .skip(prepared.renewals.iter().sum())
-        .flat_map(|step| &step.calls)
-        .flat_map(|it| Contract::payCall::abi_decode_raw(&it[4..]));
-    calls.flat_map(|call| call.payments).map(|payment| (payment.account, payment.inputs)).collect()
 }

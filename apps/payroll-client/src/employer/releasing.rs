@@ -1,5 +1,6 @@
 //! Deciding what may be paid for good. A funding covers all that is due, so it must end no hold unasked.
 
+use alloy_primitives::aliases::U24;
 use alloy_sol_types::SolEvent;
 
 use super::{Employer, Sent};
@@ -14,6 +15,8 @@ struct Position {
     due: Due,
     /// Some of them are due.
     is_due: bool,
+    /// Those of their runs that the next funding would pay.
+    unheld: Vec<U24>,
     /// Why paying them would also pay what must wait.
     obstacle: Option<Error>,
 }
@@ -23,9 +26,7 @@ impl<H: Host> Employer<H> {
     pub async fn release(&self, seen: &Due) -> Result<(), Error> {
         let firm = &self.firm;
         let is_approver = firm.summary().await?.officers.approver == firm.host.actor();
-        if !is_approver {
-            self.take_deposits().await?;
-        }
+        self.take_deposits().await?;
         // Read first, so that the contract refuses this version after any change that the comparison misses.
         let dues = firm.dues().await?;
         let (due, summary) = firm.due_and_summary().await?;
@@ -33,11 +34,11 @@ impl<H: Host> Employer<H> {
             return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
         }
         if summary.fundedRuns == summary.runs && !summary.awaitsFunding {
-            return Ok(());
+            return self.free_reserves().await;
         }
         // The proof comes first, so that a treasury which is short leaves the holds as they are.
         let checks = match (is_approver, dues.as_ref().map_or(0, |it| it.requestedAt)) {
-            (false, _) => self.request_funding(&summary).await?,
+            (false, _) => self.request_funding(&summary, self.remittance(&summary).await?).await?,
             (true, 0) => return Err(Error::NoProofOfFunds),
             (true, block) => {
                 let topics = vec![Some(Contract::FundingRequested::SIGNATURE_HASH)];
@@ -47,10 +48,25 @@ impl<H: Host> Employer<H> {
                 requests.last().ok_or(Error::NoProofOfFunds)?.checks
             }
         };
-        if let Some(dues) = dues.filter(|it| !it.heldRuns.is_empty()) {
+        // The proof that an approver was left may be days old, and a release renews it.
+        if let Some(dues) = dues.filter(|it| is_approver || !it.heldRuns.is_empty()) {
             self.send_as_officer(Contract::releaseCall { version: dues.version }).await?;
         }
-        self.finalize_funding(checks).await
+        self.finalize_funding(checks).await?;
+        if !summary.reserved.is_zero() {
+            // All is paid whatever becomes of this, and the next release makes up for it.
+            let _ = self.free_reserves().await;
+        }
+        Ok(())
+    }
+
+    /// Holds those of a file's payments that were made without a hold, and are still due. Says whether there were any.
+    pub(super) async fn hold(&self, payday: &Payday) -> Result<bool, Error> {
+        let runs = self.position(payday).await?.unheld;
+        if runs.is_empty() {
+            return Ok(false);
+        }
+        self.send_as_officer(Contract::holdCall { runs }).await.map(|()| true)
     }
 
     /// Fails if a file that is not held could not be paid for good without paying something else.
@@ -60,7 +76,7 @@ impl<H: Host> Employer<H> {
 
     /// Pays a file that was sent for good, unless it is held. Says whether all of it is paid, and just as it says.
     pub async fn release_file(&self, payday: &Payday, sent: &Sent) -> Result<bool, Error> {
-        let Position { due, is_due, obstacle } = self.position(payday).await?;
+        let Position { due, is_due, obstacle, .. } = self.position(payday).await?;
         // After that look, since a release names only what it saw.
         self.confirm(payday, sent.confirmed.clone(), sent.steps).await?;
         if !is_due || payday.is_held {
@@ -86,26 +102,33 @@ impl<H: Host> Employer<H> {
         }
         match self.firm.dues().await? {
             Some(dues) if dues.requestedAt == 0 && !dues.heldRuns.is_empty() => {
-                self.request_funding(&summary).await.map(drop)
+                self.request_funding(&summary, self.remittance(&summary).await?).await.map(drop)
             }
             _ => Ok(()),
         }
     }
 
+    /// Whether any of a file's payments is made, and not paid yet.
+    pub(super) async fn is_due(&self, payday: &Payday) -> Result<bool, Error> {
+        Ok(self.position(payday).await?.is_due)
+    }
+
     async fn position(&self, payday: &Payday) -> Result<Position, Error> {
         let due = self.firm.due().await?;
         if due.runs.is_empty() {
-            return Ok(Position { due, is_due: false, obstacle: None });
+            return Ok(Position { due, is_due: false, unheld: Vec::new(), obstacle: None });
         }
         let held = self.firm.dues().await?.map(|it| it.heldRuns);
         let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
         let own = |run: u32| standings.iter().filter(|it| it.entry.run.to::<u32>() == run).count();
+        let is_held = |run: u32| held.as_ref().is_none_or(|held| held.contains(&U24::from(run)));
+        let unheld = due.runs.iter().filter(|it| own(it.run) != 0 && !is_held(it.run));
+        let unheld = unheld.map(|it| U24::from(it.run)).collect();
         let obstacle = due.runs.iter().find(|it| {
-            let is_held = held.as_ref().is_none_or(|held| held.iter().any(|run| run.to::<u32>() == it.run));
-            !it.period.is_same(&payday.period) || is_held && own(it.run) < it.payments as usize
+            !it.period.is_same(&payday.period) || is_held(it.run) && own(it.run) < it.payments as usize
         });
         let (obstacle, is_due) =
             (obstacle.map(|it| Error::OthersDue(it.period)), due.runs.iter().any(|it| own(it.run) != 0));
-        Ok(Position { due, is_due, obstacle })
+        Ok(Position { due, is_due, unheld, obstacle })
     }
 }

@@ -170,7 +170,10 @@ impl<H: Host> Employer<H> {
     }
 
     /// The salary that each of these payments includes, if any.
-    async fn salaries_in(&self, mut paid: Vec<(Address, &Standing)>) -> Result<Vec<(Address, B256)>, Error> {
+    pub(super) async fn salaries_in(
+        &self,
+        mut paid: Vec<(Address, &Standing)>,
+    ) -> Result<Vec<(Address, B256)>, Error> {
         paid.retain(|(_, it)| it.entry.salary != 0);
         let calls =
             paid.iter().map(|&(account, it)| Contract::salaryAtCall { account, number: it.entry.salary });

@@ -190,6 +190,7 @@ impl<H: Host> Employer<H> {
             Ok((Staffing::Terms { account, salary, limit }, profile))
         }));
         let sealed = sealed.await?;
+        let ended = if is_hire { BTreeSet::new() } else { self.credit_to_end(changes).await? };
 
         let batching = if sealed.iter().any(|(_, profile)| profile.is_some()) {
             TERMS_AND_PROFILE
@@ -207,6 +208,11 @@ impl<H: Host> Employer<H> {
             let profiles: Vec<_> = batch.iter().filter_map(|(_, profile)| profile.clone()).collect();
             step.calls.extend(
                 (!profiles.is_empty()).then(|| Contract::setProfilesCall { profiles }.abi_encode().into()),
+            );
+            let accounts =
+                Vec::from_iter(batch.iter().map(|it| it.0.account).filter(|it| ended.contains(it)));
+            step.calls.extend(
+                (!accounts.is_empty()).then(|| Contract::endCreditCall { accounts }.abi_encode().into()),
             );
             step
         };
@@ -235,15 +241,20 @@ impl<H: Host> Employer<H> {
             payments.await?.into_iter().partition(|it| it.inputs.len() == 1);
 
         // Until the network has released holds, only clients keep them.
-        let (is_held, mut steps) = (payday.is_held && self.firm.dues().await?.is_some(), Vec::new());
+        let (is_released, mut steps) = (self.firm.dues().await?.is_some(), Vec::new());
         let of_regular = if has_credit { WITH_CREDIT } else { REGULAR };
         for (payments, is_itemised, batching) in [(regular, false, of_regular), (itemised, true, ITEMISED)] {
             let step =
                 |batch: &[Payment]| Step::pay(period.clone(), is_itemised, payday.label, batch.to_vec());
-            let sized = |batch: &[Payment]| Step { gas: batching.gas(batch.len()), ..step(batch) };
+            let sized = |batch: &[Payment]| {
+                let check =
+                    (is_itemised && has_credit && is_released).then(|| self.cover_check(&period, batch));
+                let step = if payday.is_held && is_released { step(batch).held() } else { step(batch) };
+                Step { calls: check.into_iter().chain(step.calls).collect(), gas: batching.gas(batch.len()) }
+            };
             steps.extend(payments.chunks(batching.within(on.step_gas)).map(sized));
         }
-        Ok(if is_held { steps.into_iter().map(Step::held).collect() } else { steps })
+        Ok(steps)
     }
 
     async fn reversal_steps(

@@ -2,7 +2,7 @@
 
 use super::{Employer, Sent};
 use crate::{
-    Error, Host, Job, Prepared, Progress, Proposal, ProposalFile,
+    Error, Host, HostError, Job, Prepared, Progress, Proposal, ProposalFile,
     abi::{Contract, Contract::ContractErrors as Refusal},
     firm::VALIDITY_S,
 };
@@ -34,6 +34,7 @@ impl<H: Host> Employer<H> {
             Some(file) => {
                 match async { self.resume(job, self.open_proposal(&file, None).await?.0).await }.await {
                     Err(Error::OtherProposal | Error::ProposalOfOtherFirm(_) | Error::ProposalSpent) => {
+                        self.refuse_to_finish(job, &file.outline()).await?;
                         self.prepare(job, valid_s).await?
                     }
                     resumed => resumed?,
@@ -64,6 +65,38 @@ impl<H: Host> Employer<H> {
             sent => sent,
         }
         .map(Submitted::Sent)
+    }
+
+    /// A pay that was cancelled on its way leaves its payments due. Only a release may pay those.
+    async fn refuse_to_finish(&self, job: &Job, proposal: &Proposal) -> Result<(), Error> {
+        match job {
+            Job::Pay(payday)
+                if !payday.is_held && self.is_cancelled(proposal).await? && self.is_due(payday).await? =>
+            {
+                Err(Error::ProposalCancelled)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Cancels an approval that was refused, and gives what to report. Whoever has seen a step could otherwise send it
+    /// once the obstacle is gone.
+    pub(super) async fn take_back(&self, prepared: &Prepared, error: Error) -> Error {
+        let cause = if let Error::Stopped { cause, .. } = &error { cause } else { &error };
+        let is_void =
+            |it: &Refusal| matches!(it, Refusal::StaleTerms(_) | Refusal::Expired(_) | Refusal::Cancelled(_));
+        // The first has happened anyway, and a reference stays used.
+        let is_lasting = |it: &Refusal| matches!(it, Refusal::AlreadyDone(_) | Refusal::ReferenceUsed(_));
+        if !matches!(cause, Error::Refused(it) if !is_void(it) && !is_lasting(it)) {
+            return error;
+        }
+        match self.cancel(&prepared.proposal).await {
+            Ok(()) => error,
+            Err(cause) => HostError::Unknown(format!(
+                "{error}. Its approval could not be cancelled ({cause}), and can be sent for an hour"
+            ))
+            .into(),
+        }
     }
 
     /// Voids every approval that is held up on its way to the ledger, and every proposal. Either officer may.

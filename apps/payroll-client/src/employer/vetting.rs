@@ -103,14 +103,18 @@ impl<H: Host> Employer<H> {
     /// The contract takes a step that was taken before without a word, and does nothing.
     pub(super) async fn refuse_dead(&self, proposal: &Proposal, steps: usize) -> Result<(), Error> {
         let id = self.message(proposal).digest;
-        if self.firm.dues().await?.is_some()
-            && self.firm.view(Contract::progressOfCall { id }).await?.isCancelled
-        {
+        if self.is_cancelled(proposal).await? {
             return Err(Error::ProposalCancelled);
         }
         let done =
             self.firm.view_each((0..steps as u32).map(|index| Contract::isDoneCall { id, index })).await?;
         if done.contains(&false) { Ok(()) } else { Err(Error::ProposalSpent) }
+    }
+
+    pub(super) async fn is_cancelled(&self, proposal: &Proposal) -> Result<bool, Error> {
+        let id = self.message(proposal).digest;
+        Ok(self.firm.dues().await?.is_some()
+            && self.firm.view(Contract::progressOfCall { id }).await?.isCancelled)
     }
 
     pub(super) fn vet_firm(&self, proposal: &Proposal) -> Result<(), Error> {

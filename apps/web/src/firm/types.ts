@@ -127,7 +127,7 @@ type NewTerms = Record<'salary' | 'limit' | 'name', string | null>
 export type Job =
   | { name: string }
   | { deposit: { cents: string; reference: string; is_whole: boolean } }
-  | { withdraw: { cents: string; to: Address; reference: string; replaces: Waiting | null } }
+  | { withdraw: { amount: string; to: Address; reference: string; replaces: Waiting | null } }
   | { adopt_token: Backing }
   | { hire: { rows: Row<Newcomer>[]; takes_back: boolean } }
   | { set_terms: Row<NewTerms>[] }
@@ -205,7 +205,7 @@ export type OfAnyone = {
   due: [null, Due]
   arrived: [token: Address, arrived: [dollars: string, secretCredits: number]]
   employers_purse: [null, Address]
-  unpaid: [PayPeriod, Address[]]
+  unpaid: [PayPeriod, { missed: Address[]; hired_since: Address[] }]
   keys: [Address, Pick<WorkerRecord, 'account' | 'owner' | 'reader'> | null]
   mistyped: [Address, Address | null]
   granted: [null, [run: number, block: number][]]

@@ -2,12 +2,12 @@ use std::{num::NonZeroUsize, path::PathBuf};
 
 use clap::Subcommand;
 use jiff::civil::Date;
-use veilpay_payroll::Cents;
+use veilpay_payroll::{Cents, Micros};
 use veilpay_protocol::Address;
 
 use super::options::{OfficerArgs, PayeeArgs, YearArg};
 use crate::{
-    money_arg::{checksummed, recipient},
+    money_arg::{checksummed, micros, recipient},
     payroll::{file::FileArgs, party::AtFirm, periods::Selection, review::ReviewArgs},
 };
 
@@ -37,8 +37,8 @@ pub enum NewCommand {
     /// Take tokens out of the treasury. It calls off an earlier withdrawal that was left unfinished, and 0 does only that
     Withdraw {
         /// Such as 2500.00
-        #[arg(value_name = "DOLLARS")]
-        amount: Cents,
+        #[arg(value_name = "DOLLARS", value_parser = micros)]
+        amount: Micros,
         /// The recipient [default: the employer]
         #[arg(long, value_name = "ADDRESS", value_parser = recipient)]
         to: Option<Address>,

@@ -51,7 +51,8 @@ async fn an_unfinished_withdrawal_is_shown_and_can_always_be_called_off() {
     for line in ["fund 10000", "hire staff.csv"] {
         desk.boss(line).await.succeeded();
     }
-    let withdrawal = Withdrawal { cents: Cents(300_000), to, reference: "slip".into(), replaces: None };
+    let withdrawal =
+        Withdrawal { amount: Cents(300_000).into(), to, reference: "slip".into(), replaces: None };
     desk.client().await.apply(&Job::Withdraw(withdrawal), |_| ()).await.unwrap();
     desk.boss("fund 100").await.succeeded();
     assert_shows(

@@ -2,6 +2,7 @@
 
 mod advances;
 mod attacks;
+mod debtors;
 mod figures;
 mod forecasts;
 mod gasless;
@@ -13,6 +14,7 @@ mod months;
 mod moved;
 mod moving;
 mod outsiders;
+mod payees;
 mod proposals;
 mod pruned;
 mod quotas;
@@ -21,6 +23,7 @@ mod relayed;
 mod release;
 mod restoring;
 mod reviews;
+mod second_thoughts;
 mod slips;
 mod typos;
 

@@ -1,7 +1,7 @@
 import type { ComponentChildren } from 'preact'
 import { useState } from 'preact/hooks'
 import { getAddress } from 'viem'
-import { formatMicros, microsOf, parseDollars, plural } from '../../format.ts'
+import { formatMicros, microsOf, plural } from '../../format.ts'
 import { POLL_MS } from '../../site.ts'
 import { Amount } from '../../ui/Amount.tsx'
 import { useLoad, usePoll } from '../../ui/hooks.ts'
@@ -50,11 +50,7 @@ export function MoneyCard(books: Books) {
 
   const enter = (work: typeof deposit) =>
     job.start(async (watch) => {
-      const outcome = await work(
-        books,
-        { cents: parseDollars(amount), reference: reference.trim() },
-        watch,
-      )
+      const outcome = await work(books, { amount, reference: reference.trim() }, watch)
       setAmount('')
       setReference('')
       return outcome

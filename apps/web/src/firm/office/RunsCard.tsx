@@ -1,4 +1,5 @@
 import { useMemo, useState } from 'preact/hooks'
+import type { Address } from 'viem'
 import { formatMicros, microsOf, plural } from '../../format.ts'
 import { Amount } from '../../ui/Amount.tsx'
 import { downloadCsv } from '../../ui/download.ts'
@@ -68,22 +69,36 @@ function Run({ run, hasRegister, onRegister, ...books }: RunProps) {
 /** So that whoever comes back to a run that was interrupted is told so. */
 function Unpaid({ ask, staff, summary, period }: Books & { period: PayPeriod }) {
   const { result, error } = useLoad(() => ask('unpaid', period), [summary.terms_version])
-  const unpaid = useMemo(() => {
-    const workers = new Set(result)
-    return staff?.filter(({ worker }) => workers.has(worker)) ?? []
+  const [unpaid, newcomers] = useMemo(() => {
+    const among = (workers: Set<Address>) =>
+      staff?.filter(({ worker }) => workers.has(worker)) ?? []
+    return [among(new Set(result?.missed)), among(new Set(result?.hired_since))] as const
   }, [result, staff])
-  if (unpaid.length === 0) return <Failure error={error} />
   return (
-    <Notice tone={period.off_cycle ? 'idle' : 'warn'}>
-      <details>
-        <summary>
-          {period.off_cycle ? 'Not in this off-cycle pay' : 'No pay for these days yet'}:{' '}
-          {plural(unpaid.length, 'worker')}. If a run was interrupted, choose its file again.
-          Whoever was hired since is listed too.
-        </summary>
-        <People people={unpaid} label="Search those who are unpaid" />
-      </details>
-    </Notice>
+    <>
+      <Failure error={error} />
+      {unpaid.length > 0 && (
+        <Notice tone={period.off_cycle ? 'idle' : 'warn'}>
+          <details>
+            <summary>
+              {period.off_cycle ? 'Not in this off-cycle pay' : 'No pay for these days yet'}:{' '}
+              {plural(unpaid.length, 'worker')}. If a run was interrupted, choose its file again.
+            </summary>
+            <People people={unpaid} label="Search those who are unpaid" />
+          </details>
+        </Notice>
+      )}
+      {newcomers.length > 0 && (
+        <Notice tone="idle">
+          <details>
+            <summary>
+              Hired since this pay, and so not in it: {plural(newcomers.length, 'worker')}.
+            </summary>
+            <People people={newcomers} label="Search those who were hired since" />
+          </details>
+        </Notice>
+      )}
+    </>
   )
 }
 

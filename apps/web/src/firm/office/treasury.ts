@@ -2,12 +2,13 @@
 
 import { type Address, getAddress } from 'viem'
 import { explain } from '../../explain.ts'
-import { microsOf, plural } from '../../format.ts'
+import { exactDollars, microsOf, parseDollars, parseMicros, plural } from '../../format.ts'
 import { describePeriod } from '../figures.ts'
 import type { Watch } from '../host.ts'
 import type { Books } from './books.ts'
 import { carryOut, type Outcome } from './job.tsx'
 
+type Typed = { amount: string; reference: string }
 type Entry = { cents: string; reference: string }
 
 export const RELEASED = 'All that was due is paid.'
@@ -18,7 +19,8 @@ const DEPOSITED_BEFORE: Outcome = {
   words: 'Nothing was added: this deposit was made before, with the same reference.',
 }
 
-export function deposit(books: Books, entry: Entry, watch: Watch): Promise<Outcome> {
+export function deposit(books: Books, typed: Typed, watch: Watch): Promise<Outcome> {
+  const entry = { cents: parseDollars(typed.amount), reference: typed.reference }
   if (books.summary.token) return depositTokens(books, books.summary.token, entry, watch)
   const order = { job: { deposit: { ...entry, is_whole: false } } }
   return carryOut(books.office, order, watch, DEPOSITED, { doneBefore: DEPOSITED_BEFORE })
@@ -54,9 +56,10 @@ const UNCHANGED: Outcome = { tone: 'idle', words: 'Nothing was changed.' }
 
 export async function takeBack(
   { office, ask }: Books,
-  entry: Entry,
+  typed: Typed,
   watch: Watch,
 ): Promise<Outcome> {
+  const entry = { ...typed, amount: exactDollars(parseMicros(typed.amount)) }
   const [to, { withdrawal: replaces }] = await Promise.all([
     ask('employers_purse', null),
     ask('due', null),

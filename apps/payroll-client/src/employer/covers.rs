@@ -1,0 +1,93 @@
+//! Seeing to it that a pay repays each advance that comes before it.
+//!
+//! An advance is settled only while the salary covers it, and an approval holds only while the terms stay. So regular
+//! pay repays any that comes while it is on its way. Nothing is known of an itemised net, so its step checks.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::{Address, B256, Bytes};
+use alloy_sol_types::{SolCall, SolInterface};
+use veilpay_payroll_rules::Rate;
+
+use super::Employer;
+use crate::{
+    Amounts, Error, Host, Payday, Prepared,
+    abi::{Contract, Contract::ContractCalls as Call, Period, Posting::Payment},
+    bindings,
+    cover::Claim,
+    firm::in_parallel,
+};
+
+impl<H: Host> Employer<H> {
+    /// The call with which a step of these itemised payments begins.
+    pub(super) fn cover_check(&self, period: &Period, payments: &[Payment]) -> Bytes {
+        let nets = payments.iter().map(|it| (it.account, self.net_handle(period, it.account, &it.inputs[0])));
+        let (accounts, pays) = nets.unzip();
+        Contract::checkCoversCall { accounts, pays }.abi_encode().into()
+    }
+
+    /// Proves what each payment to a worker in debt covers, unless that is known, as it is after an ordinary advance.
+    pub(super) async fn cover_debts(
+        &self,
+        payday: &Payday,
+        prepared: &Prepared,
+        only: Option<Address>,
+    ) -> Result<(), Error> {
+        let (firm, inputs, period) = (&self.firm, prepared.inputs(), payday.period.encode()?);
+        let (summary, accounts) = (firm.summary().await?, self.accounts(&payday.rows).await?);
+        let (accounts, rows): (Vec<_>, Vec<_>) = (accounts.into_iter().zip(&payday.rows))
+            .filter(|(account, _)| inputs.contains_key(account) && only.is_none_or(|it| it == *account))
+            .unzip();
+        let mut debtors: Vec<_> =
+            firm.workers(&accounts).await?.into_iter().zip(accounts).zip(rows).collect();
+        debtors.retain(|((it, _), _)| it.worker.advances != 0);
+        let terms = debtors
+            .iter()
+            .flat_map(|((it, account), _)| [(*account, it.salary), (*account, it.worker.drawnUnder)]);
+        let cents = self.open_terms(terms).await?;
+
+        let claims = debtors.iter().filter_map(|&((ref it, account), row)| {
+            let limit = (it.worker.drawnUnder, cents[&it.worker.drawnUnder]);
+            Some(match row.value.amounts {
+                Amounts::Bonus(_) if payday.period.off_cycle.is_some() => return None,
+                Amounts::Bonus(_) => Claim {
+                    account,
+                    pay: (it.salary, cents[&it.salary]),
+                    limit,
+                    net_rate: summary.rates.net(),
+                    net: None,
+                },
+                Amounts::Items(items) => {
+                    let net = inputs[&account][0].clone();
+                    let pay = (self.net_handle(&period, account, &net), items.net);
+                    Claim { account, pay, limit, net_rate: Rate::WHOLE.0, net: Some((net, period.clone())) }
+                }
+            })
+        });
+        in_parallel(claims.map(|claim| firm.prove(claim, firm.host.sender(), bindings::firm())))
+            .await
+            .map(drop)
+    }
+
+    fn net_handle(&self, period: &Period, account: Address, input: &Bytes) -> B256 {
+        bindings::handle(
+            &self.firm.host.network(),
+            self.firm.address(),
+            bindings::pay(period, account),
+            input,
+        )
+    }
+}
+
+impl Prepared {
+    /// Those of each payment that it makes.
+    pub(super) fn inputs(&self) -> BTreeMap<Address, Vec<Bytes>> {
+        let payments =
+            self.steps.iter().flat_map(|step| &step.calls).flat_map(|it| match Call::abi_decode(it) {
+                Ok(Call::pay(call)) => call.payments,
+                Ok(Call::payHeld(call)) => call.payments,
+                _ => Vec::new(),
+            });
+        payments.map(|payment| (payment.account, payment.inputs)).collect()
+    }
+}

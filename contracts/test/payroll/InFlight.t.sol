@@ -1,0 +1,82 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../../src/Veil.sol";
+import {Credit} from "../../src/payroll/Credit.sol";
+import {Fundings} from "../../src/payroll/Fundings.sol";
+import {Holds} from "../../src/payroll/Holds.sol";
+import {Posting} from "../../src/payroll/Posting.sol";
+import {Staffing} from "../../src/payroll/Staffing.sol";
+import {State} from "../../src/payroll/State.sol";
+import {vm} from "../support/Test.sol";
+import {BackedOffice} from "./BackedOffice.sol";
+
+/// @dev What may and may not happen between a request and its end.
+contract FirmInFlightTest is BackedOffice {
+    function setUp() public override {
+        super.setUp();
+        _deposit(100_000e6);
+        _fund();
+    }
+
+    function test_aRunThatIsDueCanStillBeHeldAndOneThatIsPaidCannot() public {
+        _pay(0, BOB, 0);
+        bytes memory finalize = _finalizing(_requestFunding());
+        bytes memory release = abi.encodeCall(Holds.release, (firm.dues().version));
+        uint24[] memory runs = new uint24[](1);
+        runs[0] = 1;
+        vm.prank(BOSS);
+        firm.hold(runs);
+        _fails(BOSS, release, Holds.StaleDues.selector);
+        _fails(OUTSIDER, finalize, Holds.RunHeld.selector);
+        _releaseHolds();
+        _send(finalize);
+        _fails(BOSS, abi.encodeCall(Holds.hold, (runs)), Holds.StaleDues.selector);
+    }
+
+    function test_aFundingLastsAnHourFromItsRequestOrARelease() public {
+        _pay(0, BOB, 0);
+        bytes memory finalize = _finalizing(_requestFunding());
+        vm.warp(block.timestamp + 1 hours + 1);
+        _fails(OUTSIDER, finalize, Holds.FundingExpired.selector);
+        _releaseHolds();
+        _send(finalize);
+        vm.assertEq(_collect(BOB), int256(SALARY) * NET_RATE);
+    }
+
+    function test_aFundingOutlastsDepositsAndKeepsThemButOutlastsNoPayment() public {
+        _pay(0, BOB, 0);
+        (bytes memory finalize, int256 treasury) = (_finalizing(_requestFunding()), _treasury());
+        _deposit(5);
+        _deposit(7);
+        _send(finalize);
+        vm.assertEq(_treasury(), treasury + 12);
+        _fails(OUTSIDER, finalize, Fundings.StaleTreasury.selector);
+
+        finalize = _finalizing(_requestFunding());
+        _pay(1, BOB, 0);
+        _deposit(1);
+        _fails(OUTSIDER, finalize, Fundings.StaleTreasury.selector);
+        _requestFunding();
+        _fails(OUTSIDER, finalize, Fundings.StaleTreasury.selector);
+    }
+
+    function test_noAdvanceSettlesThatTheNextPayIsNoLongerKnownToCover() public {
+        eint check = _ask(_request(LIMIT, 0));
+        _setRates(2_500, 500, 620, 400);
+        _assertUnsettled(check, Credit.LimitNotCovered.selector);
+        _coverLimit();
+        _settle(check);
+        _pay(0, ANN, 0);
+        vm.assertEq(_leftToRepay(), 0);
+    }
+
+    function test_noNoteOrProfileIsTooLongToRead() public {
+        Posting.Payment memory payment = _bonus(_day(0), ANN, 0);
+        payment.note = new bytes(1_025);
+        _refuse(_paying(_day(0), payment), State.TextTooLong.selector);
+        Staffing.NewProfile[] memory profiles = new Staffing.NewProfile[](1);
+        (profiles[0].account, profiles[0].text) = (ANN, payment.note);
+        _refuse(abi.encodeCall(Staffing.setProfiles, (profiles)), State.TextTooLong.selector);
+    }
+}

@@ -1,2 +1,0 @@
-#!/bin/sh
-exec "$(dirname "$0")/lib/run.sh" treasury-keeps-part-of-a-cent
