@@ -66,7 +66,7 @@ abstract contract BackedOffice is Office {
 
     function _reserved() internal returns (int256) {
         eint reserved = firm.summary().reserved;
-        return reserved.isInitialized() ? _open(reserved, address(this)) : int256(0);
+        return reserved.isInitialized() ? _open(reserved, firmsReader) : int256(0);
     }
 
     /// @dev The true ones, if that is not negative.
@@ -77,9 +77,9 @@ abstract contract BackedOffice is Office {
             Run memory run = firm.runOf(number);
             if (run.payments == 0) continue;
             if (run.isItemised) itemised = 6;
-            else (regular, due[0]) = (1, due[0] + _open(run.books[0], address(this)) / CENT);
+            else (regular, due[0]) = (1, due[0] + _open(run.books[0], firmsReader) / CENT);
             for (uint256 i = 1; i < 7 && run.isItemised; ++i) {
-                due[i] += _open(run.books[i < 5 ? i : i + 2], address(this));
+                due[i] += _open(run.books[i < 5 ? i : i + 2], firmsReader);
             }
         }
         uint256 reserves = firm.summary().reserved.bound() > 255 ? 1 : 0;

@@ -48,6 +48,7 @@ abstract contract Office is Network {
     bytes internal backing;
     /// @dev The keys that sign approvals. Zero signs nothing.
     uint256[2] internal signers;
+    address internal firmsReader = address(this);
     /// @dev The latest that `_pay` made.
     bytes internal lastPayment;
     uint256 private _serial;
@@ -434,7 +435,7 @@ abstract contract Office is Network {
     // The treasury
 
     function _treasury() internal returns (int256) {
-        return _open(firm.summary().treasury, address(this));
+        return _open(firm.summary().treasury, firmsReader);
     }
 
     function _newKey() internal returns (bytes32) {
