@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Committees} from "../src/Committees.sol";
 import {Veil, eint} from "../src/Veil.sol";
+import {Assets} from "../src/token/Assets.sol";
 import {TestDollar} from "../src/token/TestDollar.sol";
 import {Token} from "../src/token/Token.sol";
 import {Proxy} from "../src/upgrades/Proxy.sol";
@@ -220,19 +221,19 @@ contract TokenTest is Network {
 
     function test_anAssetThatTakesAFeeOrCallsBackMintsNothing() public {
         dollar.behave(1, false, address(0), "");
-        vm.expectPartialRevert(Token.WrongAmountArrived.selector);
+        vm.expectPartialRevert(Assets.WrongAmountArrived.selector);
         token.wrap("a", BOB, 100);
 
         // The inner call moves nothing, and would pass any check of the amount.
         dollar.behave(0, false, address(token), abi.encodeCall(Token.wrap, ("b", EVE, 0)));
-        vm.expectPartialRevert(Token.AssetRefused.selector);
+        vm.expectPartialRevert(Assets.AssetRefused.selector);
         token.wrap("a", BOB, 100);
     }
 
     function test_aPayoutThatTheAssetRefusesTakesNothing() public {
         bytes memory signatures = _attest(_unwrap(ANN, "a", BOB, 300, 700));
         dollar.behave(0, true, address(0), "");
-        vm.expectPartialRevert(Token.AssetRefused.selector);
+        vm.expectPartialRevert(Assets.AssetRefused.selector);
         _finalize(ANN, signatures);
         vm.assertEq(_holdings(ANN), 1_000);
     }
@@ -242,7 +243,7 @@ contract TokenTest is Network {
         token = _create(address(sour));
         _give(ANN, 1_000);
         bytes memory signatures = _attest(_unwrap(ANN, "a", BOB, 300, 700));
-        vm.expectPartialRevert(Token.AssetRefused.selector);
+        vm.expectPartialRevert(Assets.AssetRefused.selector);
         _finalize(ANN, signatures);
         sour.pay();
         _finalize(ANN, signatures);

@@ -254,7 +254,7 @@ async fn move_money(
             return Err(of_token(Error::TooLittle { has }));
         }
         if pay != Some(Micros(0)) {
-            output.progress(format!("Collected {} of pay", worker.collect().await?));
+            output.progress(format!("Collected {} of pay", worker.collect(owner.address()).await?));
         }
     }
     let outcome = account.make(movement, to, order.amount, &order.reference).await.map_err(of_token)?;

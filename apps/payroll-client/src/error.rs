@@ -213,6 +213,12 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::LimitNotFunded(_) => "the employer has not yet funded this credit limit".into(),
         Refusal::TooManyRunsDue(_) => "32 runs are due, which must be released first".into(),
         Refusal::BalanceFull(it) => format!("{} can get no more payments from this firm", it.account),
+        Refusal::OtherRecipient(it) => {
+            format!(
+                "nothing was moved, since {} has meanwhile become the key that gets this worker's money",
+                it.recipient
+            )
+        }
         Refusal::NoKeyToSpendWith(it) => format!("{} must first name a key that reads for it", it.wallet),
         Refusal::RunHeld(it) => format!("run {} is held, and an officer must release it", it.run),
         Refusal::FundingExpired(_) => "the proof of funds has expired; ask again".into(),

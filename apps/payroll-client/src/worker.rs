@@ -29,14 +29,12 @@ const HOLDER_IS_WORKER: u8 = 1;
 pub struct Worker<H> {
     firm: Firm<H>,
     account: Address,
-    /// The address that it was looked up by, which may be a key that it has lost.
-    opened_as: Address,
 }
 
 impl<H: Host> Worker<H> {
     /// The worker that `address` was hired as, or has recovered.
     pub async fn open(firm: Firm<H>, address: Address) -> Result<Self, Error> {
-        Ok(Self { account: firm.account_of(address).await?, opened_as: address, firm })
+        Ok(Self { account: firm.account_of(address).await?, firm })
     }
 
     /// The net pay that a backed firm has paid, and that [`collect`](Self::collect) has not moved into its token yet.
@@ -77,7 +75,8 @@ impl<H: Host> Worker<H> {
     }
 
     /// Moves all of that into the token, where it can be spent. Gives what this call moved.
-    pub async fn collect(&self) -> Result<Micros, Error> {
+    /// A contract wallet's pay goes to `reader`, or nowhere.
+    pub async fn collect(&self, reader: Address) -> Result<Micros, Error> {
         let (firm, account) = (&self.firm, self.account);
         self.sum_up().await?;
         let it = firm.view(Contract::uncollectedOfCall { account }).await?;
@@ -90,12 +89,13 @@ impl<H: Host> Worker<H> {
                 .await
                 .is_ok_and(|now| now.collected == it.funded)
         };
-        let logs =
-            match firm.send_as(self.record().await?.owner, Contract::collectCall { account, sums }).await {
-                // Another process of the worker's came first at the relayer.
-                Err(Error::Host(HostError::Unknown(_))) if is_collected().await => Vec::new(),
-                sent => sent?,
-            };
+        let owner = self.record().await?.owner;
+        let to = if it.to == owner { owner } else { reader };
+        let logs = match firm.send_as(owner, Contract::collectCall { account, to, sums }).await {
+            // Another process of the worker's came first at the relayer.
+            Err(Error::Host(HostError::Unknown(_))) if is_collected().await => Vec::new(),
+            sent => sent?,
+        };
         let Some(moved) = events::<Contract::Collected>(firm.address(), &logs).next() else {
             return Ok(Micros(0));
         };
@@ -198,7 +198,7 @@ impl<H: Host> Worker<H> {
     /// Whether the tokens of the key that gets this worker's pay follow the worker to its next key. `None` until that
     /// key has said so, unless it is the one that was hired.
     pub async fn tokens_follow(&self) -> Result<Option<bool>, Error> {
-        let call = Contract::holderOfCall { account: self.account, key: self.record().await?.reader };
+        let call = Contract::holderOfCall { account: self.account, key: self.keys().await?.recipient };
         Ok(match self.firm.view(call).await? {
             0 => None,
             holder => Some(holder == HOLDER_IS_WORKER),
@@ -208,7 +208,7 @@ impl<H: Host> Worker<H> {
     /// Says so, with that key.
     pub async fn declare_key(&self, tokens_follow: bool) -> Result<(), Error> {
         let call = Contract::declareKeyCall { account: self.account, isWorkers: tokens_follow };
-        self.firm.send_as(self.record().await?.reader, call).await.map(drop)
+        self.firm.send_as(self.keys().await?.recipient, call).await.map(drop)
     }
 
     /// Names the address that may take over if this worker's key is lost. Either guess about the tokens could lose them.
@@ -251,22 +251,29 @@ impl<H: Host> Worker<H> {
             .map(drop)
     }
 
-    /// Moves this worker and its tokens to the address that it named for that, whose key the host has. A repeat fetches
-    /// whatever tokens the lost key has got since.
-    pub async fn recover(&self, recovery: Address) -> Result<(), Error> {
-        let (account, abi::Worker { owner: former, reader, .. }) = (self.account, self.record().await?);
-        if former != recovery {
-            self.firm
-                .send_as(recovery, Contract::recoverCall { account, reader: recovery, consent: Bytes::new() })
-                .await?;
+    /// Moves this worker and its tokens to `spare`, which it named for that. `reader` is the same, unless that is a
+    /// contract wallet. A repeat fetches whatever tokens the worker's former keys have got since.
+    pub async fn recover(&self, spare: Address, reader: Address) -> Result<(), Error> {
+        let (account, now) = (self.account, self.record().await?);
+        if now.owner != spare {
+            let consent = self.consent_of(reader, spare).await?;
+            self.firm.send_as(spare, Contract::recoverCall { account, reader, consent }).await?;
+        } else if now.reader != reader {
+            self.set_keys(reader, Some(now.recovery)).await?;
         }
-        for former in std::collections::BTreeSet::from([account, former, reader, self.opened_as]) {
-            self.recover_tokens(former, recovery).await?;
+        let keys = self.keys().await?;
+        let to = if keys.recipient == spare { spare } else { reader };
+        for former in [account].into_iter().chain(keys.declared) {
+            self.recover_tokens(former, spare, to).await?;
         }
         Ok(())
     }
 
-    async fn recover_tokens(&self, former: Address, owner: Address) -> Result<(), Error> {
+    async fn keys(&self) -> Result<Contract::keysOfReturn, Error> {
+        self.firm.view(Contract::keysOfCall { account: self.account }).await
+    }
+
+    async fn recover_tokens(&self, former: Address, owner: Address, to: Address) -> Result<(), Error> {
         let (firm, account, token) = (&self.firm, self.account, self.firm.summary().await?.token);
         if token.is_zero() || !firm.view(Contract::canRecoverTokensCall { account, former }).await? {
             return Ok(());
@@ -278,7 +285,7 @@ impl<H: Host> Worker<H> {
         for round in 1..=credits.div_ceil(CREDITS_PER_HANDOVER).max(has_more.into()) {
             // The oldest first, since a stranger can only add to the end.
             let end = U256::from(round * CREDITS_PER_HANDOVER);
-            firm.send_as(owner, Contract::recoverTokensCall { account, former, end }).await?;
+            firm.send_as(owner, Contract::recoverTokensCall { account, former, to, end }).await?;
         }
         Ok(())
     }

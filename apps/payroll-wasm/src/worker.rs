@@ -25,19 +25,19 @@ enum Request {
     Headroom(()),
     Owed(()),
     Uncollected(()),
-    Collect(()),
+    /// With the key that reads.
+    Collect(Address),
     Advance(Cents, String),
-    SetKeys {
-        reader: Address,
-        recovery: Option<Address>,
-    },
     NameSpare {
         spare: Option<Address>,
         tokens_follow: Option<bool>,
     },
     DeclareKey(bool),
     /// Takes over from the worker whose key is lost.
-    Recover(Address),
+    Recover {
+        lost: Address,
+        reader: Address,
+    },
 }
 
 /// More than can be posted to one worker between two looks of the page.
@@ -48,7 +48,7 @@ const NEWER_POSTINGS: usize = 8;
 pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Option<String>) -> Json {
     let (visitor, firm) = (page.visitor(), Firm::open(page, firm.parse()?).await?);
     let (request, address) = match from_str(&request)? {
-        Request::Recover(lost) => (Request::Recover(lost), lost),
+        request @ Request::Recover { lost, .. } => (request, lost),
         other => (other, hired_as.map_or(Ok(visitor), |it| it.parse())?),
     };
     let worker = match Worker::open(firm.clone(), address).await {
@@ -109,13 +109,12 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
         }
         Request::Owed(()) => json(worker.owed().await?),
         Request::Uncollected(()) => json(worker.uncollected().await?),
-        Request::Collect(()) => json(worker.collect().await?),
+        Request::Collect(reader) => json(worker.collect(reader).await?),
         Request::Advance(cents, reference) => json(worker.advance(cents, &reference).await?),
-        Request::SetKeys { reader, recovery } => worker.set_keys(reader, recovery).await.map(json)?,
         Request::NameSpare { spare, tokens_follow } => {
             worker.name_spare(spare, tokens_follow).await.map(json)?
         }
         Request::DeclareKey(tokens_follow) => worker.declare_key(tokens_follow).await.map(json)?,
-        Request::Recover(_) => worker.recover(visitor).await.map(json)?,
+        Request::Recover { reader, .. } => worker.recover(visitor, reader).await.map(json)?,
     }
 }

@@ -22,6 +22,7 @@ abstract contract Backing is State {
     error NoToken();
     error InvalidPayee(address payee);
     error NoKeyToSpendWith(address wallet);
+    error OtherRecipient(address recipient);
 
     modifier backed() {
         require(_isBacked(), NoToken());
@@ -87,6 +88,16 @@ abstract contract Backing is State {
     function _checkCanSpend(address account) internal view returns (address recipient) {
         recipient = _recipientOf(account);
         require(_hasKey(recipient), NoKeyToSpendWith(recipient));
+    }
+
+    /// @dev Any signer of a wallet becomes its reader by reading, perhaps while another one collects.
+    function _checkRecipient(address account, address meant)
+        internal
+        view
+        returns (address recipient)
+    {
+        recipient = _checkCanSpend(account);
+        require(recipient == meant, OtherRecipient(recipient));
     }
 
     function _hasKey(address account) internal view returns (bool) {

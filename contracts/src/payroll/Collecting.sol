@@ -18,14 +18,14 @@ abstract contract Collecting is Sums {
     /// @notice Credits a worker all net pay that is paid and not collected, if there is any.
     /// @dev Only the worker may. A stranger could otherwise send the money to a key that is lost.
     /// @param sums What `sumsOf` gives for the worker's latest year. It only saves gas.
-    function collect(address account, eint[] calldata sums) external backed {
+    function collect(address account, address to, eint[] calldata sums) external backed {
         uint16 year = _own(account).year;
         if (_isAllPaid(account)) _keepFunded(account, _recallSums(account, year, sums)[BALANCE]);
         Holding storage holding = _holdings[account];
         (eint funded, eint collected) = (holding.funded, holding.collected);
         if (_isSame(funded, collected)) return;
 
-        address to = _checkCanSpend(account);
+        _checkRecipient(account, to);
         holding.collected = funded;
         eint amount = collected.isInitialized() ? funded.sub(collected) : funded;
         _payOut(to, amount);

@@ -168,6 +168,7 @@ abstract contract State {
     /// @dev The limit that `endCredit` met. Nothing is drawn under it.
     mapping(address account => eint) internal _endedLimits;
     mapping(address account => mapping(address key => Holder)) internal _holders;
+    mapping(address account => address[]) internal _declared;
     /// @dev The halves of a secret that the firm's reader is never granted. Under the firm's own
     /// address are those of its proposals' key.
     mapping(address account => eint[2]) internal _workerSecrets;

@@ -34,16 +34,16 @@ abstract contract WorkerKeys is Backing {
         require(!isUseless, InvalidKey(recovery));
         // An earlier choice may be held up at a relayer, and must not land after this one.
         if (msg.sender != address(this)) ++_nonces[msg.sender];
-        address former = _recipientOf(account);
+        // A wallet that had no reader could not spend what it was credited meanwhile.
+        if (!_hasKey(_sender())) _declare(account, Holder.Worker);
         _setReader(account, reader, consent);
-        if (_isFormerKey(account, former)) _moveTokens(account, former);
     }
 
     /// @notice Says whether all that the caller holds is the worker's, and so follows it to its next key.
     /// Nothing else can tell a worker's spare from a helper who stands in, and has tokens of its own.
     function declareKey(address account, bool isWorkers) external {
         require(_sender() == _recipientOf(account), NotTheWorker(_sender()));
-        _holders[account][_sender()] = isWorkers ? Holder.Worker : Holder.Helper;
+        _declare(account, isWorkers ? Holder.Worker : Holder.Helper);
         if (msg.sender != address(this)) ++_nonces[msg.sender];
     }
 
@@ -64,10 +64,13 @@ abstract contract WorkerKeys is Backing {
 
     /// @notice Hands a worker the tokens that a former key still has, or has got since.
     /// @param end As for `Token.handOver`.
-    function recoverTokens(address account, address former, uint256 end) external backed {
+    function recoverTokens(address account, address former, address to, uint256 end)
+        external
+        backed
+    {
         _own(account);
         require(canRecoverTokens(account, former), InvalidKey(former));
-        _token.handOver(former, _checkCanSpend(account), end);
+        _token.handOver(former, _checkRecipient(account, to), end);
     }
 
     /// @notice Keeps a secret of the worker's own, unless it has one. A recovery brings it back, so
@@ -108,9 +111,22 @@ abstract contract WorkerKeys is Backing {
         if (holder == Holder.Unknown && key == account) return Holder.Worker;
     }
 
+    /// @notice The key that gets a worker's money, and all but the hired one that have declared anything.
+    function keysOf(address account)
+        external
+        view
+        returns (address recipient, address[] memory declared)
+    {
+        return (_recipientOf(account), _declared[account]);
+    }
+
+    function _declare(address account, Holder holder) private {
+        if (holderOf(account, _sender()) == Holder.Unknown) _declared[account].push(_sender());
+        _holders[account][_sender()] = holder;
+    }
+
     function _isFormerKey(address account, address key) private view returns (bool) {
-        return holderOf(account, key) == Holder.Worker && key != _ownerOf(account)
-            && key != _recipientOf(account);
+        return holderOf(account, key) == Holder.Worker && key != _recipientOf(account);
     }
 
     function _moveTokens(address account, address former) private {
@@ -124,6 +140,7 @@ abstract contract WorkerKeys is Backing {
             require(
                 reader == _sender() || _hasConsented(account, reader, consent), InvalidKey(reader)
             );
+            require(_hasKey(reader), InvalidKey(reader));
             worker.reader = reader;
             ++_keyChanges[account];
             // An advance that is on its way was asked for with the old reader as its recipient.

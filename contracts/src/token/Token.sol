@@ -8,21 +8,12 @@ import {Typos} from "../lib/Typos.sol";
 import {Proxies} from "../upgrades/Proxies.sol";
 import {Releases} from "../upgrades/Releases.sol";
 import {Upgradeable} from "../upgrades/Upgradeable.sol";
+import {Assets, IERC20} from "./Assets.sol";
 import {Lineage} from "./Lineage.sol";
 import {QuotaReserve} from "./QuotaReserve.sol";
 
 /// @dev The largest bound of one credit. It always fits into a balance that was just spent from.
 uint256 constant MAX_CREDIT_BOUND = 2 ** 36;
-
-/// @notice The part of ERC-20 that a token calls.
-interface IERC20 {
-    function name() external view returns (string memory);
-    function symbol() external view returns (string memory);
-    function decimals() external view returns (uint8);
-    function balanceOf(address account) external view returns (uint256);
-    function transfer(address to, uint256 amount) external returns (bool);
-    function transferFrom(address from, address to, uint256 amount) external returns (bool);
-}
 
 /// @title An ERC-20 with encrypted balances and transfers
 /// @notice It runs behind a `Proxy` for the name "token". An account has an available balance, which
@@ -130,8 +121,6 @@ contract Token is Upgradeable {
     event SpendRequested(address indexed from, eint indexed check);
 
     error UnfitAsset();
-    error AssetRefused();
-    error WrongAmountArrived();
     error CalledBackByAsset();
     error InvalidRecipient(address to);
     error SupplyTooLarge();
@@ -165,13 +154,7 @@ contract Token is Upgradeable {
     function wrap(bytes32 key, address to, uint64 amount) public callsAsset {
         _checkNew(key, to);
         require(amount <= type(uint64).max - totalSupply, SupplyTooLarge());
-        uint256 held = asset.balanceOf(address(this));
-        bool isConfirmed =
-            _callAsset(abi.encodeCall(IERC20.transferFrom, (msg.sender, address(this), amount)));
-        if (asset.balanceOf(address(this)) != held + amount) {
-            require(isConfirmed, AssetRefused());
-            revert WrongAmountArrived();
-        }
+        Assets.takeIn(asset, msg.sender, amount);
 
         totalSupply += amount;
         _deposited[to] += amount;
@@ -277,7 +260,7 @@ contract Token is Upgradeable {
 
         totalSupply -= movement.shown;
         emit ConfidentialTransfer(from, address(0), movement.amount);
-        uint64 fee = _payOut(movement.to, movement.shown);
+        uint64 fee = Assets.payOut(asset, movement.to, movement.shown);
         if (fee != 0) feeOf[from][spend.key] = fee;
     }
 
@@ -468,23 +451,6 @@ contract Token is Upgradeable {
 
     function _keep(eint value, address reader) private returns (eint) {
         return value.allowThis().allowReadForever(reader);
-    }
-
-    /// @dev Some assets pay, and yet return false. Refusing a fee here would lock all the money in.
-    function _payOut(address to, uint64 amount) private returns (uint64 fee) {
-        if (amount == 0) return 0;
-        (uint256 held, uint256 had) = (asset.balanceOf(address(this)), asset.balanceOf(to));
-        bool isConfirmed = _callAsset(abi.encodeCall(IERC20.transfer, (to, amount)));
-        require(isConfirmed || asset.balanceOf(address(this)) + amount == held, AssetRefused());
-        uint256 has = asset.balanceOf(to);
-        if (has >= had && has - had < amount) return amount - uint64(has - had);
-    }
-
-    /// @dev Whether the asset says that it has done so. Some return nothing where the standard says `true`.
-    function _callAsset(bytes memory call) private returns (bool) {
-        (bool succeeded, bytes memory answer) = address(asset).call(call);
-        require(succeeded, AssetRefused());
-        return answer.length == 0 || abi.decode(answer, (bool));
     }
 
     function _checkBalance(address account, eint balance) private view {

@@ -105,7 +105,7 @@ abstract contract BackedOffice is Office {
     function _collect(address account) internal returns (int256) {
         int256 before = _tokens(account);
         vm.prank(account);
-        firm.collect(account, new eint[](0));
+        firm.collect(account, account, new eint[](0));
         _assertRelayable();
         return _tokens(account) - before;
     }

@@ -248,7 +248,7 @@ contract BackedFirmCostsTest is FirmCostsTest, BackedOffice {
             _fund();
             eint[] memory sums = firm.sumsOf(ANN, 0);
             vm.prank(ANN);
-            firm.collect(ANN, sums);
+            firm.collect(ANN, ANN, sums);
             vm.assertLe(_report(day == 0 ? "a first collect" : "a later one", _used()), 350_000);
         }
     }

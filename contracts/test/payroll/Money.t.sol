@@ -13,6 +13,7 @@ import {Posting} from "../../src/payroll/Posting.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
+import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
 import {Token} from "../../src/token/Token.sol";
 import {Releases} from "../../src/upgrades/Releases.sol";
 import {vm} from "../support/Test.sol";
@@ -211,20 +212,29 @@ contract FirmMoneyTest is BackedOffice {
     function test_onlyItsOwnerCollectsForAWorkerAndTheMoneyGoesToAKey() public {
         _pay(0, ANN, 0);
         _fund();
-        bytes memory collect = abi.encodeCall(Collecting.collect, (ANN, new eint[](0)));
+        bytes memory collect = abi.encodeCall(Collecting.collect, (ANN, ANN, new eint[](0)));
         _fails(BOSS, collect, State.NotTheWorker.selector);
         _refuse(collect, State.NotTheWorker.selector);
 
         address wallet = address(dollar);
         vm.prank(ANN);
         firm.setKeys(ANN, ANN, wallet, "");
+        _fails(
+            wallet,
+            abi.encodeCall(WorkerKeys.recover, (ANN, wallet, "")),
+            WorkerKeys.InvalidKey.selector
+        );
         vm.prank(wallet);
-        firm.recover(ANN, wallet, "");
+        firm.recover(ANN, vm.addr(9), _consentToRead(9, ANN, wallet));
         _fails(OUTSIDER, _relayed(ANN, ANN_KEY, collect), State.NotTheWorker.selector);
-        _fails(wallet, collect, Backing.NoKeyToSpendWith.selector);
-        vm.startPrank(wallet);
-        firm.setKeys(ANN, vm.addr(9), address(0), _consentToRead(9, ANN, wallet));
-        _send(collect);
+        address hired = address(executor);
+        _hire(hired, SALARY, 0);
+        _pay(0, hired, 0);
+        _fund();
+        collect = abi.encodeCall(Collecting.collect, (hired, hired, new eint[](0)));
+        _fails(hired, collect, Backing.NoKeyToSpendWith.selector);
+        vm.prank(wallet);
+        firm.collect(ANN, vm.addr(9), new eint[](0));
         vm.assertTrue(_tokens(vm.addr(9)) == NET_PAY && _tokens(ANN) == 0);
     }
 

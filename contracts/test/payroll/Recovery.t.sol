@@ -3,7 +3,9 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
+import {Backing} from "../../src/payroll/Backing.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
+import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
@@ -34,7 +36,7 @@ contract FirmRecoveryTest is BackedOffice {
         _assertRelayable();
         token.wrap("late", ANN, 7);
         vm.prank(SPARE);
-        firm.recoverTokens(ANN, ANN, 12);
+        firm.recoverTokens(ANN, ANN, SPARE, 12);
 
         vm.assertEq(_tokens(ANN), 0);
         Tokens.applyAll(token, SPARE);
@@ -59,12 +61,12 @@ contract FirmRecoveryTest is BackedOffice {
 
         _fails(
             SPARE,
-            abi.encodeCall(WorkerKeys.recoverTokens, (wallet, reader, 12)),
+            abi.encodeCall(WorkerKeys.recoverTokens, (wallet, reader, SPARE, 12)),
             WorkerKeys.InvalidKey.selector
         );
         _fails(
             OUTSIDER,
-            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, 12)),
+            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, OUTSIDER, 12)),
             WorkerKeys.InvalidKey.selector
         );
         vm.expectPartialRevert(Token.NotAFirm.selector);
@@ -123,10 +125,35 @@ contract FirmRecoveryTest is BackedOffice {
             _declare(wallet, vm.addr(key), true);
             token.wrap(_newKey(), vm.addr(key), 5);
         }
+        // A signer who only reads takes nothing.
+        vm.assertEq(_tokens(vm.addr(10)), 5);
+        vm.prank(wallet);
+        firm.recoverTokens(wallet, vm.addr(9), vm.addr(10), 12);
         vm.assertEq(_tokens(vm.addr(10)), 10);
         vm.prank(SPARE);
         firm.recover(wallet, SPARE, "");
         vm.assertEq(_tokens(SPARE), 10);
+    }
+
+    function test_aWalletsPayGoesOnlyToTheSignerThatAskedForIt() public {
+        address wallet = address(dollar);
+        _hire(wallet, SALARY, 0);
+        _pay(0, wallet, 0);
+        _fund();
+        for (uint256 key = 9; key <= 10; ++key) {
+            vm.prank(wallet);
+            firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
+            _declare(wallet, vm.addr(key), true);
+        }
+        bytes4 refusal = Backing.OtherRecipient.selector;
+        _fails(
+            wallet, abi.encodeCall(Collecting.collect, (wallet, vm.addr(9), new eint[](0))), refusal
+        );
+        _fails(
+            wallet,
+            abi.encodeCall(WorkerKeys.recoverTokens, (wallet, vm.addr(9), SPARE, 12)),
+            refusal
+        );
     }
 
     function test_aUsedReferenceFollowsTheTokensAndAThiefWithTheOldKeyCanUseUpNoOther() public {
@@ -154,7 +181,7 @@ contract FirmRecoveryTest is BackedOffice {
         Tokens.applyAll(token, ANN);
         _fails(
             SPARE,
-            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, ANN, 12)),
+            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, ANN, SPARE, 12)),
             WorkerKeys.InvalidKey.selector
         );
     }

@@ -32,7 +32,7 @@ contract FirmReleaseTest is BackedOffice {
         _fund();
         _advance(300, LIMIT - 300);
         vm.startPrank(BOB);
-        firm.collect(BOB, new eint[](0));
+        _send(abi.encodeWithSignature("collect(address,bytes32[])", BOB, new eint[](0)));
         _send(abi.encodeWithSignature("setKeys(address,address,address)", BOB, BOB, SPARE));
         vm.startPrank(SPARE);
         _send(abi.encodeWithSignature("recover(address,address)", BOB, SPARE));
@@ -42,6 +42,23 @@ contract FirmReleaseTest is BackedOffice {
         token.wrap("second", address(firm), 5e6);
         token.wrap("gift", ANN, 9);
         _evaluate();
+    }
+
+    function test_aWalletThatRecoveredUnderEarlierCodeGetsWhatWasCreditedToIt() public {
+        address wallet = address(dollar);
+        vm.startPrank(ANN);
+        _send(abi.encodeWithSignature("setKeys(address,address,address)", ANN, ANN, wallet));
+        vm.startPrank(wallet);
+        _send(abi.encodeWithSignature("recover(address,address)", ANN, wallet));
+        vm.stopPrank();
+        _releaseThisCode();
+        token.wrap("instalments", wallet, 5);
+        bytes memory consent = _consentToRead(9, ANN, wallet);
+        vm.startPrank(wallet);
+        firm.setKeys(ANN, vm.addr(9), address(0), consent);
+        firm.recoverTokens(ANN, wallet, vm.addr(9), 12);
+        vm.stopPrank();
+        vm.assertEq(_tokens(vm.addr(9)), 5);
     }
 
     function test_everyFigureIsTheSameAndWhatWasDoneStaysDone() public {
@@ -70,8 +87,8 @@ contract FirmReleaseTest is BackedOffice {
         vm.assertEq(_fund(), 0);
         _collect(ANN);
         vm.startPrank(SPARE);
-        firm.collect(BOB, new eint[](0));
-        firm.recoverTokens(BOB, BOB, 12);
+        firm.collect(BOB, SPARE, new eint[](0));
+        firm.recoverTokens(BOB, BOB, SPARE, 12);
         vm.stopPrank();
         _remitAll();
 

@@ -131,10 +131,10 @@ contract FirmRolesTest is BackedOffice {
     function test_onlyItsOwnerActsForAWorker() public {
         bytes[2] memory halves;
         bytes[8] memory calls = [
-            abi.encodeCall(Collecting.collect, (ANN, new eint[](0))),
+            abi.encodeCall(Collecting.collect, (ANN, ANN, new eint[](0))),
             abi.encodeCall(Credit.requestAdvance, (_request(0, 0))),
             abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, OUTSIDER, "")),
-            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, 0)),
+            abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, ANN, 0)),
             abi.encodeCall(WorkerKeys.declareKey, (ANN, true)),
             abi.encodeCall(WorkerKeys.keepSecret, (ANN, halves)),
             abi.encodeCall(Reissues.reissue, (2027, 0, _bonus(_day(0), ANN, 0))),

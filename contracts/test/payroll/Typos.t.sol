@@ -25,7 +25,7 @@ contract FirmTyposTest is BackedOffice {
         vm.prank(CY);
         firm.recover(typed, CY, "");
         vm.prank(CY);
-        firm.collect(typed, new eint[](0));
+        firm.collect(typed, CY, new eint[](0));
         vm.assertEq(_tokens(CY), int256(SALARY) * NET_RATE);
     }
 

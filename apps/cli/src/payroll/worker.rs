@@ -119,7 +119,7 @@ impl WorkerArgs {
         // A contract wallet has no key to read with.
         let key = self.at.party.identity()?.address();
         if record.reader != key {
-            output.progress(format!("Naming {key} as the key that reads for you, and holds your tokens"));
+            output.progress(format!("Naming {key} as the key that reads for you, and gets what you collect"));
             worker.set_keys(key, Some(record.recovery)).await?;
         }
         Ok(worker)
@@ -261,7 +261,8 @@ pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
     let firm = who.firm().await?.ok_or_else(needs_move)?;
     let collect = async {
         let worker = who.worker(&firm, output).await?;
-        let (collected, token) = (worker.collect().await?, firm.summary().await?.token);
+        let collected = worker.collect(who.at.party.identity()?.address()).await?;
+        let token = firm.summary().await?.token;
         output.result(&Collected { collected, token })
     };
     who.at.party.conclude(collect.await)
@@ -291,7 +292,10 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
             }
             RecoveryCommand::Use { lost, .. } => {
                 let actor = who.at.party.host().await?.actor();
-                Worker::open(firm.clone(), lost).await?.recover(actor).await?;
+                Worker::open(firm.clone(), lost)
+                    .await?
+                    .recover(actor, who.at.party.identity()?.address())
+                    .await?;
                 format!(
                     "{actor} now acts for {lost}. Name a new recovery address, with `veilpay recovery set`."
                 )

@@ -221,9 +221,8 @@ export type OfWorker = {
   /** Says whether this request drew it. */
   advance: [[dollars: string, reference: string], boolean]
   /** Gives what this request moved into the token. */
-  collect: [null, string]
-  set_keys: [{ reader: Address; recovery: Address | null }, null]
+  collect: [Address, string]
   name_spare: [{ spare: Address | null; tokens_follow: boolean | null }, null]
   declare_key: [boolean, null]
-  recover: [Address, null]
+  recover: [{ lost: Address; reader: Address }, null]
 }

@@ -86,6 +86,12 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     assert_ne!(repeat, without_firm);
     veilpay(desk.dir(), &without_firm).await.failed(3, &format!("earlier key {ann}"));
     assert_shows(&desk.tokens("heir").await, &[("/balance", "50.00")]);
+
+    // A contract wallet takes over, and its signer gets the tokens.
+    let wallet = desk.wallet_of("signer").await;
+    desk.run("heir", &format!("recovery set {wallet} --with-tokens")).await.succeeded();
+    desk.run("signer", &format!("recovery use {ann} --wallet {wallet}")).await.succeeded();
+    assert_shows(&desk.tokens("signer").await, &[("/balance", "50.00")]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

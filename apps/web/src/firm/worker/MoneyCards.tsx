@@ -37,7 +37,7 @@ export function MoneyCards({
   const [funded, collected, to] = data
   const collect = () =>
     collecting.start(async (_, signal) => {
-      const dollars = await ask('collect', null, { signal }).finally(() => {
+      const dollars = await ask('collect', record.reader, { signal }).finally(() => {
         refresh()
         setCollections((count) => count + 1)
       })

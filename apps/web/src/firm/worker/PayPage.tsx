@@ -126,13 +126,19 @@ function Reading(account: Account) {
     unlocking.start(async (_, signal) => {
       const reader = await (isOwnKey ? deriveReaderTwice : deriveReader)(session)
       if (isAddressEqual(reader.address, record.reader)) return reader
-      if (!isOwnKey && !confirm('Another key reads your pay now. Have this one read it instead?'))
+      if (
+        !isOwnKey &&
+        !confirm(
+          'Another key reads your pay now. Have this one read it instead, and hold your money?',
+        )
+      )
         throw new Error(`Your pay is read by the key of ${getAddress(record.reader)}.`)
-      const keys = { reader: reader.address, recovery: record.recovery }
-      await asWorker(session, reader)('set_keys', keys, { signal })
+      const ask = asWorker(session, reader, record.account)
+      // For its present owner, that names the reader, and fetches the tokens of the former ones.
+      await ask('recover', { lost: record.account, reader: reader.address }, { signal })
       // Or its tokens would be out of reach once the wallet has another signer.
       if (isAddressEqual(record.account, session.address))
-        await asWorker(session, reader)('declare_key', true, { signal })
+        await ask('declare_key', true, { signal })
       return reader
     })
   return (

@@ -5,8 +5,8 @@ import { parseRecipient } from '../../format.ts'
 import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure, Notice } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import { refuseSample } from '../accounts.ts'
-import { asWorker } from '../client.ts'
+import { hasCode, refuseSample } from '../accounts.ts'
+import { asWorker, deriveReaderTwice } from '../client.ts'
 import type { Account } from './account.ts'
 
 type Props = {
@@ -113,7 +113,14 @@ type RecoverProps = Pick<Account, 'session'> & {
 
 export function RecoverCard({ session, onRecovered }: RecoverProps) {
   const recover: Props['act'] = async (lost, signal) => {
-    await asWorker(session)('recover', lost, { signal })
+    const reader = (await hasCode(session, session.address))
+      ? await deriveReaderTwice(session)
+      : undefined
+    await asWorker(session, reader)(
+      'recover',
+      { lost, reader: (reader ?? session).address },
+      { signal },
+    )
     const accountOf = async (address: Address) =>
       (await asWorker(session, undefined, address)('record', null, { signal }))?.account
     const [own, taken] = await Promise.all([session.address, lost].map(accountOf))
