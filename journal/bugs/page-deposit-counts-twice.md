@@ -8,8 +8,8 @@
 
 **Cause.** The page called the token's `wrap`, which keeps references for each sender. Only the command line called `deposit`, which keeps them for the recipient.
 
-**Fix.** `moveTokens` takes `colleagues`, and then calls `deposit`. Both fronts get those accounts from one function: the officers and the first employer, whose wraps of 0.2.0 so count too.
+**Fix.** `moveTokens` takes `colleagues`, and then calls `deposit`. Both fronts get those accounts from one function: all who are or were officers, whose wraps of 0.2.0 so count too.
 
-**Cost.** The page's deposit needs the released code, as the command line's does. Another amount under a reference is refused only if one of those three accounts used it. The token cannot refuse that by itself, or a stranger could block a reference with one micro-dollar.
+**Cost.** The page's deposit needs the released code, as the command line's does. Another amount under a reference is refused only if one of those accounts used it. The token cannot refuse that by itself, or a stranger could block a reference with one micro-dollar.
 
 **Test.** "a deposit on the page counts once, also for the employer's next key", in `apps/web/test/money-once.test.ts`.

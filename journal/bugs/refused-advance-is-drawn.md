@@ -10,4 +10,4 @@
 
 **Fix.** Unless the contract itself refuses the settlement, the outcome is unknown.
 
-**Test.** None yet. The bug's own script, which really spends the worker's ether, passes. A test whose proxy only claimed that there was no ether made the sender wait out its time-out instead, and so showed nothing.
+**Test.** `an_advance_outlasts_a_change_of_members_and_is_not_called_refused_for_lack_of_gas`, in `apps/cli/tests/e2e/clerks/mishaps.rs`. A test whose proxy only claimed that there was no ether made the sender wait out its time-out instead, and so showed nothing.

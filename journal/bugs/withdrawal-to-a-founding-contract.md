@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `the_contracts_of_an_upgraded_network_include_those_that_it_began_with`, in `crates/protocol/src/contracts.rs`. None holds the SDK's line.
+**Test.** `the_contracts_of_an_upgraded_network_include_those_that_it_began_with`, in `crates/protocol/src/contracts.rs`. For the SDK, "nothing is withdrawn to a contract that an upgraded network began with", in `sdk/test/token-guards.test.ts`.

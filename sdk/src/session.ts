@@ -6,6 +6,7 @@ import { type BlockId, getNewestBlock, untilFound } from './blocks.ts'
 import type { Plaintext } from './cipher/share.ts'
 import { Collector } from './collector.ts'
 import type { Context } from './context.ts'
+import { decodeInParts } from './decoding.ts'
 import type { Priority } from './engine.ts'
 import { AccessDeniedError, RequestExpiredError, type VeilError } from './errors.ts'
 import { type DecryptUpdate, GatewayError } from './gateway/api.ts'
@@ -65,7 +66,7 @@ export class DecryptSession {
       }),
     )
     const job = plaintexts.map((limbs) => limbs.map((limb) => ({ ...limb, expected })))
-    return this.context.engine('decodeLimbs', job, { priority, signal })
+    return decodeInParts(this.context.engine, job, { priority, signal })
   }
 
   async #call({ gateway, hedge, onStage, blame }: Call): Promise<Plaintext[] | undefined> {

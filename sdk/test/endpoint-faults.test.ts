@@ -66,6 +66,23 @@ test('a block whose state is gone is left for a newer one', async () => {
   expect(gone).toBeDefined()
 })
 
+test('an endpoint that has stopped gives no balance, and an old block alone refuses none', async () => {
+  const isFinal = ({ method, params }: Json) =>
+    method === 'eth_getBlockByNumber' && params[0] === 'finalized'
+  const aged = async (forward: () => Promise<Json>) => ({ ...(await forward()), timestamp: '0x1' })
+  const idle = through((call, forward) => (isFinal(call) ? aged(forward) : forward()))
+  expect(await idle.getTokenBalance({ token })).toBe(5n)
+
+  const old = await aged(() =>
+    honest().request({ method: 'eth_getBlockByNumber', params: ['finalized', false] } as Json),
+  )
+  await through().moveTokens(wrap('unseen'))
+  const stopped = through((call, forward) => (isFinal(call) ? old : forward()))
+  const outcome = () =>
+    stopped.getTokenBalance({ token, timeoutMs: 5000 }).catch((it) => it.cause?.message)
+  await expect.poll(outcome).toContain('is behind')
+})
+
 test('a tip that a stranger has driven up is not paid', async () => {
   const tips: unknown[] = []
   const client = through(async ({ method }, forward) => {

@@ -2,6 +2,7 @@
 
 import { concat, decodeFunctionData, type Hex, hexToNumber, numberToHex, slice } from 'viem'
 import { afterAll, afterEach, beforeAll, expect, test, vi } from 'vitest'
+import { canReach } from '../src/actions/recipient.ts'
 import { tokenAbi } from '../src/artifacts.ts'
 import { type Token, TokenRefusedError, veilActions } from '../src/index.ts'
 import { at } from '../src/lists.ts'
@@ -45,6 +46,19 @@ test('an unknown kind, or no reference, sends nothing', async () => {
   for (const slip of [{ kind: 'withdraw' }, { kind: 'toString' }, { reference: undefined }])
     await expect(ann.moveTokens({ ...order, ...slip } as never)).rejects.toThrow(TokenRefusedError)
   expect(await ann.getTransactionCount(ann.account)).toBe(before)
+})
+
+test('nothing is withdrawn to a contract that an upgraded network began with', async () => {
+  const [ann, { contracts }] = [clientOf(net.sample.employer), net.network]
+  const hash = await ann.deployContract({ ...artifact('Wallet'), args: [ann.account.address] })
+  const to = (await ann.waitForTransactionReceipt({ hash })).contractAddress as Hex
+  const reaches = (founding?: object) =>
+    canReach({ ledger: ann, network: { contracts, founding } } as never, token, {
+      to,
+      isAsset: true,
+    })
+  expect(await reaches()).toBe(true)
+  expect(await reaches({ appRegistry: contracts.appRegistry, decryption: to })).toBe(false)
 })
 
 test('a spend is relayed although the clock is slow and signatures end in 0 or 1', async () => {

@@ -103,10 +103,10 @@ impl fmt::Display for Standing {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Show(Subject { account, network }) => {
-            output.result(&standing(&connect(&network.read()?).await?, account).await?)
+            output.result(&standing(&connect(&network.read()?, u64::MAX).await?, account).await?)
         }
         Command::Request { subject: Subject { account, network }, timeout } => {
-            let quotas = connect(&network.read()?).await?;
+            let quotas = connect(&network.read()?, timeout).await?;
             if let Some(quota) = quotas.paying_for(account).await.map_err(Error::from)? {
                 quotas.request(quota.sponsor).await.map_err(|error| match error {
                     RequestQuotaError::NotOnRequest => Exit::Refused.because(error),
@@ -145,10 +145,11 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     }
 }
 
-async fn connect(network: &Network) -> Result<Quotas> {
-    let rpc = Rpc::new(&network.ledger)?;
+async fn connect(network: &Network, timeout_s: u64) -> Result<Quotas> {
+    let timeout = Duration::from_secs(timeout_s);
+    let rpc = Rpc::new(&network.ledger)?.within(timeout);
     verify_network(&rpc, network).await?;
-    Ok(Quotas::new(rpc, network))
+    Ok(Quotas::new(rpc, network).within(timeout))
 }
 
 async fn standing(quotas: &Quotas, account: Address) -> Result<Standing, Error> {
@@ -179,7 +180,7 @@ impl Signer {
             }
             Some(_) => {}
         }
-        let quotas = connect(&network).await?;
+        let quotas = connect(&network, self.timeout).await?;
         let sender = parties::connect(&network.ledger, identity).await?;
         let pending = sender.send(tx(&quotas)).await.map_err(Error::from)?;
         wait_for(pending.finalized(), self.timeout, output).await?.map_err(Error::from)?;

@@ -345,7 +345,9 @@ async fn watch(client: &Client) -> Result<Watcher> {
 impl Party {
     async fn connect(&self) -> Result<(Client, Arc<Identity>)> {
         let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
-        let client = Client::connect(self.network.read()?).await.map_err(|error| of_token(error.into()))?;
+        let client = Client::connect_within(self.network.read()?, Duration::from_secs(self.timeout))
+            .await
+            .map_err(|error| of_token(error.into()))?;
         Ok((client, Arc::new(identity)))
     }
 }

@@ -84,8 +84,9 @@ impl<H: Host> Firm<H> {
         let call = claim.call(self.encrypt(prover, values).await?);
         let logs = self.send_as(signer, call).await?;
         let claimed = events::<Contract::CoverClaimed>(self.address(), &logs).next();
-        let (check, signatures) = self.zero(claimed.map(|it| it.check)).await?;
-        self.send(Contract::confirmCoverCall { check, signatures }).await.map(drop)
+        let check = claimed.ok_or(Error::NotAFirm(self.address()))?.check;
+        self.send_attested(&[check], |it| Contract::confirmCoverCall { check, signatures: it[0].clone() })
+            .await
     }
 }
 

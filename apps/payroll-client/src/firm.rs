@@ -20,6 +20,8 @@ const CALLS_PER_QUERY: usize = 64;
 const ACCOUNTS_PER_CALL: usize = 250;
 const HANDLES_PER_REQUEST: usize = 32;
 const IN_FLIGHT: usize = 32;
+/// So often something is begun again that another change has spoiled, each time for gas.
+pub(crate) const TRIES_UNDER_CHANGE: usize = 16;
 const READS_UNDER_CHANGE: usize = 5;
 /// How long a signature that is sent at once stays good.
 pub(crate) const VALIDITY_S: u64 = 3_600;
@@ -312,15 +314,6 @@ impl<H: Host> Firm<H> {
     ) -> Result<Vec<Bytes>, Error> {
         let values = bindings::plaintexts(self.host.random(), sender, values).collect();
         Ok(self.host.encrypt(self.address, values).await?)
-    }
-
-    /// The key nodes' word that a check is zero.
-    pub(crate) async fn zero(&self, check: Option<B256>) -> Result<(B256, Bytes), Error> {
-        let check = check.ok_or(Error::NotAFirm(self.address))?;
-        match self.host.attest(check).await? {
-            (0, signatures) => Ok((check, signatures)),
-            _ => Err(Error::ProofRejected),
-        }
     }
 
     pub(crate) async fn open_list(&self, reader: Address, list: &[B256]) -> Result<Vec<i128>, Error> {

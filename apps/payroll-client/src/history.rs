@@ -23,6 +23,7 @@ pub struct Posting {
     pub(crate) note: Bytes,
     /// The later reversals of payments that its sums include.
     pub(crate) undone: Vec<Posting>,
+    block: u64,
     previous_block: u64,
     transaction: B256,
 }
@@ -83,6 +84,7 @@ impl<H: Host> Firm<H> {
                 payslip: event.payslip,
                 note: event.note,
                 undone: Vec::new(),
+                block,
                 previous_block: event.previousPaidAt.to(),
                 transaction: it.transaction_hash,
             }));
@@ -132,7 +134,17 @@ impl<H: Host> Firm<H> {
                 inputs.iter().map(|input| bindings::handle(&network, self.address(), sender, input));
             bindings::digest(&handles.collect::<Vec<_>>())
         };
-        let logs = self.host.receipt(paid.transaction).await?;
+        let logs = match self.host.receipt(paid.transaction).await {
+            // An endpoint may keep a block for longer than its index of transactions. A payday's block is far larger.
+            Err(HostError::Pruned) => {
+                let logs = self
+                    .host
+                    .logs(paid.block, network.executor, vec![Some(ProgramRan::SIGNATURE_HASH)])
+                    .await?;
+                logs.into_iter().map(|it| it.log).collect()
+            }
+            logs => logs?,
+        };
         let mut candidates = events::<ProgramRan>(network.executor, &logs).map(|program| program.inputs);
         candidates
             .find(|inputs| digest(inputs) == entries[usize::from(index)].inputs)

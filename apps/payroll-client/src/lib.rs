@@ -7,6 +7,7 @@
 
 pub mod abi;
 mod approval;
+mod attesting;
 pub mod bindings;
 mod cover;
 mod dead_ends;

@@ -42,6 +42,8 @@ impl<H: Host> Firm<H> {
     }
 
     pub(crate) async fn totals_of(&self, run: u32, record: &Run, books: &[i128]) -> Result<Totals, Error> {
+        let earlier = (1..run).map(|it| Contract::runOfCall { number: U24::from(it) });
+        let earlier = self.view_each(earlier).await?;
         Ok(Totals {
             period: PayPeriod::of(record),
             payments: record.payments,
@@ -50,6 +52,7 @@ impl<H: Host> Firm<H> {
             is_outdated: self.run(run).await?.books != record.books,
             lines: Lines::new(&books[..6], &books[7..]),
             treasury: Micros(books[6]),
+            treasury_lacks_a_correction: earlier.iter().any(|it| it.bookedAt > record.bookedAt),
         })
     }
 

@@ -163,6 +163,8 @@ pub struct Totals {
     pub lines: Lines,
     /// As it stood after them.
     pub treasury: Micros,
+    /// An earlier run has changed since, as by a reversal, and that treasury does not show it.
+    pub treasury_lacks_a_correction: bool,
 }
 
 /// One worker's payment, as its employer sees it. It shows no advance.

@@ -11,7 +11,7 @@ use crate::{
     abi::{self, Contract, Contract::ContractErrors as Refusal, Credit::AdvanceRequest},
     bindings,
     cover::Claim,
-    firm::events,
+    firm::{TRIES_UNDER_CHANGE, events},
     job::amount,
     message::PayrollReader,
 };
@@ -144,7 +144,7 @@ impl<H: Host> Worker<H> {
             block if reference.is_empty() => return Err(Error::NeedsReference { block }),
             _ => return Ok(false),
         }
-        loop {
+        for _ in 0..TRIES_UNDER_CHANGE {
             let (terms, paid_at) = (firm.summary().await?.termsVersion, self.record().await?.paidAt);
             match self.draw(&worker, cents, key).await {
                 // Anyone may settle a request, and another process may have made the same one.
@@ -160,6 +160,7 @@ impl<H: Host> Worker<H> {
                 drawn => return drawn,
             }
         }
+        Err(Error::KeepsChanging)
     }
 
     /// Gives false if `key` turns out to have drawn before.
@@ -184,14 +185,17 @@ impl<H: Host> Worker<H> {
         };
         let logs = firm.send_as(worker.owner, Contract::requestAdvanceCall { request }).await?;
         let requested = events::<Contract::AdvanceRequested>(firm.address(), &logs).next();
-        let (check, signatures) = firm.zero(requested.map(|it| it.check)).await?;
-        match firm.send(Contract::settleAdvanceCall { check, signatures }).await {
+        let check = requested.ok_or(Error::NotAFirm(firm.address()))?.check;
+        match firm
+            .send_attested(&[check], |it| Contract::settleAdvanceCall { check, signatures: it[0].clone() })
+            .await
+        {
             // Only the contract's refusal ends a request.
             Err(Error::Host(HostError::Other(cause))) => {
                 Err(HostError::Unknown(format!("{cause}, and anyone can settle the request for an hour"))
                     .into())
             }
-            settled => settled.map(|_| true),
+            settled => settled.map(|()| true),
         }
     }
 

@@ -26,6 +26,7 @@ enum Request {
     Years(u16),
     Outsiders(()),
     Release(Due),
+    ShowWithdrawal(()),
     CallOff(Waiting),
     Cancel(ProposalFile),
     DepositReference(Cents, String),
@@ -110,6 +111,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Years(year) => json(employer.years(year).await?),
         Request::Outsiders(()) => json(employer.outsiders().await?),
         Request::Release(seen) => employer.release(&seen).await.map(json)?,
+        Request::ShowWithdrawal(()) => employer.show_withdrawal().await.map(json)?,
         Request::CallOff(seen) => employer.call_off(seen).await.map(json)?,
         Request::Cancel(file) => employer.cancel(&file.outline()).await.map(json)?,
         Request::DepositReference(cents, reference) => {

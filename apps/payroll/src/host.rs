@@ -400,10 +400,12 @@ impl Host for Native {
     }
 
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
-        if let Some(relayer) = self.0.relayer.get() {
-            return self.relay(relayer, to, data).await.map_err(failure);
-        }
-        self.transact(gas.into_iter().fold(call_to(to, data), Tx::gas)).await.map_err(failure)
+        let sent = match self.0.relayer.get() {
+            Some(relayer) => self.relay(relayer, to, data).await,
+            None => self.transact(gas.into_iter().fold(call_to(to, data), Tx::gas)).await,
+        };
+        // A refusal may be of what was read from an earlier block, such as a nonce.
+        sent.inspect_err(|_| _ = self.with_snapshot(|it| *it = Snapshot::default())).map_err(failure)
     }
 
     async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {

@@ -2,10 +2,11 @@
 
 import { toFunctionSelector } from 'viem'
 import { expect, test } from 'vitest'
-import { card, press, see } from './support/browser.ts'
+import { card, press, see, tableOf } from './support/browser.ts'
 import { type Clerk, foundFirm } from './support/clerk.ts'
 import {
   act,
+  choosePay,
   deposit,
   enter,
   openOffice,
@@ -66,6 +67,17 @@ test("the staff's export has the names and the terms of one time", async () => {
   expect(await saved).toContain(`Ann Lee,${ann.address},1100.00`)
 })
 
+test('a review calls what is not set aside free', async () => {
+  await clerk.run(`limit ${ann.address} 500`)
+  const { page } = await openOffice(boss, clerk.firm)
+  await choosePay(page, '2027-01', ['address,bonus', `${ann.address},0`])
+  await see(page, 'Free afterwards')
+  expect(await tableOf(card(page, 'Pay run'))).toMatchObject({
+    'Free in the treasury now': ['$99,500.00'],
+  })
+  await see(card(page, 'Treasury'), '$100,000.00')
+})
+
 test("a deposit on the page counts once, also for the employer's next key", async () => {
   await veilpay(`fund --key funder.key ${boss.address} ${heir.address} --dollars 5000`)
   const depositAs = async (who: Somebody, dollars: string) => {
@@ -82,4 +94,9 @@ test("a deposit on the page counts once, also for the employer's next key", asyn
   expect(await depositAs(heir, '2100')).toContain('used for another amount')
   expect((await run(heir, 'payroll fund 2000 --reference may')).when).toBe('before')
   expect((await run(heir, 'payroll treasury')).treasury).toBe('102000.00')
+
+  await run(heir, 'payroll fund 1000 --reference june')
+  const back = `--employer ${boss.address}`
+  await run(heir, `payroll officers ${back} --consent ${await clerk.run(`consent ${back}`)}`)
+  await expect(clerk.run('fund 1000.50 --reference june')).rejects.toThrow('used for another')
 })

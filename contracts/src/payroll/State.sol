@@ -180,6 +180,7 @@ abstract contract State {
     eint internal _requestedOn;
     /// @dev How many runs the firm had when it last hired a worker.
     mapping(address account => uint24 runs) internal _hiredAfter;
+    address[] internal _formerOfficers;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

@@ -122,6 +122,12 @@ abstract contract Views is Sums {
         return _salaries[account][number];
     }
 
+    /// @notice Every employer and approver who has left office, since the token keeps the references of
+    /// their deposits under their keys. Zero stands for no approver.
+    function formerOfficers() external view returns (address[] memory) {
+        return _formerOfficers;
+    }
+
     function profilesOf(address[] calldata accounts) external view returns (Profile[] memory page) {
         page = new Profile[](accounts.length);
         for (uint256 i; i < accounts.length; ++i) {

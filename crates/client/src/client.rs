@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use veilpay_cipher::{InputContext, InputKey, PublicKeys};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 
+use crate::freshness::refuse_stale_ledger;
 use crate::gateways::Gateways;
 use crate::quota::Quotas;
 use crate::sitting::{Epoch, Sitting};
@@ -57,7 +59,19 @@ impl Client {
 
     /// Like [`connect`](Self::connect), with a ledger endpoint of one's own.
     pub async fn connect_through(rpc: Rpc, network: impl Into<Arc<Network>>) -> Result<Self, Error> {
-        let network: Arc<Network> = network.into();
+        Self::join(rpc, network.into(), Duration::MAX).await
+    }
+
+    /// For a command, which shows the ledger's state as the present. It refuses an endpoint that has stopped, and never
+    /// waits longer than `timeout` for the ledger or the registrar.
+    pub async fn connect_within(network: impl Into<Arc<Network>>, timeout: Duration) -> Result<Self, Error> {
+        let network = network.into();
+        let client = Self::join(Rpc::new(&network.ledger)?.within(timeout), network, timeout).await?;
+        refuse_stale_ledger(client.rpc(), &client.shared.gateways).await?;
+        Ok(client)
+    }
+
+    async fn join(rpc: Rpc, network: Arc<Network>, timeout: Duration) -> Result<Self, Error> {
         verify_network(&rpc, &network).await?;
         check_adoption(&rpc, &network).await?;
         let read = || async {
@@ -70,7 +84,7 @@ impl Client {
         let first = Arc::new(Self::at_a_kept_block(read, Error::may_lack_the_block).await?);
         let shared = Shared {
             gateways: Gateways::new(&network.gateways),
-            quotas: Quotas::new(rpc.clone(), &network),
+            quotas: Quotas::new(rpc.clone(), &network).within(timeout),
             sitting: Arc::new(Sitting::new(first.clone())),
             input_key: Arc::new(InputKey::new(&first.keys).with_seed(network.contracts.input_seed().0)),
             last_origin: Mutex::default(),

@@ -22,6 +22,7 @@ mod collector;
 mod connections;
 mod decrypt;
 mod error;
+mod freshness;
 mod gateways;
 mod grants;
 mod handles;

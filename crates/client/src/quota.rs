@@ -85,6 +85,7 @@ pub struct Quotas {
     registrar_url: Option<String>,
     http: Arc<OnceLock<reqwest::Client>>,
     open_requests: Arc<Semaphore>,
+    timeout: Duration,
 }
 
 /// Why the registrar gave no quota.
@@ -107,7 +108,13 @@ impl Quotas {
             registrar_url: network.registrar_url.clone(),
             http: Arc::default(),
             open_requests: Arc::new(Semaphore::new(MAX_OPEN_REQUESTS)),
+            timeout: REQUEST_TIMEOUT,
         }
+    }
+
+    /// For somebody who waits no longer than `timeout` for the registrar.
+    pub fn within(self, timeout: Duration) -> Self {
+        Self { timeout: timeout.min(self.timeout), ..self }
     }
 
     /// The quota that pays for `account`: its sponsor's if it is a contract that has one, and else its own.
@@ -143,7 +150,7 @@ impl Quotas {
             .http
             .get_or_init(veilpay_transport::http::client)
             .post(format!("{url}{QUOTAS_PATH}/{sponsor}"));
-        call.timeout(REQUEST_TIMEOUT).send().await?.error_for_status()?;
+        call.timeout(self.timeout).send().await?.error_for_status()?;
         Ok(())
     }
 

@@ -46,6 +46,7 @@ import {
   ValueOutOfRangeError,
 } from '../errors.ts'
 import { untilHeadIsFinal } from '../finality.ts'
+import { refuseStaleLedger } from '../freshness.ts'
 import type { Wait, WaitOptions } from '../gateway/wait.ts'
 import { type Handle, MAX_LIMBS } from '../handle.ts'
 import { at } from '../lists.ts'
@@ -259,7 +260,8 @@ export async function claimTokens(
 }
 
 /** A token that was only just created is in no final block yet. */
-async function untilItIsFinal({ ledger }: Context, { address }: Token, wait: Wait) {
+async function untilItIsFinal({ ledger, network }: Context, { address }: Token, wait: Wait) {
+  await wait.forLedger(() => refuseStaleLedger(ledger, network))
   const code = () =>
     readNewest(ledger, 'finalized', (block) => getCode(ledger, { address, ...block }))
   while (!(await wait.forLedger(code))) await wait.until(untilHeadIsFinal(ledger, wait.signal))

@@ -151,6 +151,10 @@ export class Gateway {
     return this.#call('/v1/claims', object({ signatures: list(hex) }), { body: claim })
   }
 
+  async finalized() {
+    return (await this.#call('/v1/status', object({ finalized: number }), {})).finalized
+  }
+
   handle(handle: Handle) {
     return this.#call(`/v1/handles/${handle}`, handleStatus, { timeoutMs: LOOK_UP_TIMEOUT_MS })
   }

@@ -71,6 +71,7 @@ pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output:
         amounts: books.iter().fold(Lines::default(), |sum, it| sum + it.lines),
         treasury: books[books.len() - 1].treasury,
         treasury_now,
+        treasury_lacks_a_correction: books[books.len() - 1].treasury_lacks_a_correction,
     })
 }
 

@@ -113,7 +113,10 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
             office().await?.reverse(*worker, which, payment.get(), note).await
         }
         Command::New(NewCommand::Withdraw { amount, to, reference, .. }) => {
-            office().await?.withdraw(*amount, *to, reference).await
+            if reference.is_none() && amount.0 != 0 {
+                return Err(Exit::BadInput.because("nothing was sent: a withdrawal needs a --reference"));
+            }
+            office().await?.withdraw(*amount, *to, reference.as_deref().unwrap_or_default()).await
         }
         Command::New(NewCommand::Payees { payees, .. }) => office().await?.set_payees(payees).await,
         Command::New(NewCommand::UseToken { token, payees, yes, .. }) => {

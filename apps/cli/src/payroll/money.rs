@@ -19,6 +19,12 @@ impl Office<'_> {
     pub async fn treasury(&self) -> Result<()> {
         self.warn_of_deposits().await?;
         self.warn_of_withdrawal().await?;
+        if self.summary.awaitsFunding
+            && !self.is_approver()
+            && let Err(error) = self.employer.show_withdrawal().await
+        {
+            self.output.warn(format!("the amount of that withdrawal could not be opened: {error}"));
+        }
         let Funds { treasury, set_aside, withdrawing } = self.employer.funds().await?;
         let set_aside = (!self.summary.token.is_zero()).then_some(set_aside);
         self.output.result(&Treasury { treasury, set_aside, withdrawing })

@@ -228,5 +228,5 @@ fn no_approver() -> anyhow::Error {
 }
 
 fn no_proposal(file: &Path) -> anyhow::Error {
-    Exit::BadInput.because(format!("there is no {}. The employer's command writes it", file.display()))
+    Exit::BadInput.because(format!("there is no {} of this release. The employer's command writes it, and `veilpay payroll abandon` voids all earlier ones", file.display()))
 }

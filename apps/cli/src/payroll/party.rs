@@ -30,7 +30,7 @@ pub struct Party {
     wallet: Option<Address>,
     #[command(flatten)]
     pub network: NetworkArg,
-    /// How long to wait for each decryption or transaction
+    /// How long to wait for each decryption, transaction or reply
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u64,
     /// Set by the commands that take one.
@@ -82,7 +82,8 @@ impl Party {
         let connect = async || {
             let payer = self.payer.as_deref().map(read_key).transpose()?;
             let keys = Keys { own: self.identity()?, wallet: self.wallet, payer };
-            let client = Client::connect(self.network.read()?).await.map_err(Error::from)?;
+            let client =
+                Client::connect_within(self.network.read()?, self.timeout()).await.map_err(Error::from)?;
             Ok(Native::new(client, keys, self.timeout()))
         };
         self.host.get_or_try_init(connect).await

@@ -95,6 +95,8 @@ pub struct Totals {
     /// With later deposits and payments. Only the employer may read it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub treasury_now: Option<Micros>,
+    #[serde(skip_serializing_if = "Not::not")]
+    pub treasury_lacks_a_correction: bool,
 }
 
 impl Totals {
@@ -112,6 +114,7 @@ impl Totals {
             amounts: books.lines,
             treasury: books.treasury,
             treasury_now: None,
+            treasury_lacks_a_correction: books.treasury_lacks_a_correction,
         }
     }
 }
@@ -263,6 +266,12 @@ impl fmt::Display for Totals {
         write_lines(f, &[self.amounts])?;
         write_row(f, "Treasury after it", [self.treasury])?;
         self.treasury_now.map_or(Ok(()), |now| write_row(f, "Treasury now", [now]))?;
+        if self.treasury_lacks_a_correction {
+            writeln!(
+                f,
+                "The treasury after it is as it stood then. An earlier run has been corrected since."
+            )?;
+        }
         if self.is_outdated && self.treasury_now.is_some() {
             writeln!(f, "OUT OF DATE: the run has changed while these figures were opened. Run this again.")?;
         } else if self.is_outdated {

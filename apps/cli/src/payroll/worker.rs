@@ -98,7 +98,7 @@ impl WorkerArgs {
 
     async fn worker(&self, firm: &Firm<Native>, output: Output) -> Result<Worker<Native>> {
         let host = self.at.party.host().await?;
-        name_employer(firm.summary().await?.officers.employer, output);
+        name_employer(employer_of(firm).await?, output);
         let worker = Worker::open(firm.clone(), self.hired_as.unwrap_or(host.actor())).await;
         if let Err(Error::NotAWorker(key)) = worker
             && let Some(typed) = firm.mistyped(key).await?
@@ -126,6 +126,10 @@ impl WorkerArgs {
     }
 }
 
+async fn employer_of(firm: &Firm<Native>) -> Result<Address> {
+    Ok(firm.summary().await?.officers.employer)
+}
+
 pub async fn payslip(mut args: PayslipArgs, output: Output) -> Result<()> {
     args.who.host().await?.read_one_block();
     let (firm, at) = (args.who.firm().await?, &args.who.at);
@@ -144,7 +148,9 @@ async fn open_old_payslip(
         return first_release::worker::payslip(&who.at.party, firm, which.of_first_release()?, output).await;
     };
     let (amounts, _) = first_release::worker::year(&who.at.party, firm, year).await?;
-    output.result(&Year { year, amounts, is_due: false, lacks_pay_before_move: false })
+    let employer = first_release::worker::payslips(&who.at.party, firm).await?.employer();
+    name_employer(employer, output);
+    output.result_at(employer, &Year { year, amounts, is_due: false, lacks_pay_before_move: false })
 }
 
 async fn open_payslip(
@@ -176,12 +182,10 @@ async fn open_payslip(
             (own, _) => own? + earlier.known().0,
         };
         let lacks_pay_before_move = earlier == Part::Unreadable;
-        return output.result(&Year {
-            year,
-            is_due: was_due || has_due().await?,
-            amounts,
-            lacks_pay_before_move,
-        });
+        return output.result_at(
+            employer_of(firm).await?,
+            &Year { year, is_due: was_due || has_due().await?, amounts, lacks_pay_before_move },
+        );
     }
 
     let posting = match which.is_empty() {
@@ -214,12 +218,15 @@ async fn open_payslip(
     };
     let part = before_move(slip.year).await?;
     let (earlier, earlier_bonuses) = part.known();
-    output.result(&Payslip {
-        lacks_pay_before_move: part == Part::Unreadable,
-        year_to_date: slip.to_date + earlier,
-        bonus_to_date: Micros(slip.bonus_to_date.0 + earlier_bonuses.0),
-        ..Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip)
-    })
+    output.result_at(
+        employer_of(firm).await?,
+        &Payslip {
+            lacks_pay_before_move: part == Part::Unreadable,
+            year_to_date: slip.to_date + earlier,
+            bonus_to_date: Micros(slip.bonus_to_date.0 + earlier_bonuses.0),
+            ..Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip)
+        },
+    )
 }
 
 pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {
@@ -237,7 +244,10 @@ async fn draw(
 ) -> Result<()> {
     let (host, worker) = (who.at.party.host().await?, who.worker(firm, output).await?);
     let &Some(amount) = amount else {
-        return output.result(&Credit { drawn: None, when: None, headroom: worker.headroom().await? });
+        return output.result_at(
+            employer_of(firm).await?,
+            &Credit { drawn: None, when: None, headroom: worker.headroom().await? },
+        );
     };
     output.progress(
         "The key nodes check that the amount fits, without seeing it. If you interrupt, run this again",
@@ -254,7 +264,10 @@ async fn draw(
         Err(Error::Refused(_)) => Micros(0),
         headroom => headroom?,
     };
-    output.result(&Credit { drawn: Some(amount.into()), when: Some(when), headroom })
+    output.result_at(
+        employer_of(firm).await?,
+        &Credit { drawn: Some(amount.into()), when: Some(when), headroom },
+    )
 }
 
 pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
@@ -263,7 +276,7 @@ pub async fn collect(mut who: WorkerArgs, output: Output) -> Result<()> {
         let worker = who.worker(&firm, output).await?;
         let collected = worker.collect(who.at.party.identity()?.address()).await?;
         let token = firm.summary().await?.token;
-        output.result(&Collected { collected, token })
+        output.result_at(employer_of(&firm).await?, &Collected { collected, token })
     };
     who.at.party.conclude(collect.await)
 }

@@ -126,7 +126,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     office.run("ann", "advance 800.01").await.failed(4, "more than the $800.00");
     assert_eq!(
         office.run("ann", "advance 300").await.json(),
-        json!({ "drawn": "300.00", "when": "now", "headroom": "500.00" })
+        json!({ "employer": office.party("boss"), "drawn": "300.00", "when": "now", "headroom": "500.00" })
     );
     office.run("boss", "payroll pay pay.csv --run 2 --period 2027-02 --again").await.succeeded();
     let second = office.run("ann", "payslip").await.json();

@@ -85,12 +85,12 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     }
     assert_eq!(
         office.run("ann", "advance 300 --reference rent").await.json(),
-        json!({ "drawn": "300.00", "when": "now", "headroom": "200.00" })
+        json!({ "employer": office.party("boss"), "drawn": "300.00", "when": "now", "headroom": "200.00" })
     );
     office.run("ann", "advance 300").await.failed(3, "--reference");
     assert_eq!(
         office.run("ann", "advance 300 --reference rent").await.json(),
-        json!({ "drawn": "300.00", "when": "before", "headroom": "200.00" })
+        json!({ "employer": office.party("boss"), "drawn": "300.00", "when": "before", "headroom": "200.00" })
     );
     office.run("boss", "payroll pay staff.csv --run 2 --period 2027-02 --again").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "196000.00");

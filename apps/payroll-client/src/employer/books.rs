@@ -9,7 +9,7 @@ use super::Employer;
 use crate::{
     Error, Funds, Host, Totals,
     abi::{Contract, Run},
-    firm::in_parallel,
+    firm::{TRIES_UNDER_CHANGE, in_parallel},
 };
 
 const TERMS_PER_CALL: usize = 50;
@@ -35,6 +35,16 @@ impl<H: Host> Employer<H> {
             _ => None,
         };
         Ok(Funds { treasury, set_aside, withdrawing })
+    }
+
+    /// Grants the reader the amount of a withdrawal that has waited since the code of 0.2.0, which showed it to nobody.
+    pub async fn show_withdrawal(&self) -> Result<(), Error> {
+        if let Some(waiting) = self.firm.due().await?.withdrawal
+            && !self.firm.has_granted(self.reader().await?, &[waiting.amount]).await?
+        {
+            self.firm.send(Contract::showWithdrawalCall {}).await?;
+        }
+        Ok(())
     }
 
     /// Fails unless so much can be paid or withdrawn.
@@ -78,7 +88,7 @@ impl<H: Host> Employer<H> {
 
     /// A run and the list of its books, which the present reader has been granted.
     pub(super) async fn books(&self, run: u32) -> Result<(Run, Vec<B256>), Error> {
-        loop {
+        for _ in 0..TRIES_UNDER_CHANGE {
             let record = self.firm.run(run).await?;
             let books: Vec<_> = record.books.iter().copied().filter(|it| !it.is_zero()).collect();
             if self.firm.has_granted(self.reader().await?, &books).await? {
@@ -86,5 +96,6 @@ impl<H: Host> Employer<H> {
             }
             self.firm.send(Contract::showRunCall { run: U24::from(run) }).await?;
         }
+        Err(Error::KeepsChanging)
     }
 }

@@ -93,10 +93,9 @@ impl<H: Host> Employer<H> {
     }
 
     pub(super) async fn finalize_funding(&self, checks: Vec<B256>) -> Result<(), Error> {
-        let (firm, requested) = (&self.firm, checks.into_iter());
-        let (checks, signatures) =
-            try_join_all(requested.map(|it| firm.zero(Some(it)))).await?.into_iter().unzip();
-        firm.send(Contract::finalizeFundingCall { checks, signatures }).await.map(drop)
+        let call =
+            |it: &[_]| Contract::finalizeFundingCall { checks: checks.clone(), signatures: it.to_vec() };
+        self.firm.send_attested(&checks, call).await
     }
 
     async fn witness(&self, sum: Sum, unit: Unit) -> Result<Witness, Error> {

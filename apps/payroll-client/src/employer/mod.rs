@@ -22,6 +22,7 @@ mod reserves;
 mod reviews;
 mod steps;
 mod submitting;
+mod twins;
 mod vetting;
 mod work;
 mod years;

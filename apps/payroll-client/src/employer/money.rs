@@ -41,7 +41,8 @@ impl<H: Host> Employer<H> {
         }
     }
 
-    /// The token's reference for a deposit, and who else may have used it: the officers, and the first employer.
+    /// The token's reference for a deposit, and who else may have used it: all who are or were officers. Of those who
+    /// left under the code of 0.2.0, only the first employer is known.
     pub async fn deposit_reference(
         &self,
         cents: Cents,
@@ -65,7 +66,11 @@ impl<H: Host> Employer<H> {
             "" => format!("deposit of {amount} at {to}"),
             _ => format!("deposit at {to}: {reference}"),
         };
-        let colleagues = BTreeSet::from([officers.employer, officers.approver, self.founder().await?]);
+        let mut colleagues = BTreeSet::from([officers.employer, officers.approver, self.founder().await?]);
+        match self.firm.view(Contract::formerOfficersCall {}).await {
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => {}
+            former => colleagues.extend(former?),
+        }
         Ok((text, colleagues.into_iter().filter(|it| !it.is_zero()).collect()))
     }
 

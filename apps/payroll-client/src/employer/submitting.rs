@@ -60,6 +60,7 @@ impl<H: Host> Employer<H> {
             // The change that came first may have been this very one, from another process.
             Err(stale @ Error::Refused(Refusal::StaleTerms(_))) => match self.prepare(job, valid_s).await {
                 Ok(rest) if rest.steps() == 0 => self.send(job, &rest, report).await,
+                Ok(_) if self.is_in_force(job).await.unwrap_or(false) => Ok(Sent::default()),
                 _ => Err(stale),
             },
             sent => sent,

@@ -8,6 +8,7 @@ use crate::{
     Error, Host, HostError, Lines, PayPeriod, Payslip, Posting,
     abi::{self, Contract},
     bindings,
+    firm::TRIES_UNDER_CHANGE,
 };
 
 /// The length of a regular payslip. An itemised one goes on with three extras, and their sums.
@@ -206,7 +207,7 @@ impl<H: Host> Worker<H> {
     /// With the handles of the eight sums.
     async fn reissued_year(&self, worker: &abi::Worker, year: u16) -> Result<(Figures, Vec<B256>), Error> {
         let (firm, account) = (&self.firm, self.account);
-        loop {
+        for _ in 0..TRIES_UNDER_CHANGE {
             let (sums, extras) = firm.year_of(account, year).await?;
             if !firm.have_granted(worker.reader, [sums.clone(), extras.clone()]).await?.contains(&false) {
                 let (values, extras) = futures::try_join!(
@@ -217,6 +218,7 @@ impl<H: Host> Worker<H> {
             }
             firm.send_as(worker.owner, Contract::reissueYearCall { account, year }).await?;
         }
+        Err(Error::KeepsChanging)
     }
 
     /// A regular payment leaves the sums of the extras as the year's last itemised posting before it had them.

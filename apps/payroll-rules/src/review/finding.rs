@@ -233,7 +233,7 @@ impl fmt::Display for Finding {
             ),
             Self::TreasuryShort { total, treasury } => write!(
                 f,
-                "This pays {total}, and the treasury holds {treasury}. Correct the file, or first deposit the \
+                "This pays {total}, and the treasury holds {treasury} that is free. Correct the file, or first deposit the \
                  missing {}.",
                 Micros(Micros::from(*total).0 - treasury.0)
             ),

@@ -192,7 +192,7 @@ impl fmt::Display for Summary {
                     _ => writeln!(f, "Gross     {total}: {salaries} of salary and {bonuses} of bonuses")?,
                 }
                 let left = Micros(treasury.0 - Micros::from(total).0);
-                write!(f, "Treasury  {treasury} before, {left} after")
+                write!(f, "Treasury  {treasury} is free before, and {left} after")
             }
             Self::Raises { workers, before, after } => write!(
                 f,

@@ -3,7 +3,7 @@
  * give that key its gas. What is left of it stays there for the next job.
  */
 
-import { getCappedFees, type NewestTag, readNewest, uniqueSuffix } from '@veilpay/sdk'
+import { getCappedFees, getFinalHash, type NewestTag, readNewest, uniqueSuffix } from '@veilpay/sdk'
 import {
   type Address,
   BaseError,
@@ -36,7 +36,10 @@ export type Transaction = {
 /** The job that a transaction belongs to. */
 export type Errand = { stop: AbortSignal; stepsLeft: number }
 
-type Sent = { nonce: number; raw: Hex; end: (error?: unknown) => void }
+type Fees = Awaited<ReturnType<typeof getCappedFees>>
+type Request = Fees & Transaction & { chainId: number; nonce: number; gas: bigint }
+/** `hashes` has each form that was signed, since any of them may get into a block. */
+type Sent = Request & { raw: Hex; hashes: Hex[]; end: (error?: unknown) => void }
 
 const MAX_TX_GAS = 2n ** 24n
 /** Not yet in a block. It fills one, and is all that a Stop has to wait for. */
@@ -50,6 +53,9 @@ const POLLS_BEFORE_GIVING_UP = 240
 const TRANSFER_GAS = 100_000n
 
 const least = (a: bigint, b: bigint) => (a < b ? a : b)
+/** A pool takes a replacement only for a tenth more. */
+const raised = (old: bigint, wanted: bigint) =>
+  wanted > old + old / 8n ? wanted : old + old / 8n + 1n
 
 export class Sender {
   /** Submissions take turns, so that nonces reach the ledger in order. */
@@ -58,6 +64,7 @@ export class Sender {
   /** What is not final yet. */
   readonly #sent = new Set<Sent>()
   #isWatching = false
+  #hasAskedForMore = false
   #usedNonces = 0
   /** Read anew after a pause or a failure. `funds` is what no transaction in flight can use. */
   #state?: { nonce: number; funds: bigint; maxFeePerGas: bigint; maxPriorityFeePerGas: bigint }
@@ -78,12 +85,26 @@ export class Sender {
         if (this.#waiting > 1) errand.stop = AbortSignal.abort(error)
       })
       .finally(() => this.#waiting--)
-    const { hash, nonceIsFinal } = await submitted
+    const { hashes, nonceIsFinal } = await submitted
     await nonceIsFinal.catch((error: unknown) => {
       errand.stop = AbortSignal.abort(error)
       throw error
     })
-    return finalReceipt(this.visitor, hash)
+    return finalReceipt(this.visitor, await this.#whichLanded(hashes))
+  }
+
+  async #whichLanded(hashes: Hex[]): Promise<Hex> {
+    if (hashes.length === 1) return hashes[0] as Hex
+    const { ledger } = this.visitor
+    const ifFinal = async (hash: Hex) => {
+      const { blockHash, blockNumber } = await ledger.getTransactionReceipt({ hash })
+      return blockHash === (await getFinalHash(ledger, blockNumber)) ? hash : Promise.reject()
+    }
+    for (let polls = 0; polls < POLLS_BEFORE_GIVING_UP; polls++, await nextPoll()) {
+      const hash = await Promise.any(hashes.map(ifFinal)).catch(() => undefined)
+      if (hash) return hash
+    }
+    return unknown(new Error('another transaction has taken its place'))
   }
 
   /** Waits for what this key had sent before, as from a tab that was closed, so that a review sees it. */
@@ -122,7 +143,7 @@ export class Sender {
       least(MAX_TX_GAS, (await ledger.getBlock()).gasLimit),
     )
     const { nonce, maxFeePerGas, maxPriorityFeePerGas } = await this.#reserve(gas, errand)
-    const raw = await account.signTransaction({
+    const request: Request = {
       chainId: network.chainId,
       to,
       data: `${data}${isExact || data === '0x' ? '' : uniqueSuffix().slice(2)}`,
@@ -131,7 +152,9 @@ export class Sender {
       nonce,
       maxFeePerGas,
       maxPriorityFeePerGas,
-    })
+    }
+    const raw = await account.signTransaction(request)
+    const hashes = [keccak256(raw)]
     await ledger.sendRawTransaction({ serializedTransaction: raw }).catch((error: unknown) => {
       // One whose reply was lost is sent again later, like any that the ledger does not have.
       const isRefused =
@@ -139,15 +162,19 @@ export class Sender {
       if (isRefused && !/already known/i.test(error.details)) unknown(error)
     })
     const nonceIsFinal = new Promise<void>((resolve, reject) => {
-      this.#sent.add({ nonce, raw, end: (error) => (error ? reject(error) : resolve()) })
+      this.#sent.add({
+        ...request,
+        raw,
+        hashes,
+        end: (error) => (error ? reject(error) : resolve()),
+      })
     })
     if (!this.#isWatching) void this.#watch()
-    return { hash: keccak256(raw), nonceIsFinal }
+    return { hashes, nonceIsFinal }
   }
 
   /** Takes the next nonce, and sets the fee aside. */
   async #reserve(gas: bigint, errand: Errand) {
-    const { visitor, account } = this
     if (
       !this.#state ||
       this.#sent.size === 0 ||
@@ -159,18 +186,21 @@ export class Sender {
     }
     const state = this.#state
     const fee = gas * state.maxFeePerGas
-    if (state.funds < fee) {
-      const count = Math.max(errand.stepsLeft, this.#waiting) + SPARE_TRANSACTIONS
-      const affordable =
-        ((await visitor.ledger.getBalance({ address: visitor.address })) * 9n) / 10n
-      const wanted = least(BigInt(count) * MAX_TX_GAS * state.maxFeePerGas, affordable)
-      const value = wanted > fee ? wanted : fee
-      await included(visitor, () => visitor.wallet.sendTransaction({ to: account.address, value }))
-      state.funds += value
-    }
+    if (state.funds < fee)
+      state.funds += await this.#topUp(fee, Math.max(errand.stepsLeft, this.#waiting), state)
     errand.stop.throwIfAborted()
     state.funds -= fee
     return { ...state, nonce: state.nonce++ }
+  }
+
+  /** Has the wallet pay for `count` transactions if it can, and for one `fee` at least. Gives how much it sent. */
+  async #topUp(fee: bigint, count: number, { maxFeePerGas }: Fees) {
+    const { visitor, account } = this
+    const affordable = ((await visitor.ledger.getBalance({ address: visitor.address })) * 9n) / 10n
+    const wanted = least(BigInt(count + SPARE_TRANSACTIONS) * MAX_TX_GAS * maxFeePerGas, affordable)
+    const value = wanted > fee ? wanted : fee
+    await included(visitor, () => visitor.wallet.sendTransaction({ to: account.address, value }))
+    return value
   }
 
   #unconfirmed() {
@@ -205,6 +235,7 @@ export class Sender {
       }
       if (isStuck) this.#state = undefined
       if (idlePolls % POLLS_BEFORE_RESENDING !== POLLS_BEFORE_RESENDING - 1) continue
+      await this.#raiseFees().catch(() => {})
       await Promise.allSettled(
         this.#unconfirmed().map(({ raw }) =>
           ledger.sendRawTransaction({ serializedTransaction: raw }),
@@ -212,6 +243,33 @@ export class Sender {
       )
     }
     this.#isWatching = false
+    this.#hasAskedForMore = false
+  }
+
+  /** Offers what a new transaction would, for those that offer less. The wallet is asked for more gas only once. */
+  async #raiseFees() {
+    const waiting = this.#unconfirmed()
+    if (waiting.length === 0) return
+    const now = await this.#readState()
+    for (const sent of waiting) {
+      const { raw, hashes, end, ...old } = sent
+      const isLow =
+        now.maxFeePerGas > old.maxFeePerGas || now.maxPriorityFeePerGas > old.maxPriorityFeePerGas
+      const fees = {
+        maxFeePerGas: raised(old.maxFeePerGas, now.maxFeePerGas),
+        maxPriorityFeePerGas: raised(old.maxPriorityFeePerGas, now.maxPriorityFeePerGas),
+      }
+      const cost = old.gas * (isLow ? fees : old).maxFeePerGas + (old.value ?? 0n)
+      if (isLow && now.funds < cost && sent === waiting[0] && !this.#hasAskedForMore) {
+        this.#hasAskedForMore = true
+        now.funds += await this.#topUp(cost, waiting.length, fees)
+      }
+      now.funds -= cost
+      if (!isLow || now.funds < 0n) continue
+      Object.assign(sent, fees, { raw: await this.account.signTransaction({ ...old, ...fees }) })
+      hashes.push(keccak256(sent.raw))
+      this.#state = undefined
+    }
   }
 
   async #readState() {

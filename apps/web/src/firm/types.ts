@@ -76,6 +76,7 @@ export type Totals = {
   is_due: boolean
   lines: Lines
   treasury: string
+  treasury_lacks_a_correction: boolean
 }
 export type WorkerLines = { worker: Address; name: string; lines: Lines }
 /** Somebody who was paid before a move has only the gross and the taxes. */
@@ -183,6 +184,7 @@ export type OfEmployer = {
   years: [number, WorkerLines[]]
   outsiders: [null, Address[]]
   release: [Due, null]
+  show_withdrawal: [null, null]
   call_off: [Waiting, null]
   cancel: [Proposal, null]
   deposit_reference: [

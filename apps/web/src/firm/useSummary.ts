@@ -1,3 +1,4 @@
+import { refuseStaleLedger } from '@veilpay/sdk'
 import { useMemo } from 'preact/hooks'
 import type { Session } from '../session.ts'
 import { usePoll } from '../ui/hooks.ts'
@@ -6,6 +7,8 @@ import { asAnyone } from './client.ts'
 /** What is public about the firm in the latest final block, and the way to ask for more. */
 export function useSummary(session: Session, everyMs: number) {
   const ask = useMemo(() => asAnyone(session), [session])
-  const { data: summary, error } = usePoll(() => ask('summary', null), everyMs, [ask])
+  const read = () =>
+    refuseStaleLedger(session.ledger, session.network).then(() => ask('summary', null))
+  const { data: summary, error } = usePoll(read, everyMs, [ask])
   return { ask, summary, error }
 }

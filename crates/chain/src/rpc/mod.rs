@@ -146,6 +146,12 @@ impl Rpc {
         Self { timeout, ..self.clone() }
     }
 
+    /// The same endpoint, for somebody who waits no longer than `timeout` for anything. A call still gets the time to
+    /// connect, and to be sent again.
+    pub fn within(&self, timeout: Duration) -> Self {
+        self.with_timeout(timeout.max(CONNECT_TIMEOUT + MIN_PATIENCE).min(self.timeout))
+    }
+
     /// The same endpoint, for a caller that must never wait behind the calls of this one's clones.
     pub fn with_own_limit(&self) -> Self {
         Self { in_flight: Arc::default(), ..self.clone() }

@@ -42,9 +42,9 @@ pub enum NewCommand {
         /// The recipient [default: the employer]
         #[arg(long, value_name = "ADDRESS", value_parser = recipient)]
         to: Option<Address>,
-        /// Any text that you have not used before. A command that is run again with it moves nothing more
+        /// Any text that you have not used before. A command that is run again with it moves nothing more. Only an amount of 0 needs none
         #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
-        reference: String,
+        reference: Option<String>,
         #[command(flatten)]
         at: AtFirm,
     },

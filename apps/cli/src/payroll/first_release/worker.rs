@@ -13,7 +13,7 @@ use crate::{
     },
 };
 
-async fn payslips(party: &Party, firm: Address) -> Result<Payslips> {
+pub async fn payslips(party: &Party, firm: Address) -> Result<Payslips> {
     Ok(Payslips::at(party.client().await?, firm, party.identity()?).await?.with_timeout(party.timeout()))
 }
 
@@ -22,7 +22,7 @@ pub async fn payslip(party: &Party, firm: Address, run: Option<u32>, output: Out
     name_employer(payslips.employer(), output);
     output.progress("Asking the key nodes, who answer once the payment is final");
     let show_net = |run, net| output.progress(format!("Net pay for run {run}: {net}"));
-    output.result(&payslips.open(run, show_net).await?)
+    output.result_at(payslips.employer(), &payslips.open(run, show_net).await?)
 }
 
 /// The sums of a tax year, and the bonuses in them.
@@ -38,7 +38,8 @@ pub async fn year(party: &Party, firm: Address, year: u16) -> Result<(Lines, Mic
 
 pub async fn advance(at: &AtFirm, amount: Option<Cents>, reference: &str, output: Output) -> Result<()> {
     let (firm, identity) = at.open().await?;
-    name_employer(firm.employer(), output);
+    let employer = firm.employer();
+    name_employer(employer, output);
     let worker = Worker::new(firm, identity);
     let report = |step| {
         output.progress(match step {
@@ -50,12 +51,12 @@ pub async fn advance(at: &AtFirm, amount: Option<Cents>, reference: &str, output
     };
     let Some(amount) = amount else {
         report(AdvanceStep::OpeningHeadroom);
-        return output.result(&Credit { drawn: None, when: None, headroom: worker.headroom().await? });
+        return output
+            .result_at(employer, &Credit { drawn: None, when: None, headroom: worker.headroom().await? });
     };
     let advance = worker.advance(amount, reference, report).await?;
-    output.result(&Credit {
-        drawn: Some(advance.drawn),
-        when: Some(advance.when),
-        headroom: advance.headroom,
-    })
+    output.result_at(
+        employer,
+        &Credit { drawn: Some(advance.drawn), when: Some(advance.when), headroom: advance.headroom },
+    )
 }

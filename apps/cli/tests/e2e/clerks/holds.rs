@@ -62,7 +62,7 @@ async fn an_unfinished_withdrawal_is_shown_and_can_always_be_called_off() {
 
     desk.write("spot.csv", format!("address,bonus\n{ann},100\n"));
     desk.boss("pay spot.csv --period 2027-01 --off-cycle spot --hold").await.succeeded();
-    desk.boss("withdraw 0 --reference off").await.succeeded();
+    desk.boss("withdraw 0").await.succeeded();
     // A run whose only payment is reversed holds nothing up.
     desk.boss(&format!("reverse {ann}")).await.succeeded();
     desk.boss("withdraw 100 --reference out").await.succeeded();
@@ -112,6 +112,13 @@ async fn a_command_that_another_clerk_overtakes_says_what_is_true() {
     overtaken::<Contract::executeCall>(&office, "boss", &format!("payroll {reverse}"), boss(&reverse))
         .await
         .succeeded();
+
+    for (own, others, code) in [(5100, 5100, 0), (5200, 5300, 4)] {
+        let [own, others] = [own, others].map(|it| format!("payroll salary {ann} {it}"));
+        let ran =
+            overtaken::<Contract::executeCall>(&office, "boss", &own, office.run("boss", &others)).await;
+        assert_eq!(ran.code, code, "{ran:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

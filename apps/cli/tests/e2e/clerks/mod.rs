@@ -9,6 +9,7 @@ mod gasless;
 mod guards;
 mod holds;
 mod keys;
+mod mishaps;
 mod money;
 mod months;
 mod moved;

@@ -3,6 +3,7 @@
 use serde::Deserialize;
 
 use super::{Read, Thawed, stores};
+use crate::support::command::veilpay;
 
 #[derive(Deserialize)]
 struct Expected {
@@ -17,6 +18,12 @@ async fn assert_opens_whole(name: &str) {
     assert_eq!(stores::operators_that_worked(&client).await, [0usize; 0]);
     thawed.compare(&thawed.expected.reads).await;
     assert_eq!(thawed.expected.sequels.len(), 4);
+    let mut withdrawing = Vec::new();
+    for read in thawed.expected.reads.iter().filter(|it| it.command.starts_with("payroll treasury")) {
+        let shown = veilpay(thawed.dir(), &format!("{} --json", read.command)).await.json();
+        withdrawing.extend(shown["withdrawing"].as_str().map(String::from));
+    }
+    assert_eq!(withdrawing, ["5000.00"]);
     let play = async |sequel: &Vec<Read>| {
         for step in sequel {
             thawed.run(step).await;

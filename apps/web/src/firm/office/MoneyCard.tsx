@@ -35,7 +35,11 @@ function Pending({ action, onClick, isPrimary, children }: PendingProps) {
 
 export function MoneyCard(books: Books) {
   const { office, ask, summary } = books
-  const treasury = useLoad((signal) => office.ask('treasury', null, { signal }), [summary.treasury])
+  const [grants, setGrants] = useState(0)
+  const treasury = useLoad(
+    (signal) => office.ask('treasury', null, { signal }),
+    [summary.treasury, grants],
+  )
   const funds = treasury.busy ? undefined : treasury.result
   const setAside = microsOf(funds?.set_aside ?? '0')
   const [amount, setAmount] = useState('')
@@ -60,6 +64,12 @@ export function MoneyCard(books: Books) {
     job.start((watch) =>
       office.ask('take_deposits', null, watch).then(() => 'It is in the treasury.'),
     )
+  const showWithdrawal = () =>
+    job.start(async (watch) => {
+      await office.ask('show_withdrawal', null, watch)
+      setGrants(grants + 1)
+      return 'You can now read its amount.'
+    })
   const callOff = (seen: Waiting) =>
     job.start((watch) =>
       office.ask('call_off', seen, watch).then(() => 'The withdrawal is called off.'),
@@ -90,6 +100,11 @@ export function MoneyCard(books: Books) {
             <Pending action="Call it off" onClick={() => callOff(withdrawal)}>
               A withdrawal{funds?.withdrawing && ` of ${formatMicros(microsOf(funds.withdrawing))}`}{' '}
               to {getAddress(withdrawal.to)} has left the treasury, and is not paid out yet.
+            </Pending>
+          )}
+          {withdrawal && funds && !funds.withdrawing && (
+            <Pending action="Open its amount" onClick={showWithdrawal}>
+              The release that asked for this withdrawal showed its amount to nobody.
             </Pending>
           )}
           {(runs.length > 0 || summary.awaits_funding) && (

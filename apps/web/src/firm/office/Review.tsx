@@ -46,8 +46,8 @@ export function Summary({ summary, job }: Pick<Review, 'summary'> & { job: Job }
     // Itemised and off-cycle pay have no salary to set the rest apart from.
     ...(microsOf(salaries) > 0n && { Salaries: microsOf(salaries), Bonuses: microsOf(bonuses) }),
     [totalLabel]: microsOf(total),
-    'Treasury now': microsOf(treasury),
-    'Treasury afterwards': microsOf(treasury) - microsOf(total),
+    'Free in the treasury now': microsOf(treasury),
+    'Free afterwards': microsOf(treasury) - microsOf(total),
   }
   return (
     <>

@@ -62,6 +62,8 @@ export function RunFigures({ run, totals, isUpdating }: Props) {
         <p class="muted grow">
           The net includes any part that was handed out early, as an advance. The treasury after
           this run was <Amount micros={microsOf(treasury)} />.
+          {totals.treasury_lacks_a_correction &&
+            ' An earlier run has been corrected since, which that does not show.'}
         </p>
         <button type="button" class="quiet" disabled={isUpdating} onClick={save}>
           Export the totals
