@@ -32,6 +32,18 @@ lacks that of `revoke`, and has no `DELEGATECALL`. That misses an app which revo
 
 The signatures have a call of their own. As a part of `deal` and `confirm`, four liars could have filled the quorum without signing. New members sign only once it is final that they sit, so a change that was called off has no proof.
 
+## A backup from before the release
+
+Its `Committees` has no `reseat`, and code may change only with a threshold's approvals.
+
+| Option | Verdict |
+|---|---|
+| `restore` releases its own code | Whoever restores would choose the code, which can take every token. |
+| The lost `approve` transactions are let past the floor for nonces | They name a serial and an address of code, which hold only if nothing else was lost. Reads would also wait two days for the delay. |
+| No leaver destroys its keys while such a backup exists | Nobody knows which backups exist, and kept keys are a risk for ever. |
+| The ledger releases the code that a quorum has signed | It would release one contract's code without the others', which nobody approved. |
+| **The ledger runs one `reseat` in the code that a quorum has signed** | Chosen. It does so only after a restore, only at a proxy that runs the code of 0.2.0, and only if that code accepts the signatures. It is the ledger's one departure from Ethereum's rules for a signed transaction. |
+
 ## An old folder
 
 | Option | Verdict |

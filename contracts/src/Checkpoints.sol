@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Committees} from "./Committees.sol";
+import {Rosters} from "./committees/Rosters.sol";
 import {Signatures} from "./lib/Signatures.sol";
 import {Releases} from "./upgrades/Releases.sol";
 import {Upgradeable} from "./upgrades/Upgradeable.sol";
@@ -56,7 +57,7 @@ contract Checkpoints is Upgradeable {
             bytes32 digest = Signatures.digest(
                 keccak256(abi.encode(CHECKPOINT_TYPE, batch, blockHash, checkpoint.root))
             );
-            committees.checkQuorum(Committees.Role.Operator, digest, checkpoint.signatures);
+            committees.checkQuorum(Rosters.Role.Operator, digest, checkpoint.signatures);
             _roots[batch][blockHash] = checkpoint.root;
             if (batch % 2 == 1 && !_isOld(batch)) _setBit(batch);
             emit Recorded(batch, checkpoint.root, blockHash);

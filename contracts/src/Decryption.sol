@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Committees} from "./Committees.sol";
+import {Rosters} from "./committees/Rosters.sol";
 import {Executor} from "./Executor.sol";
 import {Quotas} from "./executor/Quotas.sol";
 import {ReadAccess} from "./executor/ReadAccess.sol";
@@ -138,7 +139,7 @@ contract Decryption {
         view
     {
         bytes32 digest = Signatures.digest(keccak256(abi.encode(PLAINTEXT_TYPE, handle, value)));
-        committees.checkQuorum(Committees.Role.KeyNode, digest, signatures);
+        committees.checkQuorum(Rosters.Role.KeyNode, digest, signatures);
     }
 
     function _structHash(SignedRequest calldata request) private pure returns (bytes32) {

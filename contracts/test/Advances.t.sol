@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Committees} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {eint} from "../src/Veil.sol";
 import {Advances} from "../src/apps/payroll/Advances.sol";
 import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
@@ -31,13 +31,13 @@ contract AdvancesTest is Firm {
 
     function testFuzz_aSplitThatDoesNotAddUpNeverSettles(uint32 draw, uint32 remainder) public {
         vm.assume(uint256(draw) + remainder != LIMIT);
-        _assertUnsettled(_requestAdvance(draw, remainder), Committees.UnknownSigner.selector);
+        _assertUnsettled(_requestAdvance(draw, remainder), Rosters.UnknownSigner.selector);
     }
 
     function test_theZeroOfAnotherDrawSettlesNothing() public {
         bytes memory signatures = _attest(_requestAdvance(1, LIMIT - 1));
         eint greedy = _requestAdvance(LIMIT + 1, 0);
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         payroll.settleAdvance(greedy, signatures);
     }
 

@@ -1,12 +1,13 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Committees} from "../src/Committees.sol";
+import {Ceremonies} from "../src/committees/Ceremonies.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Council} from "./support/Council.sol";
 import {vm} from "./support/Test.sol";
 
 contract CeremoniesTest is Council {
-    Committees.Role private constant KEY_NODE = Committees.Role.KeyNode;
+    Rosters.Role private constant KEY_NODE = Rosters.Role.KeyNode;
 
     function test_theKeyIsMadeWhileFourKeyNodesAreAbsentAndThenNothingChanges() public {
         (bytes memory keys, bytes memory dealing) = (_keys("key", 0), _dealing(0));
@@ -17,9 +18,9 @@ contract CeremoniesTest is Council {
         vm.assertEq(keccak256(committees.publicKeys()), keccak256(keys));
 
         vm.startPrank(vm.addr(keyNodeKeys[0]));
-        vm.expectPartialRevert(Committees.NoCeremony.selector);
+        vm.expectPartialRevert(Ceremonies.NoCeremony.selector);
         committees.deal(0, dealing);
-        vm.expectPartialRevert(Committees.NoCeremony.selector);
+        vm.expectPartialRevert(Ceremonies.NoCeremony.selector);
         committees.confirm(0, keys);
     }
 
@@ -36,9 +37,9 @@ contract CeremoniesTest is Council {
 
     function test_theOthersCanDealNewSharesWhenFourSeatsAreLost() public {
         _holdCeremony();
-        Committees.Change memory change = _replace(KEY_NODE, 9, 4);
+        Rosters.Change memory change = _replace(KEY_NODE, 9, 4);
         _enact(change);
-        vm.assertTrue(committees.roleOf(change.members[12]) == Committees.Role.None);
+        vm.assertTrue(committees.roleOf(change.members[12]) == Rosters.Role.None);
         _holdCeremony();
         vm.assertEq(uint256(_sitting(KEY_NODE).epoch), 1);
         vm.assertTrue(committees.roleOf(change.members[12]) == KEY_NODE);
@@ -50,7 +51,7 @@ contract CeremoniesTest is Council {
         bytes memory keys = _keys("key", 0);
         _deal(7, 14);
         vm.prank(committees.latestChange().members[0]);
-        vm.expectPartialRevert(Committees.DealingsMissing.selector);
+        vm.expectPartialRevert(Ceremonies.DealingsMissing.selector);
         committees.confirm(1, keys);
         _deal(21, 1);
         _confirm(keys, 0, 15);
@@ -70,7 +71,7 @@ contract CeremoniesTest is Council {
         _enact(_replace(KEY_NODE, 0, 0));
         _deal(0, 13);
         bytes memory keys = _keys("another", 0);
-        vm.expectPartialRevert(Committees.AnotherKey.selector);
+        vm.expectPartialRevert(Ceremonies.AnotherKey.selector);
         vm.prank(vm.addr(keyNodeKeys[0]));
         committees.confirm(1, keys);
     }
@@ -80,15 +81,15 @@ contract CeremoniesTest is Council {
         _enact(_replace(KEY_NODE, 0, 1));
         _holdCeremony();
         bytes memory signatures = _signAll(keyNodeKeys, 9, "digest");
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         committees.checkQuorum(KEY_NODE, "digest", signatures);
 
-        Committees.Change memory refresh = _replace(KEY_NODE, 0, 0);
+        Rosters.Change memory refresh = _replace(KEY_NODE, 0, 0);
         _enact(refresh);
         _deal(0, 9);
         _assertTakesNoPart(vm.addr(keyNodeKeys[0]));
         bytes32 id = committees.idOf(refresh);
-        vm.expectPartialRevert(Committees.NotKeyNode.selector);
+        vm.expectPartialRevert(Rosters.NotKeyNode.selector);
         vm.prank(vm.addr(keyNodeKeys[0]));
         committees.approve(id, refresh);
     }
@@ -101,14 +102,14 @@ contract CeremoniesTest is Council {
 
     function test_aNewcomerCannotDealAndOneWhoLeavesCannotConfirm() public {
         _holdCeremony();
-        Committees.Change memory change = _replace(KEY_NODE, 12, 1);
+        Rosters.Change memory change = _replace(KEY_NODE, 12, 1);
         _enact(change);
         _deal(0, 9);
         (bytes memory keys, bytes memory dealing) = (_keys("key", 0), _dealing(0));
-        vm.expectPartialRevert(Committees.NotKeyNode.selector);
+        vm.expectPartialRevert(Rosters.NotKeyNode.selector);
         vm.prank(change.members[12]);
         committees.deal(1, dealing);
-        vm.expectPartialRevert(Committees.NotKeyNode.selector);
+        vm.expectPartialRevert(Rosters.NotKeyNode.selector);
         vm.prank(vm.addr(keyNodeKeys[12]));
         committees.confirm(1, keys);
     }
@@ -119,13 +120,13 @@ contract CeremoniesTest is Council {
         bytes memory dealing = _dealing(5);
         vm.assertEq(keccak256(committees.dealingOf(0, 5)), keccak256(dealing));
         vm.assertEq(uint256(committees.ceremonyOf(0).dealers[1]), 2);
-        vm.expectPartialRevert(Committees.AlreadyDealt.selector);
+        vm.expectPartialRevert(Ceremonies.AlreadyDealt.selector);
         vm.prank(vm.addr(keyNodeKeys[5]));
         committees.deal(0, dealing);
 
         uint256[3] memory lengths = [0, dealing.length - 1, dealing.length + 1];
         for (uint256 i; i < lengths.length; ++i) {
-            vm.expectPartialRevert(Committees.MalformedDealing.selector);
+            vm.expectPartialRevert(Ceremonies.MalformedDealing.selector);
             vm.prank(vm.addr(keyNodeKeys[0]));
             committees.deal(0, new bytes(lengths[i]));
         }
@@ -134,11 +135,11 @@ contract CeremoniesTest is Council {
     function test_nobodyConfirmsBeforeNineHaveDealtOrKeysOfAnotherLength() public {
         bytes memory keys = _keys("key", 0);
         _deal(0, 8);
-        vm.expectPartialRevert(Committees.DealingsMissing.selector);
+        vm.expectPartialRevert(Ceremonies.DealingsMissing.selector);
         vm.prank(vm.addr(keyNodeKeys[0]));
         committees.confirm(0, keys);
         _deal(8, 1);
-        vm.expectPartialRevert(Committees.MalformedPublicKeys.selector);
+        vm.expectPartialRevert(Ceremonies.MalformedPublicKeys.selector);
         vm.prank(vm.addr(keyNodeKeys[0]));
         committees.confirm(0, bytes.concat(keys, "x"));
     }
@@ -149,9 +150,9 @@ contract CeremoniesTest is Council {
         _confirm(keys, 0, 8);
         _enact(_replace(KEY_NODE, 0, 0));
         vm.startPrank(vm.addr(keyNodeKeys[12]));
-        vm.expectPartialRevert(Committees.StaleSerial.selector);
+        vm.expectPartialRevert(Rosters.StaleSerial.selector);
         committees.confirm(0, keys);
-        vm.expectPartialRevert(Committees.StaleSerial.selector);
+        vm.expectPartialRevert(Rosters.StaleSerial.selector);
         committees.deal(0, dealing);
         vm.stopPrank();
 
@@ -187,7 +188,7 @@ contract CeremoniesTest is Council {
 
     function _newcomersOnly(uint256 size, uint8 threshold)
         private
-        returns (Committees.Change memory change)
+        returns (Rosters.Change memory change)
     {
         (change.role, change.members, change.threshold) = (KEY_NODE, new address[](size), threshold);
         for (uint256 seat; seat < size; ++seat) {
@@ -199,9 +200,9 @@ contract CeremoniesTest is Council {
         (uint32 serial, bytes memory keys, bytes memory dealing) =
             (committees.serial(), _keys("key", 0), _dealing(0));
         vm.startPrank(account);
-        vm.expectPartialRevert(Committees.NotKeyNode.selector);
+        vm.expectPartialRevert(Rosters.NotKeyNode.selector);
         committees.deal(serial, dealing);
-        vm.expectPartialRevert(Committees.NotKeyNode.selector);
+        vm.expectPartialRevert(Rosters.NotKeyNode.selector);
         committees.confirm(serial, keys);
         vm.stopPrank();
     }

@@ -2,20 +2,21 @@
 pragma solidity ^0.8.28;
 
 import {Committees} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Council} from "./support/Council.sol";
 import {Deployer} from "./support/Deployer.sol";
 import {vm} from "./support/Test.sol";
 
 contract ChangesTest is Council {
-    Committees.Role private constant OPERATOR = Committees.Role.Operator;
-    Committees.Role private constant KEY_NODE = Committees.Role.KeyNode;
+    Rosters.Role private constant OPERATOR = Rosters.Role.Operator;
+    Rosters.Role private constant KEY_NODE = Rosters.Role.KeyNode;
 
     function setUp() public {
         _holdCeremony();
     }
 
     function test_eightKeyNodesChangeNothingHoweverOftenTheyApprove() public {
-        Committees.Change memory change = _newCode("committees");
+        Rosters.Change memory change = _newCode("committees");
         _approve(change, 0, 8);
         _approve(change, 0, 8);
         _approve(_newCode("committees"), 8, 5);
@@ -25,7 +26,7 @@ contract ChangesTest is Council {
     }
 
     function test_anApprovalThatWasWithdrawnOrReplacedDoesNotCount() public {
-        Committees.Change memory change = _newCode("payroll");
+        Rosters.Change memory change = _newCode("payroll");
         _approve(change, 0, 8);
         vm.prank(vm.addr(keyNodeKeys[0]));
         committees.withdraw();
@@ -37,7 +38,7 @@ contract ChangesTest is Council {
     }
 
     function test_everyChangeButARefreshWaitsForTheDelayAndRunsOnce() public {
-        Committees.Change[4] memory changes = [
+        Rosters.Change[4] memory changes = [
             _newCode("payroll"),
             _replace(OPERATOR, 0, 1),
             _replace(KEY_NODE, 0, 1),
@@ -70,11 +71,11 @@ contract ChangesTest is Council {
     }
 
     function test_approvalsFromBeforeAnotherChangeNeitherCountNorLandLater() public {
-        Committees.Change memory change = _newCode("payroll");
+        Rosters.Change memory change = _newCode("payroll");
         bytes32 id = committees.idOf(change);
         _approve(change, 9, 4);
         _enact(_newCode("token"));
-        vm.expectPartialRevert(Committees.StaleSerial.selector);
+        vm.expectPartialRevert(Rosters.StaleSerial.selector);
         vm.prank(vm.addr(keyNodeKeys[0]));
         committees.approve(id, change);
         _approve(change, 0, 8);
@@ -84,7 +85,7 @@ contract ChangesTest is Council {
     function test_theCommitteesKeepTheirStateOverTwoReleasesOfTheirOwnCode() public {
         _record(7);
         for (uint256 i; i < 2; ++i) {
-            Committees.Change memory change = _newCode("committees");
+            Rosters.Change memory change = _newCode("committees");
             _enact(change);
             vm.assertEq(committees.releases().codeOf("committees"), change.codes[0]);
         }
@@ -94,7 +95,7 @@ contract ChangesTest is Council {
     }
 
     function test_codeThatIsMissingOrCouldBeSwappedIsNotApproved() public {
-        Committees.Change memory change = _newCode("payroll");
+        Rosters.Change memory change = _newCode("payroll");
         vm.etch(address(0x7702), abi.encodePacked(hex"ef0100", change.codes[0]));
         change.codes[0] = address(0x7702);
         _assertRefused(change, Committees.NotFixedCode.selector);
@@ -103,28 +104,28 @@ contract ChangesTest is Council {
     }
 
     function test_aRefreshCannotBringCodePastTheDelay() public {
-        Committees.Change memory change = _newCode("payroll");
+        Rosters.Change memory change = _newCode("payroll");
         (change.role, change.members, change.threshold) = (KEY_NODE, _addresses(keyNodeKeys), 9);
         _assertRefused(change, Committees.MalformedChange.selector);
     }
 
     function test_anUnsafeRosterIsNotApproved() public {
         _assertRefused(_replace(OPERATOR, 0, 7), Committees.TooManyLeave.selector);
-        Committees.Change memory change = _replace(KEY_NODE, 0, 1);
+        Rosters.Change memory change = _replace(KEY_NODE, 0, 1);
         change.threshold = 8;
-        _assertRefused(change, Committees.UnsafeThreshold.selector);
+        _assertRefused(change, Rosters.UnsafeThreshold.selector);
         change.threshold = 9;
         address[3] memory intruders = [change.members[1], vm.addr(operatorKeys[0]), address(0)];
         for (uint256 i; i < intruders.length; ++i) {
             change.members[0] = intruders[i];
-            _assertRefused(change, Committees.InvalidMember.selector);
+            _assertRefused(change, Rosters.InvalidMember.selector);
         }
         (change.members, change.threshold) = (_addresses(_sortedKeys(500, 33)), 33);
-        _assertRefused(change, Committees.UnsafeThreshold.selector);
+        _assertRefused(change, Rosters.UnsafeThreshold.selector);
     }
 
     function test_aChangeWaitsForItsNewcomersToRegister() public {
-        Committees.Change memory change = _replace(KEY_NODE, 0, 0);
+        Rosters.Change memory change = _replace(KEY_NODE, 0, 0);
         change.members[3] = address(0xabc);
         _approve(change, 0, 9);
         vm.warp(committees.readyAt());
@@ -140,17 +141,17 @@ contract ChangesTest is Council {
     function test_aRetiredOperatorsEndorsementNoLongerCounts() public {
         bytes memory signatures = _signAll(operatorKeys, 15, _endorsed(4, "block", "root"));
         _enact(_replace(OPERATOR, 14, 6));
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         _record(4, "block", "root", signatures);
         _record(2);
     }
 
-    function _newCode(bytes32 name) private returns (Committees.Change memory change) {
+    function _newCode(bytes32 name) private returns (Rosters.Change memory change) {
         (change.names, change.codes) = (_listOf(name), new address[](1));
         change.codes[0] = new Deployer().create("artifacts/Committees", "");
     }
 
-    function _assertRefused(Committees.Change memory change, bytes4 reason) private {
+    function _assertRefused(Rosters.Change memory change, bytes4 reason) private {
         bytes32 id = committees.idOf(change);
         vm.expectPartialRevert(reason);
         vm.prank(vm.addr(keyNodeKeys[0]));

@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Committees} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Deployer} from "./support/Deployer.sol";
 import {Network} from "./support/Network.sol";
 import {vm} from "./support/Test.sol";
@@ -16,14 +17,14 @@ contract CommitteesTest is Network {
         Committees.Founders memory founders = _founders();
         (founders.operatorQuorum, founders.keyThreshold) = (quorum, threshold);
         bool isSafe = quorum >= 14 && quorum <= 20 && threshold >= 9 && threshold <= 13;
-        if (!isSafe) vm.expectPartialRevert(Committees.UnsafeThreshold.selector);
+        if (!isSafe) vm.expectPartialRevert(Rosters.UnsafeThreshold.selector);
         deployer.deploy(founders, address(0));
     }
 
     function test_anEmptyCommitteeIsRefused() public {
         Committees.Founders memory founders = _founders();
         (founders.operators, founders.operatorQuorum) = (new address[](0), 0);
-        vm.expectPartialRevert(Committees.UnsafeThreshold.selector);
+        vm.expectPartialRevert(Rosters.UnsafeThreshold.selector);
         deployer.deploy(founders, address(0));
     }
 
@@ -32,7 +33,7 @@ contract CommitteesTest is Network {
         address[3] memory intruders = [founders.operators[0], founders.keyNodes[0], address(0)];
         for (uint256 i; i < intruders.length; ++i) {
             founders.operators[19] = intruders[i];
-            vm.expectPartialRevert(Committees.InvalidMember.selector);
+            vm.expectPartialRevert(Rosters.InvalidMember.selector);
             deployer.deploy(founders, address(0));
         }
     }
@@ -55,7 +56,7 @@ contract CheckpointsTest is Network {
     function testFuzz_fourteenOperatorsRecordAndThirteenDoNot(uint8 count) public {
         count %= 21;
         bytes memory signatures = _signAll(operatorKeys, count, _endorsed(5, BLOCK, ROOT));
-        if (count < 14) vm.expectPartialRevert(Committees.TooFewSignatures.selector);
+        if (count < 14) vm.expectPartialRevert(Rosters.TooFewSignatures.selector);
         _record(5, BLOCK, ROOT, signatures);
         vm.assertEq(checkpoints.rootOf(5, BLOCK), count < 14 ? bytes32(0) : ROOT);
     }
@@ -63,14 +64,14 @@ contract CheckpointsTest is Network {
     function test_aSignerCountsOnce() public {
         bytes32 message = _endorsed(5, BLOCK, ROOT);
         bytes memory thirteen = _signAll(operatorKeys, 13, message);
-        vm.expectPartialRevert(Committees.SignersNotAscending.selector);
+        vm.expectPartialRevert(Rosters.SignersNotAscending.selector);
         _record(5, BLOCK, ROOT, bytes.concat(thirteen, _sign(operatorKeys[12], message)));
     }
 
     function test_aKeyNodeIsNoOperator() public {
         bytes32 message = _endorsed(5, BLOCK, ROOT);
         bytes memory thirteen = _signAll(operatorKeys, 13, message);
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         _record(5, BLOCK, ROOT, bytes.concat(thirteen, _sign(keyNodeKeys[12], message)));
     }
 
@@ -87,7 +88,7 @@ contract CheckpointsTest is Network {
         for (uint256 i; i < others.length; ++i) {
             if (i == 4) vm.chainId(999);
             bytes memory signatures = _signAll(operatorKeys, 14, others[i]);
-            vm.expectPartialRevert(Committees.UnknownSigner.selector);
+            vm.expectPartialRevert(Rosters.UnknownSigner.selector);
             _record(5, BLOCK, ROOT, signatures);
         }
     }

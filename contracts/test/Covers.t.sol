@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Committees} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {eint} from "../src/Veil.sol";
 import {Advances} from "../src/apps/payroll/Advances.sol";
 import {Covers} from "../src/apps/payroll/Covers.sol";
@@ -188,7 +188,7 @@ contract CoversTest is Firm {
 
     function _assertUnproved(eint check) private {
         bytes memory signatures = _attest(check);
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         payroll.confirmCover(check, signatures);
     }
 

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Committees} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Decryption} from "../src/Decryption.sol";
 import {eint} from "../src/Veil.sol";
 import {Quotas} from "../src/executor/Quotas.sol";
@@ -259,12 +259,12 @@ contract DecryptionTest is Network {
         bytes memory signatures = _attest(eint.wrap(secret));
         decryption.checkSignatures(secret, 2, signatures);
 
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         decryption.checkSignatures(secret, 3, signatures);
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         decryption.checkSignatures(readable, 2, signatures);
         bytes memory eight = _signAll(keyNodeKeys, 8, 0);
-        vm.expectPartialRevert(Committees.TooFewSignatures.selector);
+        vm.expectPartialRevert(Rosters.TooFewSignatures.selector);
         decryption.checkSignatures(secret, 2, eight);
     }
 

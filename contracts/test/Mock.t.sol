@@ -2,7 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {VeilTest} from "../mock/VeilTest.sol";
-import {Committees} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Veil, eint} from "../src/Veil.sol";
 import {AccessList} from "../src/executor/AccessList.sol";
 import {vm} from "./support/Test.sol";
@@ -67,7 +67,7 @@ contract MockTest is VeilTest {
         budget.ask(encrypt(amount, 8, address(budget), address(this)), witness, carries);
         (, bytes memory signatures) = decryptPublic(budget.check());
         if (amount > limit) {
-            vm.expectPartialRevert(Committees.UnknownSigner.selector);
+            vm.expectPartialRevert(Rosters.UnknownSigner.selector);
             return budget.settle(signatures);
         }
         int256[8] memory limbs = _openLimbs(budget.check(), address(0));

@@ -2,17 +2,20 @@
 pragma solidity ^0.8.28;
 
 import {Committees} from "../src/Committees.sol";
+import {Handovers} from "../src/committees/Handovers.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Restores} from "../src/lib/Restores.sol";
+import {Releases} from "../src/upgrades/Releases.sol";
 import {Council} from "./support/Council.sol";
 import {vm} from "./support/Test.sol";
 
 contract RestoredCommitteesTest is Council {
-    Committees.Role private constant KEY_NODE = Committees.Role.KeyNode;
+    Rosters.Role private constant KEY_NODE = Rosters.Role.KeyNode;
 
     function test_aRestoreVoidsTheChangeUnderWayAndEveryApproval() public {
         _holdCeremony();
         _approve(_replace(KEY_NODE, 0, 1), 0, 9);
-        Committees.Change memory next = _replace(KEY_NODE, 1, 1);
+        Rosters.Change memory next = _replace(KEY_NODE, 1, 1);
         _approve(next, 0, 8);
         vm.warp(committees.readyAt());
         _restore(1);
@@ -36,36 +39,73 @@ contract RestoredCommitteesTest is Council {
     }
 
     function test_aLostCeremonyComesBackOnceAndOnlyAfterARestore() public {
-        Committees.Handover memory handover = _handover(9, 3);
-        _assertRefused(handover, Committees.NotLost.selector);
+        Handovers.Handover memory handover = _handover(9, 3);
+        _assertRefused(handover, Handovers.NotLost.selector);
         _restore(1);
         committees.reseat(handover);
         vm.assertEq(uint256(_sitting(KEY_NODE).epoch), 5);
         vm.assertEq(uint256(committees.serial()), 5);
-        vm.assertTrue(committees.roleOf(vm.addr(keyNodeKeys[0])) == Committees.Role.None);
+        vm.assertTrue(committees.roleOf(vm.addr(keyNodeKeys[0])) == Rosters.Role.None);
         vm.assertEq(keccak256(committees.dealingOf(5, 7)), keccak256("dealing"));
         (, string memory url) = committees.cardOf(handover.ceremony.roster.members[0]);
         vm.assertEq(bytes(url).length, 0);
-        _assertRefused(handover, Committees.NotLost.selector);
+        _assertRefused(handover, Handovers.NotLost.selector);
     }
 
     function test_aHandoverNeedsAQuorumOfEachCommitteeOnAllThatItSets() public {
         _restore(1);
-        _assertRefused(_handover(8, 3), Committees.TooFewSignatures.selector);
-        _assertRefused(_handover(9, 2), Committees.TooFewSignatures.selector);
+        _assertRefused(_handover(8, 3), Rosters.TooFewSignatures.selector);
+        _assertRefused(_handover(9, 2), Rosters.TooFewSignatures.selector);
         for (uint256 field; field < 6; ++field) {
-            Committees.Handover memory forged = _handover(9, 3);
+            Handovers.Handover memory forged = _handover(9, 3);
             if (field == 0) forged.ceremony.roster.members[3] = address(0xbad);
             if (field == 1) forged.ceremony.roster.epoch = 6;
             if (field == 2) forged.ceremony.dealingKeys[0] = "another";
             if (field == 3) forged.ceremony.dealers[0] = 8;
             if (field == 4) forged.ceremony.publicKeys = "another";
             if (field == 5) forged.dealings[0] = "another";
-            _assertRefused(forged, Committees.UnknownSigner.selector);
+            _assertRefused(forged, Rosters.UnknownSigner.selector);
         }
     }
 
-    function _assertRefused(Committees.Handover memory handover, bytes4 reason) private {
+    function test_anOperatorWhoBecameAKeyNodeInLostBlocksHasOnlyThatSeat() public {
+        _holdCeremony();
+        address mover = vm.addr(_sortedKeys(300, 4)[0]);
+        Rosters.Change memory change = _replace(Rosters.Role.Operator, 0, 1);
+        address successor = change.members[0];
+        change.members[0] = mover;
+        vm.prank(mover);
+        committees.register(0, "https://mover.example");
+        _approve(change, 0, 9);
+        vm.warp(committees.readyAt());
+        committees.execute();
+
+        Handovers.Handover memory handover = _handover(9, 3);
+        _restore(1);
+        committees.reseat(handover);
+        change.members[0] = successor;
+        bytes32 id = committees.idOf(change);
+        for (uint256 seat; seat < 3; ++seat) {
+            vm.prank(handover.ceremony.roster.members[seat]);
+            committees.approve(id, change);
+        }
+        vm.warp(committees.readyAt());
+        committees.execute();
+        vm.assertTrue(committees.roleOf(mover) == KEY_NODE);
+        vm.assertTrue(committees.roleOf(successor) == Rosters.Role.Operator);
+    }
+
+    function test_theCodeThatKeyNodesHaveVouchedForStaysThroughARelease() public {
+        Releases codes = committees.releases();
+        address first = codes.codeOf("committees");
+        committees.vouch(new bytes(65));
+        address second = address(new Committees());
+        vm.prank(address(committees));
+        codes.release("committees", second);
+        vm.assertEq(committees.vouchedCode(), first);
+    }
+
+    function _assertRefused(Handovers.Handover memory handover, bytes4 reason) private {
         vm.expectPartialRevert(reason);
         committees.reseat(handover);
     }
@@ -73,12 +113,12 @@ contract RestoredCommitteesTest is Council {
     /// @dev To four newcomers, signed by so many of the old committee and of the new.
     function _handover(uint256 dealers, uint256 members)
         private
-        returns (Committees.Handover memory it)
+        returns (Handovers.Handover memory it)
     {
         if (committees.isDealing()) _holdCeremony();
         uint256[] memory keys = _sortedKeys(300, 4);
-        Committees.Roster memory roster = Committees.Roster(5, 3, _addresses(keys));
-        it.ceremony = Committees.Ceremony(roster, 0, _dealingKeys(4), new uint8[](1), "keys");
+        Rosters.Roster memory roster = Rosters.Roster(5, 3, _addresses(keys));
+        it.ceremony = Rosters.Ceremony(roster, 0, _dealingKeys(4), new uint8[](1), "keys");
         (it.dealings, it.urls) = (new bytes[](1), new string[](4));
         (it.ceremony.dealers[0], it.dealings[0], it.urls[0]) =
         (7, "dealing", "https://stranger.example");
@@ -88,11 +128,7 @@ contract RestoredCommitteesTest is Council {
         it.signatures[1] = _signAll(keys, members, _hashOf(roster, outcome));
     }
 
-    function _hashOf(Committees.Roster memory roster, bytes32 outcome)
-        private
-        view
-        returns (bytes32)
-    {
+    function _hashOf(Rosters.Roster memory roster, bytes32 outcome) private view returns (bytes32) {
         bytes32 seats = keccak256(
             abi.encode(0, 0, keccak256(committees.publicKeys()), roster, _dealingKeys(4))
         );

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Committees} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Tally} from "../src/apps/Tally.sol";
 import {Network} from "./support/Network.sol";
 import {vm} from "./support/Test.sol";
@@ -27,7 +27,7 @@ contract TallyTest is Network {
         tally.close();
         bytes memory signatures = _attest(tally.sealedTotal());
 
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         tally.reveal(sum + 1, signatures);
         tally.reveal(sum, signatures);
         vm.assertEq(tally.total(), sum);

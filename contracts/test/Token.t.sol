@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Committees} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Veil, eint} from "../src/Veil.sol";
 import {Assets} from "../src/token/Assets.sol";
 import {TestDollar} from "../src/token/TestDollar.sol";
@@ -194,7 +194,7 @@ contract TokenTest is Network {
         eint loser = _unwrap(ANN, "b", EVE, 1_000, 0);
         if (isLater) (winner, loser) = (loser, winner);
         (bytes memory first, bytes memory second) = (_attest(winner), _attest(loser));
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         token.finalize(ANN, winner, second);
         vm.expectPartialRevert(Token.NoSpend.selector);
         token.finalize(BOB, winner, first);
@@ -367,7 +367,7 @@ contract TokenTest is Network {
         } else if (eint.unwrap(spend.balance) != eint.unwrap(balance)) {
             vm.expectPartialRevert(Token.StaleBalance.selector);
         } else if (_open(check, EVE) != 0) {
-            vm.expectPartialRevert(Committees.UnknownSigner.selector);
+            vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         }
         token.finalize(from, check, signatures);
     }
@@ -442,7 +442,7 @@ contract TokenTest is Network {
 
     function _assertNeverFinal(eint check) private {
         bytes memory signatures = _attest(check);
-        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        vm.expectPartialRevert(Rosters.UnknownSigner.selector);
         _finalize(ANN, signatures);
     }
 

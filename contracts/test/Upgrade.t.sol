@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Checkpoints} from "../src/Checkpoints.sol";
 import {Committees, IFoundingKey} from "../src/Committees.sol";
+import {Rosters} from "../src/committees/Rosters.sol";
 import {Council} from "./support/Council.sol";
 import {Deployer} from "./support/Deployer.sol";
 import {vm} from "./support/Test.sol";
@@ -63,7 +64,7 @@ contract UpgradeTest is Council {
         checkpoints.carry(batches);
         vm.assertEq(checkpoints.uncarried(0, 300).length, 0);
 
-        _enact(_replace(Committees.Role.Operator, 19, 1));
+        _enact(_replace(Rosters.Role.Operator, 19, 1));
         _recordOld(12);
         vm.expectPartialRevert(Checkpoints.FoundersLeft.selector);
         checkpoints.carry(batches);
@@ -75,7 +76,7 @@ contract UpgradeTest is Council {
     function test_anOldBatchThatHadNoRootGetsOneInTheNewContract() public {
         _upgrade();
         _record(5);
-        _enact(_replace(Committees.Role.Operator, 19, 1));
+        _enact(_replace(Rosters.Role.Operator, 19, 1));
         _recordOld(11);
         vm.assertEq(checkpoints.rootOf(11, "block"), "root");
         vm.assertEq(checkpoints.rootOf(11, "another block"), bytes32(0));

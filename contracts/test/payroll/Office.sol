@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Committees} from "../../src/Committees.sol";
+import {Rosters} from "../../src/committees/Rosters.sol";
 import {eint} from "../../src/Veil.sol";
 import {Op} from "../../src/lib/Handles.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
@@ -36,7 +36,7 @@ abstract contract Office is Network {
     int256 internal constant NET_RATE = 10_000 - 2_200 - 500 - 620 - 400;
     /// @dev 2027-01-01.
     uint16 internal constant NEW_YEAR = 20_819;
-    bytes4 internal constant UNKNOWN_SIGNER = Committees.UnknownSigner.selector;
+    bytes4 internal constant UNKNOWN_SIGNER = Rosters.UnknownSigner.selector;
     // Where a payslip has these.
     uint256 internal constant BALANCE_LINE = 6;
     uint256 internal constant TO_DATE = 7;

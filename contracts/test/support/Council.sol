@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Committees} from "../../src/Committees.sol";
+import {Rosters} from "../../src/committees/Rosters.sol";
 import {Network} from "./Network.sol";
 import {vm} from "./Test.sol";
 
@@ -9,17 +9,17 @@ import {vm} from "./Test.sol";
 abstract contract Council is Network {
     uint160 private _newcomers;
 
-    function _sitting(Committees.Role role) internal view returns (Committees.Roster memory) {
-        (Committees.Roster memory operators, Committees.Ceremony memory last) = committees.sitting();
-        return role == Committees.Role.Operator ? operators : last.roster;
+    function _sitting(Rosters.Role role) internal view returns (Rosters.Roster memory) {
+        (Rosters.Roster memory operators, Rosters.Ceremony memory last) = committees.sitting();
+        return role == Rosters.Role.Operator ? operators : last.roster;
     }
 
     /// @dev Gives `count` seats, from `first` on, to newcomers who have registered.
-    function _replace(Committees.Role role, uint256 first, uint256 count)
+    function _replace(Rosters.Role role, uint256 first, uint256 count)
         internal
-        returns (Committees.Change memory change)
+        returns (Rosters.Change memory change)
     {
-        Committees.Roster memory roster = _sitting(role);
+        Rosters.Roster memory roster = _sitting(role);
         (change.role, change.members, change.threshold) = (role, roster.members, roster.threshold);
         for (uint256 seat = first; seat < first + count; ++seat) {
             change.members[seat] = address(0x1000 + ++_newcomers);
@@ -28,23 +28,23 @@ abstract contract Council is Network {
         }
     }
 
-    function _approve(Committees.Change memory change, uint256 first, uint256 count) internal {
+    function _approve(Rosters.Change memory change, uint256 first, uint256 count) internal {
         (bytes32 id, address[] memory nodes) =
-            (committees.idOf(change), _sitting(Committees.Role.KeyNode).members);
+            (committees.idOf(change), _sitting(Rosters.Role.KeyNode).members);
         for (uint256 seat = first; seat < first + count; ++seat) {
             vm.prank(nodes[seat]);
             committees.approve(id, change);
         }
     }
 
-    function _enact(Committees.Change memory change) internal {
-        _approve(change, 0, _sitting(Committees.Role.KeyNode).threshold);
+    function _enact(Rosters.Change memory change) internal {
+        _approve(change, 0, _sitting(Rosters.Role.KeyNode).threshold);
         vm.warp(committees.readyAt());
         committees.execute();
     }
 
     function _dealing(uint256 dealer) internal view returns (bytes memory dealing) {
-        Committees.Roster memory next = committees.ceremonyOf(committees.serial()).roster;
+        Rosters.Roster memory next = committees.ceremonyOf(committees.serial()).roster;
         dealing = new bytes(32 * uint256(next.threshold) + 1_904 * next.members.length);
         for (uint256 i; i < dealing.length; i += 97) {
             dealing[i] = bytes1(uint8(dealer + i));

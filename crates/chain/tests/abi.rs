@@ -64,7 +64,7 @@ fn every_call_takes_and_returns_what_its_contract_does() {
     check!(check_call, Committees::CommitteesCalls: registerCall cardOfCall approveCall withdrawCall executeCall
         idOfCall approvalOfCall latestChangeCall progressCall dealCall confirmCall ceremonyOfCall dealingOfCall
         confirmationOfCall endorseCall reseatCall markOfCall endorsementOfCall publicKeysCall epochsCall sittingCall
-        formerOperatorsCall);
+        formerOperatorsCall checkQuorumCall vouchCall vouchedCodeCall voucherOfCall);
 }
 
 #[test]

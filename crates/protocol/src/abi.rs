@@ -173,11 +173,15 @@ sol! {
 
         function endorse(uint32 serial, bool isOfOutcome, bytes signature) external;
         function reseat(Handover handover) external;
+        function vouch(bytes signature) external;
+        function vouchedCode() external view returns (address);
+        function voucherOf(address keyNode) external view returns (bytes);
         function markOf(uint32 serial) external view returns (uint64);
         function endorsementOf(uint32 serial, address keyNode, bool isOfOutcome) external view returns (bytes);
 
         function publicKeys() external view returns (bytes);
         function epochs() external view returns (uint32 operators, uint32 keyNodes);
+        function checkQuorum(uint8 role, bytes32 digest, bytes signatures) external view;
         function formerOperators() external view returns (address[][]);
         function sitting() external view returns (Roster operators, Ceremony keyNodes);
 

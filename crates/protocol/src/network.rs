@@ -309,9 +309,13 @@ impl Network {
     }
 
     pub(crate) fn signing_hash_of(&self, contract: Address, struct_hash: B256) -> B256 {
-        let domain = domain_separator(self.chain_id, contract);
-        keccak256([&[0x19, 0x01], domain.as_slice(), struct_hash.as_slice()].concat())
+        signing_hash(self.chain_id, contract, struct_hash)
     }
+}
+
+pub(crate) fn signing_hash(chain_id: u64, contract: Address, struct_hash: B256) -> B256 {
+    let domain = domain_separator(chain_id, contract);
+    keccak256([&[0x19, 0x01], domain.as_slice(), struct_hash.as_slice()].concat())
 }
 
 /// It costs more to hash than most messages do, and a thread nearly always needs the same one again.

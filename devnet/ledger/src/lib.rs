@@ -46,4 +46,5 @@ pub use backup::{BackupArgs, Copied, back_up};
 pub use launch::{Ledger, run, runtime, start};
 pub use limits::{BASE_FEE_WEI, BLOCK_GAS, MAX_TRANSACTION_GAS};
 pub use producer::{Fate, Reorg};
+pub use restore::lost_code::CommitteesCode;
 pub use restore::{RestoreArgs, Restored, restore};

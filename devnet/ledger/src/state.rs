@@ -30,22 +30,24 @@ pub struct State<'a> {
     read_a_hash: Option<&'a AtomicBool>,
     /// Whose transaction runs on it.
     sender: Option<Address>,
+    lent_code: Option<(Address, &'a Bytes)>,
 }
 
 impl<'a> State<'a> {
     /// `None` if the block does not exist, or has been merged into the index.
     pub fn after(view: &'a View, number: u64) -> Option<Self> {
-        view.recent_block(number).map(|_| Self {
-            view,
-            number,
-            unsealed: None,
-            read_a_hash: None,
-            sender: None,
-        })
+        view.recent_block(number).map(|_| Self { number, ..Self::latest(view) })
     }
 
     pub fn latest(view: &'a View) -> Self {
-        Self { view, number: view.head().number(), unsealed: None, read_a_hash: None, sender: None }
+        Self {
+            view,
+            number: view.head().number(),
+            unsealed: None,
+            read_a_hash: None,
+            sender: None,
+            lent_code: None,
+        }
     }
 
     pub fn with(self, unsealed: &'a StateDiff) -> Self {
@@ -59,6 +61,11 @@ impl<'a> State<'a> {
 
     pub fn for_sender(self, sender: Address) -> Self {
         Self { sender: Some(sender), ..self }
+    }
+
+    /// The account runs this code, and keeps its own.
+    pub fn lending(self, account: Address, code: &'a Bytes) -> Self {
+        Self { lent_code: Some((account, code)), ..self }
     }
 
     pub fn chain_id(&self) -> u64 {
@@ -111,7 +118,9 @@ impl DatabaseRef for State<'_> {
         let account =
             if self.sender == Some(address) { self.sender(address) } else { self.account(address) }?;
         let Account { balance, nonce, code_hash } = account;
-        let info = AccountInfo { balance, nonce, code_hash, code: None, ..AccountInfo::default() };
+        let lent = self.lent_code.filter(|(borrower, _)| *borrower == address);
+        let code = lent.map(|(_, code)| Bytecode::new_legacy(code.clone()));
+        let info = AccountInfo { balance, nonce, code_hash, code, ..AccountInfo::default() };
         Ok((account != Account::EMPTY).then_some(info))
     }
 

@@ -241,7 +241,9 @@ impl Localnet {
             fs::write(self.plan().dir().join(RELEASE_FILE), factory.to_string())?;
             let (sitting, _) = self.rpc.sitting(&self.network, Tag::Finalized).await?;
             let change = release::change(&self.network, factory);
-            if !changes::is_latest(&self.rpc, &sitting, &change).await? {
+            if let Some((serial, begun)) = changes::under_way(&self.rpc, &sitting).await? {
+                ensure!(begun == change, "a release would cancel change {serial}, which is under way");
+            } else if !release::is_running(&self.rpc, &self.network, factory).await? {
                 self.approve(&sitting, &change).await?;
             }
             while !release::is_running(&self.rpc, &self.network, factory).await.unwrap_or(false) {
@@ -268,6 +270,12 @@ impl Localnet {
         let key_nodes = key_nodes.filter(|node| self.pid(node.id).is_some());
         let key_nodes: Vec<_> =
             key_nodes.map(|node| Sender::new(&self.watcher, Arc::new(node.identity.clone()))).collect();
+        // A restore may have taken a newcomer's gas back.
+        for account in Vec::from_iter(key_nodes.iter().map(Sender::address)) {
+            if self.rpc.balance(account, Tag::Head).await?.is_zero() {
+                self.fund(&[account]).await?;
+            }
+        }
         try_join_all(key_nodes.iter().map(|node| changes::approve(node, sitting, change))).await.map(drop)
     }
 

@@ -16,6 +16,7 @@ use revm::{Context, ExecuteEvm, MainBuilder, MainContext};
 pub use meter::Stopwatch;
 
 use crate::limits::{BASE_FEE_WEI, MAX_LOG_BYTES, MAX_TRANSACTION_GAS, SPEC};
+use crate::restore::lost_code;
 use crate::state::State;
 use crate::store::StoreError;
 use crate::transaction::Rejection;
@@ -44,14 +45,30 @@ pub enum Failure {
     TooManyLogs,
 }
 
-/// Also gives every account and slot that it read, even if it failed, with what it made of them.
+/// With every account and slot that it read, even if it failed, and what it made of them.
+pub type Execution = (Result<ExecutionResult, Failure>, EvmState);
+
 pub fn execute(
     state: State<'_>,
     header: &Header,
     tx: TxEnv,
     mode: Mode,
     time_limit: Duration,
-) -> Result<(Result<ExecutionResult, Failure>, EvmState), StoreError> {
+) -> Result<Execution, StoreError> {
+    match lost_code::execute(state, header, &tx, mode, time_limit)? {
+        Some(execution) => Ok(execution),
+        None => run(state, header, tx, mode, time_limit),
+    }
+}
+
+/// By Ethereum's rules alone.
+pub fn run(
+    state: State<'_>,
+    header: &Header,
+    tx: TxEnv,
+    mode: Mode,
+    time_limit: Duration,
+) -> Result<Execution, StoreError> {
     let state = state.for_sender(tx.caller);
     let simulated = mode == Mode::Simulation;
     let mut cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(state.chain_id());

@@ -1,7 +1,7 @@
 //! Revokes every revocable right to read, since nobody can tell which of them a lost block revoked.
 //!
 //! Key nodes release whatever the executor allows, and its code can never change. So the ledger itself calls `revoke`
-//! in each grantor's name, by transactions that nobody has signed. This is all that it knows of Veilpay's contracts.
+//! in each grantor's name, by transactions that nobody has signed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,12 +9,13 @@ use std::time::Duration;
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::map::AddressMap;
-use alloy_primitives::{Address, B256, BloomInput, Signature, U256, hex};
+use alloy_primitives::{Address, B256, BloomInput, Signature, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use anyhow::{Context, ensure};
 use revm::bytecode::opcode::{CALLCODE, DELEGATECALL, PUSH0, PUSH1, PUSH32};
 use veilpay_protocol::abi::Executor::{Granted, Revoked, allowCall, allowReadCall, revokeCall};
 
+use super::artifact;
 use crate::block::Block;
 use crate::evm::Mode;
 use crate::producer::open_child;
@@ -28,7 +29,7 @@ pub const PER_BLOCK: usize = 2_000;
 const REVOCATION_GAS: u64 = 500_000;
 /// A revocation does not loop, so this is never reached.
 const TIME_LIMIT: Duration = Duration::from_secs(3_600);
-/// In hex, with each immutable as its `{name}`. It is the same in every release.
+/// It is the same in every release.
 const EXECUTOR_CODE: &str = include_str!("../../../../contracts/artifacts/Executor.runtime");
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -122,19 +123,10 @@ enum Kind {
 
 impl Kind {
     fn of(code: &[u8]) -> Self {
-        if never_revokes(code) {
-            return Self::NeverRevokes;
-        }
-        let code = hex::encode(code);
-        // Code and the names of immutables take turns.
-        let mut pieces = EXECUTOR_CODE.trim().trim_start_matches("0x").split(['{', '}']).enumerate();
-        let rest = pieces.try_fold(code.as_str(), |rest, (at, piece)| match at % 2 {
-            0 => rest.strip_prefix(piece),
-            _ => rest.get(2 * size_of::<B256>()..),
-        });
-        match rest {
-            Some("") => Self::Executor,
-            _ if code.is_empty() => Self::Key,
+        match code {
+            [] => Self::Key,
+            _ if never_revokes(code) => Self::NeverRevokes,
+            _ if artifact::matches(EXECUTOR_CODE, code) => Self::Executor,
             _ => Self::OtherContract,
         }
     }
@@ -164,7 +156,7 @@ mod tests {
     fn only_an_app_whose_code_shows_that_it_never_revokes_keeps_its_grants() {
         for (name, is_kept) in [("Calculator", true), ("Tally", true), ("Payroll", false), ("Proxy", false)] {
             let path = format!("{}/../../contracts/artifacts/{name}.bin", env!("CARGO_MANIFEST_DIR"));
-            let code = hex::decode(std::fs::read(path).unwrap()).unwrap();
+            let code = alloy_primitives::hex::decode(std::fs::read(path).unwrap()).unwrap();
             assert_eq!(never_revokes(&code), is_kept, "{name}");
         }
         assert!(!never_revokes(&[]));

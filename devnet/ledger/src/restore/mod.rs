@@ -3,7 +3,9 @@
 //! [`restore`] makes a folder with the copy's final blocks and [`LOST_FILE`]. The node that first starts on it fills the
 //! lost heights, and then [voids](void_the_past) whatever the lost blocks may have used up or taken back.
 
+mod artifact;
 mod grants;
+pub mod lost_code;
 pub mod nonce_floor;
 
 use std::fs::{self, File};
@@ -22,6 +24,7 @@ use crate::producer::empty_child;
 use crate::state::State;
 use crate::store::{LOG_FILE, LogCopy, LogEndFile, Segments};
 use crate::view::View;
+use lost_code::{CommitteesCode, Releases};
 
 /// Says how high the chain can have got, when its newest blocks are lost.
 pub const LOST_FILE: &str = "blocks.lost";
@@ -54,21 +57,39 @@ pub struct Restored {
     pub timestamp: u64,
     /// Empty blocks will follow up to this one.
     pub lost_through: u64,
+    /// What the contracts of that block make of a restore.
+    pub committees_code: CommitteesCode,
 }
 
 impl fmt::Display for Restored {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { through, timestamp, lost_through } = self;
+        let Self { through, timestamp, lost_through, committees_code } = self;
+        let contracts = match committees_code {
+            CommitteesCode::HeedsRestores => {
+                "All that was signed before is void, and the key nodes bring back any change of key nodes that was lost."
+            }
+            CommitteesCode::IgnoresRestores => {
+                "A network in this backup runs the contracts of 0.2.0. Its transactions are void, but its approvals \
+                 and relayed calls can be sent again until they expire or newer code runs, so release that first. A \
+                 change that was under way goes on, even if a lost block called it off: see `veilpay committee show`. \
+                 A lost change of key nodes comes back only if a quorum of its dealers still ran after newer code was \
+                 released. Otherwise you need a quorum of the key nodes who sat at the backup."
+            }
+            CommitteesCode::Absent => {
+                "This backup has no network, or one of 0.1.0, which must be upgraded again. That takes a quorum of \
+                 its founding key nodes. Only transactions are void, and no change of members comes back."
+            }
+        };
         write!(
             f,
             "Copied and checked every final block through {through}, which was sealed at Unix time {timestamp}. \
              Whatever was in blocks {} to {lost_through} is lost.\n\
              1. Start the ledger on that folder, with its old genesis options: alone, or as the replica in seat 0.\n\
-             2. Start all other nodes on empty data folders. Key nodes keep the files beside their identity keys, from \
-             which they bring back any change of key nodes that was lost.\n\
-             3. Do again all else that was paid or changed since then. All that was signed before is void.\n\
+             2. Start all other nodes on empty data folders. Key nodes keep the files beside their identity keys.\n\
+             3. Do again all else that was paid or changed since then.\n\
              4. Grant auditors and tax authorities again. Every revocable grant is revoked, since its revocation may \
-             be among what is lost.",
+             be among what is lost.\n\
+             {contracts}",
             through + 1
         )
     }
@@ -84,20 +105,26 @@ pub fn restore(RestoreArgs { from, data, block_ms, reached }: RestoreArgs) -> an
         fs::create_dir_all(draft)?;
         let in_use = File::open(draft)?;
         in_use.try_lock().context("another process is making that folder")?;
-        let (last, kept) = copy_final_blocks(&from, draft)?;
+        let mut releases = Releases::default();
+        let (last, kept) = copy_final_blocks(&from, draft, |block| releases.note(block))?;
         let since_ms = UNIX_EPOCH.elapsed()?.as_secs().saturating_sub(last.header.timestamp) * 1_000;
         // A quarter more, so that a second restore of this copy passes the heights that the first one filled.
         let estimate = block_ms.map(|ms| last.number() + since_ms / ms * 5 / 4 + MARGIN_BLOCKS);
         let lost_through = reached.max(estimate).filter(|height| *height >= last.number());
         let lost_through = lost_through.ok_or_else(|| refuse(&from, "has blocks beyond --reached"))?;
-        restored = Some(Restored { through: kept.number(), timestamp: kept.header.timestamp, lost_through });
+        restored = Some(Restored {
+            through: kept.number(),
+            timestamp: kept.header.timestamp,
+            lost_through,
+            committees_code: releases.code_at(kept.number()),
+        });
         anyhow::Ok(fs::write(draft.join(LOST_FILE), lost_through.to_string())?)
     })?;
     restored.context("another process made the folder meanwhile")
 }
 
 /// Gives the last block that `from` has, and the last that is kept. A later one may have been replaced.
-fn copy_final_blocks(from: &Path, to: &Path) -> anyhow::Result<(Block, Block)> {
+fn copy_final_blocks(from: &Path, to: &Path, note: impl FnMut(&Block)) -> anyhow::Result<(Block, Block)> {
     let lacks_blocks = |witness: &Path| {
         format!(
             "{} is damaged, or shows that the block log has lost its end. Put back the whole files. Or, to give up \
@@ -121,7 +148,7 @@ fn copy_final_blocks(from: &Path, to: &Path) -> anyhow::Result<(Block, Block)> {
         let copy = || io::copy(&mut File::open(&path)?, &mut File::create_new(target)?);
         copy().with_context(|| format!("cannot copy {}", path.display()))?;
     }
-    let log = LogCopy::check(to).with_context(|| format!("checking {}", from.display()))?;
+    let log = LogCopy::check(to, note).with_context(|| format!("checking {}", from.display()))?;
     let last = log.last()?;
     for (note, end) in notes.iter().zip(ends) {
         ensure!(end.is_none_or(|end| log.reaches(end)), lacks_blocks(note.path()));

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
 use anyhow::Result;
 use tokio::sync::OnceCell;
 use veilpay_chain::{Rpc, RpcError, Sender, Tag, Tx, Watcher};
 use veilpay_node::Context;
-use veilpay_protocol::abi::Committees::{Ceremony, ceremonyOfCall};
+use veilpay_protocol::abi::Committees::{Ceremony, Roster, ceremonyOfCall};
+use veilpay_protocol::{Address, B256, Signature};
 
 const INCLUSION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -34,6 +36,23 @@ impl<'a> Contract<'a> {
     pub fn seat_in(&self, ceremony: &Ceremony) -> Option<u8> {
         let own = self.ctx.identity.address();
         ceremony.roster.members.iter().position(|&member| member == own).map(|seat| seat as u8)
+    }
+
+    /// The signatures of `hash` that members have published where `ask` finds them, if they are a quorum.
+    pub async fn quorum<C: SolCall<Return = Bytes>>(
+        &self,
+        roster: &Roster,
+        hash: B256,
+        ask: impl Fn(Address) -> C,
+    ) -> Result<Option<Bytes>, RpcError> {
+        let calls: Vec<_> = roster.members.iter().copied().map(ask).collect();
+        let found = self.rpc.call_each(self.ctx.network.contracts.committees, &calls, Tag::Head).await?;
+        let valid = roster.members.iter().zip(found).filter_map(|(&member, bytes)| {
+            let signature = Signature(bytes[..].try_into().ok()?);
+            (signature.signer(hash) == Some(member)).then_some((member, signature))
+        });
+        let valid: Vec<_> = valid.collect();
+        Ok((valid.len() >= roster.threshold.into()).then(|| Signature::concatenate(valid)))
     }
 
     /// Returns once the call is in a block.

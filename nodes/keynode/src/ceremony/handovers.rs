@@ -4,30 +4,28 @@
 //! holds no secret: it has the dealings as the ledger showed them, and the signatures of both committees.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use alloy_sol_types::SolValue;
+use alloy_sol_types::{SolCall, SolValue};
 use anyhow::{Context as _, Result};
-use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 use veilpay_chain::{RpcError, Tag};
-use veilpay_node::whole_file;
 use veilpay_protocol::abi::Committees::{
     Ceremony, Handover, cardOfCall, endorseCall, endorsementOfCall, epochsCall, markOfCall, reseatCall,
 };
-use veilpay_protocol::{B256, Digest, Signature};
+use veilpay_protocol::{B256, reseatWithLostCodeCall};
 
 use super::contract::Contract;
 use super::dealings::Dealings;
+use super::proofs::Proofs;
+use super::vouchers;
 
 /// Those who have left sign no more, so some proofs are never finished.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 pub struct Handovers<'a> {
     contract: &'a Contract<'a>,
-    folder: PathBuf,
+    proofs: Proofs,
     /// The epochs whose proofs are on disk, each with the one before it. `None` until the folder has been read.
     kept: Option<BTreeMap<u32, u32>>,
     /// Those that still lack signatures.
@@ -39,10 +37,8 @@ pub struct Handovers<'a> {
 
 impl<'a> Handovers<'a> {
     pub fn new(contract: &'a Contract<'a>) -> Self {
-        // The data folder is emptied after a restore, which is just when these are needed.
-        let name = format!("handovers-{}", contract.ctx.network.contracts.committees);
-        let (folder, now) = (contract.ctx.config().identity.with_file_name(name), Instant::now());
-        Self { contract, folder, kept: None, open: BTreeMap::new(), started_at: now, next_look: Some(now) }
+        let (proofs, now) = (Proofs::of(contract.ctx), Instant::now());
+        Self { contract, proofs, kept: None, open: BTreeMap::new(), started_at: now, next_look: Some(now) }
     }
 
     /// A node starts again with each epoch and after a restore, so all of this is done once in a process.
@@ -50,10 +46,14 @@ impl<'a> Handovers<'a> {
         if self.next_look.is_none_or(|at| Instant::now() < at) {
             return Ok(());
         }
-        let (folder, epoch) = (self.folder.clone(), self.contract.ctx.network.key_nodes.epoch);
+        let epoch = self.contract.ctx.network.key_nodes.epoch;
         let kept = match &self.kept {
             Some(kept) => kept,
-            None => self.kept.insert(spawn_blocking(move || list(&folder)).await?),
+            None => {
+                let files = self.proofs.read_numbered().await?;
+                let found = files.iter().filter_map(|bytes| Handover::abi_decode(bytes).ok());
+                self.kept.insert(found.map(|it| (it.ceremony.roster.epoch, it.ceremony.previous)).collect())
+            }
         };
         if let Some((&lost, _)) = kept.iter().rfind(|(_, previous)| **previous == epoch) {
             return self.give_back(lost).await;
@@ -73,7 +73,17 @@ impl<'a> Handovers<'a> {
         }
         let handover = self.read(epoch).await?.context("its proof of a ceremony is gone")?;
         // Every key node tries, and all but the first are too late.
-        let sent = self.contract.send(&reseatCall { handover }, 0).await;
+        let sent = match mark_of(self.contract, epoch).await? {
+            Some(_) => self.contract.send(&reseatCall { handover }, 0).await,
+            None => {
+                let kept = self.proofs.read(&vouchers_of(handover.ceremony.previous)).await?;
+                let kept =
+                    kept.context("the ledger has lost a release of code, of which this node has no proof")?;
+                let (call, arguments) =
+                    (reseatWithLostCodeCall::abi_decode(&kept)?, handover.abi_encode().into());
+                self.contract.send(&reseatWithLostCodeCall { arguments, ..call }, 0).await
+            }
+        };
         match is_seated().await? {
             true => {
                 warn!(epoch, "the ledger had lost a ceremony, and has it back");
@@ -96,8 +106,20 @@ impl<'a> Handovers<'a> {
                 has_all &= self.keep(&ceremony).await?;
             }
             epoch = ceremony.previous;
+            has_all &=
+                self.proofs.read(&vouchers_of(epoch)).await?.is_some() || self.keep_vouchers(epoch).await?;
         }
         Ok(has_all)
+    }
+
+    /// Writes those of this epoch's members, if enough have vouched.
+    async fn keep_vouchers(&self, epoch: u32) -> Result<bool> {
+        if mark_of(self.contract, epoch).await?.is_none() {
+            return Ok(false);
+        }
+        let roster = self.contract.ceremony(epoch, Tag::Finalized).await?.roster;
+        let Some(call) = vouchers::of(self.contract, &roster).await? else { return Ok(false) };
+        self.proofs.write(&vouchers_of(epoch), call.abi_encode()).await.map(|()| true)
     }
 
     /// Signs where it may, and writes the proof if enough have.
@@ -118,37 +140,23 @@ impl<'a> Handovers<'a> {
                 endorsed
                     .unwrap_or_else(|error| warn!(epoch, "cannot sign the proof of a ceremony: {error:#}"));
             }
-            let (network, members) = (&contract.ctx.network, &signers.roster.members);
-            let hash = network.handover_hash(mark, ceremony, &previous, outcome);
+            let hash = contract.ctx.network.handover_hash(mark, ceremony, &previous, outcome);
             let ask =
-                |&node| endorsementOfCall { serial: epoch, keyNode: node, isOfOutcome: !outcome.is_zero() };
-            let calls: Vec<_> = members.iter().map(ask).collect();
-            let found = contract.rpc.call_each(network.contracts.committees, &calls, Tag::Head).await?;
-            let valid = members.iter().zip(found).filter_map(|(&member, bytes)| {
-                let signature = Signature(bytes[..].try_into().ok()?);
-                (signature.signer(hash) == Some(member)).then_some((member, signature))
-            });
-            let valid: Vec<_> = valid.collect();
-            quorums.extend(
-                (valid.len() >= signers.roster.threshold.into()).then(|| Signature::concatenate(valid)),
-            );
+                |node| endorsementOfCall { serial: epoch, keyNode: node, isOfOutcome: !outcome.is_zero() };
+            quorums.extend(contract.quorum(&signers.roster, hash, ask).await?);
         }
         let Ok(signatures) = quorums.try_into() else { return Ok(false) };
-        let (bytes, folder) = (Handover { signatures, ..handover.clone() }.abi_encode(), self.folder.clone());
-        let write = move || {
-            veilpay_node::folder::create_whole(&folder, |draft| fs::create_dir(draft))?;
-            let checked = [&Digest::of(&bytes).0[..], &bytes].concat();
-            whole_file::replace(&folder.join(epoch.to_string()), whole_file::PUBLIC, &checked)
-        };
-        spawn_blocking(write).await?.with_context(|| format!("cannot write to {}", self.folder.display()))?;
+        let proof = Handover { signatures, ..handover.clone() }.abi_encode();
+        // These go first, but the proof does not wait for them: liars may have filled its quorum without vouching.
+        self.keep_vouchers(ceremony.previous).await?;
+        self.proofs.write(&epoch.to_string(), proof).await?;
         info!(epoch, "kept the proof of a ceremony");
         self.open.remove(&epoch);
         Ok(true)
     }
 
     async fn read(&self, epoch: u32) -> Result<Option<Handover>> {
-        let path = self.folder.join(epoch.to_string());
-        Ok(spawn_blocking(move || read(&path)).await?)
+        Ok(self.proofs.read(&epoch.to_string()).await?.and_then(|bytes| Handover::abi_decode(&bytes).ok()))
     }
 }
 
@@ -162,6 +170,8 @@ pub async fn endorse(contract: &Contract<'_>, ceremony: &Ceremony, outcome: B256
     if contract.call(&known, Tag::Head).await?[..] == signature[..] {
         return Ok(());
     }
+    // Whoever has endorsed has therefore vouched.
+    vouchers::vouch(contract).await?;
     contract.send(&endorseCall { serial, isOfOutcome: is_of_outcome, signature: signature.into() }, 0).await
 }
 
@@ -189,14 +199,7 @@ async fn unsigned(contract: &Contract<'_>, ceremony: &Ceremony, mark: u64) -> Re
     })
 }
 
-fn list(folder: &Path) -> BTreeMap<u32, u32> {
-    let proofs = fs::read_dir(folder).into_iter().flatten().filter_map(|file| read(&file.ok()?.path()));
-    proofs.map(|it| (it.ceremony.roster.epoch, it.ceremony.previous)).collect()
-}
-
-/// `None` if it is missing or damaged. It is then made again from the ledger.
-fn read(path: &Path) -> Option<Handover> {
-    let checked = fs::read(path).ok()?;
-    let (checksum, bytes) = checked.split_first_chunk::<32>()?;
-    Handover::abi_decode(bytes).ok().filter(|_| Digest::of(bytes).0 == *checksum)
+/// The name of their file.
+fn vouchers_of(epoch: u32) -> String {
+    format!("vouchers-{epoch}")
 }

@@ -9,7 +9,9 @@ mod dealings;
 mod founding;
 mod handovers;
 mod keyring;
+mod proofs;
 mod registration;
+mod vouchers;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -6,8 +6,8 @@ use super::{Read, Thawed, stores};
 use crate::support::command::veilpay;
 
 #[derive(Deserialize)]
-struct Expected {
-    reads: Vec<Read>,
+pub struct Expected {
+    pub(super) reads: Vec<Read>,
     /// For each firm, commands to run in order.
     sequels: Vec<Vec<Read>>,
 }
@@ -16,6 +16,10 @@ async fn assert_opens_whole(name: &str) {
     let thawed = Thawed::<Expected>::of_release("4cd33282", name);
     let client = thawed.up("").await;
     assert_eq!(stores::operators_that_worked(&client).await, [0usize; 0]);
+    assert_all_figures_and_sequels(&thawed).await;
+}
+
+pub async fn assert_all_figures_and_sequels(thawed: &Thawed<Expected>) {
     thawed.compare(&thawed.expected.reads).await;
     assert_eq!(thawed.expected.sequels.len(), 4);
     let mut withdrawing = Vec::new();
