@@ -49,6 +49,12 @@ Its `Committees` has no `reseat`, and code may change only with a threshold's ap
 | Option | Verdict |
 |---|---|
 | Note the inode of the log, and refuse a copy | It also refuses every move to another disk, and misses a snapshot of the file system. |
-| Other nodes tell the ledger what was final | The ledger knows no members, and a stranger's word would stop it. It would have to sign what it calls final, and every node keep that. Not built. |
 | Note the log's salt and length outside the folder | Built first. A start on an empty folder erased the note, and a restored folder could be shorter than it. |
 | **Note the chain's mark and newest block outside the folder** | Chosen. It does not help on another machine. |
+| Refuse a folder of which the machine has no note | It refuses every move, and every restart of a container. People would learn to override it. |
+| Other nodes tell the ledger what was final | The ledger knows no members, and a stranger's word would stop it. |
+| **Other nodes show the ledger its own certificate** | Chosen too. It does not replace the note, which also works when the other nodes were taken back with the ledger, or are down. |
+
+A certificate is a keyed hash. Its key is the log's salt, which every copy of a folder has and no client sees, or the replicas' secret. So existing folders need no new file.
+An old copy gives certificates too until it is stopped, and a stranger could have kept one to stop the true chain. So of two blocks at one height, only the earlier stops the later.
+

@@ -1,5 +1,6 @@
 //! The `veilpay` command.
 
+mod certificates;
 mod committee;
 mod demo;
 mod exit;

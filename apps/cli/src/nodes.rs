@@ -2,16 +2,16 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use rustix::io::Errno;
 use veilpay_localnet::Role;
 use veilpay_node::{
-    Alarm, CancellationToken, Context,
+    Alarm, BadConfig, CancellationToken, Context,
     process::{cancel_on_signal, keep_stop_signals_pending},
 };
 
-use crate::{exit::Exit, seat};
+use crate::{certificates::Certificates, exit::Exit, seat};
 
 /// Many nodes may share a machine, and each role has threads of its own for heavy work.
 const IO_THREADS: usize = 4;
@@ -95,7 +95,16 @@ fn run_member(
             stop.cancelled().await;
             shutdown.cancel();
         });
-        seat::follow(context, role, run).await
+        let mut certificates = Certificates::of(&context).context(BadConfig)?;
+        let ended = tokio::select! {
+            ended = seat::follow(context.clone(), role, run) => ended,
+            never = certificates.keep_exchanging() => match never {},
+        };
+        // It may have seen that the ledger lost blocks, before the ledger has.
+        if context.alarm().is_some() {
+            certificates.show().await;
+        }
+        ended
     })
 }
 

@@ -17,6 +17,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use veilpay_node::{Alarm, BadConfig, Limits, Server, TlsFiles};
 
 use crate::block::Block;
+use crate::certificates::Certifier;
 use crate::chain::Chain;
 use crate::mirror::Mirror;
 use crate::node::Node;
@@ -110,10 +111,11 @@ pub(crate) async fn start_on(
     };
     let (view, disk, index) =
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
+    let certifier = Certifier::new(membership.map_or(view.log().salt().into(), |(_, secret)| secret));
     let chain = Chain::new(view);
     let parts = Arc::new(Parts::new(chain.clone(), args.execution_thread_count()));
     let (read_index, restore_mark) = Default::default();
-    let mut node = Node { parts, replica: None, mirror, read_index, restore_mark };
+    let mut node = Node { parts, replica: None, mirror, certifier, read_index, restore_mark };
     let mut tasks = JoinSet::new();
     tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if let Some((seat, secret)) = membership {
@@ -139,6 +141,8 @@ pub(crate) async fn start_on(
     tasks.spawn(store::keep_witnessed(chain.clone(), args.clone()));
     tasks.spawn(mending::keep_whole(chain.clone(), Mirror::of_peers(&args), node.shutdown.clone()));
     tasks.spawn(node.clone().keep_confirming());
+    let (shared, folder) = (node.clone(), args.data.clone());
+    tasks.spawn(async move { shared.certifier.until_outdated(folder).await });
     let replica_routes = node.replica.clone().map(replica::routes).unwrap_or_default();
     tasks.spawn(serve(server, rpc::routes().merge(replica_routes), node.clone()));
     if let Some(control) = control {

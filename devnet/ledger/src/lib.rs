@@ -14,6 +14,7 @@ mod args;
 mod backup;
 mod block;
 mod block_reader;
+mod certificates;
 mod chain;
 mod evm;
 mod finality;

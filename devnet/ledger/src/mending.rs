@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::Chain;
@@ -14,18 +14,26 @@ use crate::store::how_to_mend_the_log;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A disk that is away for a moment needs no mending, and one that fails should be seen to.
 const MEND_AFTER: Duration = Duration::from_secs(30);
+/// The log is read again after this many times as long as reading it took, and no sooner than a mending.
+const SCRUB_PAUSE_FACTOR: u32 = 100;
 
-/// Reads the records that the start did not, so that damage is known while other copies are still whole. Then looks
-/// after whatever damage a read meets. A lone node has no `sources`.
+/// Reads every record again and again, so that damage is known while other copies are still whole. It looks after
+/// whatever damage that or any other read meets. A lone node has no `sources`.
 pub async fn keep_whole(
     chain: Chain,
     sources: Option<Mirror>,
     stop: CancellationToken,
 ) -> anyhow::Result<()> {
     let log = chain.view().log().clone();
-    check_from(&chain, 0, &stop).await?;
+    let mut scrub_at = Instant::now();
     loop {
-        let (offset, since) = (log.damaged_at().await, Instant::now());
+        let Ok(offset) = timeout_at(scrub_at.into(), log.damaged_at()).await else {
+            let began = Instant::now();
+            check_from(&chain, 0, &stop).await?;
+            scrub_at = Instant::now() + MEND_AFTER.max(began.elapsed() * SCRUB_PAUSE_FACTOR);
+            continue;
+        };
+        let since = Instant::now();
         let advice = match log.archived_file_at(offset) {
             Some(link) => format!("see that the disk to which {} leads works. If it does, ", link.display()),
             None => String::new(),

@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use crate::certificates::Certifier;
 use crate::mirror::Mirror;
 use crate::parts::Parts;
 use crate::read_index::ReadIndex;
@@ -16,6 +17,7 @@ pub struct Node {
     /// A lone node is neither of these.
     pub replica: Option<Arc<Replica>>,
     pub mirror: Option<Arc<Mirror>>,
+    pub certifier: Certifier,
     pub read_index: ReadIndex,
     pub restore_mark: OnceLock<u64>,
 }

@@ -28,6 +28,7 @@ mod long_outage;
 mod long_replies;
 mod malformed;
 mod odd_replicas;
+mod old_copies;
 mod onlookers;
 mod outdated;
 mod pages;

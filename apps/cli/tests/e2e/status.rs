@@ -352,9 +352,9 @@ async fn nodes_that_are_ahead_of_a_ledger_that_went_back_say_so_and_do_not_count
         net.start(NodeId::LEDGER).unwrap();
         net.wait_ready(NodeId::LEDGER).await.unwrap();
     };
+    let back_up = format!("ledger backup --from {} --to backup --json", net.network().ledger);
+    let reached = veilpay(net.plan().dir(), &back_up).await.json()["through"].as_u64().unwrap() + 300;
     net.terminate(NodeId::LEDGER).await.unwrap();
-    let short = fs::read(data.join("blocks.log")).unwrap();
-    let old_end = fs::read(data.join("blocks.end")).unwrap();
     // The nodes then see so many blocks become final that the old copy takes minutes to get as far.
     const FAR: u64 = 2_000;
     fs::remove_file(data.join("blocks.end")).unwrap();
@@ -366,9 +366,8 @@ async fn nodes_that_are_ahead_of_a_ledger_that_went_back_say_so_and_do_not_count
     eventually("all have followed", async || has_all(&status().await.stdout).then_some(())).await;
 
     net.wipe(NodeId::LEDGER).unwrap();
-    fs::create_dir(&data).unwrap();
-    fs::write(data.join("blocks.log"), short).unwrap();
-    fs::write(data.join("blocks.end"), old_end).unwrap();
+    let restore = format!("ledger restore --from backup --data {} --reached {reached}", data.display());
+    veilpay(net.plan().dir(), &restore).await.succeeded();
     restart_ledger().await;
     let ran = status().await;
     assert_eq!((ran.code, ran.stdout.matches("the ledger does not have").count()), (6, 9), "{}", ran.stdout);

@@ -17,6 +17,7 @@ use super::render::Included;
 use super::simulate::simulate;
 use super::{logs, render, tags};
 use crate::block_reader::BlockReader;
+use crate::certificates;
 use crate::limits::{BASE_FEE_WEI, BLOCK_GAS};
 use crate::mirror::Mirror;
 use crate::node::Node;
@@ -32,10 +33,14 @@ const MAX_FEE_PERCENTILES: usize = 100;
 pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> Answer {
     node.metrics.called();
     let lanes = &node.lanes;
+    let of_the_source = ["eth_getTransactionByHash", "txpool_contentFrom", certificates::METHOD];
     if let Some(mirror) = &node.mirror
-        && (needs_pool(&call) || ["eth_getTransactionByHash", "txpool_contentFrom"].contains(&&*call.method))
+        && (needs_pool(&call) || of_the_source.contains(&&*call.method))
     {
-        return use_sources_pool(&node, mirror, caller, &call).await;
+        return ask_the_source(&node, mirror, caller, &call).await;
+    }
+    if call.method == certificates::METHOD {
+        return exchange_certificates(&node, caller, call.param(0)?).await;
     }
     let outcome = match (&node.replica, needs_pool(&call)) {
         (Some(replica), true) => return use_leaders_pool(replica, &call).await,
@@ -57,6 +62,16 @@ pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> 
         }
     };
     outcome.map_err(RpcError::internal)?
+}
+
+async fn exchange_certificates(node: &Arc<Node>, caller: IpAddr, shown: Bytes) -> Answer {
+    // A replica that is behind has lost nothing.
+    if !node.confirm_finality().await {
+        return Err(RpcError::internal("this replica is out of touch"));
+    }
+    let shared = node.clone();
+    let exchange = move || answer(shared.certifier.exchange(&shared.chain.view(), &shown)?);
+    node.lanes.reads.run_for(caller, exchange).await.map_err(RpcError::internal)?
 }
 
 fn needs_pool(call: &Call) -> bool {
@@ -85,7 +100,7 @@ async fn use_leaders_pool(replica: &Replica, call: &Call) -> Answer {
     }
 }
 
-async fn use_sources_pool(node: &Node, mirror: &Mirror, caller: IpAddr, call: &Call) -> Answer {
+async fn ask_the_source(node: &Node, mirror: &Mirror, caller: IpAddr, call: &Call) -> Answer {
     #[derive(Deserialize)]
     struct Verdict {
         result: Option<Box<RawValue>>,

@@ -5,13 +5,13 @@
 //! | Anything in the index | Rebuilds it from the log | The same |
 //! | The log has lost its end | Refuses to start | Takes the blocks from its engine, or from the others |
 //! | Only the log is left, as after a restore | Puts empty blocks in the place of those that were lost, and voids what they held | The same in seat 0. The others take its blocks |
-//! | A record that it must replay is damaged | Refuses to start | The same |
+//! | A record that it must replay is damaged | Refuses to start | Sets its log aside, and copies the chain from the others |
 //! | An older record is damaged | Finds that in the background, and reports it | Also fetches it again |
 
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_primitives::B256;
 use anyhow::{Context, anyhow, ensure};
@@ -22,7 +22,7 @@ use veilpay_node::folder::{check_is_own, is_of_a_database};
 use super::keeper::Disk;
 use super::log::{self, Log};
 use super::log_end::LogEndFile;
-use super::{INDEX_FOLDER, Index, LOG_FILE, Location, StoreError, snapshot, witness};
+use super::{INDEX_FOLDER, Index, LOG_FILE, Location, MustReopen, Segments, StoreError, snapshot, witness};
 use crate::Args;
 use crate::block::Block;
 use crate::finality::Rules;
@@ -44,6 +44,7 @@ const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files
 pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
     let (folder, is_alone) = (&args.data, args.is_alone());
     let lock = lock(folder)?;
+    crate::certificates::check_folder(folder)?;
     check_is_own(&folder.join(INDEX_FOLDER), is_of_a_database)?;
     if !args.replicas.is_empty() {
         snapshot::install(folder)?;
@@ -53,11 +54,11 @@ pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow:
         Some(end_file) => open_lone_log(folder, end_file),
         None => Log::open(&folder.join(LOG_FILE), 0),
     };
-    let mut log = log.map_err(|error| advise(error.into(), is_alone))?;
+    let mut log = log.map_err(|error| answer_to(error.into(), args))?;
     let is_restored = folder.join(LOST_FILE).try_exists()?;
     args.segment_mb.inspect(|mb| log.limit_segments(u64::from(mb.get()) << 20));
     let (view, index) =
-        replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| advise(it, is_alone))?;
+        replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| answer_to(it, args))?;
     if !is_restored {
         witness::check(args, &view)?;
     }
@@ -94,13 +95,33 @@ fn lock(folder: &Path) -> anyhow::Result<File> {
     Err(anyhow!("another process is using the folder").context(BadConfig))
 }
 
-fn advise(error: anyhow::Error, is_alone: bool) -> anyhow::Error {
+fn answer_to(error: anyhow::Error, args: &Args) -> anyhow::Error {
+    // Its engine then knows that it had blocks, so it cannot take part in beginning a new chain.
+    let may_copy = !args.replicas.is_empty() && crate::replica::written_sequence(&args.data).1 > 0;
     let advice = match error.downcast_ref() {
         Some(StoreError::LostEnd(_)) => IF_END_IS_LOST,
-        Some(StoreError::Corrupt(_)) => super::how_to_mend_the_log(is_alone),
+        Some(StoreError::Corrupt(_)) if may_copy => {
+            return set_log_aside(&args.data, &error).err().unwrap_or(MustReopen.into());
+        }
+        Some(StoreError::Corrupt(_)) => super::how_to_mend_the_log(args.is_alone()),
         _ => return error,
     };
     anyhow!("{error:#}; {advice}")
+}
+
+/// It deletes nothing, since the others may have lost blocks too. If this is cut short, the log lacks its first file,
+/// which the next start takes for damage again.
+fn set_log_aside(folder: &Path, damage: &anyhow::Error) -> anyhow::Result<()> {
+    let suffix = format!("log.damaged-{}", UNIX_EPOCH.elapsed()?.as_micros());
+    for path in Segments::paths(&folder.join(LOG_FILE))?.iter().filter(|path| path.symlink_metadata().is_ok())
+    {
+        fs::rename(path, path.with_extension(&suffix))?;
+        File::open(folder)?.sync_all()?;
+    }
+    tracing::error!(
+        "{damage:#}; the chain is copied from the other replicas. Once this one is ready, delete *.{suffix}"
+    );
+    Ok(())
 }
 
 fn open_lone_log(folder: &Path, end_file: &mut LogEndFile) -> Result<Log, StoreError> {

@@ -15,6 +15,7 @@ use veilpay_node::BadConfig;
 
 use super::StoreError;
 use crate::Args;
+use crate::certificates::IF_IT_IS_OLD;
 use crate::chain::Chain;
 use crate::state::State;
 use crate::view::View;
@@ -66,8 +67,7 @@ pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
     ensure!(
         Note::read(&path) <= Some(Note::of(view)?),
         anyhow!(
-            "it is an old copy: it ends at block {}, and {} shows that the chain has gone on. Put the newest folder \
-             back. If that is lost, move this one away, and make a new one from it with `veilpay ledger restore`",
+            "it is an old copy: it ends at block {}, and {} shows that the chain has gone on. {IF_IT_IS_OLD}",
             view.head().number(),
             path.display(),
         )

@@ -394,6 +394,25 @@ async fn restart(network: &mut Network, seat: usize, damage: &str) {
 }
 
 #[tokio::test]
+async fn a_running_replica_finds_damage_that_nobody_reads_and_comes_back_from_it_without_an_index() {
+    let mut network = Network::new().await;
+    let past = Past::make(&network.clients[0]).await;
+    let client = network.clients[1].clone();
+    client.reach("finalized", 64).await;
+    rot(&network.site.path("1/blocks.log"), 1);
+    eventually("the node to report the damage", async || reports_damage(&client).await.then_some(())).await;
+
+    network.kill(1);
+    let damaged = fs::read(network.site.path("1/blocks.log")).unwrap();
+    fs::remove_dir_all(network.site.path("1/index")).unwrap();
+    restart(&mut network, 1, "damage to its log and its index").await;
+    past.assert_kept(&client, "damage to its log and its index").await;
+    assert!(
+        files_in(&network.site.path("1")).iter().any(|file| fs::read(file).is_ok_and(|it| it == damaged))
+    );
+}
+
+#[tokio::test]
 async fn a_replica_comes_back_when_any_of_the_engines_files_is_lost_or_damaged() {
     let mut network = Network::new().await;
     let past = Past::make(&network.clients[0]).await;

@@ -5,6 +5,7 @@ mod backups;
 #[cfg(target_os = "linux")]
 mod bad_disks;
 #[cfg(target_os = "linux")]
+mod certificates;
 mod clocks;
 mod crowding;
 mod damage;

@@ -101,8 +101,8 @@ async fn values_are_computed_and_read_while_the_ledgers_leader_is_dead_frozen_or
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_rewrites_finalized_blocks_makes_every_node_halt_with_an_alarm() {
-    // Without replicas, a ledger that is given an old disk makes other blocks at the same heights.
-    let fault = (NodeId::LEDGER, Rewind);
+    // Without replicas, a ledger that is given an empty disk makes other blocks at the same heights.
+    let fault = (NodeId::LEDGER, Wipe);
     let scene = Scene::start(Options::small(), &[fault]).await;
     scene.bed.prepare().await.unwrap();
     scene.user.read(scene.user.compute(100, 5).await).await;

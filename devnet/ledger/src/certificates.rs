@@ -1,0 +1,110 @@
+//! Lets other nodes stop a ledger that runs on an old copy of its folder.
+//!
+//! The ledger knows no members, and a stranger's word must not stop it. So it certifies what it calls final, with a
+//! secret that every copy of its folder has too. Nodes keep the newest certificate, and show it at each exchange.
+
+use std::path::{Path, PathBuf};
+
+use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_sol_types::{SolValue, sol};
+use anyhow::{anyhow, ensure};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use veilpay_node::{Alarm, BadConfig, whole_file};
+
+use crate::state::State;
+use crate::store::StoreError;
+use crate::view::View;
+
+pub const METHOD: &str = "ledger_exchangeCertificates";
+pub const IF_IT_IS_OLD: &str = "Put the newest folder back. If that is lost, move this one away, and make a new one \
+                                from it with `veilpay ledger restore`";
+/// Keeps a folder that has been shown to be old from starting again.
+const OUTDATED_FILE: &str = "blocks.outdated";
+/// A ledger that was started on an empty folder in between must not displace the true one's.
+const CHAINS_KEPT: usize = 8;
+
+sol! {
+    struct Claim {
+        uint64 restoreMark;
+        uint64 number;
+        bytes32 hash;
+        uint64 timestamp;
+    }
+
+    struct Certificate {
+        Claim claim;
+        bytes32 tag;
+    }
+}
+
+pub struct Certifier {
+    /// The replicas' own, or the salt of a lone node's log.
+    secret: B256,
+    /// A final block that this chain lacks.
+    lost: watch::Sender<Option<u64>>,
+}
+
+impl Certifier {
+    pub fn new(secret: B256) -> Self {
+        Self { secret, lost: watch::Sender::default() }
+    }
+
+    /// Gives what to keep in place of `shown`. All that any replica has called final must be in the `view`.
+    pub fn exchange(&self, view: &View, shown: &Bytes) -> Result<Bytes, StoreError> {
+        // Block 1 tells apart the chains that had one secret.
+        let Some(chain) = view.hash_of(1)?.filter(|_| view.finalized() > 0) else { return Ok(shown.clone()) };
+        let tag_of = |claim: &Claim| keccak256([&self.secret[..], &chain[..], &claim.abi_encode()].concat());
+        let all = Vec::<Certificate>::abi_decode(shown).unwrap_or_default().into_iter().take(CHAINS_KEPT);
+        // Hashed again, so that the time of a comparison says nothing of the tag.
+        let (own, others): (Vec<_>, Vec<_>) =
+            all.partition(|it| keccak256(it.tag) == keccak256(tag_of(&it.claim)));
+        for Certificate { claim, .. } in own {
+            if is_lost(view, &claim)? {
+                self.lost.send_replace(Some(claim.number));
+                return Ok(shown.clone());
+            }
+        }
+        let newest =
+            claim_at(view, view.finalized())?.map(|claim| Certificate { tag: tag_of(&claim), claim });
+        Ok(Vec::from_iter(newest.into_iter().chain(others).take(CHAINS_KEPT)).abi_encode().into())
+    }
+
+    /// Ends once a certificate has shown that the `folder` is old.
+    pub async fn until_outdated(&self, folder: PathBuf) -> anyhow::Result<()> {
+        let block = self.lost.subscribe().wait_for(Option::is_some).await?.unwrap_or_default();
+        let note = move || whole_file::replace(&folder.join(OUTDATED_FILE), whole_file::PUBLIC, &[]);
+        spawn_blocking(note)
+            .await?
+            .unwrap_or_else(|error| tracing::error!(%error, "cannot write {OUTDATED_FILE}"));
+        let why = format!(
+            "it is an old copy: a node has proved that another block {block} was final. {IF_IT_IS_OLD}"
+        );
+        Err(Alarm(why).into())
+    }
+}
+
+pub fn check_folder(folder: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !folder.join(OUTDATED_FILE).try_exists()?,
+        anyhow!("it is an old copy, as a node has proved at an earlier start. {IF_IT_IS_OLD}")
+            .context(BadConfig)
+    );
+    Ok(())
+}
+
+fn claim_at(view: &View, number: u64) -> Result<Option<Claim>, StoreError> {
+    let mark = State::latest(view).nonce_floor()?;
+    let block = view.block(number)?;
+    Ok(block.map(|it| Claim { restoreMark: mark, number, hash: it.hash, timestamp: it.header.timestamp }))
+}
+
+fn is_lost(view: &View, claim: &Claim) -> Result<bool, StoreError> {
+    // A restore gives blocks up on purpose.
+    let mark = State::latest(view).nonce_floor()?;
+    if claim.restoreMark != mark || view.hash_of(claim.number)? == Some(claim.hash) {
+        return Ok(claim.restoreMark > mark);
+    }
+    // Of two blocks at one height, the later is the old copy's. Its certificates must not stop the true chain.
+    Ok(claim_at(view, claim.number)?.is_none_or(|own| own.timestamp >= claim.timestamp))
+}
