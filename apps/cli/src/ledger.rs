@@ -1,10 +1,11 @@
 //! `veilpay ledger`, which is a node unless it is told to back one up or restore one.
 
 use anyhow::Result;
-use veilpay_ledger::{BackupArgs, RestoreArgs};
+use veilpay_ledger::{BackupArgs, RestoreArgs, run_until, runtime};
 
-use crate::nodes::{LOG_FILTER, as_ending_of_a_node};
+use crate::nodes::LOG_FILTER;
 use crate::output::Output;
+use crate::restarts::keep_running;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -26,13 +27,14 @@ enum Tool {
 impl LedgerCommand {
     pub fn run(self, output: Output) -> Result<()> {
         veilpay_node::init_logs(if self.tool.is_some() { "warn" } else { LOG_FILTER });
-        let runtime = veilpay_ledger::runtime()?;
         match (self.tool, self.node) {
-            (Some(Tool::Backup(args)), _) => output.result(&runtime.block_on(veilpay_ledger::back_up(args))?),
+            (Some(Tool::Backup(args)), _) => {
+                output.result(&runtime()?.block_on(veilpay_ledger::back_up(args))?)
+            }
             (Some(Tool::Restore(args)), _) => output.result(&veilpay_ledger::restore(args)?),
-            (None, node) => runtime
-                .block_on(veilpay_ledger::run(node.expect("--data is required")))
-                .map_err(as_ending_of_a_node),
+            (None, node) => {
+                keep_running(|stop| runtime()?.block_on(run_until(node.expect("--data is required"), &stop)))
+            }
         }
     }
 }

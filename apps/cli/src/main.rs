@@ -15,6 +15,7 @@ mod pages;
 mod parties;
 mod payroll;
 mod quota;
+mod restarts;
 mod sample;
 mod seat;
 mod status;

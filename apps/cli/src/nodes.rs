@@ -4,14 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
-use rustix::io::Errno;
 use veilpay_localnet::Role;
-use veilpay_node::{
-    Alarm, BadConfig, CancellationToken, Context,
-    process::{cancel_on_signal, keep_stop_signals_pending},
-};
+use veilpay_node::{BadConfig, CancellationToken, Context};
 
-use crate::{certificates::Certificates, exit::Exit, seat};
+use crate::{
+    certificates::Certificates,
+    exit::Exit,
+    restarts::{is_of_the_machine, keep_running},
+    seat,
+};
 
 /// Many nodes may share a machine, and each role has threads of its own for heavy work.
 const IO_THREADS: usize = 4;
@@ -41,54 +42,26 @@ pub struct RoleArgs {
 impl Command {
     pub fn run(self) -> Result<()> {
         veilpay_node::init_logs(LOG_FILTER);
-        let ended = match self {
-            Self::Operator(args) => run_member(args, Role::Operator, "operator", veilpay_operator::run),
-            Self::Keynode(args) => run_member(args, Role::Key, "keynode", veilpay_keynode::run),
-            Self::Gateway(args) => run_member(args, Role::Gateway, "gateway", veilpay_gateway::run),
+        keep_running(|stop| match self {
+            Self::Operator(args) => run_member(args, Role::Operator, "operator", stop, veilpay_operator::run),
+            Self::Keynode(args) => run_member(args, Role::Key, "keynode", stop, veilpay_keynode::run),
+            Self::Gateway(args) => run_member(args, Role::Gateway, "gateway", stop, veilpay_gateway::run),
             // Like a gateway, it has no seat.
-            Self::Registrar(args) => run_member(args, Role::Gateway, "registrar", veilpay_registrar::run),
-            Self::Worker(args) => {
-                let shutdown = CancellationToken::new();
-                run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))
+            Self::Registrar(args) => {
+                run_member(args, Role::Gateway, "registrar", stop, veilpay_registrar::run)
             }
-        };
-        ended.map_err(as_ending_of_a_node)
+            Self::Worker(args) => run_on_threads(IO_THREADS, veilpay_operator::run_worker(args, stop)),
+        })
     }
 }
 
-pub fn as_ending_of_a_node(error: anyhow::Error) -> anyhow::Error {
-    if is_of_the_machine(&error) { Exit::Failed.because(error) } else { error }
-}
-
-/// A disk that fails or is full may recover, and so may a shortage. A service manager must try such a node again, even
-/// if the error came while it read its configuration.
-fn is_of_the_machine(error: &anyhow::Error) -> bool {
-    let of_a_wrong_setting = [
-        Errno::NOENT,
-        Errno::ACCESS,
-        Errno::PERM,
-        Errno::NOTDIR,
-        Errno::ISDIR,
-        Errno::EXIST,
-        Errno::LOOP,
-        Errno::NAMETOOLONG,
-        Errno::INVAL,
-    ];
-    let errno = error.chain().find_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
-    errno.is_some_and(|errno| !of_a_wrong_setting.contains(&errno)) && !error.is::<Alarm>()
-}
-
-/// These may restart themselves, so no signal to stop may reach the handler that other roles go by.
 fn run_member(
     args: RoleArgs,
     role: Role,
     table: &'static str,
+    stop: CancellationToken,
     run: impl AsyncFnOnce(Context) -> Result<()>,
 ) -> Result<()> {
-    let stop = keep_stop_signals_pending()?;
-    if stop.is_cancelled() {
-        return Ok(());
-    }
     run_role(args, table, async |context: Context| {
         let shutdown = context.shutdown.clone();
         tokio::spawn(async move {
@@ -112,20 +85,13 @@ fn run_role(args: RoleArgs, role: &'static str, run: impl AsyncFnOnce(Context) -
     let context = Context::load(&args.config, role)
         .map_err(|error| if is_of_the_machine(&error) { error } else { Exit::BadInput.because(error) })?;
     let threads = context.config().io_threads.unwrap_or(IO_THREADS);
-    let ended = run_until_stopped(threads, &context.shutdown, run(context.clone()));
+    let ended = run_on_threads(threads, run(context.clone()));
     context.alarm().map_or(ended, |alarm| Err(Exit::Alarm.because(alarm)))
 }
 
-fn run_until_stopped(
-    threads: usize,
-    shutdown: &CancellationToken,
-    node: impl Future<Output = Result<()>>,
-) -> Result<()> {
+fn run_on_threads(threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let ended = runtime.block_on(async {
-        cancel_on_signal(shutdown.clone())?;
-        node.await
-    });
+    let ended = runtime.block_on(node);
     // The node has saved what it must. Dropping the runtime would wait for every blocked thread.
     runtime.shutdown_background();
     ended

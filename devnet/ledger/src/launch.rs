@@ -50,8 +50,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     running.await
 }
 
-/// It opens its folder again for a snapshot or a damaged index, and unless it is a replica, after a full disk.
-async fn run_until(mut args: Args, stop: &CancellationToken) -> anyhow::Result<()> {
+/// Runs a node until `stop`. It opens its folder again for a snapshot or a damaged index, and unless it is a replica,
+/// after a full disk.
+pub async fn run_until(mut args: Args, stop: &CancellationToken) -> anyhow::Result<()> {
     let mut is_first_start = true;
     while let Some(started) = stop.run_until_cancelled(start(args.clone())).await {
         let ended = match started {

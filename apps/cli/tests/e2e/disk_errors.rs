@@ -1,28 +1,58 @@
 //! A service manager restarts no node that ends with 3, so only a wrong setting may end one so.
 
+use std::{fs, net::TcpListener};
+
+use futures::future::join_all;
 use rustix::io::Errno;
-use veilpay_localnet::{NodeId, Options};
+use veilpay_localnet::{NodeId, Options, ProcessGroup};
 
 use crate::support::{
     command::{build_library, command},
-    network::TestNet,
+    network::{TestNet, eventually},
 };
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_error_that_may_pass_is_not_called_a_bad_configuration() {
     let (net, dir) = (TestNet::start(Options::small()).await, tempfile::tempdir().unwrap());
     let library = build_library("tests/e2e/failing_open.c", dir.path());
+    let group = ProcessGroup::new().unwrap();
     for (id, role) in
         [(NodeId::operator(0), "operator"), (NodeId::key(0), "keynode"), (NodeId::gateway(0), "gateway")]
     {
         net.kill(id);
         for file in ["node.lock", "node.toml", "identity.key"] {
-            for (errno, code) in [(Errno::IO, 1), (Errno::ROFS, 1), (Errno::NOSPC, 1), (Errno::NOENT, 3)] {
+            for errno in [Errno::IO, Errno::ROFS, Errno::NOSPC, Errno::NOENT] {
                 let mut node = command(&net.plan().node(id).dir, role);
                 node.env("LD_PRELOAD", &library).env("FAILING_FILE", file);
-                let ended = node.env("FAILING_ERRNO", errno.raw_os_error().to_string()).output().unwrap();
-                assert_eq!(ended.status.code(), Some(code), "{role}, {file}: {ended:?}");
+                node.env("FAILING_ERRNO", errno.raw_os_error().to_string());
+                let log = dir.path().join(format!("{role}-{file}-{}", errno.raw_os_error()));
+                let mut node = group.spawn(&mut node, &log).unwrap();
+                let outcome = eventually("it ends, or tries again", async || {
+                    let stays = || fs::read_to_string(&log).ok()?.contains("starting again").then_some(None);
+                    node.exit_status().map(|status| Some(status.code())).or_else(stays)
+                });
+                assert_eq!(
+                    outcome.await,
+                    (errno == Errno::NOENT).then_some(Some(3)),
+                    "{role}, {file}, {errno}"
+                );
             }
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_port_is_taken_for_a_while_starts_once_it_is_free() {
+    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let nodes = [NodeId::LEDGER, NodeId::operator(0), NodeId::key(0), NodeId::gateway(0)];
+    let outlast = async |id| {
+        net.kill(id);
+        let squatter = TcpListener::bind(net.plan().node(id).listen).unwrap();
+        net.start(id).unwrap();
+        let log = net.plan().node(id).log_file();
+        eventually("it has tried", async || fs::read_to_string(&log).ok()?.find("cannot listen")).await;
+        drop(squatter);
+        net.wait_ready(id).await.unwrap();
+    };
+    join_all(nodes.map(outlast)).await;
 }

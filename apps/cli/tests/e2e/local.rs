@@ -454,9 +454,7 @@ async fn a_mistake_in_a_ledgers_options_ends_it_with_code_3() {
     refuses("", "another process is using").await;
 }
 
-// Known issue: ends-with-code-1
 #[tokio::test]
-#[should_panic(expected = "it ended with code 1")]
 async fn a_node_whose_port_is_taken_ends_only_with_code_3() {
     let dir = tempfile::tempdir().unwrap();
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -465,9 +463,7 @@ async fn a_node_whose_port_is_taken_ends_only_with_code_3() {
     assert!(ran.code == 3, "it ended with code {}: {}", ran.code, ran.stderr);
 }
 
-// Known issue: ends-with-code-1
 #[tokio::test]
-#[should_panic(expected = "it ended with code 1")]
 async fn a_ledger_node_that_cannot_open_its_folder_ends_only_with_code_3() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("data"), "").unwrap();
