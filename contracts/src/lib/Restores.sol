@@ -13,8 +13,18 @@ library Restores {
     /// @dev Add it to a counter that signatures name, both where the counter is shown and where it
     /// is checked. Or store it with a request, and compare it before carrying the request out.
     function mark() internal view returns (uint64) {
+        return _read(0);
+    }
+
+    /// @notice The height of the latest restore, or zero. It has revoked every revocable grant that
+    /// was given below it.
+    function height() internal view returns (uint64) {
+        return _read(1);
+    }
+
+    function _read(uint256 slot) private view returns (uint64) {
         if (MARK.code.length == 0) return 0;
-        (, bytes memory answer) = MARK.staticcall("");
+        (, bytes memory answer) = MARK.staticcall(abi.encode(slot));
         return abi.decode(answer, (uint64));
     }
 }

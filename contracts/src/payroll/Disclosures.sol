@@ -2,6 +2,8 @@
 pragma solidity ^0.8.28;
 
 import {Program, Term, Veil, eint} from "../Veil.sol";
+import {ReadAccess} from "../executor/ReadAccess.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Bindings} from "./Bindings.sol";
 import {Sums} from "./Sums.sol";
 import {BONUSES, GROSS, NET} from "./Types.sol";
@@ -27,6 +29,8 @@ abstract contract Disclosures is Sums {
     uint256 private constant MAX_REVOKED_AT_ONCE = 800;
     /// @dev The gross, and federal, state and social tax.
     uint256 private constant TAX_FIGURES = 4;
+    /// @dev In `_disclosedAt`, the key of an outsider's latest grant of all.
+    bytes32 private constant ANY_GRANT = 0;
 
     /// @param figures In the order of the run's books.
     event AuditorGranted(
@@ -105,16 +109,28 @@ abstract contract Disclosures is Sums {
 
     /// @notice How many grants to an outsider are left to revoke.
     function disclosedTo(address outsider) external view returns (uint256) {
-        return _disclosed[outsider].length;
+        uint256 latest = _disclosedAt[outsider][ANY_GRANT];
+        eint[] storage handles = _disclosed[outsider];
+        // The code of 0.2.0 noted no latest grant.
+        if (latest == 0 && Restores.height() != 0 && handles.length <= MAX_REVOKED_AT_ONCE) {
+            ReadAccess access = ReadAccess(address(Veil._executor()));
+            for (uint256 i = handles.length; i != 0; --i) {
+                if (access.canRead(eint.unwrap(handles[i - 1]), outsider)) return handles.length;
+            }
+            return 0;
+        }
+        return latest != 0 && latest < Restores.height() ? 0 : handles.length;
     }
 
     /// @notice The block of the latest grant of a worker's year, or of this firm's run, or 0.
+    /// A restore of the ledger ends it.
     function disclosedAt(address outsider, address subject, uint24 yearOrRun)
         external
         view
         returns (uint256)
     {
-        return _disclosedAt[outsider][keccak256(abi.encode(subject, yearOrRun))];
+        uint256 granted = _disclosedAt[outsider][keccak256(abi.encode(subject, yearOrRun))];
+        return granted < Restores.height() ? 0 : granted;
     }
 
     /// @notice Where a client finds events without searching the ledger. For a worker, the blocks
@@ -126,6 +142,7 @@ abstract contract Disclosures is Sums {
 
     function _note(address outsider, address subject, uint24 yearOrRun) private {
         _disclosedAt[outsider][keccak256(abi.encode(subject, yearOrRun))] = block.number;
+        _disclosedAt[outsider][ANY_GRANT] = block.number;
         _disclosureBlocks[subject].push(uint64(block.number));
     }
 

@@ -67,9 +67,10 @@ abstract contract Network {
         return address(0);
     }
 
-    /// @dev What a restore of the bundled ledger leaves: code that answers with its first slot.
+    /// @dev What a restore of the bundled ledger leaves: code that answers with one of its slots.
     function _markRestored() internal {
-        vm.etch(Restores.MARK, hex"5f545f5260205ff3");
+        vm.etch(Restores.MARK, hex"5f35545f5260205ff3");
+        vm.store(Restores.MARK, bytes32(uint256(1)), bytes32(block.number));
         vm.store(Restores.MARK, 0, bytes32(uint256(1.8e15)));
     }
 

@@ -16,8 +16,8 @@ use crate::state_diff::{Account, StateDiff};
 /// Where the state holds the floor. No key or contract can be found for this address, so no transaction writes there.
 pub const SLOT: (Address, U256) = (Address::new(*b"veilpay: nonce floor"), U256::ZERO);
 
-/// Returns slot 0 to any call.
-const CODE: Bytes = bytes!("5f545f5260205ff3");
+/// Returns the slot that a call names, or else slot 0.
+const CODE: Bytes = bytes!("5f35545f5260205ff3");
 /// More transactions than one account ever sends.
 const STRIDE: u64 = 1 << 32;
 /// JavaScript's clients keep a nonce in a double.
@@ -32,12 +32,13 @@ pub fn after(previous: u64, unix_time: Duration) -> anyhow::Result<u64> {
     Ok(floor)
 }
 
-/// `holder` is the account of [`SLOT`].
-pub fn set(holder: Account, floor: u64) -> StateDiff {
+/// `holder` is the account of [`SLOT`]. Its next slot gets the height of the restore.
+pub fn set(holder: Account, floor: u64, height: u64) -> StateDiff {
     let (mut state, code_hash) = (StateDiff::default(), keccak256(CODE));
     state.accounts.insert(SLOT.0, Account { code_hash, ..holder });
     state.code.insert(code_hash, CODE);
     state.storage.insert(SLOT, U256::from(floor));
+    state.storage.insert((SLOT.0, U256::ONE), U256::from(height));
     state
 }
 

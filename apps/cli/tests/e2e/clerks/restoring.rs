@@ -6,6 +6,7 @@ use futures::future::join_all;
 use veilpay_chain::{Rpc, Tag};
 use veilpay_client::Client;
 use veilpay_localnet::{Ledger, NodeId, Options, Role};
+use veilpay_payroll_client::abi::Contract;
 use veilpay_protocol::Operation;
 
 use super::{Desk, assert_shows};
@@ -91,7 +92,12 @@ async fn a_restore_keeps_the_key_and_all_that_its_backup_had_and_revives_no_gran
 
     assert_eq!(desk.treasury().await, "94900.00");
     assert_eq!(audit().await.code, 4);
+    let listed = Contract::disclosedToCall { outsider: auditor };
+    let is_listed =
+        async || !rpc.call(desk.payroll.parse().unwrap(), &listed, Tag::Head).await.unwrap().is_zero();
+    assert!(!is_listed().await);
     desk.boss(&grant).await.succeeded();
+    assert!(is_listed().await);
     assert_shows(&audit().await.json(), &[("/amounts/net", "3060.00")]);
     desk.boss("pay pay.csv --period 2027-02 --yes").await.succeeded();
     assert_eq!(desk.treasury().await, "89800.00");

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use veilpay_chain::{Rpc, RpcError, Sender, Tag};
 use veilpay_localnet::{Ledger, Localnet, NodeId, Options, Plan, Registrar, Role, changes};
+use veilpay_payroll_client::abi::Contract::disclosedToCall;
 use veilpay_protocol::{Signature, reseatWithLostCodeCall, voucher_hash};
 
 use super::{Thawed, second_release::Expected};
@@ -47,7 +48,7 @@ async fn is_run(net: &Localnet, call: &reseatWithLostCodeCall) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_key_outlasts_a_restore_to_before_the_release_although_half_its_holders_have_left() {
-    let thawed = Thawed::<Expected>::of_release("4cd33282", "founded");
+    let mut thawed = Thawed::<Expected>::of_release("4cd33282", "founded");
     let mut plan = plan(&thawed, 1);
     let pairs = [0, 1].map(|seat| (NodeId::key(seat), plan.add_newcomer(Role::Key).unwrap()));
     let net = plan.start().await.unwrap();
@@ -91,7 +92,12 @@ async fn the_key_outlasts_a_restore_to_before_the_release_although_half_its_hold
     drop(net);
 
     // Those who sit now release it again.
-    thawed.up("").await;
+    let client = thawed.up("").await;
+    let outsider = thawed.key("auditor").address();
+    let audit = thawed.expected.reads.iter_mut().find(|it| it.command.ends_with("auditor.key")).unwrap();
+    (audit.exit, audit.figures) = (4, Default::default());
+    let firm = audit.command.split(' ').find_map(|word| word.parse().ok()).unwrap();
+    assert!(client.rpc().call(firm, &disclosedToCall { outsider }, Tag::Head).await.unwrap().is_zero());
     thawed.assert_all_figures_and_sequels().await;
 }
 
