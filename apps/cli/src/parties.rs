@@ -217,7 +217,17 @@ pub async fn send_within<T>(
 }
 
 pub async fn connect(ledger: &str, account: Identity) -> Result<Sender> {
-    let watcher = Watcher::start(Rpc::new(ledger)?).await;
+    // Anvil can lack a final block for some blocks after a reorganization.
+    const PATIENCE: Duration = Duration::from_secs(15);
+    let (rpc, began) = (Rpc::new(ledger)?, tokio::time::Instant::now());
+    let watcher = loop {
+        match Watcher::start(rpc.clone()).await {
+            Err(veilpay_chain::RpcError::Missing) if began.elapsed() < PATIENCE => {
+                tokio::time::sleep(PATIENCE / 60).await
+            }
+            started => break started,
+        }
+    };
     let watcher = watcher.context("cannot reach the ledger").map_err(|error| Exit::Down.because(error))?;
     Ok(Sender::new(&watcher, Arc::new(account)))
 }

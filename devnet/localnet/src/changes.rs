@@ -1,7 +1,7 @@
 //! Changing a network: what key nodes approve, and how. `veilpay committee` and a local network do it the same way.
 
 use anyhow::{Context, Result, ensure};
-use veilpay_chain::{Rpc, Sender, Tag, Tx};
+use veilpay_chain::{Header, Rpc, RpcError, Sender, Tag, Tx, until_found};
 use veilpay_cipher::DealingKey;
 use veilpay_protocol::abi::Committees::{
     Change, approvalOfCall, approveCall, cardOfCall, ceremonyOfCall, idOfCall, latestChangeCall, progressCall,
@@ -54,19 +54,29 @@ pub fn replacement(network: &Network, pairs: &[(Address, Address)]) -> Result<Ch
     Ok(change)
 }
 
+/// Reads all of something at one final block. A ledger keeps only recent states, so after a stall it begins again.
+pub async fn at_one_block<T, F>(rpc: &Rpc, read: impl Fn(Header) -> F) -> Result<T, RpcError>
+where
+    F: Future<Output = Result<T, RpcError>>,
+{
+    until_found(|| async { read(rpc.header(Tag::Finalized).await?).await }).await
+}
+
 /// The change that a threshold has approved, and that has not ended yet, with its number.
 pub async fn under_way(rpc: &Rpc, network: &Network) -> Result<Option<(u32, Change)>> {
-    let (contract, tag) = (network.contracts.committees, rpc.header(Tag::Finalized).await?.tag());
-    let progress = rpc.call(contract, &progressCall, tag).await?;
-    if progress.readyAt == 0 && !progress.isDealing {
-        return Ok(None);
-    }
-    Ok(Some((progress.serial, rpc.call(contract, &latestChangeCall, tag).await?)))
+    let contract = network.contracts.committees;
+    let read = |block: Header| async move {
+        let progress = rpc.call(contract, &progressCall, block.tag()).await?;
+        if progress.readyAt == 0 && !progress.isDealing {
+            return Ok(None);
+        }
+        Ok(Some((progress.serial, rpc.call(contract, &latestChangeCall, block.tag()).await?)))
+    };
+    Ok(at_one_block(rpc, read).await?)
 }
 
 /// Whether a ceremony is under way that may never end, since too few of the keys that it deals to are still registered.
-async fn is_stuck(rpc: &Rpc, contract: Address) -> Result<bool> {
-    let tag = rpc.header(Tag::Finalized).await?.tag();
+async fn is_stuck(rpc: &Rpc, contract: Address, tag: Tag) -> Result<bool, RpcError> {
     let progress = rpc.call(contract, &progressCall, tag).await?;
     if !progress.isDealing {
         return Ok(false);
@@ -82,13 +92,13 @@ async fn is_stuck(rpc: &Rpc, contract: Address) -> Result<bool> {
 /// was made for: a roster that was edited from an older one would undo whatever has changed since.
 pub async fn approve(key_node: &Sender, network: &Network, change: &Change) -> Result<()> {
     let (rpc, contract) = (key_node.rpc(), network.contracts.committees);
-    let tag = rpc.header(Tag::Finalized).await?.tag();
-    let (id, serial) = (
-        rpc.call(contract, &idOfCall { change: change.clone() }, tag).await?,
-        rpc.call(contract, &progressCall, tag).await?.serial,
-    );
+    let read = |block: Header| async move {
+        let id = rpc.call(contract, &idOfCall { change: change.clone() }, block.tag()).await?;
+        Ok((id, rpc.call(contract, &progressCall, block.tag()).await?.serial))
+    };
+    let (id, serial) = at_one_block(rpc, read).await?;
     if under_way(rpc, network).await?.is_some_and(|(_, begun)| begun == *change)
-        && !is_stuck(rpc, contract).await?
+        && !at_one_block(rpc, |block| is_stuck(rpc, contract, block.tag())).await?
     {
         return Ok(());
     }
@@ -111,11 +121,15 @@ pub async fn is_latest(rpc: &Rpc, network: &Network, change: &Change) -> Result<
 
 /// The sitting key nodes whose final approval is of this change.
 pub async fn approvers(rpc: &Rpc, network: &Network, change: &Change) -> Result<Vec<Address>> {
-    let (contract, tag) = (network.contracts.committees, rpc.header(Tag::Finalized).await?.tag());
-    let id = rpc.call(contract, &idOfCall { change: change.clone() }, tag).await?;
+    let contract = network.contracts.committees;
     let calls: Vec<_> =
         network.key_nodes.iter().map(|node| approvalOfCall { keyNode: node.address }).collect();
-    let approvals = rpc.call_each(contract, &calls, tag).await?;
+    let calls = &calls;
+    let read = |block: Header| async move {
+        let id = rpc.call(contract, &idOfCall { change: change.clone() }, block.tag()).await?;
+        Ok((id, rpc.call_each(contract, calls, block.tag()).await?))
+    };
+    let (id, approvals) = at_one_block(rpc, read).await?;
     Ok(calls
         .iter()
         .zip(approvals)

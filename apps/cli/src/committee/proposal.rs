@@ -1,12 +1,14 @@
 //! From a command line to the change that it approves, and what that would cost.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use tokio::time::{sleep, timeout};
 use veilpay_chain::{Rpc, Tag};
 use veilpay_cipher::DealingKey;
 use veilpay_localnet::changes::{self, KEY_NODE, OPERATOR, replacement, role_of, same_roster};
 use veilpay_localnet::{Role, release, upgrade};
+use veilpay_node::{cleartext::is_safe_for_credentials, http};
 use veilpay_protocol::abi::Committees::{Change, cardOfCall, ceremonyOfCall, sittingCall};
 use veilpay_protocol::{Address, MAX_KEY_NODES, Network};
 
@@ -167,6 +169,18 @@ pub async fn with_spent_keys(rpc: &Rpc, network: &Network, change: &Change) -> R
     Ok(spent)
 }
 
+/// It outwaits a node that is starting again.
+async fn answers(url: &str) -> bool {
+    const PATIENCE: Duration = Duration::from_secs(15);
+    let (client, health) = (http::client(), format!("{}/healthz", url.trim_end_matches('/')));
+    let answered = async {
+        while !client.get(&health).send().await.is_ok_and(|reply| reply.status().is_success()) {
+            sleep(PATIENCE / 30).await;
+        }
+    };
+    is_safe_for_credentials(url) && timeout(PATIENCE, answered).await.is_ok()
+}
+
 /// What a person must have seen before approving. It fails for a change that is surely a mistake.
 pub async fn consequences(rpc: &Rpc, network: &Network, change: &Change) -> Result<Vec<String>> {
     let (contract, tag, mut found) = (network.contracts.committees, Tag::Finalized, Vec::new());
@@ -180,6 +194,10 @@ pub async fn consequences(rpc: &Rpc, network: &Network, change: &Change) -> Resu
             if card.dealingKey.is_zero() { (OPERATOR, "an operator") } else { (KEY_NODE, "a key node") };
         if !card.url.is_empty() && role != change.role {
             found.push(format!("{account} has registered as {name}, and would sit in the other committee."));
+        }
+        let url = network.urls.get(&account).unwrap_or(&card.url);
+        if !card.url.is_empty() && !answers(url).await {
+            found.push(format!("{account} does not answer at {url:?}, so its seat may be of no use."));
         }
     }
     if change.role == OPERATOR

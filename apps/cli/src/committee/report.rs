@@ -4,9 +4,9 @@ use std::fmt;
 
 use anyhow::Result;
 use serde::Serialize;
-use veilpay_chain::{Rpc, RpcError, Tag};
+use veilpay_chain::{Header, Rpc, RpcError, Tag};
 use veilpay_localnet::Role;
-use veilpay_localnet::changes::{KEY_NODE, OPERATOR, role_of, same_roster};
+use veilpay_localnet::changes::{KEY_NODE, OPERATOR, at_one_block, role_of, same_roster};
 use veilpay_node::cleartext::is_safe_for_credentials;
 use veilpay_protocol::abi::Committees::{
     cardOfCall, ceremonyOfCall, confirmationOfCall, latestChangeCall, progressCall,
@@ -53,7 +53,11 @@ impl Report {
 
 impl Underway {
     pub async fn read(rpc: &Rpc, network: &Network) -> Result<Option<Self>, RpcError> {
-        let (contract, block) = (network.contracts.committees, rpc.header(Tag::Finalized).await?);
+        at_one_block(rpc, |block| Self::read_at(rpc, network, block)).await
+    }
+
+    async fn read_at(rpc: &Rpc, network: &Network, block: Header) -> Result<Option<Self>, RpcError> {
+        let contract = network.contracts.committees;
         let (tag, progress) = (block.tag(), rpc.call(contract, &progressCall, block.tag()).await?);
         if progress.readyAt == 0 && !progress.isDealing {
             return Ok(None);

@@ -1,15 +1,19 @@
 //! Members join and leave a running network, through `veilpay committee`.
 
-use std::{fs, path::Path};
+use std::time::{Duration, Instant};
+use std::{fs, path::Path, sync::OnceLock};
 
+use alloy_primitives::hex;
+use alloy_sol_types::SolCall;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use veilpay_chain::{Rpc, Tag, Tx};
 use veilpay_localnet::{Ledger, NodeId, Options, Role};
 use veilpay_node::NodeConfig;
-use veilpay_protocol::abi::Committees::{cardOfCall, registerCall};
+use veilpay_protocol::abi::Committees::{cardOfCall, idOfCall, registerCall};
 use veilpay_protocol::{B256, Identity, Operation};
 
+use crate::proxy::{self, Handling};
 use crate::support::{
     calculator::Calculator,
     command::{Ran, veilpay},
@@ -135,6 +139,34 @@ async fn a_mistyped_leaver_and_a_newcomer_for_the_wrong_committee_are_named() {
     approve(&net, 0, &add).await.failed(3, "registered as an operator");
     join_all([0, 1, 2].map(async |at| approve(&net, at, &format!("{add} --yes")).await.succeeded())).await;
     assert_eq!(committee(&net, "show").await.json()["change"]["not_registered"], json!([new_operator]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_outwaits_a_ledger_that_lacks_a_block_and_names_a_newcomer_that_nobody_reaches() {
+    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let newcomer = Identity::generate(&mut rand::thread_rng());
+    let add = format!("add operator {}", newcomer.address());
+    net.fund(&[newcomer.address()]).await.unwrap();
+    let url = net.plan().node(NodeId::operator(0)).url.replace("http", "https");
+    let card = Tx::call(net.network().contracts.committees, &registerCall { dealingKey: B256::ZERO, url });
+    let sender = veilpay_chain::Sender::new(net.watcher(), newcomer.into());
+    sender.send(card).await.unwrap().finalized().await.unwrap();
+    approve(&net, 0, &add).await.failed(3, "does not answer at");
+
+    let (first_call, dropped) = (OnceLock::new(), OnceLock::new());
+    let endpoint = proxy::start(net.rpc().clone(), move |_, params| {
+        let asks_for_an_id = params[0]["data"].to_string().contains(&hex::encode(idOfCall::SELECTOR));
+        if params[0] == "finalized" && first_call.get_or_init(Instant::now).elapsed().as_secs() < 1 {
+            Handling::Answer(Value::Null)
+        } else if asks_for_an_id && *dropped.get_or_init(|| params[1].clone()) == params[1] {
+            tokio::task::block_in_place(|| std::thread::sleep(Duration::from_secs(1)));
+            Handling::Answer(Value::Null)
+        } else {
+            Handling::Forward
+        }
+    });
+    let approval = approve(&net, 0, &format!("refresh --ledger {}", endpoint.await.url())).await;
+    assert_eq!(approval.json()["approvals"], 1);
 }
 
 fn delete_dealing_keys(node_dir: &Path) {
