@@ -4,6 +4,7 @@
 //! was written later. So every commit also saves a [`Checksum`] of all entries, and every start compares that with
 //! what can be read. Tables that fail are condemned, and the next start begins with empty ones.
 
+use std::io::ErrorKind::{FileTooLarge, PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
 use std::{
     error::Error,
     fmt::Display,
@@ -96,8 +97,14 @@ impl Integrity {
     /// Condemns the store for an error in reading it, unless that is the machine's, such as too many open files.
     /// The disk's own error may pass, so the first only has the next start check the store.
     pub fn judge(&self, error: fjall::Error) -> io::Error {
-        let mut causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
-        let errno = causes.find_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
+        let causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
+        // A library that adds a path to an error keeps only its kind.
+        let errno =
+            causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).find_map(|it| match it.kind() {
+                StorageFull | QuotaExceeded | FileTooLarge => Some(Errno::NOSPC),
+                ReadOnlyFilesystem | PermissionDenied => Some(Errno::ACCESS),
+                _ => Errno::from_io_error(it),
+            });
         // `fjall` answers the loss of some files by creating others that exist. A damaged offset makes an invalid
         // argument, and a file system that keeps checksums reports a bad message.
         let is_of_files =
@@ -171,5 +178,18 @@ impl Integrity {
 
     fn mark(&self, name: &str) -> PathBuf {
         self.folder.with_extension(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_condemns_no_store_even_if_a_library_has_reworded_the_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let integrity = Integrity::new(&folder.path().join("store"));
+        integrity.judge(io::Error::new(StorageFull, "at some path").into());
+        assert!(!integrity.is_marked());
     }
 }
