@@ -106,8 +106,12 @@ fn is_stale(node: &Node) -> bool {
 
 /// The tags stand in many places among the parameters, and a false match only costs a round trip.
 fn wants_newest_final(headers: &HeaderMap, body: &[u8]) -> bool {
+    // They are parsed in any case, and JSON may escape any letter.
+    let may_be_a_tag = |text: &str| {
+        ["finalized", "safe"].iter().any(|tag| text.eq_ignore_ascii_case(tag)) || text.contains('\\')
+    };
     headers.get(CACHE_CONTROL).is_none_or(|value| value != "max-stale")
-        && str::from_utf8(body).is_ok_and(|body| body.contains("\"finalized\"") || body.contains("\"safe\""))
+        && str::from_utf8(body).is_ok_and(|body| body.split('"').any(may_be_a_tag))
 }
 
 fn require_ready(node: &Node) -> Result<(), StatusCode> {

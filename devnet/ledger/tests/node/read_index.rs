@@ -9,7 +9,11 @@ use crate::network::*;
 
 /// As any client asks. `None` if the reply is marked stale.
 async fn finalized(client: &Client) -> Option<u64> {
-    let call = json!({"id": 0, "method": "eth_getBlockByNumber", "params": ["finalized", false]});
+    height_of(client, "finalized").await
+}
+
+async fn height_of(client: &Client, tag: &str) -> Option<u64> {
+    let call = json!({"id": 0, "method": "eth_getBlockByNumber", "params": [tag, false]});
     let reply = client.http.post(&client.url).json(&call).send().await.unwrap();
     let is_marked = reply.headers().contains_key("ledger-stale");
     let number = reply.json::<Value>().await.unwrap()["result"]["number"].take();
@@ -27,7 +31,8 @@ async fn a_follower_that_was_just_cut_off_and_its_mirror_name_no_older_block_as_
     [leader, other].into_iter().for_each(|seat| network.cut(follower, seat));
     let known = ahead.height("latest").await + 1;
     ahead.reach("finalized", known).await;
-    assert_eq!(tokio::join!(finalized(behind), finalized(&mirror)), (None, None), "{known} is final");
+    let replies = tokio::join!(finalized(behind), finalized(&mirror), height_of(behind, "Finalized"));
+    assert_eq!(replies, (None, None, None), "{known} is final");
 
     network.heal();
     let mut known = known;
