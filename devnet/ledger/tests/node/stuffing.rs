@@ -140,6 +140,12 @@ async fn the_tip_that_the_ledger_suggests_gets_a_pay_run_past_a_crowd_that_tips(
     assert_a_crowd_cannot_hold_up_a_pay_run(bytes!("fe"), 500, suggested).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "the pay run waited for")] // Known issue: bought-producer
+async fn a_crowd_that_outbids_a_pay_run_cannot_hold_it_up() {
+    assert_a_crowd_cannot_hold_up_a_pay_run(bytes!("fe"), 500, async |_| (2_000, 499)).await;
+}
+
 /// Many wallets take their tip from there.
 #[tokio::test]
 async fn the_fee_history_gives_that_tip_too() {

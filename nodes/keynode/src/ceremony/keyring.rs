@@ -168,6 +168,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the identity alone opens it")] // Known issue: identity-key-is-a-share
+    fn a_thief_of_the_identity_key_gets_no_share_of_a_past_epoch() {
+        let [home, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let past = keyring(home.path(), None).next(B256::ZERO, None).unwrap();
+        assert!(keyring(elsewhere.path(), None).find(past).is_none(), "the identity alone opens it");
+    }
+
+    #[test]
     fn a_node_whose_backup_is_taken_away_goes_back_to_the_key_of_its_identity() {
         let dir = tempfile::tempdir().unwrap();
         let fresh = keyring(dir.path(), Some("backup")).next(B256::ZERO, None).unwrap();
