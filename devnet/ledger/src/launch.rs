@@ -1,6 +1,9 @@
 //! Starts and stops a node's tasks.
 
+use std::fs;
+use std::io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
 use std::net::SocketAddr;
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -108,7 +111,10 @@ pub(crate) async fn start_on(
     let _also_when_dropped = stop.clone().drop_guard();
     let recover = {
         let args = args.clone();
-        move || replica::check_folder(&args).and_then(|()| store::recover(&args, genesis, &stop))
+        move || {
+            make_folder(&args.data).and_then(|()| replica::check_folder(&args))?;
+            store::recover(&args, genesis, &stop)
+        }
     };
     let (view, disk, index) =
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
@@ -164,6 +170,13 @@ pub(crate) async fn start_on(
         bail!("the ledger stopped before it was ready");
     }
     Ok(ledger)
+}
+
+fn make_folder(folder: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(folder).map_err(|error| match error.kind() {
+        AlreadyExists | NotADirectory | PermissionDenied => anyhow::Error::from(error).context(BadConfig),
+        _ => error.into(),
+    })
 }
 
 /// A node that runs in this process. Dropping it stops the node.

@@ -9,7 +9,6 @@
 //! | An older record is damaged | Finds that in the background, and reports it | Also fetches it again |
 
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -85,11 +84,7 @@ pub fn first_block_in(folder: &Path) -> Option<Block> {
 
 /// It tries for a second, since a node that has just stopped may still be closing its files.
 fn lock(folder: &Path) -> anyhow::Result<File> {
-    let lock =
-        fs::create_dir_all(folder).and_then(|()| File::open(folder)).map_err(|error| match error.kind() {
-            AlreadyExists | NotADirectory | PermissionDenied => anyhow!(error).context(BadConfig),
-            _ => error.into(),
-        })?;
+    let lock = File::open(folder)?;
     for _ in 0..LOCK_TRIES {
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
