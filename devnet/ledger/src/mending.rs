@@ -49,14 +49,11 @@ pub async fn keep_whole(
         }
         let mut mend_at = since + MEND_AFTER;
         while let Some(offset) = log.damage() {
-            match &sources {
-                Some(sources) if Instant::now() >= mend_at => {
-                    if let Err(error) = mend(&chain, sources, offset).await {
-                        tracing::error!("{error:#}; if that lasts, {}", how_to_mend_the_log(false));
-                        mend_at = Instant::now() + MEND_AFTER;
-                    }
-                }
-                _ => sleep(LOOK_AGAIN_AFTER).await,
+            if Instant::now() < mend_at {
+                sleep(LOOK_AGAIN_AFTER).await;
+            } else if let Err(error) = mend(&chain, sources.as_ref(), offset).await {
+                tracing::error!("{error:#}; if that lasts, {}", how_to_mend_the_log(sources.is_none()));
+                mend_at = Instant::now() + MEND_AFTER;
             }
             check_from(&chain, offset, &stop).await?;
         }
@@ -73,7 +70,7 @@ pub async fn make_whole(chain: &Chain, sources: &Mirror) -> anyhow::Result<()> {
             "the disk does not keep what is written to {}",
             log.file_at(offset).display()
         );
-        mend(chain, sources, offset).await?;
+        mend(chain, Some(sources), offset).await?;
         mended = offset;
     }
     Ok(())
@@ -87,13 +84,18 @@ async fn check_from(chain: &Chain, offset: u64, stop: &CancellationToken) -> any
     Ok(spawn_blocking(move || log.check(offset..end, &stop)).await?)
 }
 
-async fn mend(chain: &Chain, sources: &Mirror, offset: u64) -> anyhow::Result<()> {
+async fn mend(chain: &Chain, sources: Option<&Mirror>, offset: u64) -> anyhow::Result<()> {
     let rewrite = async {
         let view = chain.view();
-        let log = view.log().clone();
-        let found = spawn_blocking(move || view.header_at_byte(offset)).await??;
+        let (log, finalized) = (view.log().clone(), view.finalized());
+        let found = spawn_blocking(move || view.header_from_byte(offset)).await??;
         let (header, location) = found.context("no block of the chain is there")?;
-        let record = sources.fetch_again(&header).await?.encode()?;
+        // What lies between two blocks of the chain was replaced. No other node has it, and none needs it.
+        if location.offset() > offset {
+            ensure!(header.number <= finalized, "the block that replaced it is not final yet");
+            return Ok(spawn_blocking(move || log.blank(offset, location)).await??);
+        }
+        let record = sources.context("no other node has that block")?.fetch_again(&header).await?.encode()?;
         spawn_blocking(move || log.rewrite(location, &record)).await??;
         tracing::warn!(block = header.number, "fetched a damaged block again");
         anyhow::Ok(())

@@ -3,7 +3,6 @@
 //! A view is cheap to copy, and never changes once it is shared. Each request is answered from one view,
 //! so it cannot see half of a reorganization.
 
-use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -171,22 +170,22 @@ impl View {
         block.location.get().map(|location| self.log.end_after(*location))
     }
 
-    /// The block whose record begins at this byte of the log, unless it has been replaced.
-    pub fn header_at_byte(&self, offset: u64) -> Result<Option<(Header, Location)>, StoreError> {
-        let mut heights = 0..self.progress.written + 1;
+    /// The first block of the chain whose record begins at this byte of the log, or after it.
+    pub fn header_from_byte(&self, offset: u64) -> Result<Option<(Header, Location)>, StoreError> {
+        let (mut heights, mut first) = (0..self.progress.written + 1, None);
         while !heights.is_empty() {
             let middle = heights.start.midpoint(heights.end);
             let found = match self.recent_block(middle) {
                 Some(block) => block.location.get().map(|location| (block.header.clone(), *location)),
                 None => self.index.header(middle)?,
             };
-            match found.as_ref().map(|(_, location)| location.offset().cmp(&offset)) {
-                Some(Ordering::Less) => heights.start = middle + 1,
-                Some(Ordering::Greater) => heights.end = middle,
-                _ => return Ok(found),
+            match found {
+                None => return Ok(None),
+                Some((_, location)) if location.offset() < offset => heights.start = middle + 1,
+                later => (heights.end, first) = (middle, later),
             }
         }
-        Ok(None)
+        Ok(first)
     }
 
     /// The blocks from the head down to the finalized one, by which another node tells what this one lacks.

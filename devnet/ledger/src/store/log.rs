@@ -158,6 +158,12 @@ impl LogReader {
         Ok(file.sync_data()?)
     }
 
+    /// Puts one record that holds nothing in the place of those from `offset` up to `next`.
+    pub fn blank(&self, offset: u64, next: Location) -> Result<(), StoreError> {
+        let payload_bytes = next.offset - offset - HEADER_BYTES;
+        self.rewrite(Location { offset, payload_bytes }, &vec![0; payload_bytes as usize])
+    }
+
     fn record_of(&self, location: Location, payload: &[u8]) -> Result<Vec<u8>, StoreError> {
         let mut record = [&header_for(&self.preamble, location.offset, payload)?, payload].concat();
         record.resize((location.end() - location.offset) as usize, 0);
@@ -257,7 +263,7 @@ pub struct Log {
 }
 
 impl Log {
-    /// Opens a log whose first `synced_bytes` are known to have been synced. Call [`Self::next_record`] until
+    /// Opens a log whose first `synced_bytes` are known to have been synced. Call [`Self::next_block`] until
     /// it returns `None` before appending.
     pub fn open(path: &Path, synced_bytes: u64) -> Result<Self, StoreError> {
         let file_bytes = Segments::end_of(path)?;
@@ -298,8 +304,18 @@ impl Log {
         self.reader.clone()
     }
 
+    /// [`Self::next_record`], but for those that were [blanked](LogReader::blank).
+    pub fn next_block(&mut self) -> Result<Option<(Location, Vec<u8>)>, StoreError> {
+        loop {
+            match self.next_record()? {
+                Some((_, payload)) if payload.iter().all(|byte| *byte == 0) => {}
+                next => return Ok(next),
+            }
+        }
+    }
+
     /// Reads the record at the cursor. A torn last record is cut off.
-    pub fn next_record(&mut self) -> Result<Option<(Location, Vec<u8>)>, StoreError> {
+    fn next_record(&mut self) -> Result<Option<(Location, Vec<u8>)>, StoreError> {
         let file_bytes = self.reader.file.end()?;
         if self.end + SHORTEST_RECORD_BYTES > file_bytes {
             return self.cut().map(|()| None);

@@ -21,7 +21,7 @@ impl LogCopy {
     /// Shows `note` every block, and cuts off one that was being written when the copy was made.
     pub fn check(folder: &Path, mut note: impl FnMut(&Block)) -> Result<Self, StoreError> {
         let (mut log, mut newest) = (Log::open(&folder.join(LOG_FILE), 0)?, VecDeque::new());
-        while let Some((location, record)) = log.next_record()? {
+        while let Some((location, record)) = log.next_block()? {
             note(&crate::record::decode(&record, &NEW_BLOCKS)?);
             newest.push_front(location);
             newest.truncate(REMEMBERED_RECORDS);

@@ -206,7 +206,7 @@ fn replay(
 
 /// A mirror drops the few blocks beyond its index from a damaged one on, and takes them from its source again.
 fn next_to_replay(args: &Args, log: &mut Log) -> Result<Option<(Location, Vec<u8>)>, StoreError> {
-    match log.next_record() {
+    match log.next_block() {
         Err(error @ StoreError::Corrupt(_)) if !args.mirror_of.is_empty() => {
             tracing::warn!(%error, "the newest blocks are fetched again");
             log.cut().map(|()| None)
@@ -274,7 +274,7 @@ fn check_whole_log(
     genesis: Block,
     stop: &CancellationToken,
 ) -> anyhow::Result<(Arc<Block>, Arc<Block>)> {
-    let first = match log.next_record()? {
+    let first = match log.next_block()? {
         Some((location, record)) => located(location, &record)?,
         None => {
             let record = genesis.encode()?;
@@ -283,7 +283,7 @@ fn check_whole_log(
     };
     check_chain(Some(first.hash), genesis.hash)?;
     let mut last = None;
-    while let Some(record) = log.next_record()? {
+    while let Some(record) = log.next_block()? {
         ensure!(!stop.is_cancelled(), StoreError::Stopped);
         last = Some(record);
     }

@@ -382,6 +382,36 @@ async fn a_node_finds_a_damaged_old_block_that_nobody_asks_for_and_goes_on() {
     client.included(client.send(Wallet(3).count(0)).await).await;
 }
 
+#[tokio::test]
+async fn damage_to_a_block_that_was_replaced_is_mended_without_any_copy_of_it() {
+    use std::os::unix::fs::FileExt;
+    let site = Site::new();
+    let (args, path) =
+        (Args { finality_depth: 64, ..site.args("ledger", 3_600_000) }, site.path("ledger/blocks.log"));
+    let (ledger, _) = start(args.clone()).await;
+    let end_of_block_1 = fs::metadata(&path).unwrap().len();
+    ledger.reorg(1, veilpay_ledger::Fate::Drop, 0).await.unwrap();
+    ledger.stop().await.unwrap();
+
+    let args = Args { block_ms: 20, ..args };
+    let (ledger, client) = start(args.clone()).await;
+    let past = Past::make(&client).await;
+    fs::File::options()
+        .write(true)
+        .open(&path)
+        .unwrap()
+        .write_all_at(&[0x55; 32], end_of_block_1 - 32)
+        .unwrap();
+    for is_damaged in [true, false] {
+        eventually("its report", async || (reports_damage(&client).await == is_damaged).then_some(())).await;
+    }
+    ledger.stop().await.unwrap();
+    crate::backups::restore(&site, "ledger", "restored").unwrap();
+    fs::remove_dir_all(site.path("ledger/index")).unwrap();
+    let (_ledger, client) = start(args).await;
+    past.assert_kept(&client, "damage to a replaced block").await;
+}
+
 /// Waits until it is ready, and fails at once if it exits.
 async fn restart(network: &mut Network, seat: usize, damage: &str) {
     network.start(seat);
