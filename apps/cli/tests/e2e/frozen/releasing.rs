@@ -10,7 +10,10 @@ use veilpay_localnet::{Ledger, Localnet, NodeId, Options, Plan, Registrar, Role,
 use veilpay_payroll_client::abi::Contract::disclosedToCall;
 use veilpay_protocol::{Signature, reseatWithLostCodeCall, voucher_hash};
 
-use super::{Thawed, second_release::Expected};
+use super::{
+    Thawed,
+    second_release::{Expected, assert_all_figures_and_sequels},
+};
 use crate::support::{
     command::{BINARY, veilpay},
     network::eventually,
@@ -98,7 +101,7 @@ async fn the_key_outlasts_a_restore_to_before_the_release_although_half_its_hold
     (audit.exit, audit.figures) = (4, Default::default());
     let firm = audit.command.split(' ').find_map(|word| word.parse().ok()).unwrap();
     assert!(client.rpc().call(firm, &disclosedToCall { outsider }, Tag::Head).await.unwrap().is_zero());
-    thawed.assert_all_figures_and_sequels().await;
+    assert_all_figures_and_sequels(&thawed).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -150,5 +153,5 @@ async fn a_release_outlasts_kills_and_reorganizations_and_cancels_no_other_chang
     };
     tokio::join!(release, faults);
     assert!(net.runs_own_code().await.unwrap());
-    thawed.assert_all_figures_and_sequels().await;
+    assert_all_figures_and_sequels(&thawed).await;
 }
