@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use veilpay_chain::Rpc;
-use veilpay_node::{Context, KeyedSemaphore, Outbox, Peer, StreamEvent};
+use veilpay_node::{Context, KeyedSemaphore, Outbox, Peer, PeerError, StreamEvent};
 use veilpay_protocol::gateway::{DecryptCall, DecryptUpdate, Problem, ProblemKind};
 use veilpay_protocol::stream::WantShares;
 use veilpay_protocol::{Class, RequestId};
@@ -27,6 +27,9 @@ use crate::pool::{
 use crate::{RequestPool, Settings};
 
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A key node that takes longer is not far, but stuck.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The part of a core that one key node's stream may take, beside what its answers earn.
 const KEY_NODE_PERCENT: u32 = 15;
 /// About twice what it costs. An honest key node's stream is thus never slowed, however much is read.
@@ -122,6 +125,9 @@ impl Gateway {
             for key_node in 0..self.key_nodes.len() {
                 tasks.spawn(self.clone().follow_key_node(key_node, lane));
             }
+        }
+        for key_node in 0..self.key_nodes.len() {
+            tasks.spawn(self.clone().time_round_trips(key_node));
         }
         tasks
     }
@@ -258,6 +264,22 @@ impl Gateway {
             })
         };
         self.key_nodes[key_node].stay_subscribed(lane.class(), KEY_NODE_PERCENT, on_event).await
+    }
+
+    /// A stream cannot tell distance from a queue, since all that it carries waits its turn.
+    async fn time_round_trips(self: Arc<Self>, key_node: usize) -> Infallible {
+        let (mut probes, mut last_ms) = (interval(PROBE_INTERVAL), None);
+        probes.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            probes.tick().await;
+            let sent_ms = self.now_ms();
+            let reply = self.key_nodes[key_node].get("/healthz", PROBE_TIMEOUT).await;
+            let has_replied = matches!(reply, Ok(_) | Err(PeerError::Refused { .. } | PeerError::Unnamed));
+            let took_ms = has_replied.then(|| self.now_ms() - sent_ms);
+            // One slow reply may only have met a pause, at either end.
+            let before_ms = std::mem::replace(&mut last_ms, took_ms).unwrap_or(u64::MAX);
+            self.pool(|pool, _| pool.on_round_trip(key_node, took_ms.unwrap_or(0).min(before_ms)));
+        }
     }
 
     async fn publish_forever(self: Arc<Self>) -> Infallible {

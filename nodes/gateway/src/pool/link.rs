@@ -1,10 +1,11 @@
-//! One lane's stream to one key node, and how long a new request would wait there.
+//! One lane's stream to one key node, and how long a new request would wait there. Time on the wire is no such wait.
 
 use veilpay_fair::FairQueue;
 use veilpay_protocol::RequestId;
 use veilpay_reads::Flow;
 
 use super::Serial;
+use super::transit::InTransit;
 
 /// A key node's pace is the credit that it has given, or the limbs that it has answered, in about this long.
 const PACE_MS: u64 = 500;
@@ -12,6 +13,8 @@ const PACE_MS: u64 = 500;
 const BENEFIT_LIMBS: u64 = 2_048;
 /// That is more than a node which lacks cores does. So once its answers are slow, it gets only one narrow read's worth.
 const SLOW_BENEFIT_LIMBS: u64 = 16;
+/// Until a node has proved slow, so much more may be on the wire for each [`PACE_MS`] of its round trip.
+const WIRE_BENEFIT_LIMBS: u64 = 16_384;
 /// About the time to finality. On a slower chain, key nodes have long sealed what they were given that early.
 const EARLY_MS: u64 = 6_000;
 
@@ -30,6 +33,7 @@ const FULL_MS: u64 = 750;
 pub struct Link {
     pub is_open: bool,
     pub has_sent: bool,
+    pub round_trip_ms: u64,
     pub credit: i64,
     /// The most credit that the stream has had. What is missing from that is for wants that the node has yet to take in.
     window: i64,
@@ -37,6 +41,8 @@ pub struct Link {
     pub early_limbs: f64,
     /// For wants that it could answer at once. A node whose workers are the limit returns credit long before that.
     pub owed_limbs: u64,
+    spent_in_transit: InTransit,
+    owed_in_transit: InTransit,
     /// These three fade over [`PACE_MS`].
     recent_credit: u64,
     answered_limbs: f64,
@@ -64,16 +70,28 @@ impl Link {
         self.recent_credit = self.recent_credit.saturating_add(credit);
     }
 
+    pub fn spend(&mut self, credit: u64) {
+        (self.credit, self.has_sent) = (self.credit.saturating_sub_unsigned(credit), true);
+        self.spent_in_transit.add(credit);
+    }
+
+    pub fn owe(&mut self, limbs: u64) {
+        self.owed_limbs += limbs;
+        self.owed_in_transit.add(limbs);
+    }
+
     pub fn on_answer(&mut self, limbs: u64) {
         self.answered_limbs += limbs as f64;
         // By Little's law, the quotient is the time that an answer takes.
         self.answers_slowly =
-            self.owed_limb_ms / self.answered_limbs.max(self.owed_limbs as f64) > SLOW_MS as f64;
+            self.owed_limb_ms / self.answered_limbs.max(self.unanswered() as f64) > SLOW_MS as f64;
     }
 
     pub fn pass(&mut self, ms: u64) {
         let kept = PACE_MS as f64 / (PACE_MS + ms) as f64;
-        self.owed_limb_ms = (self.owed_limb_ms + (self.owed_limbs * ms) as f64) * kept;
+        self.spent_in_transit.pass(ms, self.round_trip_ms);
+        self.owed_in_transit.pass(ms, self.round_trip_ms);
+        self.owed_limb_ms = (self.owed_limb_ms + (self.unanswered() * ms) as f64) * kept;
         self.answered_limbs *= kept;
         self.early_limbs *= EARLY_MS as f64 / (EARLY_MS + ms) as f64;
         self.recent_credit -= self.recent_credit / (PACE_MS + ms) * ms;
@@ -87,8 +105,7 @@ impl Link {
     }
 
     pub fn is_full(&self) -> bool {
-        let has_much =
-            self.window.abs_diff(self.credit).max(4 * self.owed_limbs) > self.window.unsigned_abs() / 4;
+        let has_much = self.untaken().max(4 * self.unanswered()) > self.window.unsigned_abs() / 4;
         (has_much || self.answers_slowly || self.is_behind()) && self.delay_ms() > FULL_MS
     }
 
@@ -100,11 +117,11 @@ impl Link {
         self.window > 0 && self.behind_for_ms > 0
     }
 
-    /// Its delay, for choosing among nodes. A slow one also has the work that only finality hides so far. Otherwise it
+    /// Its delay and distance, to choose by. A slow one also has the work that only finality hides so far. Otherwise it
     /// would look idle, and be given six seconds of new values.
     pub fn rank_ms(&self) -> u64 {
         let hidden = if self.answers_slowly { self.early_limbs as u64 } else { 0 };
-        self.delay_with_ms(hidden)
+        self.delay_with_ms(hidden).saturating_add(self.round_trip_ms)
     }
 
     /// How long the node would take over what it has been given, at its recent pace. A node that has given no credit yet
@@ -119,12 +136,28 @@ impl Link {
         }
         let delay_ms =
             |ahead: u64, pace: u64| ahead.saturating_add(self.queue.total()).saturating_mul(PACE_MS) / pace;
-        let for_answers = match (self.answers_slowly, self.owed_limbs) {
+        let for_answers = match (self.answers_slowly, self.unanswered()) {
             (true, owed) => delay_ms(owed + hidden_limbs, self.answered_limbs as u64 + SLOW_BENEFIT_LIMBS),
             (false, 0) => 0,
             (false, owed) => delay_ms(owed, self.answered_limbs as u64 + BENEFIT_LIMBS),
         };
-        delay_ms(self.window.abs_diff(self.credit), self.recent_credit.saturating_add(BENEFIT_LIMBS))
-            .max(for_answers)
+        delay_ms(self.untaken(), self.recent_credit.saturating_add(BENEFIT_LIMBS)).max(for_answers)
+    }
+
+    /// The credit that an idle node would have returned by now.
+    fn untaken(&self) -> u64 {
+        let on_the_wire = self.on_the_wire(&self.spent_in_transit, self.recent_credit);
+        self.window.abs_diff(self.credit).saturating_sub(on_the_wire)
+    }
+
+    /// The limbs that an idle node would have answered by now.
+    fn unanswered(&self) -> u64 {
+        self.owed_limbs.saturating_sub(self.on_the_wire(&self.owed_in_transit, self.answered_limbs as u64))
+    }
+
+    /// What was sent faster than the node's pace will wait there, and so counts at once.
+    fn on_the_wire(&self, sent: &InTransit, pace: u64) -> u64 {
+        let benefit = if self.answers_slowly || self.is_behind() { 0 } else { WIRE_BENEFIT_LIMBS };
+        sent.limbs().min(pace.saturating_add(benefit).saturating_mul(self.round_trip_ms) / PACE_MS)
     }
 }

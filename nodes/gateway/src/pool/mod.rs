@@ -24,6 +24,7 @@ mod seen;
 mod selection;
 mod stats;
 mod subscriptions;
+mod transit;
 mod unscreened;
 mod values;
 

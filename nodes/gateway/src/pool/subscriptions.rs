@@ -75,6 +75,11 @@ impl RequestPool {
         }
     }
 
+    /// A call that is no work for this key node takes so long.
+    pub fn on_round_trip(&mut self, key_node: usize, round_trip_ms: u64) {
+        Lane::ALL.into_iter().for_each(|lane| self.links[lane][key_node].round_trip_ms = round_trip_ms);
+    }
+
     /// Whether at least a whole message waits for this stream.
     pub fn is_backed_up(&self, key_node: usize, lane: Lane) -> bool {
         self.backlogs[lane].total() + self.links[lane][key_node].queue.total() >= LIMBS_PER_MESSAGE
@@ -99,11 +104,11 @@ impl RequestPool {
             let is_final = entry.block().is_none_or(|block| block <= self.stats.finalized);
             if !entry.values.is_empty() && is_final || entry.answers.heard() > tolerated {
                 entry.asked.timed = entry.asked.timed.with(key_node);
-                link.owed_limbs += cost;
+                link.owe(cost);
             } else if !is_final {
                 link.early_limbs += cost as f64;
             }
-            (link.credit, link.has_sent) = (link.credit.saturating_sub_unsigned(want.credit()), true);
+            link.spend(want.credit());
             limbs += cost
                 + entry.values.iter().map(|value| value.size_bytes() as u64 / BYTES_PER_LIMB).sum::<u64>();
             message.add.push(want);
@@ -150,7 +155,7 @@ impl RequestPool {
             // An honest node has answered, so the others no longer wait for operators or for finality.
             if heard_before == tolerated && entry.answers.heard() > tolerated {
                 let due = asked.owing().except(asked.refused).except(asked.timed);
-                due.iter().for_each(|at| self.links[lane][at].owed_limbs += entry.cost);
+                due.iter().for_each(|at| self.links[lane][at].owe(entry.cost));
                 asked.timed = asked.timed.union(due);
             }
             if asked.spares_some && entry.answers.heard() > heard_before {

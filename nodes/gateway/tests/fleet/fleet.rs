@@ -305,6 +305,7 @@ impl Fleet {
                 node.streams.extend(is_alive.then(|| ((gateway, lane), Stream::new(lane))));
             }
         }
+        self.pools.iter_mut().for_each(|pool| pool.on_round_trip(at, health.round_trip_ms));
         node.work(Health { per_s: share(health.per_s), ..health }, self.head, self.now_ms + 370 * at as u64);
         let id_of = |want: &Want| match want {
             Want::Direct { signed, .. } => {
@@ -313,7 +314,9 @@ impl Fleet {
             _ => unreachable!("all reads are direct"),
         };
         for (&(gateway, lane), stream) in node.streams.range_mut((self.silent_gateways, Lane::Awaited)..) {
-            self.pools[gateway].on_push(at, lane, stream.take_push(health), self.now_ms);
+            for push in stream.take_pushes(health, self.now_ms) {
+                self.pools[gateway].on_push(at, lane, push, self.now_ms);
+            }
             // An outbox holds two.
             for message in std::iter::from_fn(|| self.pools[gateway].next_message(at, lane)).take(2) {
                 self.asks += message.add.len();

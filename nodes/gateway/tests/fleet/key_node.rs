@@ -24,6 +24,8 @@ pub struct Health {
     pub stall_ms: u64,
     /// Its workers are the limit, so it returns credit as soon as a want comes.
     pub is_generous: bool,
+    /// To any gateway and back.
+    pub round_trip_ms: u64,
 }
 
 #[derive(Default)]
@@ -44,6 +46,8 @@ pub struct Stream {
     /// Credit that has been returned early.
     advanced: u64,
     push: Shares,
+    /// By when they arrive. The whole round trip is spent on the way back.
+    on_the_wire: VecDeque<(u64, Shares)>,
 }
 
 impl Stream {
@@ -57,11 +61,13 @@ impl Stream {
         self.unread.extend(add.into_iter().map(|want| (id_of(&want), Some(want))));
     }
 
-    pub fn take_push(&mut self, health: Health) -> Shares {
+    pub fn take_pushes(&mut self, health: Health, now_ms: u64) -> impl Iterator<Item = Shares> {
         let unread = self.unread.iter().filter_map(|(_, want)| want.as_ref());
         let early = if health.is_generous { unread.map(Want::credit).sum() } else { 0 };
         self.push.credit = self.push.credit + early - std::mem::replace(&mut self.advanced, early);
-        std::mem::take(&mut self.push)
+        self.on_the_wire.push_back((now_ms + health.round_trip_ms, std::mem::take(&mut self.push)));
+        let arrived = self.on_the_wire.iter().take_while(|(at_ms, _)| *at_ms <= now_ms).count();
+        self.on_the_wire.drain(..arrived).map(|(_, push)| push)
     }
 
     fn advance(&mut self, id: RequestId, head: u64) {

@@ -2,6 +2,7 @@
 //!
 //! Each test prints its figures, which `--nocapture` shows.
 
+mod distance;
 mod fleet;
 mod key_node;
 mod timeouts;
@@ -9,7 +10,8 @@ mod timeouts;
 use fleet::{Fleet, Kind};
 use key_node::Health;
 
-const WELL: Health = Health { per_s: 24_000, blocks_behind: 0, stall_ms: 0, is_generous: false };
+const WELL: Health =
+    Health { per_s: 24_000, blocks_behind: 0, stall_ms: 0, is_generous: false, round_trip_ms: 0 };
 /// As on a machine of which other tenants take a third.
 const SLOW: Health = Health { per_s: 7_000, stall_ms: 200, ..WELL };
 const DEAD: Health = Health { per_s: 0, ..WELL };
