@@ -37,6 +37,6 @@ Payslips lose more while it learns, since until then a gateway does not hold the
 
 Two more things failed for payslips. Ordered by their payments, those who asked again drained at 72%, so a payslip's age now counts in whole minutes there. And at their fifth try readers become covered reads, in a backlog that had to learn anew, at 26% for 10 s. It now takes the payslips' word.
 
-## Left as it was
+## The other queues
 
-The gate, where calls wait for a gateway's own processor, and the queue for the ledger's access checks still go by arrival. Neither was played with readers who leave.
+The gate, and the queue for the ledger's access checks, [got the same rule later](bugs/gate-goes-by-arrival.md).

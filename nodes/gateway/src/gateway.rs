@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use metrics::{counter, gauge};
@@ -37,6 +38,8 @@ const EARNED_BY_A_LIMB: Duration = Duration::from_nanos(400);
 /// Fewer than a poll can screen and send on. So when polls grow long, the backlog forms at the gate. A call costs nothing
 /// there, and of a reader's three calls only one is worked on.
 const OPENINGS_PER_POLL: usize = 160;
+/// A caller whose block may be unread is sent away for no longer, so that it is back by finality.
+const MAYBE_PAYSLIP_AWAY_MS: u64 = 3_000;
 
 /// The longest reply to any call that a gateway makes to a node. An honest one has a few kilobytes at most.
 pub const MAX_REPLY_BYTES: usize = 16 << 10;
@@ -63,6 +66,8 @@ pub struct Gateway {
     /// Copies of a call cost their caller next to nothing, and all wake at once. So an address has one at work at a time.
     copies: KeyedSemaphore<IpAddr>,
     marks: Marks,
+    /// The ledger has blocks whose marks it has yet to read.
+    pub is_behind: AtomicBool,
     pub callers: Callers,
     /// The pool bounds how many of these are under way.
     for_ledger: mpsc::UnboundedSender<LedgerAction>,
@@ -89,6 +94,8 @@ pub struct Subscription {
     cursor: Cursor,
     /// The caller's address, if the request had another caller when it came.
     copied_by: Option<IpAddr>,
+    /// How long it waited for its turn, if it is a first call.
+    gated_ms: u64,
     /// It is only ever taken to be dropped.
     news: Option<watch::Receiver<News>>,
 }
@@ -104,6 +111,7 @@ impl Gateway {
             gate: Gate::new(turns, ctx.config().limits.requests / 4, started),
             copies: KeyedSemaphore::new(1),
             marks: pool.marks(),
+            is_behind: AtomicBool::new(false),
             callers: Callers::default(),
             operators: ctx.operators().iter().map(brief).collect(),
             key_nodes: ctx.key_nodes().iter().map(brief).collect(),
@@ -149,8 +157,10 @@ impl Gateway {
         if !self.ctx.is_serving() {
             return Err(Problem::new(ProblemKind::Unavailable, "catching up with the ledger"));
         }
+        let came_ms = self.now_ms();
         let turn = self.turn_for(&call, caller).await?;
-        match self.open(call, caller) {
+        let gated_ms = if call.hedge == 0 && turn.is_some() { self.now_ms() - came_ms } else { 0 };
+        match self.open(call, caller, gated_ms) {
             Err(problem) if turn.is_none() => Err(self.refuse(problem, caller).await),
             opened => opened.inspect(|_| turn.into_iter().for_each(Turn::opened)),
         }
@@ -164,7 +174,12 @@ impl Gateway {
         problem
     }
 
-    fn open(self: &Arc<Self>, call: DecryptCall, caller: IpAddr) -> Result<Subscription, Problem> {
+    fn open(
+        self: &Arc<Self>,
+        call: DecryptCall,
+        caller: IpAddr,
+        gated_ms: u64,
+    ) -> Result<Subscription, Problem> {
         let values = call.request.handles.len();
         let call = Call::new(&self.ctx.network, call)?;
         // It only saves work, and waiting for the pool would cost more.
@@ -181,6 +196,7 @@ impl Gateway {
             values,
             cursor: Cursor::default(),
             copied_by,
+            gated_ms,
             news: Some(news),
         })
     }
@@ -197,7 +213,8 @@ impl Gateway {
             .call_turn(Caller { queued_ms, address, is_spare }, || self.marks.await_reads_of(handles));
         turn.await.map_err(|Full { oldest_ms }| {
             counter!("veilpay_gateway_turned_away_total").increment(1);
-            too_many(self.now_ms().saturating_sub(oldest_ms))
+            let longest_ms = if self.is_behind.load(Relaxed) { MAYBE_PAYSLIP_AWAY_MS } else { u64::MAX };
+            too_many(self.now_ms().saturating_sub(oldest_ms).min(longest_ms))
         })
     }
 
@@ -357,6 +374,7 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         drop(self.news.take());
+        self.gateway.gate.on_ended(self.gated_ms, self.cursor.is_served());
         self.gateway.callers.hang_up(self.id);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use alloy_primitives::U128;
@@ -93,6 +94,7 @@ async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sende
             head.send_replace(block.number);
         }
         gateway.ctx.note_update(updates.is_progressing());
+        gateway.is_behind.store(!updates.caught_up(), Relaxed);
         if updates.caught_up() {
             gateway.ctx.set_serving(true);
         }

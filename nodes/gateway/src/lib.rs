@@ -5,6 +5,7 @@
 
 mod api;
 mod callers;
+mod departures;
 mod gate;
 mod gateway;
 mod ledger;

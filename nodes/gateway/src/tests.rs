@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tempfile::TempDir;
-use tokio::task::yield_now;
+use tokio::task::{JoinSet, yield_now};
 use tokio::{io::AsyncReadExt, net::TcpStream};
 use veilpay_chain::Rpc;
 use veilpay_node::{CancellationToken, Context, Limits, Server, http, identity_file, network_file};
@@ -182,4 +182,37 @@ async fn a_payslip_that_waits_keeps_its_connection_while_a_crowd_takes_every_oth
     let finality = ChainUpdate::Finalize(BlockId { number: 1, hash: B256::ZERO });
     gateway.pool(|pool, now_ms| pool.on_chain(&finality, now_ms));
     assert!(next_line().await.contains("too_few_key_nodes"));
+}
+
+#[tokio::test]
+async fn a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_of_its_connections() {
+    const CONNECTIONS: usize = 8;
+    const CALLS: usize = 800 * CONNECTIONS;
+    let (gateway, _folder) = idle_gateway();
+    let (call, _tasks) = (payslip(&gateway), gateway.spawn_tasks());
+    let limits = Limits { buffered_bytes: Some(64 << 20), ..Limits::default() };
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_limits(limits);
+    let url = format!("http://{}{DECRYPT_PATH}", server.address());
+    tokio::spawn(server.run(api::router(gateway.clone()), CancellationToken::new()));
+    let clients = [(); CONNECTIONS].map(|()| http::builder().http2_prior_knowledge().build().unwrap());
+    let mut old_value = call.clone();
+    old_value.request.handles[0].0[0] += 1;
+
+    // The gateway has no time for any of them.
+    let (_taken, mut flood, mut ended) = (gateway.gate.reply_turn(1).await, JoinSet::new(), 0);
+    for sent in 1..=CALLS {
+        flood.spawn(clients[sent % CONNECTIONS].post(&url).json(&old_value).send());
+        while sent % 64 == 0 && gateway.gate.waiting() + ended + 1_024 < sent {
+            ended += std::iter::from_fn(|| flood.try_join_next()).count();
+            yield_now().await;
+        }
+        yield_now().await;
+    }
+    while gateway.gate.waiting() + ended < CALLS {
+        ended += std::iter::from_fn(|| flood.try_join_next()).count();
+        yield_now().await;
+    }
+    let replies = (0..256).map(|at| clients[at % CONNECTIONS].post(&url).json(&call).send());
+    let replies = futures::future::join_all(replies).await;
+    assert_eq!(replies.iter().flatten().filter(|reply| reply.status().is_success()).count(), 256);
 }

@@ -68,6 +68,13 @@ impl Hold {
         })
     }
 
+    /// How much of its limit on requests or on bytes the whole server is using, whichever is more.
+    pub fn server_use_percent(&self) -> usize {
+        let Books { used, limits, .. } = &*self.room.0.lock();
+        let percent = |it: Resource| used[it as usize].saturating_mul(100) / limits[it as usize].max(1);
+        percent(Resource::Requests).max(percent(Resource::Bytes))
+    }
+
     pub(crate) fn pass_to(&self, member: Member) {
         self.move_to(Party::Member(member));
     }

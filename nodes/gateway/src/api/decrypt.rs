@@ -67,6 +67,7 @@ pub async fn decrypt(
     let hold = charge(meter, ENTRY_BYTES + copies * body.len())?;
     let call = encodings.call.decode_call(&body).map_err(malformed);
     drop(body);
+    gateway.gate.on_server_use(hold.server_use_percent());
     let subscription = match call {
         Ok(call) => gateway.subscribe(call, caller).await?,
         Err(problem) => return Err(gateway.refuse(problem, caller).await),

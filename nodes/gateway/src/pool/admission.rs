@@ -11,6 +11,7 @@ use veilpay_protocol::{ANYONE, Address, Class, Network, PerClass, RequestId, Req
 use veilpay_reads::{Allowed, Flow, GrantKeys};
 
 use super::seen::Seen;
+use super::unscreened::Waiting;
 use super::{Answers, Asked, Basis, Entry, Phase, RequestPool, Route, Serial, rate_limited};
 use crate::Settings;
 
@@ -153,6 +154,7 @@ impl RequestPool {
                 hedge,
                 opened_ms: now_ms,
                 since_ms: now_ms,
+                screening_ms: 0,
                 late_as: None,
                 phase: Phase::Screening,
                 route: None,
@@ -168,7 +170,7 @@ impl RequestPool {
         let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
         if entry.route.is_none() || entry.callers.len() < REMEMBERED_CALLERS {
             entry.callers.insert(caller);
-            self.screener.queue.join(serial, caller);
+            self.screener.queue.join(serial, caller, hedge > 0);
         }
         // A flow that is emptied, even for a moment, loses its place. So a mere copy of a call must move nothing.
         if hedge >= entry.hedge {
@@ -195,12 +197,12 @@ impl RequestPool {
         self.last_serial += 1;
         let (serial, reader, size) = (self.last_serial, entry.signed.request.reader, size_of(&entry.signed));
         let caller = entry.callers.iter().copied().min_by_key(|&it| self.screener.queue.held_at(it));
-        let caller = caller.expect("an entry has a caller");
+        let (caller, is_hedged) = (caller.expect("an entry has a caller"), entry.hedge > 0);
         self.serials.insert(entry.id, serial);
         self.entries.insert(serial, entry);
         self.review_soon(serial, now_ms);
         if !self.admit_if_known(serial, true, now_ms) {
-            self.screener.queue.push(serial, caller, reader, size);
+            self.screener.queue.push(serial, Waiting { caller, reader, cost: size, is_hedged });
         }
     }
 
@@ -228,7 +230,7 @@ impl RequestPool {
             self.index.count_read(request);
         }
         let entry = self.entries.get_mut(&serial).expect("only an open entry is admitted");
-        entry.route = Some(route);
+        (entry.route, entry.screening_ms) = (Some(route), now_ms - opened_ms);
         if !matches!(basis, Basis::Ledger(Some(_))) {
             self.expiries.insert((entry.signed.request.expiry, serial));
         }

@@ -96,6 +96,11 @@ impl Cursor {
     pub fn is_complete(&self) -> bool {
         self.is_complete
     }
+
+    /// Whether it has had a threshold of them.
+    pub fn is_served(&self) -> bool {
+        matches!(self.stage, Some((Stage::Ready, _)))
+    }
 }
 
 impl Answers {

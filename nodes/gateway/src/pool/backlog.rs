@@ -1,9 +1,7 @@
 //! One lane's requests that no key node has been told of, and the order in which they go.
 //!
-//! Oldest first gives the shortest worst wait, but only while readers stay. Once the wait nears their time-out, all work
-//! goes to those who are about to leave, and nobody is served. A reader does not say how long it will stay, so the
-//! backlog goes by the work that it sees wasted. From then until it is empty, it serves those who have just come, and
-//! **passes over** the others. Those together have one flow's turns and all spare ones, newest first.
+//! It is oldest first, until [readers are leaving](crate::departures). Those that it then passes over together have one
+//! flow's turns and all spare ones, newest first.
 
 use std::cmp::Reverse;
 
@@ -12,11 +10,7 @@ use veilpay_fair::FairQueue;
 use veilpay_reads::Flow;
 
 use super::Serial;
-
-/// A request has just come for this long.
-const FRESH_MS: u64 = 1_000;
-/// Readers are leaving if over one in so many does, and so many more than that have.
-const WASTE_DIVISOR: u32 = 8;
+use crate::departures::{Departures, FRESH_MS};
 
 /// The time by which a request stands in its flow.
 pub type Place = (u64, Serial);
@@ -38,15 +32,13 @@ pub struct Backlog {
     later_places: HashMap<Serial, LaterPlace>,
     /// Since those that were passed over had one.
     turns: usize,
-    /// Each reader who left adds [`WASTE_DIVISOR`], and each who was served takes one away.
-    waste: u32,
-    are_readers_leaving: bool,
+    pub departures: Departures,
 }
 
 impl Backlog {
     pub fn push(&mut self, flow: Flow, place: Place, cost: u64) {
         if self.is_empty() {
-            (self.waste, self.are_readers_leaving) = (0, false);
+            self.departures = Departures::default();
         }
         self.in_order.push(flow, place, cost);
     }
@@ -66,7 +58,7 @@ impl Backlog {
     ) -> Option<Serial> {
         let is_beside =
             |flow| beside.is_some_and(|it| it.in_order.held_by(flow) + it.passed_over.held_by(flow) > 0);
-        if self.are_readers_leaving {
+        if self.departures.are_readers_leaving() {
             self.pass_over(now_ms, wait_of);
         }
         if self.turns >= self.in_order.flows()
@@ -81,25 +73,8 @@ impl Backlog {
         self.in_order.pop_sharing_with(Flow::siblings, is_beside).map(|((_, serial), _)| serial)
     }
 
-    pub fn on_served(&mut self) {
-        self.waste = self.waste.saturating_sub(1);
-    }
-
-    /// Key nodes had been chosen for a first call, and its reader has left without their answers.
-    pub fn on_abandoned(&mut self, waited_ms: u64) {
-        if waited_ms > FRESH_MS && !self.are_readers_leaving {
-            self.waste += WASTE_DIVISOR;
-            self.are_readers_leaving = self.waste >= WASTE_DIVISOR * WASTE_DIVISOR;
-        }
-    }
-
     pub fn are_readers_leaving(&self) -> bool {
-        self.are_readers_leaving && !self.is_empty()
-    }
-
-    /// Saves it finding that out by wasted work.
-    pub fn expect_readers_to_leave(&mut self) {
-        self.are_readers_leaving = true;
+        self.departures.are_readers_leaving() && !self.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {

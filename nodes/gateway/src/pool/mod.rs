@@ -109,6 +109,8 @@ struct Entry {
     opened_ms: u64,
     /// From when it could have been answered here: its arrival or finality, whichever was later.
     since_ms: u64,
+    /// How long it took to be admitted.
+    screening_ms: u64,
     /// Set once a review finds a first call unanswered.
     late_as: Option<Age>,
     phase: Phase,
@@ -281,7 +283,12 @@ impl RequestPool {
         let entry = &self.entries[&serial];
         let is_at_key_nodes = !entry.asked.chosen.is_empty() && entry.answers.len() < self.threshold;
         if let Some(route) = entry.route.filter(|_| is_at_key_nodes && entry.hedge == 0) {
-            self.backlogs[route.lane()].on_abandoned(self.polled_ms.saturating_sub(entry.since_ms));
+            self.backlogs[route.lane()]
+                .departures
+                .on_abandoned(self.polled_ms.saturating_sub(entry.since_ms));
+        }
+        if entry.hedge == 0 && entry.answers.len() < self.threshold {
+            self.screener.on_abandoned(entry, serial, self.polled_ms);
         }
         self.remove(serial);
     }
@@ -341,7 +348,7 @@ impl RequestPool {
             }
         }
         self.poll_overdue();
-        self.poll_screening(now_ms);
+        self.poll_screening(passed_ms, now_ms);
         self.poll_fetches(now_ms);
         self.actions.extend(std::mem::take(&mut self.answered).into_values().map(Action::Notify));
         self.poll_relayer(now_ms);

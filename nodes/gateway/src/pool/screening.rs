@@ -9,11 +9,17 @@ use veilpay_reads::Allowed;
 
 use super::unscreened::Unscreened;
 use super::{Action, Basis, Entry, RequestPool, Serial};
+use crate::departures::FRESH_MS;
 
 /// Keeps one screening within the gas that public endpoints allow an `eth_call`.
 const LIMBS_PER_SCREENING: u64 = 4_096;
 /// Enough for 18,000 single values a second, with a ledger that takes 300 ms over each.
 const MAX_SCREENINGS: usize = 32;
+/// The ledger serves the oldest first, whoever has left. So it is given only what it has screened in about this long,
+/// and so many limbs more. Both are less while readers are leaving.
+const PACE_MS: u64 = 4_000;
+const BENEFIT_LIMBS: u64 = 8 * LIMBS_PER_SCREENING;
+const LEAVING_BENEFIT_LIMBS: u64 = LIMBS_PER_SCREENING / 4;
 
 #[derive(Debug)]
 pub struct Screening {
@@ -21,6 +27,7 @@ pub struct Screening {
     pub requests: Vec<(RequestId, Arc<SignedRequest>, bool)>,
     serials: Vec<Serial>,
     finalized: u64,
+    limbs: u64,
 }
 
 impl Screening {
@@ -53,6 +60,9 @@ pub struct Verdict {
 pub struct Screener {
     pub queue: Unscreened,
     under_way: usize,
+    limbs_under_way: u64,
+    /// It fades over [`PACE_MS`].
+    screened_limbs: f64,
     /// Verdicts wait for the block at which they were given, since only its events tell a payslip.
     early: BTreeMap<Serial, Judged>,
 }
@@ -74,6 +84,29 @@ impl Screener {
     pub fn remove(&mut self, serial: Serial) {
         self.queue.remove(serial);
         self.early.remove(&serial);
+    }
+
+    pub(super) fn on_served(&mut self, entry: &Entry) {
+        if entry.screening_ms > FRESH_MS {
+            self.queue.departures.on_served();
+        }
+    }
+
+    /// A first call's reader has left without its answers.
+    pub(super) fn on_abandoned(&mut self, entry: &Entry, serial: Serial, now_ms: u64) {
+        let waited_ms = now_ms.saturating_sub(entry.opened_ms);
+        let screening_ms = if entry.route.is_some() { entry.screening_ms } else { waited_ms };
+        if screening_ms > FRESH_MS && !self.queue.contains(serial) {
+            self.queue.departures.on_abandoned(screening_ms);
+        }
+    }
+
+    fn room_limbs(&self) -> u64 {
+        let allowed_limbs = match self.queue.departures.are_readers_leaving() {
+            true => self.screened_limbs as u64 / 2 + LEAVING_BENEFIT_LIMBS,
+            false => self.screened_limbs as u64 + BENEFIT_LIMBS,
+        };
+        allowed_limbs.saturating_sub(self.limbs_under_way)
     }
 }
 
@@ -100,10 +133,12 @@ impl RequestPool {
     /// `None` if the ledger gave no answer.
     pub fn on_screened(&mut self, screening: Screening, verdicts: Option<Verdicts>, now_ms: u64) {
         self.screener.under_way -= 1;
+        self.screener.limbs_under_way -= screening.limbs;
         let Some(Verdicts { block, verdicts }) = verdicts.filter(|given| screening.is_answered_by(given))
         else {
             return screening.serials.into_iter().for_each(|serial| self.start_over(serial, 0, now_ms));
         };
+        self.screener.screened_limbs += screening.limbs as f64;
         let all = screening.serials.into_iter().zip(screening.requests);
         for ((serial, (.., may_go_directly)), verdict) in all.zip(verdicts) {
             self.apply_verdict(serial, Judged { verdict, may_go_directly, block }, now_ms);
@@ -129,27 +164,34 @@ impl RequestPool {
     }
 
     /// One for each poll. With more, a flood would wait at the ledger, where addresses cannot take turns.
-    pub(super) fn poll_screening(&mut self, now_ms: u64) {
+    pub(super) fn poll_screening(&mut self, passed_ms: u64, now_ms: u64) {
+        self.screener.screened_limbs *= PACE_MS as f64 / (PACE_MS + passed_ms) as f64;
         if self.screener.under_way < MAX_SCREENINGS
             && let Some(screening) = self.next_screening(now_ms)
         {
             self.screener.under_way += 1;
+            self.screener.limbs_under_way += screening.limbs;
             self.actions.push(Action::Screen(screening));
         }
     }
 
     fn next_screening(&mut self, now_ms: u64) -> Option<Screening> {
-        let mut screening =
-            Screening { requests: Vec::new(), serials: Vec::new(), finalized: self.stats.finalized };
-        let mut limbs = 0;
-        while limbs < LIMBS_PER_SCREENING
-            && let Some(serial) = self.screener.queue.pop()
+        let mut screening = Screening {
+            requests: Vec::new(),
+            serials: Vec::new(),
+            finalized: self.stats.finalized,
+            limbs: 0,
+        };
+        let room_limbs = self.screener.room_limbs().min(LIMBS_PER_SCREENING);
+        while screening.limbs < room_limbs
+            && let Some(serial) =
+                self.screener.queue.pop(|it| now_ms <= self.entries[&it].opened_ms + FRESH_MS)
         {
             if !self.admit_if_known(serial, true, now_ms) {
                 let Entry { id, signed, .. } = &self.entries[&serial];
                 screening.requests.push((*id, signed.clone(), self.may_go_directly(signed)));
                 screening.serials.push(serial);
-                limbs += signed.request.cost();
+                screening.limbs += signed.request.cost();
             }
         }
         (!screening.serials.is_empty()).then_some(screening)

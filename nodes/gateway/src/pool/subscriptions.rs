@@ -169,7 +169,8 @@ impl RequestPool {
             }
             if answers_before < self.threshold {
                 self.stats.served(now_ms - entry.opened_ms, now_ms);
-                self.backlogs[lane].on_served();
+                self.backlogs[lane].departures.on_served();
+                self.screener.on_served(entry);
                 self.hedges.served[lane] += 1;
                 self.old_values[lane.class()].remove(&serial);
                 self.hedges.forget(entry, serial);
@@ -193,7 +194,7 @@ impl RequestPool {
         self.backlogs[route.lane()].push(route.flow, entry.place_in_backlog(serial), entry.cost);
         // Whoever has asked for a payslip four times comes here next.
         if route.lane() == Lane::Narrow && self.backlogs[Lane::Awaited].are_readers_leaving() {
-            self.backlogs[Lane::Narrow].expect_readers_to_leave();
+            self.backlogs[Lane::Narrow].departures.expect_readers_to_leave();
         }
     }
 

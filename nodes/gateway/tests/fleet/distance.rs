@@ -1,4 +1,4 @@
-//! Key nodes that are far away, which is not the same as busy.
+//! Key nodes and ledgers that are far away, which is not the same as busy.
 
 use crate::fleet::{Fleet, Kind};
 use crate::key_node::Health;
@@ -35,4 +35,13 @@ fn five_key_nodes_that_are_far_and_lack_cores_still_share_a_light_load() {
         fleet.play(60, load);
         assert!(measure(&mut fleet, 120, load).opened_per_s >= 124, "{round_trip_ms} ms away");
     }
+}
+
+#[test]
+fn a_ledger_that_comes_to_be_far_away_is_still_given_all_that_there_is_to_screen() {
+    let (mut fleet, load) = (Fleet::new(WELL), [0, 0, 1_600, 0, 0]);
+    fleet.play(3, load);
+    fleet.ledger_round_trip_ms = 1_500;
+    // Screenings leave in waves, so a read can wait for one to come back, and then for its own.
+    assert!(measure(&mut fleet, 30, load).old_value_p99_ms < 2 * 1_500);
 }

@@ -1,6 +1,6 @@
-//! Several real pools in simulated time, with readers who hedge as the client does. The ledger and operators are prompt.
+//! Several real pools in simulated time, with readers who hedge as the client does. Operators are prompt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, U256};
@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use foldhash::HashMap;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use veilpay_gateway::pool::{Action, Call, Cursor, Lane, POLL_MS, Verdict, Verdicts};
+use veilpay_gateway::pool::{Action, Call, Cursor, Lane, POLL_MS, Screening, Verdict, Verdicts};
 use veilpay_gateway::{RequestPool, Settings};
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{DecryptCall, HEDGE_STEP_MS};
@@ -90,6 +90,12 @@ pub struct Fleet {
     /// A few of them have most readers, unless `firms_are_equal`.
     pub firms: u32,
     pub firms_are_equal: bool,
+    /// The requests that the ledger screens, for all gateways and the oldest first. With `None` it is prompt.
+    pub screened_per_s: Option<u32>,
+    pub ledger_round_trip_ms: u64,
+    ledger_free_us: u64,
+    /// Each gateway's, by the time at which they come back.
+    screenings: [VecDeque<(u64, Screening)>; GATEWAYS],
     reads: Vec<Read>,
     places: HashMap<RequestId, usize>,
     steps: BTreeMap<u64, Vec<(usize, Step)>>,
@@ -121,6 +127,10 @@ impl Fleet {
             timeout_ms: None,
             firms: FIRMS,
             firms_are_equal: false,
+            screened_per_s: None,
+            ledger_round_trip_ms: 0,
+            ledger_free_us: 0,
+            screenings: Default::default(),
             reads: Vec::new(),
             places: HashMap::default(),
             steps: BTreeMap::new(),
@@ -277,14 +287,11 @@ impl Fleet {
                         .push((place, Step::Call(rank_of(place))));
                 }
                 Action::Screen(screening) => {
-                    let verdicts = screening.requests.iter().map(|(_, signed, _)| Verdict {
-                        is_allowed: true,
-                        is_permanent: true,
-                        grantors: vec![firm_of(signed.request.reader); signed.request.handles.len()],
-                        ..Verdict::default()
-                    });
-                    let verdicts = Verdicts { block: self.head, verdicts: verdicts.collect() };
-                    pool.on_screened(screening, Some(verdicts), now_ms);
+                    let cost_us = self.screened_per_s.map_or(0, |per_s| 1_000_000 / u64::from(share(per_s)));
+                    self.ledger_free_us =
+                        self.ledger_free_us.max(now_ms * 1_000) + cost_us * screening.requests.len() as u64;
+                    self.screenings[gateway]
+                        .push_back((self.ledger_free_us / 1_000 + self.ledger_round_trip_ms, screening));
                 }
                 Action::Fetch(mut fetch) => {
                     fetch.set_reply(vec![Some(old_value()); fetch.handles.len()]);
@@ -292,6 +299,17 @@ impl Fleet {
                 }
                 Action::Submit(_) => unreachable!("all reads are direct"),
             }
+        }
+        while let Some((_, screening)) = self.screenings[gateway].pop_front_if(|(at_ms, _)| *at_ms <= now_ms)
+        {
+            let verdicts = screening.requests.iter().map(|(_, signed, _)| Verdict {
+                is_allowed: true,
+                is_permanent: true,
+                grantors: vec![firm_of(signed.request.reader); signed.request.handles.len()],
+                ..Verdict::default()
+            });
+            let verdicts = Verdicts { block: self.head, verdicts: verdicts.collect() };
+            pool.on_screened(screening, Some(verdicts), now_ms);
         }
     }
 

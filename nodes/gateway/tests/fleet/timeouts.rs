@@ -13,6 +13,10 @@ fn assert_serves_at_capacity(kind: Kind, firms: u32, firms_are_equal: bool) {
     (fleet.timeout_ms, fleet.firms, fleet.firms_are_equal) = (Some(10_000), firms, firms_are_equal);
     // Even a payslip that has been answered is cancelled, which takes a key node a tenth as long again.
     let capacity_per_s = if kind == Kind::Payslip { KEY_NODE_PER_S * 10 / 11 } else { KEY_NODE_PER_S };
+    assert_survives_a_flood(fleet, kind, capacity_per_s);
+}
+
+fn assert_survives_a_flood(mut fleet: Fleet, kind: Kind, capacity_per_s: u32) {
     let flood = Kind::ALL.map(|it| if it == kind { capacity_per_s * 5 / 2 } else { 0 });
     if kind != Kind::OldValue {
         fleet.play(FINALITY_BLOCKS, flood);
@@ -46,4 +50,13 @@ fn so_are_the_new_values_of_large_and_small_firms() {
 #[test]
 fn so_are_payslips() {
     assert_serves_at_capacity(Kind::Payslip, 20, true);
+}
+
+#[test]
+fn so_are_old_values_when_it_is_the_ledger_that_lacks_time() {
+    let (mut fleet, capacity_per_s) = (Fleet::new(WELL), 2_000);
+    (fleet.timeout_ms, fleet.screened_per_s) = (Some(10_000), Some(capacity_per_s));
+    // What the ledger has been given when the first readers leave is lost, and takes it 10 s.
+    fleet.play(25, [0, 0, capacity_per_s * 5 / 2, 0, 0]);
+    assert_survives_a_flood(fleet, Kind::OldValue, capacity_per_s);
 }

@@ -1,0 +1,20 @@
+# overload-sheds-payslips: a flood of old values kept payslips out of a gateway
+
+**State:** partly fixed
+
+**Found by.** [The project's own measurement](../one-gateway-at-national-rates.md#beyond-its-capacity).
+
+**How it showed.** At 68,000 calls a second, one gateway left 2,230 of 19,980 payslips unanswered.
+
+**Cause.** Two were found by reading, and repeated in tests.
+
+- The gate counted calls, and not what they hold. With the pool, and the calls that stay a second before their refusal, that comes to more than the server's 4 GiB. A full server sheds any call, or closes its connection.
+- A call was looked at only once more, after a second. If the gateway read its payment's block later than that, the payslip stayed in the flood's queue, or was sent away for up to 30 s.
+
+**Fix.** The gate is full once the server uses three quarters of its bytes or requests, and refuses at once from 85% on. A waiting call is looked at whenever its wait has doubled. A gate that is behind the ledger sends nobody away for more than 3 s.
+
+**Cost.** Whoever fills three quarters of a gateway's server in another way shrinks its gate to 1,024 calls. While a gateway is behind, refused readers come back sooner.
+
+**What is open.** The measurement was not repeated, since it needs 16 quiet cores. By arithmetic, its rig had also used up its own 393,000 streams, on which payslips then waited to be sent.
+
+**Test.** `a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_of_its_connections` and `a_payslip_leaves_the_queue_however_late_the_gateway_reads_its_block` fail with their fixes switched off. The limit of 3 s has no test.
