@@ -20,7 +20,9 @@ use crate::{Member, Meter, caller_at};
 
 /// A credential is renewed when half of this has passed, so the two clocks may differ by the other half.
 const LIFETIME_S: u64 = 3600;
-/// A credential that has expired may only have met a wrong clock, at either end. Its bearer is asked again this soon.
+/// One that lasts longer was signed by a clock that is ahead, and would stay good for as long as that was wrong.
+const LONGEST_S: u64 = LIFETIME_S + LIFETIME_S / 2;
+/// A credential that is out of date may only have met a wrong clock, at either end. Its bearer is asked again this soon.
 const ASK_AGAIN_S: u64 = 10;
 
 /// On a call with a credential, for how long the verdict on that holds.
@@ -70,7 +72,7 @@ pub fn identify_callers(router: Router, network: Arc<Network>, callee: Address) 
         let credential = header.and_then(|header| header.to_str().ok()?.parse::<Credential>().ok());
         let seat = credential.and_then(|credential| verifier.seat(credential, now));
         if let Some(Credential { expiry, .. }) = credential {
-            let holds_s = expiry.saturating_sub(now).clamp(ASK_AGAIN_S, LIFETIME_S);
+            let holds_s = time_left_s(expiry, now).unwrap_or(0).clamp(ASK_AGAIN_S, LIFETIME_S);
             request.extensions_mut().insert(VerdictHolds(Duration::from_secs(holds_s)));
         }
         request.extensions().get::<Meter>().inspect(|meter| meter.called_by(seat.map(Member::Seat)));
@@ -90,9 +92,7 @@ struct Verifier {
 
 impl Verifier {
     fn seat(&self, credential: Credential, now: u64) -> Option<Seat> {
-        if credential.expiry < now {
-            return None;
-        }
+        time_left_s(credential.expiry, now)?;
         let known =
             self.verified.lock().iter().find(|(_, known)| **known == credential).map(|(&seat, _)| seat);
         known.or_else(|| {
@@ -129,6 +129,11 @@ impl Introduction {
         };
         current.get_or_insert_with(sign).1.clone()
     }
+}
+
+/// `None` if a credential with this expiry does not count now.
+fn time_left_s(expiry: u64, now: u64) -> Option<u64> {
+    expiry.checked_sub(now).filter(|&left_s| left_s <= LONGEST_S)
 }
 
 fn unix_now() -> u64 {

@@ -138,8 +138,12 @@ async fn a_seat_is_served_while_a_stranger_at_its_own_address_fills_the_node() {
     assert_gives_way(fill(&url, "").await, || seated.clone()).await;
 }
 
+fn in_s(seconds: u64) -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + seconds
+}
+
 fn call_of_the_seat() -> String {
-    let credential = Credential::sign(&network(), &identity(3), identity(1).address(), u64::MAX);
+    let credential = Credential::sign(&network(), &identity(3), identity(1).address(), in_s(3_600));
     format!("POST /who HTTP/1.1\r\nhost: x\r\nauthorization: {credential}\r\n\r\n")
 }
 
@@ -166,10 +170,13 @@ async fn a_credential_for_another_node_or_one_that_has_expired_or_was_altered_na
     };
     let sign =
         |callee, expiry| Credential::sign(&network(), &identity(3), identity(callee).address(), expiry);
-    assert_eq!(who(sign(1, u64::MAX).to_string()).await, "Some(KeyNode(0))");
-    for credential in [sign(2, u64::MAX), sign(1, 1), Credential { expiry: u64::MAX, ..sign(1, 1) }] {
+    assert_eq!(who(sign(1, in_s(3_600)).to_string()).await, "Some(KeyNode(0))");
+    for credential in [sign(2, in_s(3_600)), sign(1, 1), Credential { expiry: in_s(3_600), ..sign(1, 1) }] {
         assert_eq!(who(credential.to_string()).await, "None");
     }
+    // Signed by a clock that is 20 minutes ahead, and by one that is a day ahead.
+    assert_eq!(who(sign(1, in_s(4_800)).to_string()).await, "Some(KeyNode(0))");
+    assert_eq!(who(sign(1, in_s(90_000)).to_string()).await, "None");
     assert_eq!(who("Veilpay-1 junk".into()).await, "None");
 }
 

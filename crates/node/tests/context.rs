@@ -160,7 +160,8 @@ async fn a_strangers_call_for_health_on_a_connection_that_a_seat_used_is_not_cha
     let config = CONFIG.replace("127.0.0.1:0", &address.to_string());
     fs::write(folder.path("node.toml"), format!("{config}[limits]\nbuffered_bytes = {ROOM_BYTES}")).unwrap();
     let node = Context::load(&folder.path("node.toml"), "operator").unwrap();
-    let credential = Credential::sign(&network, &seat, node.identity.address(), u64::MAX).to_string();
+    let expiry = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3_600;
+    let credential = Credential::sign(&network, &seat, node.identity.address(), expiry).to_string();
 
     let (meters, mut seen) = tokio::sync::mpsc::unbounded_channel();
     let report = async move |Extension(meter): Extension<Meter>| meters.send(meter).unwrap();

@@ -8,12 +8,12 @@ mod streams;
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use reqwest::header::AUTHORIZATION;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use veilpay_localnet::{NodeId, Role};
 use veilpay_node::{Peer, http};
 use veilpay_protocol::wire::{AskCiphertexts, AskProofs, Call};
@@ -30,6 +30,8 @@ const CALLS_AS_A_STRANGER: usize = 4;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// The reply is dropped unread, and this keeps most of it from being sent. The peer has paid for it by then.
 const REPLY_WINDOW_BYTES: u32 = 16 << 10;
+/// It begins anew this often, with new credentials.
+const RENEWAL: Duration = Duration::from_secs(1_800);
 
 pub struct Pesterer {
     pub switch: Switch,
@@ -66,7 +68,8 @@ impl Pesterer {
                     Role::Operator => network.operators[peer.index].address,
                     _ => network.key_nodes[peer.index].address,
                 };
-                let credential = Credential::sign(network, identity, callee, u64::MAX);
+                let expiry = UNIX_EPOCH.elapsed().unwrap_or_default() + 2 * RENEWAL;
+                let credential = Credential::sign(network, identity, callee, expiry.as_secs());
                 let stranger = Peer::new(url);
                 let seated = stranger.clone().calling_as(network.clone(), Arc::new(identity.clone()), callee);
                 for (slot, class) in (0..CALLS_AT_EACH_PEER).zip(Class::ALL.into_iter().cycle()) {
@@ -84,7 +87,7 @@ impl Pesterer {
                     }
                 }
             }
-            self.switch.until(|conduct| !conduct.pester).await;
+            _ = timeout(RENEWAL, self.switch.until(|conduct| !conduct.pester)).await;
         }
     }
 }
