@@ -15,6 +15,8 @@ use sha2::{Digest as _, Sha256};
 pub const MAX_LIMBS: u8 = 8;
 /// No limb's magnitude may exceed this, so that every handle that exists can be decoded.
 pub const MAX_BOUND: u64 = 1 << 42;
+/// The bound of an input, whose limbs are bytes.
+pub const INPUT_BOUND: u64 = 255;
 const HASH_BYTES: usize = 25;
 
 /// The name of an encrypted number: 25 bytes of hash, its number of limbs, and a bound on each limb.
@@ -169,7 +171,7 @@ impl Operation {
     fn shape(&self) -> (u16, u128) {
         let of = |handle: Handle| (u16::from(handle.limbs()), u128::from(handle.bound()));
         match *self {
-            Self::Input(ref input) => (input.limbs.into(), 255),
+            Self::Input(ref input) => (input.limbs.into(), INPUT_BOUND.into()),
             Self::Constant(value) => {
                 let largest = value.to_le_bytes().into_iter().max().unwrap_or(0);
                 (value.checked_ilog(256).unwrap_or(0) as u16 + 1, largest.into())

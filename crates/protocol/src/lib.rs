@@ -44,7 +44,7 @@ pub use contracts::{Contracts, Founding, Verifier};
 pub use credential::{Credential, CredentialError, Seat};
 pub use fold::Fold;
 pub use grant::{Grantor, MAX_GRANTS, PermanentGrant, needed_grants};
-pub use handle::{Digest, Handle, Input, MAX_BOUND, MAX_LIMBS, Operation, ShapeError};
+pub use handle::{Digest, Handle, INPUT_BOUND, Input, MAX_BOUND, MAX_LIMBS, Operation, ShapeError};
 pub use handover::{reseatWithLostCodeCall, voucher_hash};
 pub use identity::{Identity, IdentityError, Signature};
 pub use network::{GatewayInfo, KeyNodeInfo, MAX_KEY_NODES, Network, NetworkError, OperatorInfo};

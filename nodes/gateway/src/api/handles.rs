@@ -10,12 +10,13 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::Tag;
+use veilpay_cipher::LIMB_BYTES;
 use veilpay_fair::TokenBucket;
 use veilpay_node::{KeyedSemaphore, Peer};
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::gateway::{HandleStage, HandleStatus, OperatorView, Problem};
 use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, HandleReport, HandleState};
-use veilpay_protocol::{Digest, Handle};
+use veilpay_protocol::{Digest, Handle, INPUT_BOUND};
 
 use crate::Gateway;
 use crate::pool::rate_limited;
@@ -77,10 +78,8 @@ impl Handles {
             .map(|(peer, _)| peer)
             .collect();
         // A checkpoint speaks for itself, however few operators are up.
-        status.proof = first(&holders, |peer| self.recorded_proof(peer, handle, digest)).await;
-        if let Some(proof) = &status.proof {
-            (status.stage, status.block) = (HandleStage::Recorded, Some(proof.batch.block()));
-        }
+        let proof = first(&holders, |peer| self.recorded_proof(peer, handle, digest)).await;
+        let mut status = conclude(status, proof, quorum);
         if status.stage >= HandleStage::Agreed {
             status.ciphertext = first(&holders, |peer| ciphertext(peer, handle, digest)).await;
         }
@@ -183,6 +182,28 @@ fn judge(handle: Handle, reports: &[Option<HandleReport>], quorum: usize, finali
         status.stage = status.stage.min(HandleStage::Agreed);
     }
     status
+}
+
+/// From the stage `computed` on, `rejected` must hold. So unless an honest operator is among the votes, it is taken from
+/// the checkpoint, and without one the handle has not reached that stage.
+fn conclude(mut status: HandleStatus, proof: Option<InclusionProof>, quorum: usize) -> HandleStatus {
+    let may_be_bad = status.operators.len() - quorum;
+    match &proof {
+        Some(proof) => {
+            (status.stage, status.block) = (HandleStage::Recorded, Some(proof.batch.block()));
+            let zero = || Digest::of(&vec![0; usize::from(status.handle.limbs()) * LIMB_BYTES]);
+            status.rejected |=
+                status.votes <= may_be_bad && status.handle.bound() == INPUT_BOUND && proof.digest == zero();
+        }
+        None if status.stage == HandleStage::Computed && status.votes <= may_be_bad => {
+            let is_known =
+                status.operators.iter().flatten().filter(|it| it.stage >= HandleStage::Running).count()
+                    > may_be_bad;
+            status.stage = if is_known { HandleStage::Running } else { HandleStage::Undetermined };
+        }
+        None => {}
+    }
+    HandleStatus { proof, ..status }
 }
 
 /// Goes by the median operator, whom no minority can move outside what honest ones say.
@@ -301,6 +322,25 @@ mod tests {
     fn operators_that_have_lost_the_ledger_make_no_handle_unknown() {
         assert_eq!(stage_with_some_cut_off(HandleState::Unknown, 6), HandleStage::Undetermined);
         assert_eq!(stage_with_some_cut_off(HandleState::Unknown, 14), HandleStage::Unknown);
+    }
+
+    #[test]
+    fn a_rejected_input_is_never_shown_as_a_good_one_however_few_operators_answer() {
+        let (mut input, digest) = (Handle(Default::default()), Digest::of(&[0; 4 * LIMB_BYTES]));
+        (input.0[25], input.0[31]) = (4, 255);
+        let batch = veilpay_protocol::BatchId::new(5, veilpay_protocol::Tier::Covered);
+        for answering in 1..=20 {
+            let mut states =
+                vec![Some(HandleState::Computed { block: 5, digest, rejected: true }); answering];
+            states.resize(20, None);
+            let shown = |proof| conclude(summarize(input, &states, 14, 5), proof, 14);
+            let recorded = shown(Some(InclusionProof { batch, digest, path: Default::default() }));
+            assert!(recorded.rejected && recorded.stage == HandleStage::Recorded, "with {answering}");
+            assert!(
+                shown(None).rejected || shown(None).stage == HandleStage::Undetermined,
+                "with {answering}"
+            );
+        }
     }
 
     #[test]
