@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::sleep;
-use veilpay_chain::{RpcError, Tag};
+use veilpay_chain::{FollowError, RpcError, Tag};
 use veilpay_protocol::{
     BatchId, BlockId, Tier,
     wire::{AskOperands, AskSettled},
@@ -23,6 +23,17 @@ const POLL: Duration = Duration::from_millis(100);
 /// A silent peer can add this much to a start.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const OPERANDS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Halts if the ledger has lost a final block whose results the store may hold. The follower cannot tell, since it
+/// resumes after the last checkpoint, which may be much older. Returns that block's number.
+pub async fn check_last_final(operator: &Operator, ours: Option<BlockId>) -> Result<u64> {
+    let Some(ours) = ours else { return Ok(0) };
+    let found = until_answered(|| operator.rpc.final_header(ours.number)).await.hash;
+    if found != ours.hash {
+        return Err(operator.ctx.halt(FollowError::FinalityViolated { ours, found }).into());
+    }
+    Ok(ours.number)
+}
 
 /// Returns the block to follow the ledger after. `engine` is told to skip those between `own` and that.
 pub async fn choose_start(

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 use veilpay_chain::follow;
 use veilpay_protocol::{Block, ChainUpdate, Tier, wire::HandleReport};
-use veilpay_scheduler::{CatchUp, Computed, Engine, Plan, Policy, Recording, SETTLED};
+use veilpay_scheduler::{CatchUp, Computed, Engine, LAST_FINAL, Plan, Policy, Recording, SETTLED};
 
 use crate::{
     Operator, Settings,
-    catch_up::{choose_start, fetch_operands},
+    catch_up::{check_last_final, choose_start, fetch_operands},
     command::Command,
     intake::Intake,
     store::Store,
@@ -58,6 +58,8 @@ pub struct Coordinator {
     early: VecDeque<(Instant, Vec<Computed>)>,
     /// Of those that it has taken in.
     highest_block: u64,
+    /// The number of the store's [`LAST_FINAL`].
+    last_final: u64,
     /// Blocks reverted since the last commit.
     reverted: u64,
     /// Since when it has been too busy to hand out jobs.
@@ -76,6 +78,7 @@ impl Coordinator {
     ) -> Result<Self> {
         let network = &operator.ctx.network;
         let own = SETTLED.get(&operator.store, ())?;
+        let last_final = check_last_final(&operator, LAST_FINAL.get(&operator.store, ())?).await?;
         let (settled, capacity) = (own.map_or(0, |block| block.number), settings.capacity(settings.slots));
         let mut engine = Engine::new(operator.store.clone(), settled, capacity, Policy::default())?;
         let start = choose_start(&operator, &mut engine, own).await?;
@@ -107,6 +110,7 @@ impl Coordinator {
             reserve: Reserve::default(),
             early: VecDeque::new(),
             highest_block: 0,
+            last_final,
             reverted: 0,
             busy_since: Instant::now(),
             busy: Duration::ZERO,
@@ -211,6 +215,12 @@ impl Coordinator {
     }
 
     fn on_update(&mut self, update: &ChainUpdate, plan: Option<Plan>) -> Result<()> {
+        if let ChainUpdate::Finalize(block) = update
+            && block.number > self.last_final
+        {
+            LAST_FINAL.put(&mut self.operator.store.clone(), (), block);
+            self.last_final = block.number;
+        }
         match (update, plan) {
             (ChainUpdate::Commit(block), Some(plan)) => self.commit(block, plan)?,
             _ => self.engine.apply(update)?,

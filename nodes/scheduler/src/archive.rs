@@ -12,6 +12,8 @@ use veilpay_protocol::{
 
 /// The block that a restart resumes after.
 pub const SETTLED: Table<(), BlockId> = Table::new(2);
+/// The newest final block that has been taken in. The store may hold results of any up to it.
+pub const LAST_FINAL: Table<(), BlockId> = Table::new(8);
 /// By block, the best-effort batches that are unfinished or not yet recorded for good.
 pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(5);
 /// The programs of the unfinished ones.

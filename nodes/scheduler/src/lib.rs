@@ -26,7 +26,9 @@ mod recording;
 mod shortcut;
 mod subscriptions;
 
-pub use archive::{Archive, CompleteBatch, Computed, Gap, Home, Listing, Place, Record, Row, SETTLED, Table};
+pub use archive::{
+    Archive, CompleteBatch, Computed, Gap, Home, LAST_FINAL, Listing, Place, Record, Row, SETTLED, Table,
+};
 pub use catch_up::{
     Accepted, CatchUp, CheckedOperands, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,
 };

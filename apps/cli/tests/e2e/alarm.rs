@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use veilpay_chain::Tx;
+use veilpay_chain::{Tag, Tx};
 use veilpay_localnet::{NodeId, Options, Registrar, Role};
 use veilpay_node::{Peer, http};
 use veilpay_protocol::{
@@ -71,4 +71,39 @@ async fn an_operator_halts_with_an_alarm_if_a_checkpoint_contradicts_its_own_res
     let log = fs::read_to_string(honest.log_file()).unwrap();
     assert_eq!(status.code(), Some(7), "{log}");
     assert!(log.contains(r#""alarm":true"#) && log.contains(&format!("checkpoint of {batch}")), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_halts_if_final_blocks_after_its_last_checkpoint_were_lost_while_it_was_down() {
+    let net = TestNet::start(Options::small()).await;
+    let (operator, calculator) = (net.plan().node(NodeId::operator(0)), Calculator::deploy(&net).await);
+    let peer = Peer::new(operator.direct_url());
+    let compute_for_good = async |value| {
+        let (block, _) = calculator.run(&[Operation::Constant(value)]).await.unwrap();
+        let ask = AskEndorsements(vec![BatchId::new(block, Tier::Covered)]);
+        eventually("it has stored the block", async || peer.call(&ask, PATIENCE).await.ok()?.pop()).await;
+    };
+    // Without a quorum, this block gets no checkpoint.
+    (1..4).for_each(|index| net.kill(NodeId::operator(index)));
+    compute_for_good(1).await;
+    let data = net.plan().node(NodeId::LEDGER).data_dir();
+    net.terminate(NodeId::LEDGER).await.unwrap();
+    let backup = fs::read(data.join("blocks.log")).unwrap();
+    net.start(NodeId::LEDGER).unwrap();
+    net.wait_ready(NodeId::LEDGER).await.unwrap();
+    compute_for_good(2).await;
+
+    net.terminate(operator.id).await.unwrap();
+    let reached = net.rpc().header(Tag::Latest).await.unwrap().number;
+    net.wipe(NodeId::LEDGER).unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::write(data.join("blocks.log"), backup).unwrap();
+    fs::write(data.join("blocks.lost"), reached.to_string()).unwrap();
+    net.start(NodeId::LEDGER).unwrap();
+    net.start(operator.id).unwrap();
+    let ended = eventually("the operator halts or serves", async || match net.exit_status(operator.id) {
+        Some(status) => Some(status.code()),
+        None => peer.get("/readyz", PATIENCE).await.ok().map(|_| None),
+    });
+    assert_eq!(ended.await, Some(7), "it serves the results of a lost block");
 }
