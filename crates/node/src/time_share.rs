@@ -103,26 +103,44 @@ impl Account {
         work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
         bytes: impl FnOnce(&Result<T, Refusal>) -> usize + Send + 'static,
     ) -> Result<T, Refusal> {
-        let (share, seat) = (&self.share, self.caller.seat());
+        let share = &self.share;
         let _place = match self.caller {
             Caller::Stranger(address) => Some(share.strangers.acquire(address).await),
             Caller::Seat(_) => None,
         };
-        let new_budget = || Queue::new(CpuBudget::new((share.allowance)(seat))).into();
-        let budget = share.budgets.lock().entry(seat).or_insert_with(new_budget).clone();
-        let mut budget = budget.lock_owned().await;
+        let mut budget = self.budget().lock_owned().await;
         budget.wait().await;
         let thread = share.threads.reserve().await;
 
-        let (name, caller) = (share.name, self.caller);
+        let account = self.clone();
         // The work goes on if the caller hangs up, so the account goes with it.
         let charged = move || {
             let (outcome, cost) = budget.charge(work, bytes);
-            metrics::counter!("veilpay_serving_microseconds_total", "calls" => name, "caller" => caller.label())
-                .increment(cost.as_micros() as u64);
+            account.count(cost);
             outcome
         };
         thread.run(charged).await.map_err(Refusal::unavailable)?
+    }
+
+    /// Charges for work that was handed to another thread, as far as it cost more than it earned.
+    pub async fn settle(&self, Deferred { cost, earned }: Deferred) {
+        let cost = cost.saturating_sub(earned);
+        if !cost.is_zero() {
+            self.budget().lock().await.settle(Deferred { cost, earned: Duration::ZERO });
+            self.count(cost);
+        }
+    }
+
+    fn budget(&self) -> Arc<Queue<CpuBudget>> {
+        let seat = self.caller.seat();
+        let new_budget = || Queue::new(CpuBudget::new((self.share.allowance)(seat))).into();
+        self.share.budgets.lock().entry(seat).or_insert_with(new_budget).clone()
+    }
+
+    fn count(&self, cost: Duration) {
+        let (calls, caller) = (self.share.name, self.caller.label());
+        metrics::counter!("veilpay_serving_microseconds_total", "calls" => calls, "caller" => caller)
+            .increment(cost.as_micros() as u64);
     }
 }
 

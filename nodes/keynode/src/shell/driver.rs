@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use metrics::{counter, histogram};
 use tokio::sync::{Notify, oneshot};
-use veilpay_node::{Deferred, thread_cpu_time};
+use veilpay_node::{Account, Deferred, thread_cpu_time};
 use veilpay_protocol::wire::MAX_ASK;
 
 /// What comes in between two polls goes out in one message.
@@ -131,6 +131,12 @@ impl<M> StreamQueue<M> {
         let take = |time_ns: &AtomicU64| Duration::from_nanos(time_ns.swap(0, Relaxed));
         Deferred { cost: take(&self.backlog.cost_ns), earned: take(&self.backlog.earned_ns) }
     }
+
+    /// Charges for the last messages too, or a caller could hang up on its debts.
+    pub async fn close_at_expense_of(&self, account: &Account) {
+        self.driver.ask("streams", |_, _| {}).await;
+        account.settle(self.room().await).await;
+    }
 }
 
 impl Backlog {
@@ -242,6 +248,23 @@ mod tests {
         let (hog, other) = (hog.room().await, other.room().await);
         assert!(hog.cost >= cost && hog.earned == Duration::from_secs(1));
         assert!(other.cost < hog.cost && other.earned.is_zero());
+    }
+
+    #[tokio::test]
+    async fn a_caller_pays_for_the_machines_time_even_if_it_hangs_up_at_once() {
+        let (driver, events) = Driver::new();
+        // It has saved 200 ms, and gains 10 in each second.
+        let share = veilpay_node::TimeShare::new("test", 1, |_| 1);
+        let account = share.account(veilpay_node::Caller::Stranger([10, 0, 0, 1].into()));
+        let stream = driver.stream_queue();
+        start(events, || {});
+        stream.push("test", 1, |_, _| {
+            burn(Duration::from_millis(800));
+            Duration::ZERO
+        });
+        stream.close_at_expense_of(&account).await;
+        let next = tokio::time::timeout(Duration::from_secs(1), account.run(|| Ok(()))).await;
+        assert!(next.is_err(), "its next message was read at once");
     }
 
     #[tokio::test]

@@ -21,6 +21,8 @@ const OPERATOR_PERCENT: u32 = 6;
 /// About twice what each costs. An honest operator's stream is thus never slowed, however much is computed.
 const EARNED_BY_A_VOTE: Duration = Duration::from_micros(2);
 const EARNED_BY_A_CIPHERTEXT: Duration = Duration::from_micros(8);
+/// With its cancellation. Credit bounds the wants, and nothing else bounds cancellations.
+const EARNED_BY_A_WANT: Duration = Duration::from_micros(20);
 /// In the machine's queue, so many bytes count as much as a vote. So the longest message fills its stream's room.
 const BYTES_PER_ITEM: usize = MAX_MESSAGE_BYTES / MAX_ASK;
 
@@ -50,11 +52,13 @@ pub async fn serve(service: Arc<Service>, account: Account, subscriber: Subscrib
                 "wants",
                 cancel.len() + add.len() + size_bytes / BYTES_PER_ITEM,
                 move |Serving { requests, .. }, _| {
+                    let earned = EARNED_BY_A_WANT * add.len() as u32;
                     cancel.into_iter().for_each(|request| requests.cancel(id, request));
                     if add.into_iter().try_for_each(|want| requests.add(id, want)).is_err() {
                         ended.cancel();
+                        return Duration::ZERO;
                     }
-                    Duration::ZERO
+                    earned
                 },
             );
             Ok(())
@@ -62,7 +66,7 @@ pub async fn serve(service: Arc<Service>, account: Account, subscriber: Subscrib
     };
     let read = async {
         while inbox.recv_metered(&account, take_in()).await.is_some() {
-            queue.room().await;
+            account.settle(queue.room().await).await;
         }
     };
     ended.run_until_cancelled(read).await;
@@ -71,6 +75,7 @@ pub async fn serve(service: Arc<Service>, account: Account, subscriber: Subscrib
         it.subscribers.remove(&id);
         it.requests.unsubscribe(id);
     });
+    queue.close_at_expense_of(&account).await;
 }
 
 /// Follows every operator's results, until the set is dropped.
