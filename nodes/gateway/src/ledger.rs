@@ -20,6 +20,7 @@ use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::wire::AskValues;
 use veilpay_protocol::{BlockId, ChainUpdate, Grantor};
 
+use crate::RequestPool;
 use crate::gateway::{Gateway, LedgerAction};
 use crate::pool::{Batch, FETCH_TIMEOUT_MS, Fetch, Screening, Verdict, Verdicts};
 
@@ -27,7 +28,12 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const FUNDS_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 /// A gateway starts this far before the finalized block, so that a payslip which waited through its restart stays one.
-const RECALLED_BLOCKS: u64 = 128;
+const FIRST_BLOCKS: u64 = 128;
+/// It then reads further back while it serves, for as long as clients' requests last.
+const RECALLED_S: u64 = 3_600;
+const RECLASS_INTERVAL: Duration = Duration::from_secs(1);
+/// A ledger that is up, and fails to give an old block this often, has pruned it.
+const RECALL_TRIES: u32 = 8;
 
 /// Returns only if the ledger breaks finality.
 pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<LedgerAction>) -> FollowError {
@@ -47,6 +53,7 @@ pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<Ledger
         fatal = apply(gateway, updates, &head) => fatal,
         never = carry_out(gateway, actions, sender, &head) => match never {},
         never = follow_funds(gateway) => match never {},
+        never = recall(gateway, start) => match never {},
     }
 }
 
@@ -54,8 +61,42 @@ async fn connect(gateway: &Gateway) -> Result<(Watcher, BlockId), RpcError> {
     let rpc = &gateway.rpc;
     let (watcher, finalized, _) =
         tokio::try_join!(Watcher::start(rpc.clone()), rpc.header(Tag::Finalized), read_funds(gateway))?;
-    let oldest = finalized.number.saturating_sub(RECALLED_BLOCKS).max(gateway.ctx.network.deployed_at);
+    let oldest = finalized.number.saturating_sub(FIRST_BLOCKS).max(gateway.ctx.network.deployed_at);
     Ok((watcher, gateway.rpc.final_header(oldest.min(finalized.number)).await?.id()))
+}
+
+/// Reads the blocks from `start` backward, and takes at most half of the time.
+async fn recall(gateway: &Gateway, start: BlockId) -> Infallible {
+    let (rpc, network) = (&gateway.rpc, &gateway.ctx.network);
+    while !gateway.ctx.is_serving() {
+        sleep(RETRY_DELAY).await;
+    }
+    let (mut hash, mut newest_s, mut failures, mut reclassed) = (start.hash, None, 0, Instant::now());
+    while failures < RECALL_TRIES {
+        let began = Instant::now();
+        let read = async {
+            rpc.decode_block(rpc.header(Tag::Hash(hash)).await?, network.contracts, Scope::All).await
+        };
+        let Ok((block, _)) = read.await else {
+            sleep(RETRY_DELAY * (1 << failures)).await;
+            failures += u32::from(rpc.header(Tag::Finalized).await.is_ok());
+            continue;
+        };
+        if !gateway.pool(|pool, _| pool.recall(&block))
+            || block.number <= network.deployed_at
+            || block.timestamp + RECALLED_S < *newest_s.get_or_insert(block.timestamp)
+        {
+            break;
+        }
+        if reclassed.elapsed() > RECLASS_INTERVAL {
+            gateway.pool(RequestPool::reclass_recalled);
+            reclassed = Instant::now();
+        }
+        (hash, failures) = (block.parent, 0);
+        sleep(began.elapsed()).await;
+    }
+    gateway.pool(RequestPool::reclass_recalled);
+    std::future::pending().await
 }
 
 async fn follow_funds(gateway: &Gateway) -> Infallible {

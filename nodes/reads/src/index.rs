@@ -105,6 +105,23 @@ impl LedgerIndex {
         }
     }
 
+    /// Learns the payslips of a final block that is older than all that it knows, and will forget them first. Returns
+    /// whether it had room for them all.
+    pub fn recall_payslips(&mut self, block: &Block) -> bool {
+        let (mut marks, grants) = (self.marks.0.lock(), &mut self.grants[1]);
+        let covered = block.programs().filter(|program| program.tier() == Tier::Covered);
+        let mark = || Mark { timestamp: block.timestamp, reads: Vec::new() };
+        let has_room =
+            covered.flat_map(|it| &it.awaited).all(|&handle| add_as_oldest(&mut marks, handle, mark()));
+        let mut of_payslips = (block.permanent_grants())
+            .filter(|grant| grant.grantor.has_quota && grant.handles.iter().any(|it| marks.contains(it)));
+        has_room
+            & of_payslips.all(|grant| {
+                let known = Grant { block: block.number, grantor: grant.grantor };
+                add_as_oldest(grants, grant_key(grant.reader, &grant.handles), known)
+            })
+    }
+
     /// Marks stay, since they allow nothing.
     pub fn revert(&mut self, block: &Block) {
         for grant in block.permanent_grants() {
@@ -208,6 +225,15 @@ fn has_quota(request: &Requested) -> bool {
 /// Grinding out two ids with one tag buys one more early read, and no more.
 fn tag(request: &Requested) -> u64 {
     request.id.0.as_chunks().0.iter().fold(0, |tag, &word| tag ^ u64::from_le_bytes(word))
+}
+
+/// Returns whether the cache has the key now. Nothing gives way to it.
+fn add_as_oldest<K: Hash + Eq + Copy, V>(cache: &mut LruCache<K, V>, key: K, value: V) -> bool {
+    if !cache.contains(&key) && cache.len() < cache.cap().get() {
+        cache.put(key, value);
+        cache.demote(&key);
+    }
+    cache.contains(&key)
 }
 
 /// It takes memory only as it fills.

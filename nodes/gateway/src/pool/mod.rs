@@ -18,6 +18,7 @@ mod hedges;
 mod lane;
 mod link;
 mod load;
+mod recall;
 mod relaying;
 mod screening;
 mod seen;
@@ -35,7 +36,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
-use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
+use veilpay_protocol::{Address, ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
 use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 
 use admission::Admission;
@@ -145,6 +146,7 @@ struct Route {
     class: Class,
     flow: Flow,
     basis: Basis,
+    reader: Address,
     /// The time by which it stands in its flow: that of its arrival, or for a payslip as much later as it was old by
     /// then. Whoever has seen a request can bring it again, and that must not hold up a new payslip.
     stands_ms: u64,

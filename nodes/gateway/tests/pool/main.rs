@@ -1,11 +1,13 @@
 //! The gateway's pool against scripted callers, key nodes and ledger, on a virtual clock.
 
 mod admission;
+mod colleagues;
 mod direct;
 mod hedging;
 mod ledger;
 mod payslips;
 mod replays;
+mod restarts;
 mod serving;
 mod shares;
 mod statements;

@@ -1,0 +1,18 @@
+# firm-share-flood: one worker, or a gateway that replayed, delayed its firm's statements and old values
+
+**State:** fixed
+
+**Found by.** The project's own documents admitted it. Tests of the gateway's pool then repeated it.
+
+**How it showed.** A colleague's request stood behind all 2,000 of one worker's, or was refused if they filled the gateway. Replays did the same once they had waited 10 s.
+
+**Cause.** A firm's flow was served in the order of arrival. A reader's allowance of 1,000 handles a second is more than a firm's turns are worth in a rush.
+
+**Fix.** A request stands a second later for each that its reader has open in that flow, beyond 16. All replays count as one reader, and not against the reader who signed them. A full gateway refuses the last in that order. The colleague now waits for under 50.
+
+A fair queue by reader inside each flow would have done the same, but every queue of the gateway and the key node would have needed a second level.
+
+**Cost.** While its own firm's flow is backed up, a reader with hundreds of open requests gets one a second, and all spare turns. So do the firm's readers who come back after losing their connections, all together.
+A bad gateway that replays at the key nodes themselves is bounded only by its credit there, as before.
+
+**Test.** The two in `nodes/gateway/tests/pool/colleagues.rs`.
