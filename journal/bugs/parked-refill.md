@@ -21,7 +21,7 @@ Two variants were worse for honest firms when everyone in `rush`, seed 43742, as
 
 **What is open.** A chain takes one slot. A sponsor that gains more than one core-second a second can lengthen it faster than that, and the covered checkpoint of every block that holds a link waits for it, with the payments of that block. docs/quotas.md promises at most Q seconds. With a bucket of 10 and a refill of 3, it was 72 s after 40 blocks in the engine, whose jobs ran a little past each second, and it grows for as long as the sponsor goes on. No payslip waits for it.
 No order of work can cure that, since the links are serial and a checkpoint covers its whole block. The executor would have to refuse such refills, or each sponsor would need checkpoints of its own. Neither was tried.
-A payslip can also wait for another sponsor's late work, while payslips alone fill the slots, and for up to 1,800 blocks. It must build on a value that the other made, or be asked for late itself and use an uncomputed constant that the other emitted first. Its own sponsor's late payslips then wait behind it. By reading, the payroll has no such value: its only constant is zero, which every firm has used since it was created.
+A payslip that needs up to 64 tasks of another sponsor's late work now takes them over at its own sponsor's pace, if that is sooner. `nor_if_that_payslip_is_asked_for_late` lost its mark. With more, it can still wait for them, while payslips alone fill the slots, and for up to 1,800 blocks. It must build on a value that the other made, or be asked for late itself and use an uncomputed constant that the other emitted first. Its own sponsor's late payslips then wait behind it. By reading, the payroll has no such value: its only constant is zero, which every firm has used since it was created.
 
 **Cost.** A marked value at the end of an honest long chain now waits for payslips. The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the first fix.
 The later two were simulated on seeds 43741 and 43742 (`--example payday`). `rush`, `outage`, `overload`, `stampede`, `deep-chains` and `hostile-tenants` keep their p99 and their longest wait in every class. In `rush-mixed` payslips do too, and the slowest sum takes 36.7 and 37.8 s, not 34.5 and 36.2.
@@ -38,7 +38,7 @@ Each operation in memory takes about 24 bytes more, and still counts as 450. Wit
 
 **Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip`, which is the first case, lost its mark. Its steps moved into helpers, and its limit is the same. In `parked_work_of_great_age_passes_payslips_only_by_its_share`, all 4,800 parked products passed without the fix. `a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip` lost its mark, and is otherwise unchanged.
 `saved_work_does_not_hold_up_a_rush_of_payslips` and `parked_work_leaves_statements_and_checkpoints_half_of_the_slots` fail without their fixes. `cheap_work_that_is_due_takes_no_saved_work_along_in_its_job` fails without the rule for jobs, and `a_firm_that_asks_late_has_a_slot_while_other_payslips_could_take_all` without that for lanes, or with a slower pace. `a_few_late_payslips_keep_their_place` fails if all late work goes to the back. `work_that_is_asked_for_in_time_does_not_gather_behind_late_work` failed on the first version.
-`a_chain_holds_up_the_checkpoint_of_a_payment_for_no_longer_than_its_sponsors_bucket_is_worth` and `nor_if_that_payslip_is_asked_for_late` show what is open, and are expected to fail.
+`a_chain_holds_up_the_checkpoint_of_a_payment_for_no_longer_than_its_sponsors_bucket_is_worth` shows what is open, and is expected to fail.
 
 **Attack.** An independent review looked for honest values that lose their rank. By reading, no payslip of the payroll can: net pay builds on the salary, the bonus and the debt, and on no sum of earlier months.
 **The fix had parked running balances,** which docs/contracts.md gives as the example of a mark. Each link took over its operand's figure, with all links that had been finished since. So a balance that was always a quarter of a second behind counted as parked after 3 s of links in all, until it had once caught up, and it waited 30 s behind later payslips. The link that would park the next one now adds up the unfinished work beneath it, within the block's allowance for walks. `a_running_balance_that_is_always_a_little_behind_stays_a_payslip` failed before that. A balance that does fall 3 s behind, or comes to that link when its sponsor has no allowance left, stays parked until its newest link is finished: otherwise one addition could free any parked work.

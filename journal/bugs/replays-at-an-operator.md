@@ -1,5 +1,5 @@
 # replays-at-an-operator: a bad gateway can have served payslips computed ahead of new ones at an operator that returns
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** An independent review of the fix of [too-few-want-a-payslip](too-few-want-a-payslip.md).
 
@@ -59,4 +59,16 @@ Lists go to all key nodes, asked or not. So a gateway can no longer arrange that
 
 **Cost.** One more list in `WantResults`, and 16 bytes for each handle that is wanted at an operator.
 
-**What is still open.** One bad key node can say that it lacks them all, and the expected failure now plays that. By reading, an honest key node that has restarted lacks them too. With one restarted in the simulator, under half stood ahead, and I did not find out why.
+**What that left.** One bad key node could say that it lacks them all. By reading, an honest key node that has restarted lacks them too. With one restarted in the simulator, under half stood ahead, and I did not find out why.
+
+## Stragglers
+
+A replay and a real reader look alike, but there need not be many of either at once.
+
+**Fix.** A demand that fewer than five key nodes lack is only that of stragglers. Its work joins the back of the payslips' line, all of it together at 6% of the slots or one, and takes every slot that payslips leave. It gets its own place back as soon as five lack it, or a payslip is built on it.
+Unlike the two earlier tries, that costs nothing to readers whom all key nodes keep waiting, as after an outage. In the simulator the new payslip takes 8 s with replays, as without.
+
+**Cost.** A payslip that has its quorum at nine or more key nodes, and still needs another, waits once more for the length of the line. If there are very many such, they get only that pace while payslips fill the slots. Five key nodes that have all restarted or are bad can still make replays a full demand, which is more than may be faulty.
+
+**Test.** `replayed_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns` now measures the wait, since an operator rightly computes replays while the new payslip waits for finality. The engine's two tests in `stragglers.rs` hold the pace.
+The wait first stayed at 16 s. That was the simulator's: its operator read no wants while lists filled a stream, where the real one lets both take turns.

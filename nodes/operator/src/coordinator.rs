@@ -175,14 +175,13 @@ impl Coordinator {
             _ = self.results.send(results);
         }
         for subscriptions in self.operator.subscriptions.iter() {
-            let demand = {
+            let (demand, of_stragglers) = {
                 let mut subscriptions = subscriptions.lock();
                 subscriptions.on_block(promoted.iter().copied());
-                subscriptions.take_demand()
+                (subscriptions.take_demand(), subscriptions.take_stragglers_demand())
             };
-            if !demand.is_empty() {
-                self.engine.demand(&demand);
-            }
+            self.engine.demand(&demand);
+            self.engine.demand_for_stragglers(&of_stragglers);
         }
     }
 

@@ -97,6 +97,8 @@ pub struct Node {
     pub if_mark_requested: Option<Priority>,
     /// A request names its last result.
     pub requested: bool,
+    /// It is put off as a [straggler's](crate::Engine::demand_for_stragglers) work.
+    pub is_for_stragglers: bool,
     pub entries: SmallVec<[Entry; 1]>,
     /// All that it still waits for.
     pub needs: Edges,
@@ -124,6 +126,7 @@ impl Node {
             if_requested: Priority::Requested,
             if_mark_requested: None,
             requested: false,
+            is_for_stragglers: false,
             entries: SmallVec::new(),
             needs: Edges::new(),
             dependents: Edges::new(),

@@ -5,7 +5,8 @@
 //!
 //! Wants are also its demand, since a direct read leaves nothing on the ledger. Some key nodes may lie, and could have
 //! any work put first. So a handle counts as demanded once more of them want it than may be bad. One of them must
-//! lack its digest, or a gateway could have served payslips put first by bringing their requests again.
+//! lack its digest, or a gateway could have served payslips put first by bringing their requests again. Unless more lack it
+//! than may be bad, it is only the demand of **stragglers**, which cannot put much ahead of other payslips.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,6 +79,10 @@ impl Waiting {
 
     fn is_demand(self, key_nodes: u32) -> bool {
         self.lacking != 0 && key_nodes_in(self.slots).count_ones() >= key_nodes
+    }
+
+    fn is_of_readers(self, key_nodes: u32) -> bool {
+        self.lacking.count_ones() >= key_nodes
     }
 }
 
@@ -154,13 +159,14 @@ impl Subscriptions {
         let lacked = add.iter().map(|handle| (handle, key_nodes_in(bit)));
         for (&handle, lacking) in stand_by.iter().map(|handle| (handle, 0)).chain(lacked) {
             let waiting = self.wanted.entry(handle).or_default();
-            let was_demand = waiting.is_demand(self.key_nodes_for_demand);
+            let enough = self.key_nodes_for_demand;
+            let strength = |it: &Waiting| (it.is_demand(enough), it.is_of_readers(enough));
+            let before = strength(waiting);
             unknown.extend((waiting.slots == 0).then_some(handle));
             subscriber.waiting += usize::from(waiting.slots & bit == 0);
             waiting.slots |= bit;
             waiting.lacking |= lacking;
-            if self.class != Class::BestEffort && !was_demand && waiting.is_demand(self.key_nodes_for_demand)
-            {
+            if self.class != Class::BestEffort && strength(waiting) > before {
                 self.new_demand.insert(handle);
             }
         }
@@ -218,9 +224,21 @@ impl Subscriptions {
             .filter(|it| !it.is_empty())
     }
 
-    /// The handles that have come to be demanded since this was last called.
+    /// The handles that have come to be demanded for readers since this was last called.
     pub fn take_demand(&mut self) -> Vec<Handle> {
-        std::mem::take(&mut self.new_demand).into_iter().collect()
+        self.take_new_demand(true)
+    }
+
+    /// The same for stragglers.
+    pub fn take_stragglers_demand(&mut self) -> Vec<Handle> {
+        self.take_new_demand(false)
+    }
+
+    fn take_new_demand(&mut self, of_readers: bool) -> Vec<Handle> {
+        let is_of_readers = |handle: &Handle| {
+            self.wanted.get(handle).is_some_and(|it| it.is_of_readers(self.key_nodes_for_demand))
+        };
+        self.new_demand.extract_if(.., |handle| is_of_readers(handle) == of_readers).collect()
     }
 
     /// Key nodes may see a block before this operator does, and a reorganization takes handles away for a moment.

@@ -34,6 +34,8 @@ mod votes;
 mod world;
 
 pub use counts::{Counted, Counts};
-pub use straggler::{Mishap, served_payslips_ahead_of_a_new_one, work_ahead_of_a_straggler};
+pub use straggler::{
+    Mishap, served_payslips_ahead_of_a_new_one, wait_of_a_new_payslip_ms, work_ahead_of_a_straggler,
+};
 pub use succession::run_with_changes;
 pub use world::run;

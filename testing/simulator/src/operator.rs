@@ -165,10 +165,8 @@ impl World {
         for subscriptions in subscriptions.iter_mut() {
             subscriptions.on_computed(&votes);
             subscriptions.on_block(promoted.iter().copied());
-            let demand = subscriptions.take_demand();
-            if !demand.is_empty() {
-                engine.demand(&demand);
-            }
+            engine.demand(&subscriptions.take_demand());
+            engine.demand_for_stragglers(&subscriptions.take_stragglers_demand());
         }
     }
 

@@ -75,6 +75,15 @@ pub fn work_ahead_of_a_straggler(seed: u64, mishap: Mishap) -> usize {
 /// many of those has it computed again when the new one is served, if a bad gateway replays them on a stream of this class?
 /// If `one_lacks`, a bad key node says that it lacks their votes.
 pub fn served_payslips_ahead_of_a_new_one(seed: u64, replays: Option<Class>, one_lacks: bool) -> usize {
+    pay_after_a_wipe(seed, replays, one_lacks).0
+}
+
+/// The same, but how long the new one waits. An operator may well compute replays while that waits for finality.
+pub fn wait_of_a_new_payslip_ms(seed: u64, replays: Option<Class>, one_lacks: bool) -> u64 {
+    pay_after_a_wipe(seed, replays, one_lacks).1
+}
+
+fn pay_after_a_wipe(seed: u64, replays: Option<Class>, one_lacks: bool) -> (usize, u64) {
     let has_room = |world: &World| {
         world.gateways.iter().all(|it| !it.is_tiny) && world.key_nodes.iter().all(|it| it.bounds.grants > 100)
     };
@@ -99,8 +108,9 @@ pub fn served_payslips_ahead_of_a_new_one(seed: u64, replays: Option<Class>, one
         subscriptions[Class::Awaited].change(stream.id, &wants).expect("the stream is open");
     }
     world.pay(Operation::Neg(base), 1);
+    let paid_ms = world.now_ms;
     world.settle("the new payslip", 30 * STEP_MS, World::still_waiting);
-    world.percent_computed(&served)
+    (world.percent_computed(&served), world.now_ms - paid_ms)
 }
 
 fn calm_world(seed: u64) -> World {

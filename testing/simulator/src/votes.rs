@@ -3,7 +3,7 @@
 use rand::Rng;
 use veilpay_keynode::CheckedVotes;
 use veilpay_protocol::stream::{Results, WantResults};
-use veilpay_protocol::{B256, Class, Digest, Handle, SignedVotes, Vote};
+use veilpay_protocol::{B256, Class, Digest, Handle, PerClass, SignedVotes, Vote};
 
 use crate::{
     counts::Counted,
@@ -53,9 +53,12 @@ impl World {
 
     /// An operator's turn on all its streams.
     pub fn serve_key_nodes(&mut self, index: usize) {
-        Class::ALL.into_iter().for_each(|class| self.publish_lists(index, class));
+        let has_listed = PerClass::new(|class| self.publish_lists(index, class));
         for mut stream in std::mem::take(&mut self.operators[index].streams) {
-            if self.take_wants(index, &mut stream).is_none() || stream.end.has_ended(&mut self.wire) {
+            let has_a_turn = has_listed[stream.class];
+            if self.take_wants(index, &mut stream, has_a_turn).is_none()
+                || stream.end.has_ended(&mut self.wire)
+            {
                 self.operators[index].subscriptions[stream.class].close(stream.id);
                 continue;
             }
@@ -71,8 +74,9 @@ impl World {
         }
     }
 
-    /// Now and then, a liar sends a list as often as a quorum has members.
-    fn publish_lists(&mut self, index: usize, class: Class) {
+    /// Now and then, a liar sends a list as often as a quorum has members. Returns whether any was sent.
+    fn publish_lists(&mut self, index: usize, class: Class) -> bool {
+        let mut has_listed = false;
         while self.operators[index].process.is_ready()
             && let Some(truth) = self.operators[index].subscriptions[class].next_list()
         {
@@ -83,12 +87,19 @@ impl World {
             for stream in self.operators[index].streams.iter().filter(|stream| stream.class == class) {
                 (0..copies).for_each(|_| stream.end.send(&mut self.wire, Results::Votes(list.clone())));
             }
+            has_listed = true;
         }
+        has_listed
     }
 
-    /// `None` if the stream must be closed.
-    fn take_wants(&mut self, index: usize, VoteStream { class, id, end }: &mut VoteStream) -> Option<()> {
-        while end.has_room()
+    /// `None` if the stream must be closed. As in the real operator, lists and replies take turns at a stream's room.
+    fn take_wants(
+        &mut self,
+        index: usize,
+        VoteStream { class, id, end }: &mut VoteStream,
+        mut has_a_turn: bool,
+    ) -> Option<()> {
+        while (std::mem::take(&mut has_a_turn) || end.has_room())
             && let Some(wants) = end.recv(&mut self.wire)
         {
             let unknown = self.operators[index].subscriptions[*class].change(*id, &wants).ok()?;

@@ -8,6 +8,7 @@ use crate::{
     Archive,
     graph::{Edges, Node, NodeId, Priority},
     plan::{MAX_TASK_STEPS, Shape, covered},
+    queue::Askers,
     shortcut::{Chain, MAX_CHAIN_LINKS, Stretch},
 };
 
@@ -24,11 +25,21 @@ impl<A: Archive> Engine<A> {
     /// Says that people wait for these handles. Those that are covered and not computed yet go ahead. Any other is passed
     /// over, so its demand must be given again with its block, or when it is [promoted](Self::take_promoted).
     pub fn demand(&mut self, handles: &[Handle]) {
+        self.demand_of(Askers::Readers, handles);
+    }
+
+    /// The same for handles whose votes so few key nodes lack that all may be bad. These may be payslips that were served
+    /// long ago, so they join the others at a pace. Give it again after their block has been taken in.
+    pub fn demand_for_stragglers(&mut self, handles: &[Handle]) {
+        self.demand_of(Askers::Stragglers, handles);
+    }
+
+    fn demand_of(&mut self, askers: Askers, handles: &[Handle]) {
         for &handle in handles {
             if let Some(early) = &mut self.early_demand
                 && self.graph.maker(handle).is_some_and(|(_, node)| node.home.number == self.head)
             {
-                early.push(handle);
+                early.extend((askers == Askers::Readers).then_some(handle));
                 continue;
             }
             let Some(id) = self.expose(handle, None) else { continue };
@@ -42,8 +53,12 @@ impl<A: Archive> Engine<A> {
                 // Shortcuts come first, so that the links which they skip are not raised.
                 self.consider_shortcut(handle);
             }
-            if let Some((id, _)) = self.graph.maker(handle).filter(|(_, node)| node.priority < priority) {
-                self.raise(id, priority);
+            match self.graph.maker(handle) {
+                Some((id, node)) if node.priority < priority => self.raise(id, priority, askers),
+                Some((id, _)) if askers == Askers::Readers && priority == Priority::Awaited => {
+                    self.queue.reclaim(&mut self.graph, id);
+                }
+                _ => {}
             }
         }
     }
@@ -62,7 +77,7 @@ impl<A: Archive> Engine<A> {
                 Priority::Awaited
             });
             if node.requested {
-                self.raise(id, priority);
+                self.raise(id, priority, Askers::Readers);
             }
         }
     }
@@ -109,17 +124,17 @@ impl<A: Archive> Engine<A> {
     /// Work that has just been paid for may lie beneath a request already, whose walk could not raise it then.
     pub(super) fn inherit_urgency(&mut self, id: NodeId) {
         if let Some(priority) = self.graph.dependents(id).map(|node| node.priority).max() {
-            self.raise(id, priority);
+            self.raise(id, priority, Askers::Readers);
         }
     }
 
     /// Raises a node and all that it needs.
-    fn raise(&mut self, id: NodeId, priority: Priority) {
+    fn raise(&mut self, id: NodeId, priority: Priority, askers: Askers) {
         let mut all = self.graph.raise_with_needs(id, priority);
         all.sort_by_cached_key(|&raised| self.graph.get(raised).map(|node| node.position));
         for &raised in &all {
             self.counters.raised += self.graph.get(raised).map_or(0, |node| node.steps.len() as u64);
-            self.queue.charge(&mut self.graph, raised);
+            self.queue.charge(&mut self.graph, raised, askers);
         }
         all.into_iter().for_each(|raised| self.queue.offer(&self.graph, raised));
     }

@@ -15,7 +15,7 @@ mod loads;
 mod pace;
 mod share;
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use smallvec::SmallVec;
 
@@ -32,6 +32,16 @@ const REPEAT_US: u64 = 200;
 /// A long total passes statements once it has waited as long as for its lane, plus this many times as long as they have.
 const LONG_TOTAL_PATIENCE: u64 = 3;
 const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
+/// In nodes. It bounds the walk that each late payslip may cause.
+const MAX_TAKEN_OVER: usize = 64;
+
+/// Who is known to wait for some work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Askers {
+    Readers,
+    /// Only so few key nodes that all may be bad.
+    Stragglers,
+}
 
 /// Where a job's operations come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,15 +140,55 @@ impl Queue {
 
     /// Counts a node that has just been given its priority toward its sponsor's load, and toward its pace.
     /// Its operands must have been counted before it.
-    pub fn charge(&mut self, graph: &mut Graph, id: NodeId) {
-        let operands_due_us = operands_due_us(graph, id);
+    pub fn charge(&mut self, graph: &mut Graph, id: NodeId, askers: Askers) {
         let Some(node) = graph.get_mut(id) else { return };
         for lane in self.lanes_of(node.priority) {
             lane.loads.charge(node.sponsor, node.work_us);
         }
-        if node.priority == Priority::Awaited {
-            self.pace.admit(node, operands_due_us);
+        match (node.priority, askers) {
+            (Priority::Awaited, Askers::Readers) => self.pace(graph, id),
+            (Priority::Awaited, Askers::Stragglers) => self.pace.admit_straggler(node),
+            _ => {}
         }
+    }
+
+    /// Readers wait for this node, so what was put off as stragglers' work in or beneath it is now like any payslip's.
+    pub fn reclaim(&mut self, graph: &mut Graph, id: NodeId) {
+        let mut all =
+            put_off_beneath(graph, id, usize::MAX, |node| node.is_for_stragglers).unwrap_or_default();
+        all.extend(graph.get(id).is_some_and(|node| node.is_for_stragglers).then_some(id));
+        for id in all {
+            let node = graph.get_mut(id).expect("it was just there");
+            (node.due_us, node.is_for_stragglers) = (node.paid_us, false);
+            self.pace(graph, id);
+            self.offer(graph, id);
+        }
+    }
+
+    fn pace(&mut self, graph: &mut Graph, id: NodeId) {
+        let mut due_us = operands_due_us(graph, id);
+        if due_us > self.pace.now_us {
+            self.reclaim(graph, id);
+            self.take_over(graph, id);
+            due_us = operands_due_us(graph, id);
+        }
+        self.pace.admit(graph.get_mut(id).expect("it was just there"), due_us);
+    }
+
+    /// A payslip need not wait at another sponsor's pace for a little work that they share. It can have it at its own.
+    fn take_over(&mut self, graph: &mut Graph, id: NodeId) -> Option<()> {
+        let (sponsor, now_us) = (graph.get(id)?.sponsor, self.pace.now_us);
+        let all = put_off_beneath(graph, id, MAX_TAKEN_OVER, |node| node.due_us > now_us)?;
+        let nodes = || all.iter().filter_map(|&id| graph.get(id));
+        nodes().find(|node| node.sponsor != sponsor)?;
+        let work_us = nodes().map(|node| node.work_us).sum();
+        let due_us = self.pace.take_over(sponsor, work_us, operands_due_us(graph, id))?;
+        for id in all {
+            let node = graph.get_mut(id)?;
+            node.due_us = if due_us > now_us { due_us.min(node.due_us) } else { node.paid_us };
+            self.offer(graph, id);
+        }
+        Some(())
     }
 
     /// An operation that is paid for again is not late. Otherwise a sponsor could emit another's constant first, and so
@@ -280,6 +330,26 @@ impl Queue {
         self.lanes.iter_mut().chain([&mut self.totals]).for_each(|lane| lane.prune(graph));
         (self.offers, self.kept) = (0, self.entries());
     }
+}
+
+/// The nodes that `id` reaches through ones that are put off, in the ledger's order. `None` if they are over `most`.
+fn put_off_beneath(
+    graph: &Graph,
+    id: NodeId,
+    most: usize,
+    is_put_off: impl Fn(&Node) -> bool,
+) -> Option<Vec<NodeId>> {
+    let (mut found, mut stack) = (BTreeSet::new(), SmallVec::<[&Node; 4]>::from_iter(graph.get(id)));
+    while let Some(node) = stack.pop() {
+        let needs = graph
+            .behind(&node.needs)
+            .filter(|&(id, need)| is_put_off(need) && found.insert((need.position, id)));
+        stack.extend(needs.map(|(_, need)| need));
+        if found.len() > most {
+            return None;
+        }
+    }
+    Some(found.into_iter().map(|(_, id)| id).collect())
 }
 
 fn operands_due_us(graph: &Graph, id: NodeId) -> u64 {

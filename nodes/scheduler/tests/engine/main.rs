@@ -9,6 +9,7 @@ mod random;
 mod reorganizations;
 mod rig;
 mod shortcuts;
+mod stragglers;
 mod subscriptions;
 mod tangles;
 mod tasks;

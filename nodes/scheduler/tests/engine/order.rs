@@ -483,9 +483,7 @@ fn a_sponsor_cannot_put_off_the_payslip_of_another_by_emitting_its_constant_firs
     pay_with_a_constant_that_another_emitted_first(false, false);
 }
 
-// Known issue: parked-refill
 #[test]
-#[should_panic(expected = "for the late work of another sponsor")]
 fn nor_if_that_payslip_is_asked_for_late() {
     pay_with_a_constant_that_another_emitted_first(false, true);
 }

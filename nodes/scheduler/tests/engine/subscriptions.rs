@@ -136,8 +136,13 @@ fn key_nodes_that_stand_by_make_a_demand_only_with_one_that_lacks_the_vote() {
     let stand_by = WantResults { stand_by: handles.into(), ..WantResults::default() };
     streams[..12].iter().for_each(|&stream| _ = subscriptions.change(stream, &stand_by).unwrap());
     let stranger = subscriptions.open(None).unwrap();
-    assert_eq!(want(&mut subscriptions, &[stranger], &handles), [handle(1)]);
-    assert_eq!(want(&mut subscriptions, &streams[..1], &[handle(3)]), [handle(3)]);
+    assert_eq!(want(&mut subscriptions, &[stranger], &handles), []);
+    assert_eq!(subscriptions.take_stragglers_demand(), [handle(1)]);
+    assert_eq!(want(&mut subscriptions, &streams[..1], &[handle(3)]), []);
+    assert_eq!(subscriptions.take_stragglers_demand(), [handle(3)]);
+    // With the fifth that lacks it, an honest one does.
+    assert_eq!(want(&mut subscriptions, &streams[1..4], &[handle(3)]), []);
+    assert_eq!(want(&mut subscriptions, &streams[4..5], &[handle(3)]), [handle(3)]);
 }
 
 #[test]
