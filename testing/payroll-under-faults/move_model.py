@@ -194,6 +194,6 @@ class AdoptedBooks(MovedBooks, TokenBooks):
             return
         self.treasury, self.payees = 0, [errand["args"].get(name, self.employer) for name in PAYEES]
         self.reserves = Counter({address: it.limit * WHOLE for address, it in self.workers.items() if it.is_employed})
-        self.unfunded = set(self.reserves)
+        self.unfunded, self.without_credit = set(self.reserves), set()
         self.funded = Counter({address: it.balance for address, it in self.workers.items()})
         self.collected = self.funded.copy()

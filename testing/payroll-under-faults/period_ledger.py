@@ -11,6 +11,7 @@ EVENTS = {
     "TermsChanged(address,bytes32,bytes32)": ["worker"],
     "CoverProved(bytes32,bytes32,uint16,uint16)": [],
     "Dismissed(address)": ["worker"],
+    "CreditEnded(address)": ["worker"],
     "DebtClosed(address)": ["worker"],
     "AdvanceSettled(address,bytes32,bytes32,bytes32)": ["worker"],
     "Paid(uint24,address,uint16,uint40,bytes32[],bytes)": ["part", "worker"],

@@ -50,6 +50,7 @@ class PeriodBooks(Books):
     released: int = 0
     payments: dict[tuple[int, str], Payment] = field(default_factory=dict)  # By run and worker.
     reversed: set[tuple[int, str]] = field(default_factory=set)
+    without_credit: set[str] = field(default_factory=set)
 
     def latest_run(self) -> int:
         return self.parts[max(self.parts)].run if self.parts else 0
@@ -74,6 +75,8 @@ class PeriodBooks(Books):
         is_repeat = verb == "advance" and self.reference(errand) in self.references
         if verb in ("advance", "limit", "dismiss") and self.has_repayment_due(address) and not is_repeat:
             return "a pay that repaid some of the debt is still due"
+        if verb == "advance" and address in self.without_credit and not is_repeat:
+            return "the worker's credit has ended"
         if verb in ("rates", "year") and len(self.parts) > self.released and args.get("year") != self.year:
             return "payments are due"
         if verb == "reverse":
@@ -118,8 +121,18 @@ class PeriodBooks(Books):
             return any(it.run == args["run"] for it in self.granted(args["reader"]).values())
         return super().shows_done(errand)
 
+    def apply_chore(self, event: Json) -> bool:
+        """A command cancels its own approval if the contract refuses a step."""
+        return event["kind"] == "ApprovalCancelled" or super().apply_chore(event)
+
     def apply(self, event: Json, errand: Json) -> Iterator[str]:
+        if event["kind"] in ("Hired", "LimitChanged"):
+            self.without_credit.discard(event["worker"])
         match event["kind"]:
+            case "CreditEnded":
+                self.without_credit.add(event["worker"])
+                if errand["verb"] != "use-token" and self.workers[event["worker"]].limit:
+                    yield "the limit is not zero"
             case "Paid":
                 yield from self.post(event, errand["args"])
             case "Reversed":
@@ -190,7 +203,7 @@ class PeriodBooks(Books):
         if verb == "payslip":
             part, slip = self.workers.get(who, Worker()).payslips.get(args["run"], (0, None))
             return slip and [slip, {"is_due": part > self.released}]
-        if verb == "headroom" and self.has_repayment_due(who):
+        if verb == "headroom" and (self.has_repayment_due(who) or who in self.without_credit):
             return NO_FIGURE
         if verb == "totals":
             parts = [it for _, it in sorted((self.parts if is_employer else self.granted(who)).items()) if it.run == run]

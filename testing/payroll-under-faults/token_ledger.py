@@ -12,6 +12,7 @@ OF_FIRM = [
     "WithdrawalRequested(address,bytes32)",
     "WithdrawalCalledOff(bytes32,bytes32)",
     "Collected(address,address,bytes32)",
+    "ReserveTrimmed(address)",
 ]
 
 
@@ -32,7 +33,7 @@ def final_events(url: str, token: str, firm: str, holders: list[str], last: int)
     for signature in OF_FIRM:
         kind = signature.partition("(")[0]
         for log, named in logs(url, firm, signature, last):
-            yield event_of(kind, log) | ({"worker": named[0]} if kind == "Collected" else {})
+            yield event_of(kind, log) | ({"worker": named[0]} if kind in ("Collected", "ReserveTrimmed") else {})
     for log, (_, to) in logs(url, token, "Wrapped(address,address,uint64)", last):
         if to == firm.lower():
             yield event_of("Funded", log)

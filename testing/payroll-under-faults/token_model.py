@@ -19,6 +19,7 @@ class TokenBooks(PeriodBooks):
     reserves: Counter[str] = field(default_factory=Counter)
     unfunded: set[str] = field(default_factory=set)  # Those whose reserves are not proved yet.
     waiting: Counter[int] = field(default_factory=Counter)  # What is set aside for each payee, by its place.
+    off_cycle: set[int] = field(default_factory=set)  # Those runs.
     funded: Counter[str] = field(default_factory=Counter)
     collected: Counter[str] = field(default_factory=Counter)
     tokens: Counter[str] = field(default_factory=Counter)
@@ -87,6 +88,10 @@ class TokenBooks(PeriodBooks):
         elif event["kind"] == "Collected":
             self.tokens[self.holder_for(event["worker"])] += self.uncollected(event["worker"])
             self.collected[event["worker"]] = self.funded[event["worker"]]
+        elif event["kind"] == "ReserveTrimmed":
+            worker = self.workers[event["worker"]]
+            may_owe = worker.drawn or self.has_repayment_due(event["worker"])
+            self.set_aside(event["worker"], max(worker.limit, worker.most_owed if may_owe else 0))
         elif event["kind"] == "Released" and len(self.parts) == self.released and self.free() >= 0:
             self.pay_out()
         else:
@@ -97,6 +102,8 @@ class TokenBooks(PeriodBooks):
         kind, args, address = event["kind"], errand["args"], event.get("worker", "")
         if kind == "Funded":
             self.treasury, self.arrived = self.treasury - args["cents"] * WHOLE, self.arrived + args["cents"] * WHOLE
+        elif kind == "Paid" and args.get("off-cycle"):
+            self.off_cycle.add(event["run"])
         elif kind == "Released":
             self.pay_out()
         elif kind == "YearStarted" and errand["verb"] == "create":
@@ -135,12 +142,19 @@ class TokenBooks(PeriodBooks):
             self.plain[who] += amount
 
     def pay_out(self) -> None:
-        due = [it for number, it in self.parts.items() if number > self.released and it.paid]
-        is_summed = any(it.paid > 1 for it in due) or sum(it.is_employed for it in self.workers.values()) < 2
+        due = {number: it for number, it in self.parts.items() if number > self.released and it.paid}
+        taxed = Counter(it.part for it in self.payments.values() if it.part in due and any(it.amounts[1:5]))
+        batches = [it for it in due.values() if it.paid > 1]
+        is_summed = max(taxed.values(), default=0) > 1 if batches else sum(it.is_employed for it in self.workers.values()) < 2
+        takes_along = not batches or any(it.run not in self.off_cycle for it in batches)
         for place, payee in enumerate(self.payees if due else []):
-            self.waiting[place] += sum(it.totals[1 + place] for it in due)
-            if is_summed or place >= 4 or payee == self.employer:
-                self.tokens[payee] += self.waiting.pop(place)
+            share = sum(it.totals[1 + place] for it in due.values())
+            if place >= 4 or payee == self.employer or (is_summed and takes_along):
+                self.tokens[payee] += share + self.waiting.pop(place, 0)
+            elif is_summed:
+                self.tokens[payee] += share
+            else:
+                self.waiting[place] += share
         if self.withdrawal:
             self.tokens[self.employer] += self.withdrawn()
             self.references[self.reference(self.withdrawal)] = self.withdrawal["args"]["cents"], 0

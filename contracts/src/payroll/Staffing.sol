@@ -26,6 +26,7 @@ abstract contract Staffing is Debts {
 
     event Hired(address indexed account, eint salary, eint limit);
     event TermsChanged(address indexed account, eint salary, eint limit);
+    event CreditEnded(address indexed account);
     event Dismissed(address indexed account);
     event DebtClosed(address indexed account);
     event ProfileChanged(address indexed account);
@@ -85,6 +86,7 @@ abstract contract Staffing is Debts {
         for (uint256 i; i < accounts.length; ++i) {
             _voidRequests(_employed(accounts[i]));
             _endedLimits[accounts[i]] = _workers[accounts[i]].limit;
+            emit CreditEnded(accounts[i]);
         }
     }
 
