@@ -15,7 +15,7 @@ use veilpay_node::{Peer, PeerError, READY_FOR};
 use veilpay_protocol::Network;
 
 use crate::{exit::Exit, network_arg::NetworkArg, output::Output};
-use ledger::{Heights, heights, highest, verify};
+use ledger::{Heights, heights, highest, runs_own_code, verify};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long a node is given to take in a block that was sealed while we watched, and to reach its peers.
@@ -43,8 +43,10 @@ struct Status {
     ledger: Option<Heights>,
     /// Each of the ledger's endpoints.
     replicas: Vec<Node>,
-    /// Whether the ledger holds this release's contracts, with the network file's committees.
+    /// Whether the ledger holds genuine contracts, with the network file's committees.
     contracts_verified: bool,
+    /// Whether they run this program's code, if the ledger says.
+    runs_own_code: Option<bool>,
     operators: Group,
     key_nodes: Group,
     gateways: Group,
@@ -167,6 +169,7 @@ async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
     let (is_sealing, is_finalizing) =
         ledger.as_ref().map_or((false, false), |ledger| (ledger.sealing, ledger.finalizing));
     let contracts_verified = verified.is_ok();
+    let runs_own_code = if contracts_verified { runs_own_code(&network).await } else { None };
     let working = is_sealing
         && is_finalizing
         && contracts_verified
@@ -179,6 +182,7 @@ async fn survey(file: &Network, wait_s: u64) -> (Status, Result<()>) {
         ledger,
         replicas,
         contracts_verified,
+        runs_own_code,
         operators,
         key_nodes,
         gateways,
@@ -297,10 +301,13 @@ impl fmt::Display for Status {
         }
         writeln!(f, " ({})", self.ledger_url)?;
         write_those_that_stand_out(f, &self.replicas)?;
+        let code = match self.runs_own_code {
+            Some(true) => "this release's code",
+            Some(false) => "another release's code (see `veilpay committee release`)",
+            None => "the ledger has not said which release's code",
+        };
         match self.contracts_verified {
-            true => {
-                writeln!(f, "contracts  verified: this release's code, with the network file's committees")?
-            }
+            true => writeln!(f, "contracts  verified: {code}, with the network file's committees")?,
             false => writeln!(f, "contracts  not verified")?,
         }
         write!(f, "operators  {}key nodes  {}gateways   {}", self.operators, self.key_nodes, self.gateways)?;

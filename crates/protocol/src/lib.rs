@@ -48,7 +48,7 @@ pub use handle::{Digest, Handle, INPUT_BOUND, Input, MAX_BOUND, MAX_LIMBS, Opera
 pub use handover::{reseatWithLostCodeCall, voucher_hash};
 pub use identity::{Identity, IdentityError, Signature};
 pub use network::{GatewayInfo, KeyNodeInfo, MAX_KEY_NODES, Network, NetworkError, OperatorInfo};
-pub use platform::{Creation, Platform, code_name};
+pub use platform::{Creation, Platform, code_name, immutables_in};
 pub use program::{Computation, Program, ProgramId, Tier};
 pub use program_code::ProgramError;
 pub use request::{

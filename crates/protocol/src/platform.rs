@@ -47,6 +47,24 @@ impl Creation {
         let code = self.immutables.iter().fold(self.runtime.to_owned(), fill);
         keccak256(hex::decode(code).expect("`derive` gives every immutable a value"))
     }
+
+    /// The immutables of `code`, if that is this contract's, as any factory may have created it.
+    pub fn immutables_in(&self, code: &[u8]) -> Option<Vec<B256>> {
+        immutables_in(self.runtime, code)
+    }
+}
+
+/// `None` unless `code` is what the `artifact` has in hex, with each immutable as its `{name}`.
+pub fn immutables_in(artifact: &str, mut code: &[u8]) -> Option<Vec<B256>> {
+    let mut immutables = Vec::new();
+    // Code and the names of immutables take turns.
+    for (at, piece) in artifact.trim().split(['{', '}']).enumerate() {
+        match at % 2 {
+            0 => code = code.strip_prefix(&hex::decode(piece).ok()?[..])?,
+            _ => immutables.push(B256::from_slice(code.split_off(..size_of::<B256>())?)),
+        }
+    }
+    code.is_empty().then_some(immutables)
 }
 
 /// Notes what one factory creates.

@@ -227,8 +227,7 @@ impl Localnet {
 
     /// Whether the contracts run this program's code, as a network does that it has made or released code for.
     pub async fn runs_own_code(&self) -> Result<bool> {
-        let factory = self.own_release().await?.unwrap_or(self.network.contracts.factory);
-        release::is_running(&self.rpc, &self.network, factory).await
+        Ok(release::runs_own_code(&self.rpc, &self.network).await?)
     }
 
     /// Has the key nodes release this program's code, and waits until it runs. It goes on from an interrupted try.

@@ -6,7 +6,7 @@
 use alloy_primitives::{Bytes, keccak256};
 use anyhow::Result;
 use serde_json::json;
-use veilpay_chain::{Rpc, Sender, Tag};
+use veilpay_chain::{Rpc, RpcError, Sender, Tag};
 use veilpay_protocol::{Address, Creation, Network, Platform, abi::Committees::Change, code_name};
 
 use crate::deployment::create_from_new_factory;
@@ -58,4 +58,19 @@ pub async fn is_running(rpc: &Rpc, network: &Network, factory: Address) -> Resul
     let Change { names, codes, .. } = change(network, factory);
     let calls: Vec<_> = names.into_iter().map(|name| Releases::codeOfCall { name }).collect();
     Ok(rpc.call_each(network.contracts.releases, &calls, Tag::Finalized).await? == codes)
+}
+
+/// Whether the final block runs this program's code, whichever factory created it.
+pub async fn runs_own_code(rpc: &Rpc, network: &Network) -> Result<bool, RpcError> {
+    let creations = creations(network, Address::ZERO);
+    for (name, part) in PARTS {
+        let entry = Releases::codeOfCall { name: code_name(name) };
+        let mut address = rpc.call(network.contracts.releases, &entry, Tag::Finalized).await?;
+        for module in creations.iter().rev().filter(|creation| creation.name == part) {
+            let code: Bytes = rpc.read_state("eth_getCode", json!(address), Tag::Finalized).await?;
+            let Some(next) = module.immutables_in(&code) else { return Ok(false) };
+            address = Address::from_word(next.first().copied().unwrap_or_default());
+        }
+    }
+    Ok(true)
 }

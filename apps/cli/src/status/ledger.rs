@@ -6,6 +6,7 @@ use futures::TryFutureExt;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, check_adoption, verify_network};
+use veilpay_localnet::release;
 use veilpay_protocol::Network;
 
 use super::{PATIENCE, POLL_INTERVAL, State};
@@ -68,6 +69,11 @@ pub async fn verify(network: &Network) -> Result<(), VerifyError> {
         }
     };
     Backoff::new().retry(2 * PATIENCE, ask).await?
+}
+
+/// `None` if the ledger does not say in time.
+pub async fn runs_own_code(network: &Network) -> Option<bool> {
+    timeout(PATIENCE, release::runs_own_code(&Rpc::new(&network.ledger).ok()?, network)).await.ok()?.ok()
 }
 
 /// Who sits now, and the change that is under way.

@@ -14,8 +14,8 @@ use alloy_sol_types::{SolCall, SolEvent};
 use anyhow::{Context, ensure};
 use revm::bytecode::opcode::{CALLCODE, DELEGATECALL, PUSH0, PUSH1, PUSH32};
 use veilpay_protocol::abi::Executor::{Granted, Revoked, allowCall, allowReadCall, revokeCall};
+use veilpay_protocol::immutables_in;
 
-use super::artifact;
 use crate::block::Block;
 use crate::evm::Mode;
 use crate::producer::open_child;
@@ -126,7 +126,7 @@ impl Kind {
         match code {
             [] => Self::Key,
             _ if never_revokes(code) => Self::NeverRevokes,
-            _ if artifact::matches(EXECUTOR_CODE, code) => Self::Executor,
+            _ if immutables_in(EXECUTOR_CODE, code).is_some() => Self::Executor,
             _ => Self::OtherContract,
         }
     }

@@ -15,9 +15,8 @@ use alloy_sol_types::SolCall;
 use revm::context::TxEnv;
 use serde::Serialize;
 use veilpay_protocol::abi::Committees::{checkQuorumCall, reseatCall};
-use veilpay_protocol::{code_name, reseatWithLostCodeCall, voucher_hash};
+use veilpay_protocol::{code_name, immutables_in, reseatWithLostCodeCall, voucher_hash};
 
-use super::artifact;
 use crate::block::Block;
 use crate::evm::{self, Execution, Failure, Mode};
 use crate::state::State;
@@ -44,7 +43,9 @@ pub fn execute(
     let is_meant = tx.data.starts_with(&reseatWithLostCodeCall::SELECTOR) && mode != Mode::Forfeit;
     let Some(&proxy) = tx.kind.to().filter(|_| is_meant) else { return Ok(None) };
     let Ok(call) = reseatWithLostCodeCall::abi_decode(&tx.data) else { return Ok(None) };
-    if state.nonce_floor()? == 0 || !artifact::matches(PROXY, &state.code(state.account(proxy)?.code_hash)?) {
+    if state.nonce_floor()? == 0
+        || immutables_in(PROXY, &state.code(state.account(proxy)?.code_hash)?).is_none()
+    {
         return Ok(None);
     }
     let digest = voucher_hash(state.chain_id(), proxy, &call.code);

@@ -3,7 +3,6 @@
 //! [`restore`] makes a folder with the copy's final blocks and [`LOST_FILE`]. The node that first starts on it fills the
 //! lost heights, and then [voids](void_the_past) whatever the lost blocks may have used up or taken back.
 
-mod artifact;
 mod grants;
 pub mod lost_code;
 pub mod nonce_floor;

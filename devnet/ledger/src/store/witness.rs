@@ -4,13 +4,15 @@
 //! would seal other blocks at heights that were final, and void nothing.
 
 use std::fs::{self, File};
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{io, thread};
 
 use alloy_primitives::keccak256;
 use anyhow::{anyhow, ensure};
-use tokio::task::spawn_blocking;
+use tokio::sync::oneshot;
 use veilpay_node::BadConfig;
 
 use super::StoreError;
@@ -19,6 +21,8 @@ use crate::certificates::IF_IT_IS_OLD;
 use crate::chain::Chain;
 use crate::state::State;
 use crate::view::View;
+
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A chain that has been restored is later than all that it gave up.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -64,8 +68,17 @@ fn path(args: &Args, view: &View) -> anyhow::Result<Option<PathBuf>> {
 
 pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
     let Some(path) = path(args, view)? else { return Ok(()) };
+    let ((sender, read), file) = (mpsc::channel(), path.clone());
+    thread::Builder::new().spawn(move || sender.send(Note::read(&file)))?;
+    let Ok(noted) = read.recv_timeout(DISK_PATIENCE) else {
+        tracing::warn!(
+            "the disk of {} does not answer, so only other nodes can show that this folder is old",
+            path.display()
+        );
+        return Ok(());
+    };
     ensure!(
-        Note::read(&path) <= Some(Note::of(view)?),
+        noted <= Some(Note::of(view)?),
         anyhow!(
             "it is an old copy: it ends at block {}, and {} shows that the chain has gone on. {IF_IT_IS_OLD}",
             view.head().number(),
@@ -83,8 +96,10 @@ pub async fn keep_witnessed(chain: Chain, args: Args) -> anyhow::Result<()> {
     drop(view);
     let Some(path) = path else { return std::future::pending().await };
     loop {
-        let file = path.clone();
-        if let Err(error) = spawn_blocking(move || note.write(&file)).await?
+        // On a thread of its own, since a stopping node waits for those of its runtime.
+        let ((sender, written), file) = (oneshot::channel(), path.clone());
+        thread::Builder::new().spawn(move || sender.send(note.write(&file)))?;
+        if let Err(error) = written.await?
             && !std::mem::replace(&mut has_warned, true)
         {
             let path = path.display();

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use alloy_primitives::{Address, U256};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use veilpay_ledger::{Args, Fate, RestoreArgs};
 
@@ -74,6 +75,26 @@ async fn a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored() 
     restore(&site, "copy", "ledger").unwrap();
     let (_ledger, client) = start(args).await;
     assert_eq!(mark(&client).await, client.nonce(Wallet(0), "latest").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_note_that_hangs_keeps_a_lone_node_neither_from_starting_nor_from_stopping() {
+    let (site, listen) = (Site::new(), free_addr());
+    let (flags, client) =
+        (["--state-dir".into(), site.path("state").display().to_string()], Client::new(listen));
+    let first = site.spawn("ledger", listen, &flags);
+    let note =
+        eventually("a note", async || Some(fs::read_dir(site.path("state")).ok()?.next()?.ok()?.path()))
+            .await;
+    drop(first);
+    fs::remove_file(&note).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(note).status().unwrap().success());
+
+    let mut second = site.spawn("ledger", listen, &flags);
+    client.ready().await;
+    client.reach("latest", client.height("latest").await + 3).await;
+    kill_process(Pid::from_child(&second.0), Signal::TERM).unwrap();
+    assert!(eventually("it ends", async || second.0.try_wait().unwrap()).await.success());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use alloy_sol_types::{SolCall, SolValue};
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use tracing::{info, warn};
 use veilpay_chain::{RpcError, Tag};
 use veilpay_protocol::abi::Committees::{
@@ -22,6 +22,8 @@ use super::vouchers;
 
 /// Those who have left sign no more, so some proofs are never finished.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// A proof that is lost must be fetched again while the ledger still has it.
+const CHECK_FILES_EVERY: Duration = Duration::from_secs(15);
 
 pub struct Handovers<'a> {
     contract: &'a Contract<'a>,
@@ -31,19 +33,18 @@ pub struct Handovers<'a> {
     /// Those that still lack signatures.
     open: BTreeMap<u32, Handover>,
     started_at: Instant,
-    /// `None` once there is nothing left to do.
-    next_look: Option<Instant>,
+    next_look: Instant,
 }
 
 impl<'a> Handovers<'a> {
     pub fn new(contract: &'a Contract<'a>) -> Self {
         let (proofs, now) = (Proofs::of(contract.ctx), Instant::now());
-        Self { contract, proofs, kept: None, open: BTreeMap::new(), started_at: now, next_look: Some(now) }
+        Self { contract, proofs, kept: None, open: BTreeMap::new(), started_at: now, next_look: now }
     }
 
-    /// A node starts again with each epoch and after a restore, so all of this is done once in a process.
+    /// A node starts again with each epoch and after a restore, so a process has either a proof to give back, or some to keep.
     pub async fn attend(&mut self) -> Result<()> {
-        if self.next_look.is_none_or(|at| Instant::now() < at) {
+        if Instant::now() < self.next_look {
             return Ok(());
         }
         let epoch = self.contract.ctx.network.key_nodes.epoch;
@@ -58,9 +59,9 @@ impl<'a> Handovers<'a> {
         if let Some((&lost, _)) = kept.iter().rfind(|(_, previous)| **previous == epoch) {
             return self.give_back(lost).await;
         }
-        self.next_look = Some(Instant::now() + LONGEST_PAUSE.min(self.started_at.elapsed() / 8));
+        self.next_look = Instant::now() + LONGEST_PAUSE.min(self.started_at.elapsed() / 8);
         if self.keep_all(epoch).await? {
-            self.next_look = None;
+            self.next_look = Instant::now() + CHECK_FILES_EVERY;
         }
         Ok(())
     }
@@ -99,6 +100,7 @@ impl<'a> Handovers<'a> {
         let mut has_all = true;
         while epoch != 0 {
             let ceremony = self.contract.ceremony(epoch, Tag::Finalized).await?;
+            ensure!(!ceremony.publicKeys.is_empty(), "the ledger lacks epoch {epoch}");
             if ceremony.previous == epoch {
                 break;
             }

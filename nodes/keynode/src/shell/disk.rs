@@ -21,6 +21,7 @@ const FINALIZED: &str = "finalized.json";
 
 pub struct Disk {
     dir: PathBuf,
+    evidence_files: Vec<PathBuf>,
     network: Network,
     /// What is shown. The file may have more: a folder that has lost its name may be another network's.
     evidence: Mutex<Vec<Evidence>>,
@@ -32,12 +33,20 @@ impl Disk {
     pub fn open(dir: &Path, network: &Network) -> Self {
         let disk = Self {
             dir: dir.into(),
+            evidence_files: vec![dir.join(EVIDENCE)],
             network: network.clone(),
             evidence: Mutex::default(),
             writing: Mutex::default(),
         };
         disk.merge(None);
         disk
+    }
+
+    /// Also keeps the evidence in `file`, since the data folder is emptied after a restore of the ledger.
+    pub fn with_a_copy_in(mut self, file: PathBuf) -> Self {
+        self.evidence_files.insert(0, file);
+        self.merge(None);
+        self
     }
 
     pub fn evidence(&self) -> Vec<Evidence> {
@@ -54,10 +63,14 @@ impl Disk {
         self.merge(exhibit.in_view_of(&self.network));
     }
 
+    fn merge(&self, mut new: Option<Evidence>) {
+        let _writing = self.writing.lock();
+        self.evidence_files.iter().for_each(|path| self.merge_into(path, new.take()));
+    }
+
     /// Nothing else has this node's evidence. So the file only gains exhibits, and is not written while it cannot be read.
-    fn merge(&self, new: Option<Evidence>) {
-        let (_writing, path) = (self.writing.lock(), self.dir.join(EVIDENCE));
-        let saved = read::<Vec<Evidence>>(&path).map(Option::unwrap_or_default);
+    fn merge_into(&self, path: &Path, new: Option<Evidence>) {
+        let saved = read::<Vec<Evidence>>(path).map(Option::unwrap_or_default);
         let in_view = |exhibit: &Evidence| exhibit.in_view_of(&self.network);
         let mut all: Vec<_> =
             saved.iter().flatten().map(|it| in_view(it).unwrap_or_else(|| it.clone())).collect();
@@ -70,7 +83,7 @@ impl Disk {
         }
         *self.evidence.lock() = all.iter().filter_map(in_view).collect();
         if saved.is_ok_and(|saved| saved != all) {
-            write(&path, &all);
+            write(path, &all);
         }
     }
 
@@ -191,6 +204,15 @@ mod tests {
         (0..20).for_each(|_| Disk::open(dir.path(), &network()).keep(exhibit(2)));
         let kept = Disk::open(dir.path(), &network()).evidence();
         assert_eq!((&kept[0], kept.len()), (&exhibit(1), 1 + Evidence::MAX_PER_OPERATOR));
+    }
+
+    #[test]
+    fn evidence_outlasts_an_emptied_data_folder() {
+        let [home, data, emptied] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let open = |data: &Path| Disk::open(data, &network()).with_a_copy_in(home.path().join("copy.json"));
+        Disk::open(data.path(), &network()).keep(exhibit(0));
+        open(data.path()).keep(exhibit(1));
+        assert_eq!(open(emptied.path()).evidence(), [0, 1].map(exhibit));
     }
 
     #[test]

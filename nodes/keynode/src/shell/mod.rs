@@ -61,7 +61,9 @@ pub async fn run(ctx: Context) -> Result<()> {
             failed = committee => failed,
         };
     };
-    let disk = Arc::new(Disk::open(&ctx.data_dir, &ctx.network));
+    let copy = format!("evidence-{}-{}.json", ctx.identity.address(), ctx.network.contracts.executor);
+    let copy = ctx.config().identity.with_file_name(copy);
+    let disk = Arc::new(Disk::open(&ctx.data_dir, &ctx.network).with_a_copy_in(copy));
     let service = Arc::new(OnceLock::new());
     let front = Front::new(ctx.clone(), index, disk.clone(), service.clone(), trouble.clone());
 

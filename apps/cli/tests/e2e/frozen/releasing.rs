@@ -68,6 +68,8 @@ async fn the_key_outlasts_a_restore_to_before_the_release_although_half_its_hold
         |id| net.plan().node(id).dir.join(format!("handovers-{}", net.network().contracts.committees));
     let has_both = |&id: &NodeId| ["2", "3"].iter().all(|epoch| proofs(id).join(epoch).exists());
     eventually("all have the proofs", async || sitting.iter().all(has_both).then_some(())).await;
+    sitting.iter().for_each(|&id| fs::remove_file(proofs(id).join("2")).unwrap());
+    eventually("all have them again", async || sitting.iter().all(has_both).then_some(())).await;
 
     let nodes: Vec<_> = net.plan().nodes().map(|node| node.id).collect();
     net.stop().await;
@@ -108,6 +110,12 @@ async fn the_key_outlasts_a_restore_to_before_the_release_although_half_its_hold
 async fn a_release_outlasts_kills_and_reorganizations_and_cancels_no_other_change() {
     let thawed = Thawed::<Expected>::of_release("4cd33282", "upgraded");
     let net = plan(&thawed, 3).start().await.unwrap();
+
+    let runs_own_code = async || {
+        let ran = veilpay(thawed.dir(), "status --json").await;
+        serde_json::from_str::<Value>(&ran.stdout).ok()?["runs_own_code"].as_bool()
+    };
+    assert!(!eventually("`status` knows the code", runs_own_code).await);
 
     // It waits for ever, since the newcomer does not register.
     let (sitting, _) = net.rpc().sitting(net.network(), Tag::Finalized).await.unwrap();
@@ -152,6 +160,6 @@ async fn a_release_outlasts_kills_and_reorganizations_and_cancels_no_other_chang
         }
     };
     tokio::join!(release, faults);
-    assert!(net.runs_own_code().await.unwrap());
+    assert!(eventually("`status` knows the code", runs_own_code).await);
     assert_all_figures_and_sequels(&thawed).await;
 }
