@@ -18,7 +18,7 @@ An answer from another block counts as a missing block, so the call is repeated,
 | Override code with the call's third parameter | Not every client has it. |
 
 **What is left.** The EVM cannot see its own block's hash. So two blocks with the same parent and the same time look alike. On Ethereum that takes a proposer who signs two blocks for a slot.
-The bundled ledger does look blocks up by their hash.
+The bundled ledger does look blocks up by their hash. It was [fixed later](call-at-a-twin-block.md).
 
 Clients still make plain calls. They release nothing, and ask only at the head, whose header comes from the same backends. They believe a denial only if it also holds in a higher block.
 

@@ -1,7 +1,8 @@
 //! Access checks that prove which block answered them.
 //!
 //! Naming a block's hash is not enough. Some clients turn the hash into a height, and answer from whichever block
-//! they have there. So each check runs inside `CallProbe`, which says what block the EVM was given.
+//! they have there. So each check runs inside `CallProbe`, which says what block the EVM was given. The EVM cannot
+//! see that block's own hash, so it takes [`AskedAt::FinalSince`] to rule out a twin with the same parent and time.
 
 use std::sync::LazyLock;
 
@@ -13,7 +14,7 @@ use veilpay_protocol::RequestId;
 use veilpay_protocol::abi::Decryption::{Read, mayReadCall, requestedAtCall};
 use veilpay_protocol::abi::Executor::Access;
 
-use crate::{Header, Rpc, RpcError, until_found};
+use crate::{Header, Rpc, RpcError, Tag, until_found};
 
 static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     hex::decode(include_str!("../../../contracts/artifacts/CallProbe.bin")).expect("the artifact is hex")
@@ -25,15 +26,36 @@ const WORD_BYTES: usize = 32;
 /// Each returns an offset, a length and a number.
 const LOOK_UPS_PER_PROBE: usize = MAX_OUTPUT_BYTES / (3 * WORD_BYTES);
 
+/// The state that a check is about.
+#[derive(Clone, Copy, Debug)]
+pub enum AskedAt<'a> {
+    /// That of this very block.
+    Block(&'a Header),
+    /// That of the answering backend's own finalized block, which must be no older than this one. It is on no fork.
+    FinalSince(&'a Header),
+}
+
+impl<'a> From<&'a Header> for AskedAt<'a> {
+    fn from(block: &'a Header) -> Self {
+        Self::Block(block)
+    }
+}
+
 impl Rpc {
-    /// What the access list says of each read, at this very block.
+    /// Whether the endpoint is known to answer a call from the very block whose hash it names, as the bundled ledger does.
+    pub async fn tells_twins_apart(&self) -> Result<bool, RpcError> {
+        let client: String = self.request("web3_clientVersion", json!([])).await?;
+        Ok(client.starts_with("veilpay-ledger/"))
+    }
+
+    /// What the access list says of each read.
     pub async fn may_read(
         &self,
         decryption: Address,
         reads: impl IntoIterator<Item = Read>,
-        block: &Header,
+        block: impl Into<AskedAt<'_>>,
     ) -> Result<Vec<Access>, RpcError> {
-        let calls = fitting_calls(reads);
+        let (calls, block) = (fitting_calls(reads), block.into());
         let answers = try_join_all(calls.chunks(1).map(|call| self.probe(decryption, call, block))).await?;
         let answers: Vec<_> = answers.into_iter().flatten().collect();
         if !answers.iter().map(Vec::len).eq(calls.iter().map(|call| call.reads.len())) {
@@ -42,13 +64,14 @@ impl Rpc {
         Ok(answers.concat())
     }
 
-    /// The block that took each request in, or zero, as of this very block.
+    /// The block that took each request in, or zero.
     pub async fn requested_at(
         &self,
         decryption: Address,
         ids: impl IntoIterator<Item = RequestId>,
-        block: &Header,
+        block: impl Into<AskedAt<'_>>,
     ) -> Result<Vec<u64>, RpcError> {
+        let block = block.into();
         let calls: Vec<_> = ids.into_iter().map(|id| requestedAtCall { id }).collect();
         let probes = calls.chunks(LOOK_UPS_PER_PROBE).map(|calls| self.probe(decryption, calls, block));
         Ok(try_join_all(probes).await?.concat())
@@ -59,15 +82,23 @@ impl Rpc {
         &self,
         to: Address,
         calls: &[C],
-        block: &Header,
+        at: AskedAt<'_>,
     ) -> Result<Vec<C::Return>, RpcError> {
         let inputs: Vec<Bytes> = calls.iter().map(|call| call.abi_encode().into()).collect();
         let data = Bytes::from([&PROBE[..], &(to, inputs).abi_encode_params()].concat());
+        let tag = if let AskedAt::Block(block) = at { block.tag() } else { Tag::Finalized };
         let outputs = until_found(|| async {
-            let findings: Bytes = self.request("eth_call", json!([{ "data": data }, block.tag()])).await?;
+            let findings: Bytes = self.request("eth_call", json!([{ "data": data }, tag])).await?;
             let (number, parent, timestamp, outputs) =
                 <(u64, B256, u64, Vec<Bytes>)>::abi_decode_params(&findings).map_err(RpcError::malformed)?;
-            let is_from_block = (number, parent, timestamp) == (block.number, block.parent, block.timestamp);
+            let is_from_block = match at {
+                AskedAt::Block(block) => {
+                    (number, parent, timestamp) == (block.number, block.parent, block.timestamp)
+                }
+                AskedAt::FinalSince(block) => {
+                    number >= block.number && self.finalized_up_to(number).await? == number
+                }
+            };
             if is_from_block { Ok(outputs) } else { Err(RpcError::Missing) }
         });
         let outputs = self.or_leave(outputs).await?;

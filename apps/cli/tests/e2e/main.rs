@@ -52,5 +52,6 @@ mod support;
 mod tally;
 mod terms;
 mod token;
+mod twins;
 mod unreadable_row;
 mod workers;

@@ -10,11 +10,11 @@ use anyhow::{Context as _, Result};
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::{debug, warn};
-use veilpay_chain::{GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
+use veilpay_chain::{AskedAt, GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
 use veilpay_node::{Context, Peer, READY_FOR};
 use veilpay_protocol::abi::Executor::Access;
 use veilpay_protocol::checkpoint::InclusionProof;
@@ -52,6 +52,8 @@ pub struct Service {
     checkers: Mutex<BTreeMap<(Caller, Class), Rpc>>,
     /// The block of the last access check, which the next is likely to name too.
     checked_at: Mutex<Option<Arc<Header>>>,
+    /// Of its endpoint.
+    tells_twins_apart: OnceCell<bool>,
     loads: PerClass<GasLimiter>,
     disk: Arc<Disk>,
 }
@@ -68,6 +70,7 @@ impl Service {
             rpc,
             checkers: Mutex::default(),
             checked_at: Mutex::default(),
+            tells_twins_apart: OnceCell::new(),
             loads: PerClass::new(|_| GasLimiter::new(LOADING_MGAS)),
             disk,
         }
@@ -186,15 +189,34 @@ impl Service {
 
     async fn check_access(&self, check: &AccessCheck) -> Result<Vec<Option<Vec<Grantor>>>, RpcError> {
         counter!("veilpay_keynode_access_checks_total").increment(check.requests().count() as u64);
+        let block = self.header_of(check.block).await?;
+        let verdicts = self.verdicts(check, AskedAt::Block(&block));
+        if *self
+            .tells_twins_apart
+            .get_or_init(async || self.rpc.tells_twins_apart().await.unwrap_or(false))
+            .await
+        {
+            return verdicts.await;
+        }
+        // All that is checked here holds for good, so it must hold at any later final block too.
+        let (verdicts, later) =
+            tokio::try_join!(verdicts, self.verdicts(check, AskedAt::FinalSince(&block)))?;
+        Ok(verdicts.into_iter().zip(later).map(|(verdict, later)| later.and(verdict)).collect())
+    }
+
+    async fn verdicts(
+        &self,
+        check: &AccessCheck,
+        at: AskedAt<'_>,
+    ) -> Result<Vec<Option<Vec<Grantor>>>, RpcError> {
         let decryption = self.ctx.network.contracts.decryption;
-        let at = self.header_of(check.block).await?;
         let own = || self.rpc.with_own_limit();
         let rpc = self.checkers.lock().entry((check.caller, check.class)).or_insert_with(own).clone();
-        let reply = rpc.may_read(decryption, check.reads(), &at).await?;
+        let reply = rpc.may_read(decryption, check.reads(), at).await?;
         let mut is_proven: Vec<bool> = reply.iter().map(|access| access.isPermanent).collect();
         let look_ups: Vec<_> = check.shared().map(|(_, id, _)| id).collect();
         if !look_ups.is_empty() {
-            let mut taken_in = rpc.requested_at(decryption, look_ups, &at).await?.into_iter();
+            let mut taken_in = rpc.requested_at(decryption, look_ups, at).await?.into_iter();
             for (place, _, block) in check.shared().filter(|&(place, ..)| place < reply.len()) {
                 // Zero stands for a request that no block holds.
                 is_proven[place] = taken_in.next() == Some(block) && block != 0 && reply[place].isPublic;
