@@ -39,4 +39,7 @@ There is no small cure. A key node cannot tell which of a liar's early votes is 
 **With lists, it was thought through again, and nothing was built.** To stop reading an operator that has no room could stall a quorum, if honest operators compute in different orders.
 Spilling batches to disk lets a liar fill that. Keeping a random sample would catch a buried vote only by chance, and would lose the guarantee for the earliest.
 
+**Keeping votes more compactly was worked out too.** A vote that is alone among junk needs its own signature and path, some 450 bytes, however it is stored. Only its signer can shorten that, and a liar will not.
+So any bound on memory leaves a liar some vote that is not kept, and only counting no such vote would close the gap, which is the try above. A buried vote never helps to decide a handle, and a liar that has one of its kept votes found wrong is named all the same.
+
 **Commits.** cfe5090, ee39b77.

@@ -21,3 +21,6 @@ Until then, limit each caller's rate at the proxy.
 **Attack.** An independent review looked for a design, and concluded that no order of service can do it. A flood can make each of its calls from a real payment on the ledger, with a false signature, and send it on a connection of its own.
 It then differs from the reader's call in nothing but whether the signature holds, and a gateway learns that only by reading the call and checking it. So in any order, the reader expects to wait for half of the calls that wait with it.
 Turns by connection, or the shortest call first, would pass the test and stop only a careless flood. Turns by signer come after the cost. What would help is something that a flood cannot copy and that is cheaper to check, which means a new protocol or a trusted proxy.
+
+**Later.** A flood of other reads no longer takes [a payslip's room in the server](overload-sheds-payslips.md), also at its own address. The wait to be read is as before.
+Serving the connection that has been read least would pass the test, but a flood that opens a connection for each call would then stand ahead of every reader who keeps one, which is worse than today.

@@ -4,10 +4,10 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{Router, body::Body, routing::any};
 use futures::{StreamExt, future::join_all, stream};
-use veilpay_chain::Tag;
+use veilpay_chain::{Sender, Tag, Tx};
 use veilpay_cipher::{MAX_BOUND, testing::ReaderWork};
 use veilpay_client::Client;
-use veilpay_localnet::Options;
+use veilpay_localnet::{NodeId, Options};
 use veilpay_node::http;
 use veilpay_payroll::{Payslips, contract::Payroll};
 use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
@@ -132,4 +132,27 @@ async fn gateways_that_stand_by_do_not_submit_what_the_first_has_sent() {
         is_telling.then_some(())
     })
     .await;
+}
+
+// Known issue: gateway-publishes-direct-reads
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the ledger shows a direct read")]
+async fn whoever_has_seen_a_direct_request_cannot_put_it_on_record() {
+    let net = TestNet::start(Options::small()).await;
+    let firm = TestFirm::found(&net).await;
+    let worker = &firm.people[0].identity;
+    let record = Payroll::workerOfCall { account: worker.address() };
+    let record = net.rpc().call(firm.employer.firm().address(), &record, Tag::Latest).await.unwrap();
+    let seen = firm.client.decrypt(worker, &[Handle(record.salary)]).request().clone();
+
+    let gateway = Sender::new(net.watcher(), net.identity(NodeId::gateway(0)).clone().into());
+    let submit = Decryption::submitCall { requests: vec![seen.to_abi()] };
+    gateway
+        .send(Tx::call(net.network().contracts.decryption, &submit))
+        .await
+        .unwrap()
+        .included()
+        .await
+        .unwrap();
+    assert!(block_of(&net, seen.request.id(net.network())).await == 0, "the ledger shows a direct read");
 }

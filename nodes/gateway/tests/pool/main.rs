@@ -3,6 +3,7 @@
 mod admission;
 mod colleagues;
 mod direct;
+mod funds;
 mod hedging;
 mod ledger;
 mod payslips;

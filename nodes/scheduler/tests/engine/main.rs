@@ -8,6 +8,7 @@ mod order;
 mod random;
 mod reorganizations;
 mod rig;
+mod rushes;
 mod shortcuts;
 mod stragglers;
 mod subscriptions;

@@ -9,7 +9,7 @@ fn requested_products(rig: &mut Rig, sponsor: u8, count: usize) -> Vec<Handle> {
     handles
 }
 
-fn payslips(rig: &mut Rig, sponsor: u8, count: usize) -> Vec<Handle> {
+pub fn payslips(rig: &mut Rig, sponsor: u8, count: usize) -> Vec<Handle> {
     let handles = requested_products(rig, sponsor, count);
     handles.iter().for_each(|&handle| rig.mark(handle));
     handles
@@ -325,7 +325,7 @@ fn a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip(
 }
 
 /// Commits a block, and hands out the work of one second.
-fn play_second(rig: &mut Rig, slots: u64) {
+pub fn play_second(rig: &mut Rig, slots: u64) {
     rig.commit();
     let mut left_us = slots * 1_000_000;
     while left_us > 0
