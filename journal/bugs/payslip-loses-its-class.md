@@ -14,4 +14,4 @@ Reading more before it serves would have made every restart slow. Asking operato
 
 **Cost.** A restarted gateway downloads up to an hour of blocks, one at a time, and rests as long as each took. A payslip is covered until its block has been reached.
 
-**Test.** The two in `nodes/gateway/tests/pool/restarts.rs`.
+**Test.** The two in `nodes/gateway/tests/pool/restarts.rs`, and on real processes `a_payslip_from_before_a_gateways_first_blocks_is_still_served_as_one`.

@@ -40,6 +40,7 @@ mod proxy;
 mod public_handles;
 mod quorums;
 mod quotas;
+mod recall;
 mod registrar;
 mod repeats;
 mod returning;
