@@ -88,6 +88,9 @@ impl Job {
                     Vec::from_iter(runs.iter().map(u32::to_string)).join(", ")
                 )
             }
+            Self::GrantEarlierRun { auditor, run } => {
+                format!("Let {auditor} read the totals of run {run}, from before the firm moved.")
+            }
             Self::GrantTaxes { authority, year, workers: some } => {
                 format!("Let {authority} read the taxes of {} for {year}.", workers(some.len()))
             }

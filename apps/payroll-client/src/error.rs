@@ -64,6 +64,10 @@ pub enum Error {
          token or a worker gets a new limit. Ask again after the next pay is released, which repays them"
     )]
     DebtsBeforeToken(usize),
+    #[error(
+        "a former key used this reference before the firm moved. If you mean that, it is done. For another, give a new reference"
+    )]
+    ReferenceOfFormerKey,
     #[error("that proposal would last over four days, so it is not as the employer's program wrote it")]
     ProposalTooLong,
     #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]

@@ -58,6 +58,11 @@ pub trait Host: Clone {
     /// made at once, and the host lets into the ledger's pool as many as suit it.
     async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError>;
 
+    /// The same from the actor's own account, for a contract that takes no signed calls.
+    async fn send_as_actor(&self, to: Address, data: Bytes) -> Result<Vec<Log>, HostError> {
+        self.send(to, data, None).await
+    }
+
     /// Signs with one of the host's keys: the wallet's, or the reader's, which takes no prompt.
     async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError>;
 

@@ -73,6 +73,13 @@ pub enum Job {
         /// Their numbers.
         runs: Vec<u32>,
     },
+    /// Approves the same for a run from before the firm moved. It is granted in the old firm, once this job is final.
+    GrantEarlierRun {
+        /// Who may read.
+        auditor: Address,
+        /// Its number there.
+        run: u32,
+    },
     /// Lets a tax authority read these workers' gross pay and taxes for a year, as they now stand.
     GrantTaxes {
         /// Who may read.

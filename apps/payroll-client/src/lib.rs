@@ -37,7 +37,7 @@ pub use cover::Claim;
 pub use dead_ends::is_keyless;
 pub use describe::Description;
 pub use due::{Due, DueRun, Waiting};
-pub use employer::{Employer, Paid, ProposalFile, Sent, StaffMember, Submitted, Work, YearLine};
+pub use employer::{Employer, Lack, Paid, ProposalFile, Sent, StaffMember, Submitted, Work, YearLine};
 pub use error::Error;
 pub use firm::{Backing, Firm, Founding};
 pub use funds::Funds;
@@ -45,7 +45,7 @@ pub use history::Posting;
 pub use host::{Host, HostError, Opened, Opening, Plaintext, TxLog};
 pub use job::{Job, PayPeriod, Payday, PaymentId, Withdrawal};
 pub use message::{Message, Network, reader_secret};
-pub use moving::{Intent, Move, Predecessor, Stage, check_cutoff};
+pub use moving::{Intent, Move, OldFirm, Predecessor, Stage, check_cutoff};
 pub use progress::Progress;
 pub use secret::Names;
 pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};
@@ -56,4 +56,4 @@ pub use veilpay_payroll_rules::{
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay},
 };
 pub use witness::{Sum, Unit};
-pub use worker::Worker;
+pub use worker::{WholeYear, Worker};

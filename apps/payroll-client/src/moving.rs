@@ -6,7 +6,9 @@
 //! The old contract cannot be locked. `markStaffCopied` ends its changes instead: whatever is final before that mark
 //! reaches the new firm, and no client calls a later change done (see [`Stage`]).
 
+mod carried;
 mod earlier;
+mod old_firm;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,19 +16,18 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::SolCall;
 use jiff::civil::Date;
 use veilpay_payroll_rules::{
-    Cents, Cutoff, EarlierPeriod, Micros,
+    Cents, Cutoff, EarlierPeriod, Micros, Rate,
     sheet::{Row, Terms},
 };
 
-pub use self::earlier::Intent;
+use self::old_firm::MEMBERS_PER_CHECK;
+pub(crate) use self::{carried::Carried, old_firm::Withheld};
+pub use self::{earlier::Intent, old_firm::OldFirm};
 use crate::{
     Employer, Error, Firm, Founding, Host, HostError, Job, NewTerms, Newcomer, PayPeriod,
     abi::{Contract, Rates, first_release::Payroll},
     bindings,
 };
-
-/// `finishMove` checks this many of the old firm's members in one call.
-const MEMBERS_PER_CHECK: usize = 1_000;
 
 /// What only the first release's own client can do, as the employer of a firm that it knows to be genuine.
 #[allow(async_fn_in_trait, reason = "a page's futures are not Send")]
@@ -156,7 +157,7 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
         // Read first, so that no limit is ended that was not copied.
         let version = self.old.view(Payroll::termsVersionCall {}).await?.to();
         let copied = self.leavers(summary.officers.employer).await?;
-        self.copy(&copied, successor).await?;
+        self.copy(&copied, successor, &report).await?;
         report("Stopping credit in the old firm");
         let version = self.stop_credit(&copied, version).await?;
         let (staff, members) = self.staff().await?;
@@ -200,16 +201,8 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
 
     /// Those who still work for the old firm, and how many it has ever hired.
     async fn staff(&self) -> Result<(Vec<Address>, usize), Error> {
-        let (mut staff, mut seen) = (Vec::new(), 0);
-        loop {
-            let (first, count) = (U256::from(seen), U256::from(MEMBERS_PER_CHECK));
-            let page = self.old.view(Payroll::membersCall { first, count }).await?;
-            staff.extend(page.iter().filter(|it| !it.salary.is_zero()).map(|it| it.account));
-            seen += page.len();
-            if page.len() < MEMBERS_PER_CHECK {
-                return Ok((staff, seen));
-            }
-        }
+        let members = OldFirm(self.old.clone()).members().await?;
+        Ok((members.iter().filter(|it| !it.salary.is_zero()).map(|it| it.account).collect(), members.len()))
     }
 
     async fn leavers(&self, employer: Address) -> Result<Vec<Leaver>, Error> {
@@ -227,7 +220,12 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
     }
 
     /// An earlier try may have copied older terms.
-    async fn copy(&self, old: &[Leaver], successor: &Employer<H>) -> Result<(), Error> {
+    async fn copy(
+        &self,
+        old: &[Leaver],
+        successor: &Employer<H>,
+        report: impl Fn(&str),
+    ) -> Result<(), Error> {
         let (firm, accounts) = (successor.firm(), Vec::from_iter(old.iter().map(|it| it.account)));
         let copied: BTreeMap<_, _> =
             firm.members().await?.iter().map(|it| (it.account, !it.salary.is_zero())).collect();
@@ -237,9 +235,21 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
         if !summary.isMoving {
             return Ok(());
         }
+        let next = Rates {
+            federal: rates.federal,
+            state: rates.state,
+            social: rates.social,
+            retirement: rates.retirement,
+        };
         let (mut hires, mut changes) = (Vec::new(), Vec::new());
         for (&Leaver { account: worker, salary, limit }, (salary_now, limit_now)) in old.iter().zip(present) {
-            let limit = limit.filter(|&it| it != limit_now.unwrap_or_default());
+            // The old firm holds no new salary or rates against a limit that the move has ended there.
+            let net = Cents(salary.0 * u64::from(next.net()) / u64::from(Rate::WHOLE.0));
+            let lowered = (limit.is_none() && limit_now > Some(net)).then_some(net);
+            lowered.inspect(|_| {
+                report(&format!("Lowering the limit of {worker} to {net}, which its salary now leaves"))
+            });
+            let limit = limit.or(lowered).filter(|&it| it != limit_now.unwrap_or_default());
             if copied.get(&worker) != Some(&true) {
                 let value = Newcomer { name: String::new(), terms: Terms { salary, limit } };
                 hires.push(Row { line: 0, worker, value });
@@ -248,12 +258,6 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
                 changes.push(Row { line: 0, worker, value });
             }
         }
-        let next = Rates {
-            federal: rates.federal,
-            state: rates.state,
-            social: rates.social,
-            retirement: rates.retirement,
-        };
         let staying = BTreeSet::from_iter(accounts);
         // After that mark, it is the move that has dismissed them.
         let is_gone = |it: &Address| !summary.isStaffCopied && copied[it] && !staying.contains(it);

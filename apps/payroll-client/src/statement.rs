@@ -144,6 +144,8 @@ pub struct Payslip {
     pub bonus_to_date: Micros,
     /// All net pay up to it, without advances.
     pub balance: Micros,
+    /// The year lacks pay from before the firm moved, which only a former key can read.
+    pub lacks_pay_before_move: bool,
     /// What the employer wrote.
     pub note: String,
 }

@@ -1,11 +1,13 @@
 //! A worker's pay, credit and keys.
 
+mod before_move;
 mod payslips;
 mod references;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use veilpay_payroll_rules::{Cents, Micros, Rate};
 
+pub use self::before_move::WholeYear;
 use crate::{
     Error, Firm, Host, HostError, Message, Posting,
     abi::{self, Contract, Contract::ContractErrors as Refusal, Credit::AdvanceRequest},
@@ -246,6 +248,9 @@ impl<H: Host> Worker<H> {
             && self.kept_secret().await?.is_none()
         {
             self.keep_secret(&now, self.derived_secret(&now).await?).await?;
+        }
+        if recovery.is_some_and(|it| !it.is_zero()) {
+            self.carry(&now).await?;
         }
         let (owner, recovery) = (now.owner, recovery.unwrap_or_default());
         let consent = self.consent_of(reader, owner).await?;

@@ -131,6 +131,10 @@ impl Host for Page {
         self.later("send", (to, data, gas)).await
     }
 
+    async fn send_as_actor(&self, to: Address, data: Bytes) -> Result<Vec<Log>, HostError> {
+        self.later("sendAsVisitor", (to, data)).await
+    }
+
     async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {
         self.later("sign", (signer, &message.typed_data)).await
     }

@@ -1,9 +1,8 @@
 //! Moving a firm of the first release, whose part `apps/web/src/first-release/moving.ts` provides.
 
 use alloy_primitives::{Address, Bytes};
-use serde_json::from_str;
 use veilpay_payroll_client::{Employer, Firm, HostError, Move, Predecessor};
-use veilpay_payroll_rules::{EarlierPeriod, Micros, retirement_of};
+use veilpay_payroll_rules::{EarlierPeriod, Micros};
 use wasm_bindgen::prelude::*;
 
 use crate::{
@@ -46,11 +45,4 @@ pub async fn finish_move(page: Page, old: String, paid_until: String, successor:
     let successor = Employer::new(Firm::open(page.clone(), successor.parse()?).await?);
     let moving = Move::check(page.clone(), &old, paid_until.parse()?).await?;
     moving.finish(&successor, |stage| page.at_once("stage", [stage])).await.map(json)?
-}
-
-/// See [`retirement_of`]. It takes a list of years, and gives one answer for each.
-#[wasm_bindgen]
-pub fn retirement_savings(years: &str, runs: &str) -> Json {
-    let (years, runs): (Vec<_>, Vec<_>) = (from_str(years)?, from_str(runs)?);
-    json(Vec::from_iter(years.into_iter().map(|year| retirement_of(year, &runs))))
 }

@@ -13,7 +13,6 @@ mod review;
 mod runs;
 mod salaries;
 mod terms;
-mod years;
 
 use std::sync::{
     Arc,
@@ -27,11 +26,8 @@ use serde::Serialize;
 use veilpay_chain::{Pending, Receipt, Revert, SendError, Sender, Tag, Tx};
 use veilpay_protocol::Identity;
 
+pub use self::runs::{PayOptions, PayPlan};
 use self::salaries::SalaryCheck;
-pub use self::{
-    runs::{PayOptions, PayPlan},
-    years::YEAR_LINES,
-};
 use crate::{
     Cents, Error, Firm, Micros, Rejection, Totals, When,
     contract::{self, AMOUNT_LIMBS, DEFAULT_BATCH, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},

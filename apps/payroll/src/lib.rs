@@ -29,7 +29,7 @@ mod worker;
 
 pub use approving::approve;
 pub use debt::Debt;
-pub use employer::{Employer, Outcome, PayOptions, PayPlan, Progress, YEAR_LINES};
+pub use employer::{Employer, Outcome, PayOptions, PayPlan, Progress};
 pub use error::{Error, Rejection};
 pub use fingerprint::FingerprintKey;
 pub use firm::Firm;

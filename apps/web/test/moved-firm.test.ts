@@ -118,3 +118,17 @@ test('after a handover the new key has the statements from before the move', asy
   await press(next, 'Open the statements')
   await see(card(next, 'Year-end statements'), '$5,100.00')
 })
+
+test('after a recovery the year to date still has the pay from before the move', async () => {
+  const spare = somebody()
+  await run('payroll fund 10000 --reference second', heir)
+  await run('payroll pay pay.csv --period 2028-02', heir)
+  const own = await visit(ann, 'worker')
+  await own.getByLabel('Recovery address').fill(spare.address)
+  expect(await act(own, 'In case you lose your key', 'Name it')).toContain('is now your')
+  await run(`recovery use ${ann.address}`, spare)
+
+  const page = await visit(spare, 'worker')
+  await press(page, 'Open payslip')
+  await see(card(page, 'Payslip'), '$10,200.00')
+})

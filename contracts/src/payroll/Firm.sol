@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Approvals} from "./Approvals.sol";
+import {Carried} from "./Carried.sol";
 import {Collecting} from "./Collecting.sol";
 import {Credit} from "./Credit.sol";
 import {Disclosures} from "./Disclosures.sol";
@@ -25,6 +26,7 @@ abstract contract Firm is
     Payments,
     Views,
     Secrets,
+    Carried,
     Credit,
     Fundings,
     Staffing,
@@ -75,7 +77,7 @@ contract FirmPayments is Payments, Reversals, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmViews is Views, Secrets, Module {
+contract FirmViews is Views, Secrets, Carried, Module {
     constructor(bytes32 next) Module(next) {}
 }
 

@@ -21,6 +21,7 @@ interface IFirstPayroll {
 
     function employer() external view returns (address);
     function year() external view returns (uint16);
+    function latestRun() external view returns (uint32);
     function termsVersion() external view returns (uint256);
     function members(uint256 first, uint256 count) external view returns (Member[] memory);
 }

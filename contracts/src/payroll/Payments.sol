@@ -5,6 +5,7 @@ import {Veil, eint} from "../Veil.sol";
 import {Reads} from "../lib/Reads.sol";
 import {Bindings} from "./Bindings.sol";
 import {Debts} from "./Debts.sol";
+import {IFirstPayroll} from "./Founding.sol";
 import {PaidDays} from "./PaidDays.sol";
 import {Posting} from "./Posting.sol";
 import {Recipes} from "./Recipe.sol";
@@ -140,6 +141,10 @@ abstract contract Payments is Posting, Debts {
             if (_isBacked()) _checkPayees();
             Run storage run = _runs[batch.run = latest[batch.isItemised] = ++_runCount];
             (run.rates, _heldAt[batch.run]) = (_rates, NOT_HELD);
+            if (label == 0 && _move.predecessor != address(0)) {
+                // A firm's numbers go on from those that it had before it moved.
+                label = uint32(uint256(IFirstPayroll(_move.predecessor).latestRun()) + batch.run);
+            }
             (run.year, run.isItemised, run.label) = (_year, batch.isItemised, label);
             (run.first, run.last, run.offCycle) = (period.first, period.last, period.offCycle);
             batch.books = _repeat(_runZero, batch.recipe.books.length);

@@ -181,6 +181,8 @@ abstract contract State {
     /// @dev How many runs the firm had when it last hired a worker.
     mapping(address account => uint24 runs) internal _hiredAfter;
     address[] internal _formerOfficers;
+    /// @dev See `Carried`.
+    mapping(address account => mapping(bool isOwn => bytes)) internal _carried;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

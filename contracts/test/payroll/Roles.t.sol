@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
+import {Carried} from "../../src/payroll/Carried.sol";
 import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
@@ -126,6 +127,13 @@ contract FirmRolesTest is BackedOffice {
                 [false, false, false, false, false]
             );
         }
+    }
+
+    function test_eachSideAloneCarriesWhatItKnewOfThePredecessor() public {
+        bytes memory call = abi.encodeCall(Carried.carryBooks, (_only(ANN), new bytes[](1)));
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, false, false, false]);
+        call = abi.encodeCall(Carried.carryOwn, (ANN, "text"));
+        _assertRow(call, State.NotTheWorker.selector, [false, false, false, true, false]);
     }
 
     function test_onlyItsOwnerActsForAWorker() public {

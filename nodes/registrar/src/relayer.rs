@@ -216,6 +216,7 @@ async fn signed_for(
         Ok(ContractCalls::setKeys(it)) => it.account,
         Ok(ContractCalls::declareKey(it)) => it.account,
         Ok(ContractCalls::keepSecret(it)) => it.account,
+        Ok(ContractCalls::carryOwn(it)) => it.account,
         Ok(ContractCalls::recover(it)) => it.account,
         Ok(ContractCalls::recoverTokens(it)) => it.account,
         Ok(ContractCalls::reissue(it)) => it.payment.account,

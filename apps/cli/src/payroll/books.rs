@@ -1,33 +1,33 @@
 //! Totals, debts, and the employer's lists.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use veilpay_payroll::{Error as HostError, Micros, Native};
-use veilpay_payroll_client::{Employer, Firm, Lines, PayPeriod, StaffMember, Totals as Books, abi::Run};
+use veilpay_payroll_client::{
+    Employer, Firm, Lack, Lines, PayPeriod, StaffMember, Totals as Books, YearLine, abi::Run,
+};
 use veilpay_protocol::Address;
 
 use super::{
-    first_release::{self, earlier},
+    first_release,
     office::Office,
     outsiders::{advise_if_denied, is_denial},
     party::AtFirm,
-    periods::{Selection, label},
+    periods::{Found, Selection, label},
     statements::{Totals, shown},
     table::Table,
 };
 use crate::output::Output;
 
 pub async fn totals(firm: &Firm<Native>, at: &AtFirm, which: &Selection, output: Output) -> Result<()> {
-    if !firm.summary().await?.predecessor.is_zero()
-        && which.among(firm.runs().await?)?.is_none()
-        && let Some((old, run)) = earlier::run(firm, &at.party, which, None, output).await?
-    {
-        return first_release::totals(&old, &at.party, run, output).await;
-    }
-    let (host, mut found) = (at.party.host().await?, which.find(firm).await?);
+    let mut found = match which.find(firm, &at.party, None).await? {
+        Found::BeforeMove(run) => {
+            return first_release::totals(&run.firm, &at.party, run.number, output).await;
+        }
+        found => found.here("totals")?,
+    };
+    let host = at.party.host().await?;
     let employer =
         (firm.summary().await?.officers.employer == host.actor()).then(|| Employer::new(firm.clone()));
     let run = label(&found.runs[0]);
@@ -119,7 +119,8 @@ impl Office<'_> {
     }
 
     pub async fn register(&self, which: &Selection) -> Result<()> {
-        let (period, funded) = (which.find(self.firm()).await?.period, self.summary.fundedRuns.to());
+        let period = which.find(self.firm(), &self.at.party, None).await?.here("register")?.period;
+        let funded = self.summary.fundedRuns.to();
         self.output.progress(format!("The register for {period}"));
         let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name).chain(["status"]));
         for it in self.employer.register(&period).await? {
@@ -140,23 +141,37 @@ impl Office<'_> {
 
     pub async fn statements(&self, year: Option<u16>) -> Result<()> {
         let year = year.unwrap_or(self.summary.year);
-        let mut before = self.years_before_move(year).await?;
-        let mut years: BTreeMap<_, _> =
-            self.employer.years(year).await?.into_iter().map(|it| (it.worker, it.lines)).collect();
-        let staff = self.employer.staff().await?.into_iter().map(|it| (it.worker, it.name));
-        let everyone: Vec<_> = staff.chain(before.keys().map(|&it| (it, String::new()))).collect();
-        let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name));
-        for (worker, name) in everyone {
-            let (own, earlier) = (years.remove(&worker), before.remove(&worker));
-            let cell = |(index, (_, amount)): (usize, (_, Micros))| match &earlier {
-                Some(earlier) => json!(earlier.get(index).map(|it| Micros(it.0 + amount.0))),
-                None => json!(amount),
-            };
-            if own.is_some() || earlier.is_some() {
-                table.push(&name, worker, shown(own.unwrap_or_default()).enumerate().map(cell));
-            }
+        let years = self.employer.years(year).await?;
+        if years.iter().any(|it| it.lacks == Some(Lack::Everything)) {
+            self.output.warn(format!(
+                "some rows are empty, since this key cannot read their pay from before the firm moved. The key that ran \
+                 it then grants the earlier pay, with `veilpay payroll grant-tax {} FILE --year {year} --payroll {}`",
+                self.host.actor(),
+                self.summary.predecessor
+            ));
         }
         self.warn_of_due_pay(year).await?;
-        self.output.result(&table)
+        show_years(years, self.output)
     }
+}
+
+pub fn show_years(years: Vec<YearLine>, output: Output) -> Result<()> {
+    if years.iter().any(|it| it.lacks == Some(Lack::Savings)) {
+        output.warn(
+            "the old firm changed its rates, so those whom it paid have only their gross and taxes. Each worker's own \
+             `veilpay payslip --year` has the rest",
+        );
+    }
+    let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name));
+    for it in years {
+        let known = match it.lacks {
+            None => usize::MAX,
+            Some(Lack::Savings) => 4,
+            Some(Lack::Everything) => 0,
+        };
+        let cells =
+            shown(it.lines).enumerate().map(|(index, (_, amount))| json!((index < known).then_some(amount)));
+        table.push(&it.name, it.worker, cells);
+    }
+    output.result(&table)
 }

@@ -104,8 +104,7 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::Change(change) => change_at(&office().await?, change).await,
         Command::New(NewCommand::Consent { next, .. }) => officers::consent(firm, at, next, output).await,
         Command::New(NewCommand::Officers { next, consents, .. }) => {
-            officers::set(firm.clone(), at, next, consents, output).await?;
-            first_release::earlier::hand_over(&firm, &at.party, output).await
+            officers::set(firm.clone(), at, next, consents, output).await
         }
         Command::New(NewCommand::Cancel { file, .. }) => office().await?.cancel(file).await,
         Command::New(NewCommand::Release { .. }) => office().await?.release().await,

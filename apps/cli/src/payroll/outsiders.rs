@@ -13,7 +13,7 @@ use super::{
     first_release::earlier,
     office::Office,
     party::AtFirm,
-    periods::{Selection, label},
+    periods::{Found, Selection, label},
     results::Done,
     revoke::nothing_revoked,
 };
@@ -99,7 +99,12 @@ impl Office<'_> {
         if which.is_empty() {
             return Err(Exit::BadInput.because("say which run, with --period, --off-cycle or --run"));
         }
-        let found = which.find(self.firm()).await?;
+        let found = match which.find(self.firm(), &self.at.party, None).await? {
+            Found::BeforeMove(earlier::Run { firm, number: Some(run) }) => {
+                return self.grant_earlier_run(auditor, &firm, run).await;
+            }
+            found => found.here("grant")?,
+        };
         let done = format!("{auditor} may read the totals for {}.", found.period);
         self.change(&Job::GrantAuditor { auditor, runs: found.numbers() }, done).await
     }

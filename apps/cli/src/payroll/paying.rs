@@ -102,7 +102,7 @@ impl Office<'_> {
     /// The same words always mean the same payment, so that no repeat takes back its correction.
     pub async fn reverse(&self, worker: Address, which: &Selection, number: usize, note: &str) -> Result<()> {
         self.host.wait_for_earlier().await?;
-        let found = which.find(self.firm()).await?;
+        let found = which.find(self.firm(), &self.at.party, None).await?.here("reversal")?;
         let (payments, period) = (found.payments_to(self.firm(), worker, which.run).await?, found.period);
         if which.is_empty() {
             // The latest period may have been another when these words were first given.

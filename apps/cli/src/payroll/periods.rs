@@ -6,7 +6,7 @@ use veilpay_payroll::{Native, Period, PeriodName};
 use veilpay_payroll_client::{Firm, PayPeriod, PaymentId, abi::Run};
 use veilpay_protocol::Address;
 
-use super::failures::needs_move;
+use super::{failures::needs_move, first_release::earlier, party::Party};
 use crate::exit::Exit;
 
 #[derive(Args)]
@@ -29,6 +29,27 @@ pub struct Selection {
     /// Its number
     #[arg(long)]
     pub run: Option<u32>,
+}
+
+/// Where a payday is. A firm that has moved has some in its old contract.
+pub enum Found {
+    Here(Runs),
+    BeforeMove(earlier::Run),
+    Nowhere,
+}
+
+impl Found {
+    /// For what the old contract cannot do. `what` completes "there is no".
+    pub fn here(self, what: &str) -> Result<Runs> {
+        match self {
+            Self::Here(runs) => Ok(runs),
+            Self::BeforeMove(run) => Err(Exit::Refused.because(format!(
+                "there is no {what} of a run from before the firm moved. Earlier runs are at {}",
+                run.firm.address()
+            ))),
+            Self::Nowhere => Err(Exit::Refused.because("nobody was paid in that run")),
+        }
+    }
 }
 
 /// The contract keeps a run for each kind of payment, and begins another after each funding.
@@ -79,17 +100,25 @@ impl Selection {
         if self.period.is_some() || self.off_cycle.is_some() { Err(needs_move()) } else { Ok(self.run) }
     }
 
-    pub async fn find(&self, firm: &Firm<Native>) -> Result<Runs> {
-        if let Some(found) = self.among(firm.runs().await?)? {
-            return Ok(found);
+    /// With a worker, only those runs from before a move count that paid it.
+    pub async fn find(&self, firm: &Firm<Native>, party: &Party, worker: Option<Address>) -> Result<Found> {
+        let Some(here) = self.among(firm.runs().await?)? else {
+            return Ok(earlier::run(firm, party, self, worker)
+                .await?
+                .map_or(Found::Nowhere, Found::BeforeMove));
+        };
+        match self.run {
+            // Release 0.2.0 began the numbers anew at a move.
+            Some(run) if firm.had_run_before_move(run).await? => Err(Exit::BadInput.because(format!(
+                "run {run} could be {} or one from before the firm moved; give --period, or --payroll {} for that one",
+                here.period,
+                firm.summary().await?.predecessor
+            ))),
+            _ => Ok(Found::Here(here)),
         }
-        Err(Exit::Refused.because(match firm.summary().await?.predecessor {
-            Address::ZERO => "nobody was paid in that run".into(),
-            old => format!("nobody was paid in that run since the firm moved. Earlier runs are at {old}"),
-        }))
     }
 
-    pub fn among(&self, mut runs: Vec<(u32, Run)>) -> Result<Option<Runs>> {
+    fn among(&self, mut runs: Vec<(u32, Run)>) -> Result<Option<Runs>> {
         let period = match self.run {
             Some(label) => period_labelled(&runs, label)?,
             None => runs.iter().map(|(_, run)| PayPeriod::of(run)).rfind(|it| {
@@ -140,7 +169,12 @@ pub async fn to_pay(
     }
     let begun = rest_of.or(run).map(|label| period_labelled(&runs, label)).transpose()?.flatten();
     match (dates.map(|dates| PayPeriod { dates, off_cycle }), begun) {
-        (Some(period), None) => Ok(period),
+        (Some(period), None) => match run {
+            Some(run) if firm.had_run_before_move(run).await? && is_after_move(firm, period).await? => {
+                Err(refuse(format!("run {run} was paid before the firm moved. A new period needs a new run")))
+            }
+            _ => Ok(period),
+        },
         (Some(period), Some(begun)) if period.is_same(&begun) => Ok(period),
         (None, Some(begun)) if off_cycle.is_none_or(|_| off_cycle == begun.off_cycle) => Ok(begun),
         (_, Some(begun)) => Err(refuse(format!("that run pays for {begun}. A new period needs a new run"))),
@@ -148,4 +182,9 @@ pub async fn to_pay(
             Err(refuse("new pay must say which days it is for, so give `--period`, such as 2027-01".into()))
         }
     }
+}
+
+/// The contract refuses any other, with the better reason.
+async fn is_after_move(firm: &Firm<Native>, period: PayPeriod) -> Result<bool> {
+    Ok(period.off_cycle.is_some() || PayPeriod::day(period.dates.first)? >= firm.summary().await?.firstDay)
 }

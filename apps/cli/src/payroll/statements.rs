@@ -59,7 +59,7 @@ impl Payslip {
             bonus_to_date: slip.bonus_to_date,
             balance: slip.balance,
             note: slip.note,
-            lacks_pay_before_move: false,
+            lacks_pay_before_move: slip.lacks_pay_before_move,
         }
     }
 }

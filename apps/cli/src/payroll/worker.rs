@@ -5,17 +5,14 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use veilpay_payroll::{Cents, Micros, Native, When};
-use veilpay_payroll_client::{Error, Firm, Intent, Worker};
+use veilpay_payroll_client::{Error, Firm, WholeYear, Worker};
 use veilpay_protocol::{Address, Handle};
 
 use super::{
     failures::needs_move,
-    first_release::{
-        self,
-        earlier::{self, Part},
-    },
+    first_release::{self, earlier},
     party::{AtFirm, ReferenceArg},
-    periods::{Selection, label},
+    periods::{Found, Selection, label},
     results::{Collected, Credit, Done, name_employer},
     statements::{Payslip, Year},
 };
@@ -165,39 +162,36 @@ async fn open_payslip(
     {
         return match year {
             Some(_) => open_old_payslip(old, args, output).await,
-            None => earlier::payslip(firm, &who.at.party, account, which, output).await,
+            None => {
+                let run = earlier::run(firm, &who.at.party, which, Some(account)).await?;
+                earlier::payslip(run, &who.at.party, account, output).await
+            }
         };
     }
     let worker = worker?;
-    let before_move = |year| earlier::year(firm, &who.at.party, worker.account(), year);
     if let &Some(year) = year {
         let has_due = async || firm.payments_due(worker.account(), year).await.map(|it| !it.is_empty());
         let was_due = has_due().await?;
-        let earlier = before_move(year).await?;
-        let amounts = match (worker.year(year).await, earlier) {
-            (Err(Error::NoPayment(_)), Part::Known(earlier, _)) => earlier,
-            (Err(Error::NoPayment(account)), Part::Unreadable) => {
-                return Err(Error::Unreadable(account).into());
-            }
-            (own, _) => own? + earlier.known().0,
-        };
-        let lacks_pay_before_move = earlier == Part::Unreadable;
+        let WholeYear { lines: amounts, lacks_pay_before_move } = worker.whole_year(year).await?;
         return output.result_at(
             employer_of(firm).await?,
             &Year { year, is_due: was_due || has_due().await?, amounts, lacks_pay_before_move },
         );
     }
 
-    let posting = match which.is_empty() {
-        true => worker.postings(1).await?.pop(),
-        false => {
-            let runs = which.among(firm.runs().await?)?.map(|it| it.numbers()).unwrap_or_default();
-            worker.latest_in(&runs).await?
-        }
+    let (party, account) = (&who.at.party, worker.account());
+    let (posting, earlier) = match which.is_empty() {
+        true => match worker.postings(1).await?.pop() {
+            None => (None, earlier::run(firm, party, which, Some(account)).await?),
+            latest => (latest, None),
+        },
+        false => match which.find(firm, party, Some(account)).await? {
+            Found::Here(runs) => (worker.latest_in(&runs.numbers()).await?, None),
+            Found::BeforeMove(run) => (None, Some(run)),
+            Found::Nowhere => (None, None),
+        },
     };
-    let Some(posting) = posting else {
-        return earlier::payslip(firm, &who.at.party, worker.account(), which, output).await;
-    };
+    let Some(posting) = posting else { return earlier::payslip(earlier, party, account, output).await };
     output.progress("Asking the key nodes");
     // On a busy payday the net pay is served ahead of the other amounts.
     let show_net = async {
@@ -216,17 +210,7 @@ async fn open_payslip(
         failed = show_net => return failed,
         slip = worker.payslip(&posting) => slip?,
     };
-    let part = before_move(slip.year).await?;
-    let (earlier, earlier_bonuses) = part.known();
-    output.result_at(
-        employer_of(firm).await?,
-        &Payslip {
-            lacks_pay_before_move: part == Part::Unreadable,
-            year_to_date: slip.to_date + earlier,
-            bonus_to_date: Micros(slip.bonus_to_date.0 + earlier_bonuses.0),
-            ..Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip)
-        },
-    )
+    output.result_at(employer_of(firm).await?, &Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip))
 }
 
 pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {
@@ -253,11 +237,8 @@ async fn draw(
         "The key nodes check that the amount fits, without seeing it. If you interrupt, run this again",
     );
     host.wait_for_earlier().await?;
-    let (account, reference) = (worker.account(), &reference.reference);
-    // Without a reference it is a new advance, since a pay has repaid all of the old firm's.
-    let was_drawn = !reference.is_empty()
-        && account == who.at.party.identity()?.address()
-        && firm.was_done_before_move(account, Intent { action: "advance", amount, reference }).await?;
+    let reference = &reference.reference;
+    let was_drawn = worker.drew_before_move(amount, reference).await?;
     let when = if !was_drawn && worker.advance(amount, reference).await? { When::Now } else { When::Before };
     let headroom = match worker.headroom().await {
         // The credit has ended since, which does not undo the advance.

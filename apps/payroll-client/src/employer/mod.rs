@@ -6,6 +6,7 @@
 
 mod adoption;
 mod batching;
+mod before_move;
 mod books;
 mod checks;
 mod covers;
@@ -36,8 +37,12 @@ use veilpay_payroll_rules::sheet::{Row, SheetError};
 
 pub(crate) use self::keyring::Keyring;
 pub use self::{
-    paying::Paid, proposals::ProposalFile, register::StaffMember, submitting::Submitted, work::Work,
-    years::YearLine,
+    paying::Paid,
+    proposals::ProposalFile,
+    register::StaffMember,
+    submitting::Submitted,
+    work::Work,
+    years::{Lack, YearLine},
 };
 use crate::{
     Error, Firm, Founding, Host, HostError, Intent, Job, Message, Names, Prepared, Progress, Proposal,
@@ -234,6 +239,9 @@ impl<H: Host> Employer<H> {
             // Days may have passed, and pay does not void a proposal.
             self.check_withdrawal(withdrawal).await?;
         }
+        if matches!(job, Job::Officers { employer, .. } if *employer != officers.employer) {
+            self.carry().await?;
+        }
         let signature = self.firm.host.sign(officers.employer, &self.message(&prepared.proposal)).await?;
         if let Job::Pay(payday) = job {
             self.cover_debts(payday, prepared, None).await?;
@@ -286,7 +294,7 @@ impl<H: Host> Employer<H> {
             &Job::Deposit { cents: amount, ref reference, is_whole } => {
                 let intent =
                     Intent { action: if is_whole { "restart" } else { "deposit" }, amount, reference };
-                Ok(Vec::from_iter(self.firm.was_booked_before_move(intent).await?.then(Bytes::new)))
+                Ok(Vec::from_iter(self.was_booked_before_move(intent).await?.then(Bytes::new)))
             }
             Job::GrantAuditor { runs, .. } => self.carries_of_runs(runs).await,
             Job::GrantTaxes { year, workers, .. } => self.carries_of_years(*year, workers).await,

@@ -89,7 +89,10 @@ impl<H: Host> Employer<H> {
         workers: &[Address],
         evidence: &[Bytes],
     ) -> Result<Vec<Step>, Error> {
-        let earlier = self.firm.approval_of_earlier_grant(authority, year, workers).await?;
+        let earlier = match self.firm.paid_before_move(year, workers).await? {
+            nobody if nobody.is_empty() => None,
+            paid => self.firm.approval_of_earlier_grant(authority, (year, paid)).await?,
+        };
         let workers = &self.firm.not_only_before_move(year, workers).await?;
         let authority = self.outsider(authority).await?;
         let step = |(account, carries)| {

@@ -102,6 +102,9 @@ impl<H: Host> Employer<H> {
             Job::Pay(payday) => self.pay_steps(payday, on).await,
             Job::Reverse { worker, payment, note } => self.reversal_steps(*worker, *payment, note, on).await,
             Job::GrantAuditor { auditor, runs } => self.audit_steps(*auditor, runs, &on.evidence).await,
+            &Job::GrantEarlierRun { auditor, run } => {
+                Ok(Vec::from_iter(self.firm.approval_of_earlier_grant(auditor, run).await?))
+            }
             Job::GrantTaxes { authority, year, workers } => {
                 self.tax_steps(*authority, *year, workers, &on.evidence).await
             }

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256};
 use serde::Serialize;
 
 use super::Employer;
-use crate::{Error, Host, Lines, abi::Contract, bindings, firm::in_parallel};
+use crate::{Error, Host, Lines, abi::Contract, bindings, firm::in_parallel, moving::Withheld};
 
 /// A weekly worker's sums take 1.5 million gas to work out.
 const WORKERS_PER_CALL: usize = 8;
@@ -16,6 +16,30 @@ pub struct YearLine {
     pub worker: Address,
     pub name: String,
     pub lines: Lines,
+    pub lacks: Option<Lack>,
+}
+
+/// What a year's lines lack of the pay from before the firm moved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lack {
+    /// Only the gross and the three taxes are whole, since the rates leave the retirement savings open.
+    Savings,
+    /// All of it, which only a former key can read.
+    Everything,
+}
+
+impl YearLine {
+    pub(crate) fn empty(worker: Address) -> Self {
+        Self { worker, name: String::new(), lines: Lines::default(), lacks: None }
+    }
+
+    pub(crate) fn with_earlier(self, sums: Option<Withheld>) -> Self {
+        let Some(mut sums) = sums else { return Self { lacks: Some(Lack::Everything), ..self } };
+        let lacks = (sums.len() < 5).then_some(Lack::Savings);
+        sums.resize(5, 0);
+        Self { lines: self.lines + Lines::before_repayment(&sums, &[]), lacks, ..self }
+    }
 }
 
 /// The two lists of `showYear`.
@@ -30,7 +54,7 @@ impl<H: Host> Employer<H> {
         let (staff, reader) = (self.staff().await?, self.reader().await?);
         let lists = self.year_lists(year, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
         let paid = staff.into_iter().zip(lists).filter_map(|(member, lists)| Some((member, lists?)));
-        in_parallel(paid.map(async |(member, YearLists { sums, extras })| {
+        let own = in_parallel(paid.map(async |(member, YearLists { sums, extras })| {
             let sums = self.firm.open_list(reader, &sums).await?;
             let extras = if bindings::is_start(extras[0]) {
                 Vec::new()
@@ -41,9 +65,10 @@ impl<H: Host> Employer<H> {
                 worker: member.worker,
                 name: member.name,
                 lines: Lines::before_repayment(&sums[..5], &extras),
+                lacks: None,
             })
-        }))
-        .await
+        }));
+        self.with_years_before_move(year, own.await?).await
     }
 
     /// The present reader has been granted them. `None` for a worker who was not paid in that year.

@@ -9,6 +9,7 @@ use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
 use veilpay_payroll_rules::Cents;
 
+use super::{Carried, OldFirm};
 use crate::{
     Error, Firm, Host, Message, PayPeriod, Step,
     abi::{
@@ -52,7 +53,11 @@ impl Intent<'_> {
 impl<H: Host> Firm<H> {
     /// Whether the predecessor did this for `account`, whose key the host must have. Fails if its reference went to
     /// another amount, or if it has none, since a second equal amount may then be meant.
-    pub async fn was_done_before_move(&self, account: Address, intent: Intent<'_>) -> Result<bool, Error> {
+    pub(crate) async fn was_done_before_move(
+        &self,
+        account: Address,
+        intent: Intent<'_>,
+    ) -> Result<bool, Error> {
         let Some(old) = self.predecessor().await? else { return Ok(false) };
         let [of_reference, of_amount] = intent.messages(self.host.network().chain_id, old.address);
         let first = self.host.sign(account, &of_reference).await?;
@@ -72,22 +77,33 @@ impl<H: Host> Firm<H> {
         Ok(block != 0)
     }
 
-    /// The same for a change of the treasury. Only the key that ran the predecessor can derive its references.
-    pub(crate) async fn was_booked_before_move(&self, intent: Intent<'_>) -> Result<bool, Error> {
-        let Some(old) = self.predecessor().await? else { return Ok(false) };
-        let employer = old.view(Payroll::employerCall {}).await?;
-        Ok(employer == self.summary().await?.officers.employer
-            && self.was_done_before_move(employer, intent).await?)
+    /// Fails if a former key used this reference in the predecessor. Only that key could tell for which amount.
+    pub(crate) async fn refuse_former_reference(
+        &self,
+        carried: &Carried,
+        intent: Intent<'_>,
+    ) -> Result<(), Error> {
+        let signature = carried.signatures.get(intent.action).filter(|_| !intent.reference.is_empty());
+        let Some((signature, old)) = signature.zip(self.predecessor().await?) else { return Ok(()) };
+        match old
+            .view(Payroll::doneAtCall {
+                account: carried.signer,
+                idempotencyKey: intent.key([signature; 2].map(|it| &it[..])),
+            })
+            .await
+        {
+            Err(Error::Refused(Refusal::ReferenceUsed(_))) => Err(Error::ReferenceOfFormerKey),
+            unused => unused.map(drop),
+        }
     }
 
     /// Those of these workers whom the predecessor paid in a year, each by the address that it was hired as.
     pub async fn paid_before_move(&self, year: u16, workers: &[Address]) -> Result<Vec<Address>, Error> {
-        let Some(old) = self.predecessor().await? else { return Ok(Vec::new()) };
-        let accounts = self.resolve(workers).await?;
-        let calls =
-            Vec::from_iter(accounts.iter().map(|&account| Payroll::taxesOfCall { account, year_: year }));
-        let sums = old.view_each(calls.into_iter()).await?;
-        Ok(accounts.into_iter().zip(sums).filter(|(_, sums)| !sums[0].is_zero()).map(|(it, _)| it).collect())
+        let Some(old) = self.old_firm().await? else { return Ok(Vec::new()) };
+        let mut accounts = self.resolve(workers).await?;
+        let paid = old.sums_of(year, &accounts).await?;
+        accounts.retain(|it| paid.contains_key(it));
+        Ok(accounts)
     }
 
     /// These workers, but for those whose whole year lies in the predecessor.
@@ -114,21 +130,14 @@ impl<H: Host> Firm<H> {
     /// read, followed by the hash of what is to be granted. The employer grants it once that step is final.
     pub(crate) async fn approval_of_earlier_grant(
         &self,
-        authority: Address,
-        year: u16,
-        workers: &[Address],
+        outsider: Address,
+        grant: impl SolValue,
     ) -> Result<Option<Step>, Error> {
         if self.summary().await?.officers.approver.is_zero() {
             return Ok(None);
         }
-        let (earlier, read) = (
-            self.paid_before_move(year, workers).await?,
-            Contract::revocationsOfCall { outsider: authority },
-        );
-        if earlier.is_empty() {
-            return Ok(None);
-        }
-        let grant = keccak256((self.view(read.clone()).await?, year, earlier).abi_encode());
+        let read = Contract::revocationsOfCall { outsider };
+        let grant = keccak256([self.view(read.clone()).await?.abi_encode(), grant.abi_encode()].concat());
         Ok(Some(Step { calls: vec![[&read.abi_encode(), grant.as_slice()].concat().into()], gas: None }))
     }
 
@@ -155,6 +164,16 @@ impl<H: Host> Firm<H> {
         let Some(old) = self.predecessor().await? else { return Ok(vec![false; accounts.len()]) };
         let calls = Vec::from_iter(accounts.iter().map(|&account| Payroll::workerOfCall { account }));
         Ok(old.view_each(calls.into_iter()).await?.iter().map(|it| !it.salary.is_zero()).collect())
+    }
+
+    pub(crate) async fn old_firm(&self) -> Result<Option<OldFirm<H>>, Error> {
+        Ok(self.predecessor().await?.map(OldFirm))
+    }
+
+    /// Whether the predecessor has a run with this number.
+    pub async fn had_run_before_move(&self, run: u32) -> Result<bool, Error> {
+        let Some(old) = self.predecessor().await? else { return Ok(false) };
+        Ok(old.view(Payroll::runOfCall { run }).await?.workersPaid != 0)
     }
 
     /// Only for calls of [`Payroll`].

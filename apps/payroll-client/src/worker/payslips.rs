@@ -74,7 +74,7 @@ impl<H: Host> Worker<H> {
             }
         };
         let ((own, sums), profile) = futures::try_join!(figures, firm.profile(worker.reader, self.account))?;
-        Ok(Payslip {
+        let slip = Payslip {
             note: profile.as_ref().and_then(|(secret, _)| secret.unseal(&posting.note)).unwrap_or_default(),
             names: profile.map(|(_, names)| names).unwrap_or_default(),
             period: PayPeriod::of(&run),
@@ -86,7 +86,9 @@ impl<H: Host> Worker<H> {
             to_date: sums.lines,
             bonus_to_date: sums.bonus,
             balance: sums.balance,
-        })
+            lacks_pay_before_move: false,
+        };
+        if summary.predecessor.is_zero() { Ok(slip) } else { self.with_pay_before_move(slip).await }
     }
 
     /// The sums of a whole year as they now stand, whichever keys its payslips went to. If those are former keys,

@@ -7,6 +7,7 @@ use alloy_sol_types::SolEvent;
 use futures::{StreamExt, TryStreamExt, stream};
 use veilpay_chain::{RpcError, Tag};
 
+use super::terms::RECORDS_PER_QUERY;
 use crate::{
     Error, Firm,
     contract::{self, Payroll},
@@ -29,6 +30,31 @@ impl Firm {
             }
         }
         Ok(readers)
+    }
+
+    /// Those of these workers whose year `reader` holds no copy of.
+    pub async fn undisclosed(
+        &self,
+        reader: Address,
+        year: u16,
+        workers: &[Address],
+    ) -> Result<Vec<Address>, Error> {
+        if !self.discloses_to(reader).await? {
+            return Ok(workers.to_vec());
+        }
+        let revoked_at = self.revoked_at(reader).await?;
+        let call = |worker| Payroll::taxesDisclosedAtCall { authority: reader, worker, year };
+        let mut blocks = Vec::new();
+        for some in workers.chunks(RECORDS_PER_QUERY) {
+            let calls = Vec::from_iter(some.iter().copied().map(call));
+            blocks.extend(self.rpc().call_each(self.address(), &calls, Tag::Finalized).await?);
+        }
+        Ok(workers
+            .iter()
+            .zip(blocks)
+            .filter(|(_, block)| block.saturating_to::<u64>() <= revoked_at)
+            .map(|(&it, _)| it)
+            .collect())
     }
 
     /// Whether `reader` holds any grant, in the final state.

@@ -89,6 +89,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
   const { executor, decryption, appRegistry, releases } = network.contracts
   const from = sender?.account.address ?? (isRelayed ? ANYONE : visitor.address)
   const errand: Errand = { stop: AbortSignal.any([stop ?? [], signal ?? []].flat()), stepsLeft: 0 }
+  let walletsTurn: Promise<unknown> = Promise.resolve()
 
   function accountOf(address: Address) {
     const account = [reader, wallet.account].find((it) => it && isAddressEqual(it.address, address))
@@ -98,7 +99,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
   async function sendByWallet({ to, data, gas }: Transaction) {
     errand.stop.throwIfAborted()
     // A wallet would not pass on the contract's reason.
-    await estimate(ledger, { from, to, data })
+    await estimate(ledger, { from: visitor.address, to, data })
     const send = () => wallet.sendTransaction({ to, data, gas, dataSuffix: uniqueSuffix() })
     return finalReceipt(visitor, await sent(visitor, send))
   }
@@ -189,6 +190,14 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       // A receipt gives no reason. If the call is not refused now, it lacked gas.
       await view(to, [data], from)
       throw new Reverted('0x')
+    },
+    async sendAsVisitor(to: Address, data: Hex) {
+      // A wallet takes one request at a time.
+      const turn = walletsTurn.then(() => sendByWallet({ to, data }))
+      walletsTurn = turn
+      const receipt = await turn
+      if (receipt.status !== 'success') throw new Reverted('0x')
+      return receipt.logs
     },
     async sign(signer: Address, message: TypedDataDefinition | string) {
       errand.stop.throwIfAborted()

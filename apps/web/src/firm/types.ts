@@ -80,7 +80,11 @@ export type Totals = {
 }
 export type WorkerLines = { worker: Address; name: string; lines: Lines }
 /** Somebody who was paid before a move has only the gross and the taxes. */
-export type YearLine = Omit<WorkerLines, 'lines'> & { lines: Partial<Lines> & TaxLines }
+export type YearLine = Omit<WorkerLines, 'lines'> & {
+  lines: Partial<Lines> & TaxLines
+  /** Of the pay from before the firm moved. */
+  lacks?: 'savings' | 'everything' | null
+}
 export type RegisterLine = WorkerLines & PaymentId
 export type TaxLines = Pick<Lines, 'gross' | 'federal' | 'state' | 'social'>
 export type Taxes = TaxLines & { outdated_by: number | null; is_due: boolean }
@@ -116,6 +120,7 @@ export type Payslip = {
   lines: Lines
   bonus: string
   to_date: Lines
+  lacks_pay_before_move: boolean
   note: string
 }
 
@@ -181,7 +186,7 @@ export type OfEmployer = {
   treasury: [null, { treasury: string; set_aside: string; withdrawing: string | null }]
   totals: [number, Totals]
   register: [PayPeriod, RegisterLine[]]
-  years: [number, WorkerLines[]]
+  years: [number, YearLine[]]
   outsiders: [null, Address[]]
   release: [Due, null]
   show_withdrawal: [null, null]

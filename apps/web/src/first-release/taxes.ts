@@ -2,22 +2,12 @@
 
 import { getNewestBlock, type Handle, readNewest } from '@veilpay/sdk'
 import { type Address, isAddressEqual } from 'viem'
-import { retirement_savings } from '../../wasm/module.js'
-import { exactDollars, microsOf } from '../format.ts'
 import { payrollAbi } from '../payroll/abi.ts'
-import {
-  AMOUNT_NAMES,
-  finalized,
-  included,
-  isSet,
-  numberRuns,
-  payrollOf,
-} from '../payroll/contract.ts'
+import { finalized, included, isSet, payrollOf } from '../payroll/contract.ts'
 import { logsIn } from '../payroll/logs.ts'
-import { loadRules } from '../payroll/rules.ts'
 import type { Session } from '../session.ts'
 import { COPY_LIMB } from '../ui/vault.ts'
-import { RUNS_LISTED, readMembers } from './firm.ts'
+import { readMembers } from './firm.ts'
 
 const WORKERS_PER_CALL = 32
 /** So many fit Ethereum's cap on a transaction's gas. */
@@ -73,61 +63,6 @@ async function prepare(session: Session, year: number, everyone: Paid[], signal:
     receipts.push(await included(session, () => write.prepareTaxes([year, workersOf(paid)])))
   }
   await Promise.all(receipts.map((it) => finalized(session, it)))
-}
-
-/** A gross with its four withholdings, for each set of rates that a year may have been paid at. Only the employer can tell more than one. */
-async function openShares(session: Session, year: number, signal: AbortSignal) {
-  const { read } = payrollOf(session)
-  const [lastAtOldRates, rates, present, lastOfOldYear, [numbers, records]] = await readNewest(
-    session.ledger,
-    'finalized',
-    (at) =>
-      Promise.all([
-        read.lastRunAtOldRates(at),
-        read.rates(at),
-        read.year(at),
-        read.lastRunOfOldYear(at),
-        read.recentRuns([RUNS_LISTED], at),
-      ]),
-  )
-  if (lastAtOldRates === 0) return [[10_000, ...rates].map(BigInt)]
-  if (!isEmployer(session) || numbers.length >= RUNS_LISTED) return []
-  // Only another program can have paid out of order, and a run's number then says nothing of its year.
-  const isInOrder = numbers.every((run, i) => run > (numbers[i + 1] ?? 0))
-  const grants = numberRuns(numbers, records)
-    .filter(({ run }) => !isInOrder || run > lastOfOldYear === (year === present))
-    .map(({ totals, treasury }) => [...AMOUNT_NAMES.map((name) => totals[name]), treasury])
-  const handles = grants.flatMap((list) => list.slice(0, 5))
-  return inBatches(await session.wallet.decrypt({ handles, grants, signal }), 5)
-}
-
-/** Any key but the employer's has only the sums that it was granted as a tax authority. */
-async function openSums(session: Session, year: number, paid: Paid[], signal: AbortSignal) {
-  const byWorker = (some: Paid[], values: bigint[]) =>
-    new Map(some.map(({ worker }, i) => [worker, values.slice(4 * i, 4 * i + 4)]))
-  if (isEmployer(session)) {
-    await prepare(session, year, paid, signal)
-    return byWorker(paid, await session.wallet.decrypt(readingOf(paid, signal)))
-  }
-  const copies: Paid[] = []
-  for (const [worker, block] of await grantsOf(session, session.address, year, workersOf(paid)))
-    copies.push({ worker, sums: await findCopy(session, worker, year, block) })
-  const reading = { ...readingOf(copies, signal), grants: [], expected: COPY_LIMB }
-  return byWorker(copies, copies.length > 0 ? await session.wallet.decrypt(reading) : [])
-}
-
-/** For everyone who was paid in that year: the gross, the three taxes and the retirement savings, as far as this key can tell. */
-export async function openYears(session: Session, year: number, signal: AbortSignal) {
-  const paid = await paidIn(session, year)
-  if (paid.length === 0) return []
-  const sums = await openSums(session, year, paid, signal)
-  const shares = await openShares(session, year, signal)
-  const asJson = (lists: bigint[][]) => JSON.stringify(lists.map((it) => it.map(exactDollars)))
-  await loadRules()
-  const lists = [...sums.values()]
-  const savings: (string | null)[] = JSON.parse(retirement_savings(asJson(lists), asJson(shares)))
-  for (const [i, dollars] of savings.entries()) if (dollars) lists[i]?.push(microsOf(dollars))
-  return paid.map(({ worker }) => ({ worker, micros: sums.get(worker) ?? [] }))
 }
 
 /** Those of these workers whose year `reader` holds a copy of, each with the block of that grant. */

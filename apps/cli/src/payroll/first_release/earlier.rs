@@ -1,37 +1,22 @@
-//! What a firm that has moved still keeps in its firm of the first release. No other file joins the two.
+//! The runs, debts and grants that a firm which has moved still keeps in its firm of the first release.
 //!
-//! The old contract knows only the keys that it knew before the move. Whatever another key cannot read there is said
-//! to be missing, and is never taken for nothing.
-
-use std::collections::BTreeMap;
+//! They take the old contract's own client. Years and references are joined in the shared one.
 
 use anyhow::{Context, Result};
-use serde_json::json;
-use veilpay_payroll::{self as old, Micros, Native, Taxes};
-use veilpay_payroll_client::{Error, Firm, Host, Lines, PayPeriod};
+use veilpay_payroll::{self as old, Native, Taxes};
+use veilpay_payroll_client::{Error, Firm, Job, PayPeriod};
 use veilpay_protocol::Address;
 
 use crate::{
     exit::Exit,
     output::Output,
-    payroll::{office::Office, party::Party, periods::Selection, statements::shown, table::Table},
+    payroll::{office::Office, party::Party, periods::Selection, results::Done},
 };
 
-/// What a worker got in a year before the move.
-#[derive(Clone, Copy, PartialEq)]
-#[allow(clippy::large_enum_variant, reason = "a command has one")]
-pub enum Part {
-    /// With the bonuses in it.
-    Known(Lines, Micros),
-    Absent,
-    /// Only a former key can read it.
-    Unreadable,
-}
-
-impl Part {
-    pub fn known(self) -> (Lines, Micros) {
-        if let Self::Known(lines, bonuses) = self { (lines, bonuses) } else { Default::default() }
-    }
+/// A run from before the move. Its number is `None` for the latest.
+pub struct Run {
+    pub firm: old::Firm,
+    pub number: Option<u32>,
 }
 
 /// The old firm, if there is one. Any contract can be named as a predecessor, and this checks that it is genuine.
@@ -42,29 +27,16 @@ async fn old_firm(firm: &Firm<Native>, party: &Party) -> Result<Option<old::Firm
     }
 }
 
-pub async fn year(firm: &Firm<Native>, party: &Party, account: Address, year: u16) -> Result<Part> {
-    if firm.paid_before_move(year, &[account]).await?.is_empty() {
-        return Ok(Part::Absent);
-    }
-    if account != party.identity()?.address() {
-        return Ok(Part::Unreadable);
-    }
-    let predecessor = firm.summary().await?.predecessor;
-    let (lines, bonuses) = super::worker::year(party, predecessor, year).await?;
-    Ok(Part::Known(lines, bonuses))
-}
-
-/// The old firm and the run there that `which` means, for a selection that the new firm does not have. The run is
-/// `None` for the latest. With a worker, only the runs that paid it count.
+/// The run of the old firm that `which` could mean. With a worker, only the runs that paid it count.
 pub async fn run(
     firm: &Firm<Native>,
     party: &Party,
     which: &Selection,
     worker: Option<Address>,
-    output: Output,
-) -> Result<Option<(old::Firm, Option<u32>)>> {
+) -> Result<Option<Run>> {
     let Some(old) = old_firm(firm, party).await? else { return Ok(None) };
     let run = match (which.of_first_release(), which.ordinary_days()) {
+        (Ok(Some(run)), _) if !firm.had_run_before_move(run).await? => return Ok(None),
         (Ok(run), _) => run,
         (_, Some(days)) if PayPeriod::day(days.first)? < firm.summary().await?.firstDay => {
             match old.runs_for(days, worker).await?[..] {
@@ -80,23 +52,18 @@ pub async fn run(
         }
         _ => return Ok(None),
     };
-    output.progress(format!("Looking in the firm that this one moved from, {}", old.address()));
-    Ok(Some((old, run)))
+    Ok(Some(Run { firm: old, number: run }))
 }
 
 /// Shows a payslip that the new firm does not have.
-pub async fn payslip(
-    firm: &Firm<Native>,
-    party: &Party,
-    account: Address,
-    which: &Selection,
-    output: Output,
-) -> Result<()> {
-    match run(firm, party, which, Some(account), output).await? {
-        Some((old, run)) if account == party.identity()?.address() => {
-            super::worker::payslip(party, old.address(), run, output).await
+pub async fn payslip(run: Option<Run>, party: &Party, account: Address, output: Output) -> Result<()> {
+    match run {
+        Some(Run { firm, number }) if account == party.identity()?.address() => {
+            super::worker::payslip(party, firm.address(), number, output).await
         }
-        Some((old, run)) if old.has_paid(account, run).await? => Err(Error::Unreadable(account).into()),
+        Some(Run { firm, number }) if firm.has_paid(account, number).await? => {
+            Err(Error::Unreadable(account).into())
+        }
         _ => Err(old::Error::NoPayslip(account).into()),
     }
 }
@@ -111,44 +78,6 @@ pub async fn former_employer(
         Some(old) if old.has_hired(account).await? => Some(old.address()),
         _ => None,
     })
-}
-
-/// `veilpay payroll statements` at the old address, for the key that ran it.
-pub async fn statements(old: &old::Firm, party: &Party, year: u16, output: Output) -> Result<()> {
-    let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name));
-    for (worker, lines) in years(old, party, year, output).await? {
-        table.push("", worker, shown(Lines::default()).enumerate().map(|(index, _)| json!(lines.get(index))));
-    }
-    output.result(&table)
-}
-
-/// The lines of a statement for everyone whom the old firm paid in a year. Each list ends where this key can tell no more.
-async fn years(
-    old: &old::Firm,
-    party: &Party,
-    year: u16,
-    output: Output,
-) -> Result<BTreeMap<Address, Vec<Micros>>> {
-    let mut years = old.years(party.identity()?, year).await?;
-    if years.values().any(Vec::is_empty) {
-        output.warn(format!(
-            "some rows are empty, since this key cannot read their pay from before the firm moved. {}",
-            how_to_grant(old, party.identity()?.address(), year)
-        ));
-    } else if years.values().any(|it| it.len() < old::YEAR_LINES) {
-        output.warn(
-            "the old firm changed its rates, so those whom it paid have only their gross and taxes. Each \
-                 worker's own `veilpay payslip --year` has the rest",
-        );
-    }
-    for lines in years.values_mut() {
-        if let [gross, federal, state, social, retirement] = lines[..] {
-            let net = Micros(gross.0 - federal.0 - state.0 - social.0 - retirement.0);
-            let all = Lines { gross, federal, state, social, retirement, net, ..Lines::default() };
-            *lines = shown(all).map(|(_, amount)| amount).collect();
-        }
-    }
-    Ok(years)
 }
 
 /// This authority's copy of what a worker got in a year before the move. `None` if it got nothing.
@@ -167,31 +96,6 @@ pub async fn taxes(
     }
 }
 
-/// For the key that ran the old firm, once it has handed the new one over. It gives the new employer copies of every
-/// worker's years, which is all that the old contract can give another key.
-pub async fn hand_over(firm: &Firm<Native>, party: &Party, output: Output) -> Result<()> {
-    let (own, officers) = (party.identity()?, firm.summary().await?.officers);
-    let old = old_firm(firm, party).await?;
-    let Some(old) = old.filter(|it| it.employer() == own.address() && it.employer() != officers.employer)
-    else {
-        return Ok(());
-    };
-    let is_wallet =
-        !party.host().await?.codes(&[officers.employer]).await.map_err(Error::from)?[0].is_empty();
-    let heir = if is_wallet { officers.reader } else { officers.employer };
-    if old.has_hired(heir).await? {
-        output.warn(format!(
-            "{heir} worked for the old firm, which grants nothing to its staff. For the years before the move, run \
-             `veilpay payroll statements --payroll {}` with this key",
-            old.address()
-        ));
-    } else if heir != own.address() {
-        output.progress(format!("Letting {heir} read the workers' years from before the firm moved"));
-        old::Employer::new(old, own)?.grant_all_years(heir).await?;
-    }
-    Ok(())
-}
-
 impl Office<'_> {
     pub(super) async fn old_firm(&self) -> Result<Option<old::Firm>> {
         old_firm(self.firm(), &self.at.party).await
@@ -202,9 +106,22 @@ impl Office<'_> {
         Ok(old::Employer::new(old.clone(), self.at.party.identity()?).ok())
     }
 
-    pub async fn years_before_move(&self, year: u16) -> Result<BTreeMap<Address, Vec<Micros>>> {
-        let Some(old) = self.old_firm().await? else { return Ok(BTreeMap::new()) };
-        years(&old, &self.at.party, year, self.output).await
+    pub async fn grant_earlier_run(&self, auditor: Address, old: &old::Firm, run: u32) -> Result<()> {
+        let job = Job::GrantEarlierRun { auditor, run };
+        if self.is_approver() {
+            return self.apply(&job).await.map(drop);
+        }
+        let employer = self.as_employer_of(old)?.ok_or_else(|| {
+            Exit::Refused.because(format!(
+                "that run is from before the firm moved. The key of {} grants it, with `veilpay payroll grant-auditor \
+                 {auditor} --run {run} --payroll {}`",
+                old.employer(),
+                old.address()
+            ))
+        })?;
+        self.apply(&job).await?;
+        employer.grant_auditor(auditor, run).await?;
+        self.output.result(&Done::new(format!("{auditor} may read the totals of run {run}.")))
     }
 
     /// Only once the new firm's part of the grant is final, since that is what an approver signs.

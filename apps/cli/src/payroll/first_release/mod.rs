@@ -12,11 +12,12 @@ use veilpay_client::Error as ClientError;
 use veilpay_payroll::{
     Employer, Error, Firm, Founding, PayOptions, Progress, Rate, When, contract::batch_within, sheet::Layout,
 };
-use veilpay_payroll_client::{Error as FirmError, Host};
+use veilpay_payroll_client::{Error as FirmError, Host, OldFirm};
 use veilpay_protocol::{Address, Identity};
 
 use self::moving::Guard;
 use super::{
+    books::show_years,
     command::{Change, Command, NewCommand, OldPayArgs, TermArgs, YearArg},
     failures::needs_move,
     founding::introduce,
@@ -55,7 +56,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::New(NewCommand::Statements { year, at, .. }) => {
             let employer = at.employer().await?;
-            earlier::statements(employer.firm(), &at.party, year.at(employer.firm()).await?, output).await
+            let old = OldFirm::at(at.party.host().await?.clone(), at.payroll);
+            show_years(old.years(year.at(employer.firm()).await?).await?, output)
         }
         Command::New(_) => Err(needs_move()),
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),

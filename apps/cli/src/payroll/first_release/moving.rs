@@ -133,7 +133,7 @@ impl Guard {
                 Effect::TermsOrTreasury
             }
             &Command::Change(Change::Dismiss { worker, .. }) => Effect::Dismissal(worker),
-            Command::Change(Change::GrantTax { .. }) => {
+            Command::Change(Change::GrantTax { .. } | Change::GrantAuditor { .. }) => {
                 if let Stage::Moved(to) = stage(at).await? {
                     refuse_unapproved_grant(at, to).await?;
                 }

@@ -147,12 +147,36 @@ async fn a_moved_firm_knows_those_who_left_before_the_move() {
     desk.boss("register --period 2027-01").await.failed(4, "Earlier runs are at");
     assert_eq!(desk.boss("hire staff.csv --rehire").await.json()["now"], 1);
 
+    desk.write("more.csv", format!("address,bonus\n{ann},500\n{bob},0\n"));
+    desk.boss("pay more.csv --period 2027-02 --run 1 --yes").await.failed(3, "A new period needs a new run");
+    desk.boss("pay more.csv --period 2027-02 --hold --yes").await.succeeded();
+    for (run, gross) in [(1, "8100.00"), (2, "8500.00")] {
+        assert_eq!(desk.boss(&format!("totals --run {run}")).await.json()["amounts"]["gross"], gross);
+    }
+    assert_eq!(desk.run("ann", "payslip --run 1").await.json()["amounts"]["gross"], "5100.00");
+
     // The old firm can grant nothing to one of its own workers, which must not stop a handover to her.
     desk.boss(&desk.appoint("ann", format!("--employer {ann}")).await).await.succeeded();
     let statements = desk.boss_at(&old, "statements").await.json();
     let mut nets: Vec<_> = statements.as_array().unwrap().iter().map(|it| it["net"].as_str()).collect();
     nets.sort();
     assert_eq!(nets, [Some("1800.00"), Some("3060.00")]);
+    assert_shows(
+        &desk.run("ann", "payroll statements").await.json(),
+        &[("/0/net", "6360.00"), ("/1/net", "3600.00")],
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limit_that_no_longer_fits_when_a_move_goes_on_is_lowered() {
+    let (mut desk, [_, bob]) = Desk::of_first_release(10_000).await;
+    desk.run("ann", "advance 100").await.succeeded();
+    desk.boss("move --paid-until 2026-12-31").await.failed(4, "1 of the staff owe");
+    desk.boss(&format!("salary {bob} 1500")).await.succeeded();
+    desk.boss("rates --federal 30 --state 5 --social 10 --retirement 5").await.succeeded();
+    desk.pay_old(1, "2027-01").await;
+    desk.move_on("2027-01-31").await;
+    assert_shows(&desk.boss("staff").await.json(), &[("/0/limit", "1000.00"), ("/1/limit", "750.00")]);
 }
 
 /// An old firm whose second clerk gives a command just before the move's calls there, the first or the second time.
@@ -221,6 +245,7 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
     desk.pay_old(1, "2027-12").await;
     desk.boss("year 2028").await.succeeded();
     desk.boss("rates --federal 20 --state 5 --social 10 --retirement 6").await.succeeded();
+    desk.run("ann", "advance 100 --reference rent").await.succeeded();
     desk.pay_old(2, "2028-01").await;
     let old = desk.move_on("2028-01-31").await;
 
@@ -237,10 +262,17 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
 
     desk.run("ann", &format!("recovery set {spare}")).await.succeeded();
     desk.run("spare", &format!("recovery use {ann}")).await.succeeded();
-    desk.run("spare", "payslip --year 2027").await.failed(1, "former key");
+    assert_eq!(desk.run("spare", "payslip --year 2027").await.json()["amounts"]["net"], "3060.00");
+    desk.run("spare", "payslip --period 2027-12").await.failed(1, "former key");
+    desk.run("spare", "advance 100 --reference rent").await.failed(3, "a former key used this reference");
     desk.write("spare.csv", format!("address,bonus\n{spare},0\n"));
     desk.boss("pay spare.csv --period 2028-02 --yes").await.succeeded();
-    assert_eq!(desk.run("spare", "payslip --year 2028").await.json()["lacks_pay_before_move"], true);
+    let year = desk.run("spare", "payslip --year 2028").await.json();
+    assert_shows(
+        &year,
+        &[("/amounts/gross", "10100.00"), ("/amounts/repaid", "100.00"), ("/amounts/net", "5859.00")],
+    );
+    assert_eq!(desk.run("spare", "payslip").await.json()["year_to_date"], year["amounts"]);
     desk.boss(&format!("grant-tax {tax} spare.csv")).await.succeeded();
     let taxes = async |worker: Address| desk.run("tax", &format!("payroll taxes {worker}")).await;
     assert_eq!(taxes(spare).await.json()["gross"], "10100.00");
@@ -262,6 +294,11 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
     taxes(bob).await.failed(4, "has not granted");
     desk.run("boss", &with_bob).await.succeeded();
     assert_eq!(taxes(bob).await.json()["gross"], "3000.00");
+    std::fs::remove_file(desk.dir().join("job.json")).unwrap();
+    let audit = format!("grant-auditor {tax} --run 1");
+    desk.boss_at(&old, &audit).await.failed(3, "must approve each grant");
+    desk.run("boss", &approved(audit).await).await.succeeded();
+    assert_eq!(desk.run("tax", "payroll totals --run 1").await.json()["amounts"]["gross"], "8100.00");
     desk.boss(&format!("revoke {tax}")).await.succeeded();
 
     std::fs::remove_file(desk.dir().join("job.json")).unwrap();
@@ -269,10 +306,45 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
     desk.run("boss", &hand_over).await.succeeded();
     let statements = desk.run("heir", "payroll statements").await.json();
     assert_shows(&statements, &[("/0/gross", "10100.00"), ("/1/gross", "3000.00")]);
+    assert_shows(&statements, &[("/0/retirement", "606.00"), ("/1/net", "1770.00")]);
+    assert_eq!(desk.run("heir", "payroll statements --year 2027").await.json()[0]["retirement"], "255.00");
+    desk.run("heir", "payroll fund 100000 --reference first")
+        .await
+        .failed(3, "a former key used this reference");
+    desk.run("heir", "payroll fund 5 --reference second").await.succeeded();
     desk.run("heir", &format!("payroll revoke {tax}")).await.succeeded();
     let grant = format!("grant-tax {tax} bob.csv");
     desk.run("heir", &format!("payroll {grant}")).await.failed(4, "grants the earlier pay");
     desk.boss_at(&old, &grant).await.succeeded();
     desk.run("heir", &format!("payroll {grant}")).await.succeeded();
     desk.run("heir", &format!("payroll revoke {tax}")).await.failed(4, &format!("only the key of {boss}"));
+}
+
+// Known issue: move-loses-statement-lines
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the savings are missing")]
+async fn a_statement_has_the_savings_of_a_year_in_which_only_their_rate_changed() {
+    let (mut desk, _) = Desk::of_first_release(20_000).await;
+    desk.pay_old(1, "2027-01").await;
+    desk.boss("rates --federal 20 --state 5 --social 10 --retirement 6").await.succeeded();
+    desk.pay_old(2, "2027-02").await;
+    desk.move_on("2027-02-28").await;
+    let ann = desk.boss("statements").await.json()[0].take();
+    assert_eq!(ann["gross"], "10200.00");
+    assert!(!ann["retirement"].is_null(), "the savings are missing");
+    assert_eq!(ann["retirement"], "561.00");
+}
+
+// Known issue: old-contract-stays-open
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "both firms paid those days")]
+async fn no_day_is_paid_again_that_another_program_has_paid_in_the_old_firm_since_the_move() {
+    let (mut desk, [ann, _]) = Desk::of_first_release(20_000).await;
+    let old = desk.move_on("2027-01-31").await;
+    let terms = old::sheet::Terms { salary: old::Cents(500_000), limit: None };
+    let row = old::sheet::Row { line: 2, worker: ann, value: terms };
+    desk.old_employer(&old).await.1.rehire(&[row], |_| ()).await.unwrap();
+    desk.pay_as_before(&old, 1, "2027-w06", &[(ann, 0)]).await;
+    let paid = desk.boss("pay pay.csv --period 2027-02").await;
+    assert!(paid.code != 0, "both firms paid those days");
 }

@@ -6,7 +6,6 @@ import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
 import { asSigner, deriveReaderTwice } from '../client.ts'
-import { handOverBeforeMove } from '../predecessor.ts'
 import type { Job } from '../types.ts'
 import type { Books, Visit } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
@@ -119,7 +118,6 @@ export function OfficersCard({ office, summary }: Pick<Books, 'office' | 'summar
       const warning = isMine ? '' : ' This wallet can then do nothing more here.'
       if (!confirm(`From now on, ${describeOfficers(officers)}.${warning}`))
         return { tone: 'idle', words: 'Nothing was changed.' }
-      if (!summary.approver) await handOverBeforeMove(office.session, summary, employer, watch)
       return carryOut(office, { job: { officers } }, watch, 'The keys are changed.')
     })
   const { employer, approver, reader } = summary

@@ -7,7 +7,7 @@ import { useLoad } from '../../ui/hooks.ts'
 import { Printable } from '../../ui/Printable.tsx'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { columnsOf, tableOf } from '../figures.ts'
-import { withYearsBeforeMove, yearsBeforeMove } from '../predecessor.ts'
+import { yearsBeforeMove } from '../predecessor.ts'
 import type { Summary, YearLine } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
@@ -43,6 +43,19 @@ type Opened = {
   treasuries?: Summary['treasury'][]
 }
 
+function withoutUnknown(it: YearLine): YearLine {
+  const { gross, federal, state, social } = it.lines
+  return it.lacks === 'savings' ? { ...it, lines: { gross, federal, state, social } } : it
+}
+
+function gapIn(lines: YearLine[], { employer, predecessor }: Summary, year: number) {
+  if (predecessor && lines.some((it) => it.lacks === 'everything'))
+    return `These lack pay from before the firm moved, which this key cannot read. The key that ran it then grants that, with: veilpay payroll grant-tax ${getAddress(employer)} FILE --year ${year} --payroll ${getAddress(predecessor)}`
+  return lines.some((it) => it.lacks)
+    ? 'The old firm changed its rates, so those whom it paid have only the gross and the taxes.'
+    : undefined
+}
+
 function notesOn({ gap, isDue }: Opened, mayBeOutdated: boolean) {
   const notes = [
     gap,
@@ -70,13 +83,11 @@ export function YearCard(books: Books) {
       setShown(undefined)
       // The polled summary may not have the pay that was just made.
       const now = await books.ask('summary', null)
-      const own = { year, lines: await office.ask('years', year, watch) }
-      const { lines, gap } = await withYearsBeforeMove(office.session, summary, own, watch)
-      const names = new Map(books.staff?.map((it) => [getAddress(it.worker), it.name]))
-      const named = lines.map((it) => ({ ...it, name: it.name || (names.get(it.worker) ?? '') }))
+      const lines = (await office.ask('years', year, watch)).map(withoutUnknown)
+      const gap = gapIn(lines, summary, year)
       const isDue = year === now.year && now.funded_runs < now.runs
       const treasuries = year === now.year ? [summary.treasury, now.treasury] : undefined
-      setOpened({ year, lines: named, gap, isDue, treasuries })
+      setOpened({ year, lines, gap, isDue, treasuries })
       return { tone: 'idle', words: `${plural(lines.length, 'worker')} had pay in ${year}.` }
     })
   const choose = (chosen: number) => {

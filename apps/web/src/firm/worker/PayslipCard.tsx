@@ -10,11 +10,12 @@ import { Printable } from '../../ui/Printable.tsx'
 import { Badge, Card, Failure, Notice } from '../../ui/parts.tsx'
 import { Statement } from '../../ui/Statement.tsx'
 import { columnsOf, describePeriod } from '../figures.ts'
-import { withPayBeforeMove } from '../predecessor.ts'
 import type { Lines, Payslip, Posting } from '../types.ts'
 import type { Account } from './account.ts'
 
 const PAYSLIPS_PER_STEP = 12
+const LACKS_EARLIER_PAY =
+  'The year to date lacks the pay from before the firm moved, which only your former key can read.'
 
 const idOf = ({ net, is_reversal }: Posting) => `${net} ${is_reversal}`
 
@@ -78,7 +79,7 @@ type Opened = Payslip & { gap?: string }
 type SlipProps = Account & { posting: Posting; place: number }
 
 function Slip(props: SlipProps) {
-  const { session, ask, summary, record, posting, place } = props
+  const { ask, summary, posting, place } = props
   const isTakenBack = posting.is_taken_back
   const task = useTask<Opened, Progress>()
   const [netAlone, setNetAlone] = useState<bigint>()
@@ -90,10 +91,7 @@ function Slip(props: SlipProps) {
       const { net, is_reversal } = posting
       const first = { handle: net, onValue: setNetAlone }
       const slip = await ask('payslip', { place, net, is_reversal }, { onProgress, signal, first })
-      const { year, to_date: toDate } = slip
-      if (!summary.predecessor) return slip
-      const sums = { account: record.account, year, toDate }
-      return { ...slip, ...(await withPayBeforeMove(session, summary.predecessor, sums, signal)) }
+      return slip.lacks_pay_before_move ? { ...slip, gap: LACKS_EARLIER_PAY } : slip
     })
   if (slip && isOnPaper && !isTakenBack)
     return <Paper {...props} slip={slip} isDue={isDue} onClose={() => setIsOnPaper(false)} />

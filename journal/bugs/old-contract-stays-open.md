@@ -1,0 +1,15 @@
+# old-contract-stays-open: a moved firm's old contract still obeys its employer
+
+**State:** partly fixed
+
+**Found by.** The author of the first fixes to the move, who listed it.
+
+**How it showed.** `grant-auditor` at the old address asked no second approver. A program that calls the old contract directly can hire there again and pay days that the new firm pays too. Its dismissal can be lost if it lands just as the move closes the firm.
+
+**Cause.** The old contract cannot be changed, locked or handed to another key.
+
+**Fix.** `grant-auditor` refuses at the old address if the new firm has a second approver. At the new address it grants an earlier run once that approver has signed.
+
+**What is left, and why.** We looked for a state from which the old contract can never pay. An unfinished run can be abandoned, the highest run number leaves the lower ones, an exhausted treasury can be restarted, and rates can be set again. So whoever has that key can always pay there, as it could in a firm that it creates anew. That contract keeps only books, and moves no money. The new firm refuses a period that it has paid under the same name, and adds its pay to every year's sums.
+
+**Test.** `earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_only_with_the_approver` in `e2e/clerks/moved.rs`.
