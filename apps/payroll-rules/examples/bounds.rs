@@ -16,10 +16,14 @@ use veilpay_payroll_rules::sheet::Layout;
 
 type Case = (&'static str, fn() -> Vec<u8>);
 
-const CASES: [Case; 21] = [
+const HIRES: &[u8] = b"address,salary";
+const CASES: [Case; 24] = [
     ("700,000 workers", || text("", "", 700_000)),
     ("5 million unused numbers", || text(&",tip".repeat(97), ",7", 50_000)),
     ("5 million unused words", || text(&",x".repeat(97), ",in ab", 50_000)),
+    ("3 million numbers among words", || text(",x", &format!(",ab{}", " 25 days".repeat(37)), 90_000)),
+    ("hires with 5 million words", || hires(&",x".repeat(97), ",a b c", 50_000)),
+    ("hires with 4 million times", || hires(&",x".repeat(97), ",Weekly", 44_000)),
     ("a million dates", || text(&",Period".repeat(8), ",1/2/27 3/4/27", 200_000)),
     ("3 million months", || text(&",Period".repeat(8), ",jan1", 380_000)),
     ("a header of 15 million letters", || text(&format!(",{}", "É".repeat(15_000_000)), ",7", 20_000)),
@@ -67,6 +71,10 @@ fn text(header: &str, cell: &str, workers: usize) -> Vec<u8> {
     format!("address,bonus{header}\n{lines}").into()
 }
 
+fn hires(header: &str, cell: &str, workers: usize) -> Vec<u8> {
+    [HIRES, &text(header, cell, workers)["address,bonus".len()..]].concat()
+}
+
 fn workers(count: usize, cells: &str) -> String {
     (0..count).map(|it| xlsx::row(&[&format!("0x{it:040x}"), "1"], cells)).collect()
 }
@@ -80,8 +88,12 @@ fn measure(name: &str) -> io::Result<bool> {
     let mut file = Vec::new();
     io::stdin().read_to_end(&mut file)?;
     let began = Instant::now();
-    let outcome = match Layout::default().payments(&file) {
-        Ok(sheet) => format!("{} workers", sheet.rows.len()),
+    let workers = match file.starts_with(HIRES) {
+        true => Layout::default().newcomers(&file).map(|it| it.rows.len()),
+        false => Layout::default().payments(&file).map(|it| it.rows.len()),
+    };
+    let outcome = match workers {
+        Ok(workers) => format!("{workers} workers"),
         Err(error) => error.0[0].reason.clone(),
     };
     let (seconds, status) = (began.elapsed().as_secs_f64(), fs::read_to_string("/proc/self/status")?);

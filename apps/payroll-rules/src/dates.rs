@@ -8,7 +8,7 @@ use jiff::civil::Date;
 use crate::{
     Period,
     period::{month, named_month, small, words, year},
-    sheet::{SUBJECTS, has_any},
+    sheet::{SUBJECTS, has_any, without_names},
 };
 
 /// In German, French, Spanish, Portuguese, Italian and Dutch, where they are not the beginning of the English.
@@ -57,8 +57,21 @@ pub(crate) fn of_cells<'a>(cells: impl Iterator<Item = &'a str>, near: Date) -> 
 /// that it has just one day, which may be any.
 pub(crate) fn of_title(title: &str, near: Date) -> Vec<(Period, bool)> {
     let read = |reading| span(scan(title, reading, near, true)?).map(|it| (it, it.first == it.last));
-    let readings = Vec::from_iter([Reading::MonthFirst, Reading::DayFirst].into_iter().filter_map(read));
-    if readings.is_empty() { lone_months(title, near).map(|it| (it, false)).collect() } else { readings }
+    // A quarter's bonuses are paid after it.
+    let coded = title
+        .split_whitespace()
+        .find_map(|it| it.parse::<Period>().ok().filter(|it| (7..=31).contains(&it.days())));
+    let readings = Vec::from_iter(
+        [Reading::MonthFirst, Reading::DayFirst]
+            .into_iter()
+            .filter_map(read)
+            .chain(coded.map(|it| (it, false))),
+    );
+    if readings.is_empty() {
+        lone_months(&without_names(title), near).map(|it| (it, false)).collect()
+    } else {
+        readings
+    }
 }
 
 pub(crate) fn is_month(word: &str) -> bool {
@@ -67,7 +80,9 @@ pub(crate) fn is_month(word: &str) -> bool {
 
 /// One that may be a name counts only as the whole title, or beside what the file is about.
 fn lone_months(title: &str, near: Date) -> impl Iterator<Item = Period> {
-    let all = Vec::from_iter(title.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty()));
+    // A first line `sep=;` names the separator.
+    let all =
+        Vec::from_iter(title.split(|it: char| !it.is_alphabetic() && it != '=').filter(|it| !it.is_empty()));
     (0..all.len()).filter_map(move |index| {
         let month = named_month(&in_english(all[index]))?;
         let mut neighbours = [index.wrapping_sub(1), index + 1].into_iter().filter_map(|it| all.get(it));

@@ -17,13 +17,14 @@ pub(super) fn contradictions<T>(lines: &[&Row<About>], sheet: &Sheet<T>, period:
     let paydays = if is_one_date { &[Dated::Payday, Dated::Unnamed][..] } else { &[Dated::Payday] };
     let of_lines =
         about(lines, |row| of_line(&row.value, period, paydays), |lines| Finding::OtherPeriod { lines });
-    // A tab is often left as it was copied, so it counts only if no title names a period.
+    // A tab is often left as it was copied, so it counts only if nothing else names a period.
     let tab = Vec::from_iter(sheet.timing.tab.clone().map(|it| (1, it)));
-    let others = match of_titles(&sheet.remarks, period, "") {
-        Some(others) if others.is_empty() => of_titles(&tab, period, "the sheet's name "),
-        others => others,
-    };
-    let of_titles = others.filter(|it| !it.is_empty()).map(|lines| Finding::OtherPeriodInTitle { lines });
+    let sources = [(&sheet.remarks, ""), (&sheet.timing.refrains, ""), (&tab, "the sheet's name ")];
+    let others = sources
+        .into_iter()
+        .map_while(|(titles, place)| of_titles(titles, period, place))
+        .find(|it| !it.is_empty());
+    let of_titles = others.map(|lines| Finding::OtherPeriodInTitle { lines });
     of_lines.into_iter().chain(of_titles).collect()
 }
 

@@ -47,7 +47,10 @@ impl Question {
         match self {
             Self::Go => is_among(answer, "n 0 ✗ ☐") || begins_with(answer, "no not false pending awaiting"),
             Self::Stop => is_yes(answer) || (is_payment && is_among(answer, "paid")),
-            Self::Status => is_payment && begins_with(answer, "paid already pending awaiting held"),
+            Self::Status => {
+                is_payment
+                    && begins_with(answer, "paid already pending awaiting held inactive terminated left")
+            }
         }
     }
 }

@@ -41,7 +41,13 @@ pub use self::{
     kinds::{Amounts, Items, NewTerms, Newcomer, Pay, Terms},
     unused::Column,
 };
-pub(crate) use self::{prose::SUBJECTS, table::quoted, times::Time, unused::Dated, words::has_any};
+pub(crate) use self::{
+    prose::{SUBJECTS, without_names},
+    table::quoted,
+    times::Time,
+    unused::Dated,
+    words::has_any,
+};
 use crate::{Cents, Period};
 
 /// The largest file that is read.
@@ -70,6 +76,8 @@ pub struct Sheet<T> {
 pub(crate) struct Timing {
     /// The name of the workbook's sheet.
     pub tab: Option<String>,
+    /// The texts that every line has in one column, each with its first line.
+    pub refrains: Vec<(u64, String)>,
     /// Each line that says what time salaries are for, with where it does.
     pub claims: Vec<(u64, String, Time)>,
     /// The firm's last period, if it has had one.

@@ -3,7 +3,10 @@
 //! A column in which one line says `USD`, `Monthly` or `yes` answers that question for every line. Whatever else it
 //! holds is then another answer.
 
-use super::{Problem, table::quoted};
+use super::{
+    Problem,
+    table::{clipped, quoted},
+};
 
 /// What one cell is, beside its peers.
 #[derive(Clone, Copy)]
@@ -22,11 +25,15 @@ pub(super) struct Peers {
     code: Option<(u64, String)>,
     unknown: Option<(u64, String)>,
     has_initials: bool,
+    names_people: bool,
+    first: Option<(u64, String)>,
+    /// How many lines have the first one's text.
+    alike: usize,
 }
 
 impl Peers {
     pub fn new(names_people: bool) -> Self {
-        Self { has_initials: names_people, ..Self::default() }
+        Self { has_initials: names_people, names_people, ..Self::default() }
     }
 
     pub fn see(&mut self, line: u64, text: &str, answer: Answer) {
@@ -35,11 +42,20 @@ impl Peers {
             Answer::Code => _ = self.code.get_or_insert_with(|| (line, quoted(text))),
             Answer::Unknown if !text.contains(char::is_alphabetic) => {}
             Answer::Unknown => {
-                self.has_initials |=
-                    text.len() <= 4 && text.bytes().all(|it| it.is_ascii_uppercase()) && !is_iso_code(text);
+                self.has_initials |= text.len() <= 4 && text.bytes().all(|it| it.is_ascii_uppercase());
                 self.unknown.get_or_insert_with(|| (line, quoted(text)));
             }
         }
+    }
+
+    pub fn compare(&mut self, line: u64, text: &str) {
+        let (_, first) = self.first.get_or_insert_with(|| (line, clipped(text, 60).into()));
+        self.alike += usize::from(first == text);
+    }
+
+    /// What all of several lines say is said of the file, like a title.
+    pub fn title(&self, lines: usize) -> Option<(u64, String)> {
+        self.first.clone().filter(|_| lines > 1 && self.alike == lines)
     }
 
     pub fn doubt(&self, header: &str) -> Option<Problem> {
@@ -48,15 +64,11 @@ impl Peers {
             let reason = format!("{code} under {header} changes nothing: the amounts count as dollars");
             return Some(Problem { line: *line, reason });
         }
-        let ((line, odd), usual) = self.unknown.as_ref().zip(self.agreeing.as_ref())?;
+        let ((line, odd), usual) =
+            self.unknown.as_ref().zip(self.agreeing.as_ref()).filter(|_| !self.names_people)?;
         Some(Problem {
             line: *line,
             reason: format!("{odd} under {header} changes nothing: every line counts as if it had {usual}"),
         })
     }
-}
-
-/// The codes of ISO 4217 that `words.rs` leaves out, since they are words or names too.
-fn is_iso_code(text: &str) -> bool {
-    super::words::is_among(text, "all amd bam bob cop crc cup dop gel mad mop pen ron sos top try")
 }

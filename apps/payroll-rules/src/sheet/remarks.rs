@@ -2,7 +2,8 @@
 
 use super::{
     Field, Time,
-    prose::{has_stray_number, without_names},
+    answers::says_to_wait,
+    prose::{CELL_BREAK, has_stray_number, without_names},
     rows::Reader,
     table::{Record, clipped, quoted},
     totals::{Sums, says_total},
@@ -28,7 +29,11 @@ const NOT_DUE: &str = "prior previous target budget budgeted proposed requested 
 
 /// All that a row shows, as one text.
 pub(super) fn sentence(record: &Record) -> String {
-    Vec::from_iter(record.filled().take(20).map(|(_, text)| clipped(text, 300))).join(" ")
+    joined(record, " ")
+}
+
+fn joined(record: &Record, between: &str) -> String {
+    Vec::from_iter(record.filled().take(20).map(|(_, text)| clipped(text, 300))).join(between)
 }
 
 fn says_not_due(text: &str) -> bool {
@@ -81,13 +86,16 @@ impl Reader<'_> {
         };
         let is_known = |cents| sums.all.amounts.values().any(|&sum| sum == cents);
         // A letterhead is full of numbers, and a closing remark is not.
-        let has_number =
-            || record.line > self.header.line && has_stray_number(&without_names(&text), "", is_known);
+        let has_number = || {
+            record.line > self.header.line
+                && !has_any(&text, "by page")
+                && has_stray_number(&text, "", is_known)
+        };
         if (record.filled().any(is_money) || has_number()) && !sums.is_head_count(record) {
             let reason = "has an amount, but is no worker's line, so it counts for nothing";
             return Some(Objection::Doubt(format!("{} {reason}", quoted(&text))));
         }
-        self.judge_words(&text, quoted(&text))
+        self.judge_words(&joined(record, &format!(" {CELL_BREAK} ")), quoted(&text))
     }
 
     /// What the words of a title say against the amounts. `place` names it in a message.
@@ -96,6 +104,8 @@ impl Reader<'_> {
         let doubt = |what| Some(Objection::Doubt(format!("{place} changes nothing: {what}")));
         if title_says_other_unit(&text) {
             doubt("the amounts count as dollars")
+        } else if says_to_wait(&text) {
+            doubt("every line counts")
         } else if says_running_sum(&text) {
             doubt("each amount counts in full for one period")
         } else {

@@ -150,12 +150,13 @@ pub(super) fn read<'a>(
     }
     doubts.extend(watches.iter().flatten().filter_map(|it| it.unanswered(lines.iter().map(|row| row.line))));
     doubts.extend(watches.iter().flatten().filter_map(|it| it.peers.doubt(&it.column.name)));
+    let refrains = watches.iter().flatten().filter_map(|it| it.peers.title(lines.len())).collect();
     let watches = watches.into_iter().flatten().filter(|it| it.has_header || !it.column.numbers.is_empty());
     let remarks: Vec<_> = above.iter().chain(below).map(|it| (it.line, sentence(it))).collect();
     skipped.extend(remarks.iter().map(|(line, _)| line));
     skipped.sort_unstable();
     doubts.sort_by_key(|it| it.line);
-    let timing = Timing { tab: tab.map(String::from), claims, period: None };
+    let timing = Timing { tab: tab.map(String::from), refrains, claims, period: None };
     Ok(Sheet { rows, unused: watches.map(|it| it.column).collect(), skipped, lines, remarks, doubts, timing })
 }
 

@@ -1,8 +1,9 @@
 //! The time that a text says a salary is for.
 
 use super::{
+    prose::without_names,
     table::clipped,
-    words::{is_among, words},
+    words::{has_any, is_among, words},
 };
 
 /// A salary is for so many days. An hour counts as none.
@@ -12,7 +13,7 @@ pub(crate) struct Time(pub u32);
 /// Each with its nouns, which count after `per`, and with the words that say the same alone.
 const TIMES: [(Time, &str, &str); 7] = [
     (Time(0), "hour hr h stunde heure hora ora uur", "hourly stündlich horaire"),
-    (Time(1), "day tag jour día dia giorno dag", "daily täglich journalier diario"),
+    (Time(1), "day diem tag jour día dia giorno dag", "daily täglich journalier diario"),
     (
         Time(7),
         "week weeks wk w woche semaine semana settimana",
@@ -28,7 +29,8 @@ const TIMES: [(Time, &str, &str); 7] = [
     (
         Time(365),
         "year yr y a annum jahr an année año ano anno jaar",
-        "annual annually annualized annualised yearly jährlich annuel annuelle anual annuo annuale jaarlijks",
+        "annual annually annualized annualised yearly jährlich annuel annuelle anual annuo annuale jaarlijks \
+        jahresgehalt jahresgehälter",
     ),
 ];
 /// `p` is that of `p.a.` and `p/h`.
@@ -64,8 +66,11 @@ impl Time {
 
     /// The same, but not in such as `Runs our weekly newsletter`.
     pub fn in_cell(text: &str) -> Option<Self> {
-        let is_of_pay = || words(text).any(|word| is_among(word, PAY));
-        (clipped(text, 19) == text || is_of_pay()).then(|| Self::in_title(text))?
+        let is_of_salary =
+            || (clipped(text, 19) == text || has_any(text, PAY)) && !has_any(text, "bonus commission");
+        Self::in_title(text)
+            .filter(|_| is_of_salary())
+            .and_then(|_| Self::in_title(&without_names(clipped(text, 300))))
     }
 
     /// Nobody has a payday each hour, day or year.

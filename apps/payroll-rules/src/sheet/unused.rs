@@ -6,12 +6,12 @@ use super::{
     answers::{Question, is_yes, says_to_wait},
     header::simplified,
     peers::{Answer, Peers},
-    prose::has_stray_number,
+    prose::{has_stray_number, is_numbered},
     rows::Amounts,
     table::{Cell, Flaw, Record, begins_as_address, clipped, quoted},
     words::{
-        has_any, has_digit, has_only, is_among, is_date, is_number, is_written_as_money, is_year,
-        names_dollars, says_dollars, says_other_unit, words,
+        has_any, has_digit, has_only, is_among, is_date, is_number, is_wordlike_code, is_written_as_money,
+        is_year, names_dollars, says_dollars, says_other_unit, words,
     },
 };
 
@@ -175,6 +175,7 @@ pub(super) struct Watch {
     is_of_other_times: bool,
     /// Such as `Pay frequency`, under which every cell is a time.
     names_time: bool,
+    is_numbered: bool,
     pub peers: Peers,
     /// The lines on which a column of approvals is filled in.
     answered: Vec<u64>,
@@ -205,6 +206,7 @@ impl Watch {
                 is_of_other_times: words(text).next_back().is_some_and(|it| is_among(it, "shift role job"))
                     || has_any(text, OTHER_TIMES)
                     || has_any(text, "bonus commission"),
+                is_numbered: is_numbered(text),
                 names_time: has_any(text, "frequency freq per")
                     && has_only(text, "pay payment salary frequency freq per"),
                 peers: Peers::new(
@@ -238,6 +240,9 @@ impl Watch {
         }
         let time = self.time_in(text, on);
         let answer = self.answer(text, on, time);
+        if self.role == Role::Unknown && !self.is_of_other_times {
+            self.peers.compare(line, text);
+        }
         answer.into_iter().for_each(|answer| self.peers.see(line, text, answer));
         let place = || format!("{} under {}", quoted(text), quoted(&self.column.name));
         let has = |what: &str| format!("{} {what}", place());
@@ -284,19 +289,22 @@ impl Watch {
 
     fn answer(&self, text: &str, on: &Line, time: Option<Time>) -> Option<Answer> {
         if self.question == Some(Question::Go) {
-            return Some(if is_yes(text) || is_among(text, "ok approved") {
-                Answer::Agrees
-            } else {
-                Answer::Unknown
-            });
+            return Some(
+                if is_yes(text) || words(text).next().is_some_and(|it| is_among(it, "ok approved")) {
+                    Answer::Agrees
+                } else {
+                    Answer::Unknown
+                },
+            );
         }
         let is_short = text.len() <= MAX_ANSWER_BYTES;
         (is_short && on.has_amounts && matches!(self.role, Role::Unknown | Role::Quantity)).then_some(())?;
         Some(match () {
+            _ if is_among(text, "salary salaried") => return None,
             _ if names_dollars(text) || (time.is_some() && words(text).nth(1).is_none()) => Answer::Agrees,
             _ if text.len() == 3
                 && text.bytes().all(|it| it.is_ascii_alphabetic())
-                && says_other_unit(text) =>
+                && (says_other_unit(text) || is_wordlike_code(text)) =>
             {
                 Answer::Code
             }
@@ -334,7 +342,7 @@ impl Watch {
                 is_written_as_money(text) || Notation::Point.cents(text).is_some_and(|it| it.0 < 100_000_000)
             }
             Role::Quantity => !is_date(text),
-            Role::Unknown if !is_number(text) => {
+            Role::Unknown if !self.is_numbered && !is_number(text) => {
                 has_stray_number(text, &self.column.name, |cents| on.amounts.values().any(|&it| it == cents))
             }
             _ => is_number(text),

@@ -67,6 +67,11 @@ pub(super) fn names_dollars(text: &str) -> bool {
     (text.contains('$') || has_any(text, "usd dollar dollars")) && says_dollars(text)
 }
 
+/// A currency only if it is a whole cell, in capitals.
+pub(super) fn is_wordlike_code(text: &str) -> bool {
+    !text.contains(char::is_lowercase) && is_among(text, "bam cop crc dop gel mad pen ron try")
+}
+
 /// Such as `CHF 9,000` or `R$ 5`.
 pub(super) fn has_other_currency(text: &str) -> bool {
     has_foreign_sign(text) || has_any(text, CURRENCIES)
@@ -88,7 +93,9 @@ pub(super) fn says_other_unit(text: &str) -> bool {
     // A list to choose from has such as `CAD - Canadian Dollar`.
     let is_spelled_out =
         || is_code(before) || is_among(before, "dollar dollars pound pounds sterling franc peso rupee yen");
-    (count <= 4 && words(text).next().is_some_and(is_code) && is_spelled_out()) || has_foreign_sign(text)
+    (count <= 4 && words(text).next().is_some_and(is_code) && is_spelled_out())
+        || is_among(text, "cents thousands")
+        || has_foreign_sign(text)
 }
 
 /// In a title any mention counts, except that a firm may be called Euro Foods, and a column ETH Address.

@@ -52,6 +52,8 @@ fn beside_a_word_that_is_understood_any_other_needs_a_yes() {
     for (usual, odd) in [("USD", "元"), ("$", "ALL"), ("US Dollar", "Forint")] {
         pay(&format!("address,bonus,Valuutta\nANN,5.00,{odd}\nBOB,6.00,{usual}")).is(NeedsYes, "line 2");
     }
+    pay("address,bonus,Status\nANN,5.00,Active\nBOB,6.00,Terminated").is(NeedsYes, "line 3");
+    pay(&format!("DRAFT - do not pay\n\n{PLAIN}")).is(NeedsYes, "line 1");
     pay("address,bonus,Approved\nANN,5.00,yes\nBOB,6.00,nein").is(NeedsYes, "line 3");
     hire_in("2027-01", "address,salary,Jakso\nANN,4200,Monthly\nBOB,900,viikko").is(NeedsYes, "line 3");
 }
@@ -66,6 +68,9 @@ fn a_number_among_words_needs_a_yes_unless_something_explains_it() {
         "Overtime 1,200",
         "less 50",
         "add 2k",
+        "add 15 for parking",
+        "OT=250",
+        "plus 250EUR",
     ] {
         pay(&file("Notes", cell)).is(NeedsYes, "counts for nothing");
     }
@@ -85,6 +90,8 @@ fn a_number_among_words_needs_a_yes_unless_something_explains_it() {
         ("Site", "Room 204"),
         ("Home address", "Hauptstraße 112"),
         ("Staff", "EMP-1001"),
+        ("Store", "Downtown 104"),
+        ("Notes", "Probation of 90 days"),
     ] {
         pay(&file(header, cell)).is(Clean, "$500.00");
     }
@@ -92,9 +99,16 @@ fn a_number_among_words_needs_a_yes_unless_something_explains_it() {
 
 #[test]
 fn a_word_in_a_name_is_no_unit() {
-    for title in
-        ["The Daily Planet", "Seven Cents LLC", "Weekly Shop, Inc.", "Prepared by SAR", "May Street Bakery"]
-    {
+    for title in [
+        "The Daily Planet",
+        "Seven Cents LLC",
+        "Weekly Shop, Inc.",
+        "Prepared by SAR",
+        "May Street Bakery",
+        "October Films",
+        "Daily Grind Coffee",
+        "sep=,",
+    ] {
         pay(&format!("{title}\n\n{PLAIN}")).is(Clean, "$5.00");
         hire(&format!("{title}\n\naddress,salary\nDEE,4200")).is(Clean, "$4,200.00");
     }
@@ -118,10 +132,12 @@ fn a_month_in_a_title_or_on_a_tab_is_held_against_the_period() {
         ("Jan", "Feb"),
         ("Gehälter März 2027", "Gehälter Februar 2027"),
         ("Nómina enero", "Nómina febrero"),
+        ("Week 2027-W02", "Week 2027-W06"),
         ("Lohn 01.2027", "Lohn 02.2027"),
     ] {
         for (name, verdict, words) in [(other, NeedsYes, "another period"), (own, Clean, "$5.00")] {
             pay(&format!("{name}\n\n{PLAIN}")).is(verdict, words);
+            pay(&format!("address,bonus,Zeitraum\nANN,5.00,{name}\nBOB,0,{name}")).is(verdict, words);
             let mut book = Workbook::new();
             let tab = book.add_worksheet().set_name(name).unwrap();
             tab.write_row_matrix(0, 0, [["address", "bonus"], [&addressed("ANN"), "5.00"]]).unwrap();
