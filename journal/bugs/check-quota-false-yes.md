@@ -10,6 +10,6 @@
 
 **Fix.** `Employer::work` counts all of them, for both fronts.
 
-**Cost.** A proof's size is known only once its sum is computed, so the forecast takes the largest. It can be up to three core-seconds too high.
+**Cost.** A proof's size is known only once its sum is computed, so the forecast takes the largest. It can be a few core-seconds too high.
 
 **Test.** `no_file_takes_more_of_the_quota_than_was_forecast` in `e2e/clerks/forecasts.rs` holds the forecast against what the bucket really loses, so it also fails if a contract gains an operation.

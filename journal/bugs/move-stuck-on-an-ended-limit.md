@@ -8,6 +8,6 @@
 
 **Cause.** The new firm keeps the limits of the first try, and the old one no longer checks anything against them.
 
-**Fix.** The move lowers such a limit to the net salary, and says so. Nobody could draw under a higher one. Refusing the change in the old firm would not have stopped another program.
+**Fix.** `rates` and `salary` hold the change against those limits, and refuse as they would without a move. If another program makes it, the move lowers the limit to the net salary, and says so. Lowering alone was tried first: the next pay then no longer covered the debt, so the move had to wait for another period.
 
-**Test.** `a_limit_that_no_longer_fits_when_a_move_goes_on_is_lowered` in `e2e/clerks/moved.rs`.
+**Test.** `no_change_while_a_move_waits_leaves_it_stuck_on_a_limit` in `e2e/clerks/moved.rs`.

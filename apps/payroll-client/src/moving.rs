@@ -104,7 +104,33 @@ impl<H: Host> Stage<H> {
         matches!(self, Self::Unmoved | Self::Copying(_))
     }
 
-    /// The same for a dismissal. The mark cannot see one, and later it looks like the move's own, so it is made in the
+    /// Fails if new rates, or one new salary, would not fit a limit that the move has ended in the old firm and keeps for
+    /// the new one. `net_rate` is what the rates leave, in basis points.
+    pub async fn check_ended_limits(
+        &self,
+        net_rate: Option<u16>,
+        salary: Option<(Address, Cents)>,
+    ) -> Result<(), Error> {
+        let Self::Copying(successor) = self else { return Ok(()) };
+        let Some(old) = successor.firm().old_firm().await? else { return Ok(()) };
+        let net_rate = net_rate.unwrap_or(old.rates().await?.net());
+        let mut ended = old.leavers(old.0.host.actor()).await?;
+        ended.retain(|it| it.limit.is_none() && salary.is_none_or(|(worker, _)| worker == it.account));
+        let kept = successor.terms(&Vec::from_iter(ended.iter().map(|it| it.account))).await?;
+        let reasons = ended.iter().zip(kept).filter_map(|(it, (_, limit))| {
+            let (limit, net) = (limit?, net_of(salary.map_or(it.salary, |(_, new)| new), net_rate));
+            (limit > net).then(|| {
+                format!(
+                    "{} keeps a limit of {limit} for after the move, and the salary would leave only {net}",
+                    it.account
+                )
+            })
+        });
+        let reasons = Vec::from_iter(reasons);
+        if reasons.is_empty() { Ok(()) } else { Err(Error::LimitsAbovePay(reasons)) }
+    }
+
+    /// [`is_open`](Self::is_open) for a dismissal. The mark cannot see one, and later it looks like the move's own, so it is made in the
     /// new firm too. If that lacks the worker, the move has yet to compare the staff.
     pub async fn carry_dismissal(&self, worker: Address) -> Result<bool, Error> {
         if let Self::Copying(successor) = self {
@@ -120,8 +146,7 @@ impl<H: Host> Stage<H> {
 /// A move that may begin, or go on. It pays nothing, and opens no advance.
 pub struct Move<'a, H, P> {
     predecessor: &'a P,
-    /// Only for calls of [`Payroll`].
-    old: Firm<H>,
+    old: OldFirm<H>,
     paid_until: Date,
     /// The employer must accept its doubts before [`finish`](Self::finish).
     pub cutoff: Cutoff,
@@ -140,7 +165,12 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
     pub async fn check(host: H, predecessor: &'a P, paid_until: Date) -> Result<Self, Error> {
         let old = Firm { host, address: predecessor.address() };
         let (periods, year) = (predecessor.periods().await?, old.view(Payroll::yearCall {}).await?);
-        Ok(Self { predecessor, old, paid_until, cutoff: check_cutoff(paid_until, year, &periods)? })
+        Ok(Self {
+            predecessor,
+            old: OldFirm(old),
+            paid_until,
+            cutoff: check_cutoff(paid_until, year, &periods)?,
+        })
     }
 
     /// Does all that is left once [`Founding::succeeding`] is created.
@@ -155,14 +185,14 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
 
         report("Copying the staff and their terms");
         // Read first, so that no limit is ended that was not copied.
-        let version = self.old.view(Payroll::termsVersionCall {}).await?.to();
-        let copied = self.leavers(summary.officers.employer).await?;
+        let version = self.old.0.view(Payroll::termsVersionCall {}).await?.to();
+        let copied = self.old.leavers(summary.officers.employer).await?;
         self.copy(&copied, successor, &report).await?;
         report("Stopping credit in the old firm");
         let version = self.stop_credit(&copied, version).await?;
-        let (staff, members) = self.staff().await?;
+        let (staff, members) = self.old.staff().await?;
         let records =
-            self.old.view_each(staff.iter().map(|&account| Payroll::workerOfCall { account })).await?;
+            self.old.0.view_each(staff.iter().map(|&account| Payroll::workerOfCall { account })).await?;
         let debtors = records.iter().filter(|it| it.advances != 0).count();
         if debtors != 0 {
             return Err(Error::DebtsBeforeMove(debtors));
@@ -178,7 +208,7 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
         }
         self.send(staff.into_iter().map(|account| Payroll::dismissCall { account })).await?;
         // Only now can no other clerk pay in the old firm.
-        let closed = Self::check(self.old.host.clone(), self.predecessor, self.paid_until).await?;
+        let closed = Self::check(self.old.0.host.clone(), self.predecessor, self.paid_until).await?;
         if closed.cutoff.doubts != self.cutoff.doubts {
             return Err(Error::ChangedDuringMove);
         }
@@ -199,26 +229,6 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
         if successor.firm().summary().await?.isMoving { Err(Error::ChangedDuringMove) } else { Ok(()) }
     }
 
-    /// Those who still work for the old firm, and how many it has ever hired.
-    async fn staff(&self) -> Result<(Vec<Address>, usize), Error> {
-        let members = OldFirm(self.old.clone()).members().await?;
-        Ok((members.iter().filter(|it| !it.salary.is_zero()).map(|it| it.account).collect(), members.len()))
-    }
-
-    async fn leavers(&self, employer: Address) -> Result<Vec<Leaver>, Error> {
-        let (staff, _) = self.staff().await?;
-        let records =
-            self.old.view_each(staff.iter().map(|&account| Payroll::workerOfCall { account })).await?;
-        let cents =
-            self.old.open_terms(employer, records.iter().flat_map(|it| [it.salary, it.limit])).await?;
-        let leavers = staff.into_iter().zip(records).map(|(account, it)| Leaver {
-            account,
-            salary: cents[&it.salary],
-            limit: (!was_ended_by_move(it.limit)).then(|| cents[&it.limit]),
-        });
-        Ok(leavers.collect())
-    }
-
     /// An earlier try may have copied older terms.
     async fn copy(
         &self,
@@ -231,20 +241,14 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
             firm.members().await?.iter().map(|it| (it.account, !it.salary.is_zero())).collect();
         let present = successor.terms(&accounts).await?;
         // Read after the staff of both firms, which another process may be moving too.
-        let (rates, summary) = (self.old.view(Payroll::ratesCall {}).await?, firm.summary().await?);
+        let (next, summary) = (self.old.rates().await?, firm.summary().await?);
         if !summary.isMoving {
             return Ok(());
         }
-        let next = Rates {
-            federal: rates.federal,
-            state: rates.state,
-            social: rates.social,
-            retirement: rates.retirement,
-        };
         let (mut hires, mut changes) = (Vec::new(), Vec::new());
         for (&Leaver { account: worker, salary, limit }, (salary_now, limit_now)) in old.iter().zip(present) {
-            // The old firm holds no new salary or rates against a limit that the move has ended there.
-            let net = Cents(salary.0 * u64::from(next.net()) / u64::from(Rate::WHOLE.0));
+            // Another program holds no new salary or rates against a limit that the move has ended.
+            let net = net_of(salary, next.net());
             let lowered = (limit.is_none() && limit_now > Some(net)).then_some(net);
             lowered.inspect(|_| {
                 report(&format!("Lowering the limit of {worker} to {net}, which its salary now leaves"))
@@ -293,6 +297,36 @@ impl<'a, H: Host, P: Predecessor> Move<'a, H, P> {
     async fn send(&self, calls: impl Iterator<Item = impl SolCall>) -> Result<(), Error> {
         Ok(self.predecessor.send_in_order(calls.map(|it| it.abi_encode().into()).collect()).await?)
     }
+}
+
+impl<H: Host> OldFirm<H> {
+    async fn rates(&self) -> Result<Rates, Error> {
+        let it = self.0.view(Payroll::ratesCall {}).await?;
+        Ok(Rates { federal: it.federal, state: it.state, social: it.social, retirement: it.retirement })
+    }
+
+    /// Those who still work for the old firm, and how many it has ever hired.
+    async fn staff(&self) -> Result<(Vec<Address>, usize), Error> {
+        let members = self.members().await?;
+        Ok((members.iter().filter(|it| !it.salary.is_zero()).map(|it| it.account).collect(), members.len()))
+    }
+
+    async fn leavers(&self, employer: Address) -> Result<Vec<Leaver>, Error> {
+        let (staff, _) = self.staff().await?;
+        let records =
+            self.0.view_each(staff.iter().map(|&account| Payroll::workerOfCall { account })).await?;
+        let cents = self.0.open_terms(employer, records.iter().flat_map(|it| [it.salary, it.limit])).await?;
+        let leavers = staff.into_iter().zip(records).map(|(account, it)| Leaver {
+            account,
+            salary: cents[&it.salary],
+            limit: (!was_ended_by_move(it.limit)).then(|| cents[&it.limit]),
+        });
+        Ok(leavers.collect())
+    }
+}
+
+fn net_of(salary: Cents, net_rate: u16) -> Cents {
+    Cents(salary.0 * u64::from(net_rate) / u64::from(Rate::WHOLE.0))
 }
 
 /// The move gives no input, so its zero is a constant. An employer's is encrypted like any other limit.

@@ -210,7 +210,10 @@ async fn open_payslip(
         failed = show_net => return failed,
         slip = worker.payslip(&posting) => slip?,
     };
-    output.result_at(employer_of(firm).await?, &Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip))
+    output.result_at(
+        employer_of(firm).await?,
+        &Payslip::new(label(&(posting.run, firm.run(posting.run).await?)), slip),
+    )
 }
 
 pub async fn advance(mut args: AdvanceArgs, output: Output) -> Result<()> {

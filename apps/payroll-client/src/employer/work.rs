@@ -21,14 +21,16 @@ const REGULAR: Work = Work { adds: 21, muls: 5, inputs: 1 };
 const ITEMISED: Work = Work { adds: 32, muls: 8, inputs: 9 };
 // `Coverage.sol` and `Debts.sol`
 const COVER_AND_INSTALMENT: Work = Work { adds: 9, muls: 6, inputs: 4 };
-// `Backing.sol`. The second is for each step, which no ledger makes smaller than so many hires.
+// `Backing.sol`. The second is for each step, which no ledger makes smaller than so many workers.
 const RESERVE: Work = Work { adds: 2, muls: 0, inputs: 0 };
 const RESERVES_CHARGED: Work = Work { adds: 4, muls: 1, inputs: 0 };
-const LEAST_HIRES_PER_STEP: usize = 4;
+const LEAST_PER_STEP: usize = 4;
 // `Fundings.sol`, with the most carries that a sum can take.
 const WITNESS: Work = Work { adds: 9, muls: 5, inputs: 5 };
 /// Taking deposits in, and working out the payees' shares.
 const SHARES: Work = Work { adds: 80, muls: 9, inputs: 0 };
+/// For each kind of run, the parts of its withholdings that wait for a sum of several workers.
+const WAITING: Work = Work { adds: 24, muls: 9, inputs: 4 };
 const DUE_RUN: Work = Work { adds: 6, muls: 0, inputs: 0 };
 const PAYEES: usize = 6;
 
@@ -66,9 +68,8 @@ impl<H: Host> Employer<H> {
         if new.is_empty() || self.firm.summary().await?.token.is_zero() {
             return Ok((!new.is_empty()).then_some(work));
         }
-        let work = work
-            .and(RESERVE, limits)
-            .and(RESERVES_CHARGED, limits.min(new.len().div_ceil(LEAST_HIRES_PER_STEP)));
+        let work =
+            work.and(RESERVE, limits).and(RESERVES_CHARGED, limits.min(new.len().div_ceil(LEAST_PER_STEP)));
         match limits != 0 || self.firm.summary().await?.awaitsFunding {
             true => self.and_funding(work, &[]).await.map(Some),
             false => Ok(Some(work)),
@@ -99,6 +100,9 @@ impl<H: Host> Employer<H> {
         let itemised = are_itemised.iter().filter(|&&it| it).count();
         let work = Work::default().and(REGULAR, accounts.len() - itemised).and(ITEMISED, itemised);
         let work = work.and(COVER_AND_INSTALMENT, unproved.count());
+        // A repayment may free a reserve.
+        let work =
+            work.and(RESERVE, debtors.len()).and(RESERVES_CHARGED, debtors.len().div_ceil(LEAST_PER_STEP));
         self.and_funding(work, &are_itemised).await.map(Some)
     }
 
@@ -110,6 +114,10 @@ impl<H: Host> Employer<H> {
         }
         let due_runs: usize = (summary.runs - summary.fundedRuns).to();
         let has = |is_itemised| usize::from(due_runs != 0 || are_itemised.contains(&is_itemised));
-        Ok(work.and(WITNESS, 2 + has(false) + PAYEES * has(true)).and(SHARES, 1).and(DUE_RUN, due_runs))
+        Ok(work
+            .and(WITNESS, 2 + has(false) + PAYEES * has(true))
+            .and(WAITING, has(false) + has(true))
+            .and(SHARES, 1)
+            .and(DUE_RUN, due_runs))
     }
 }

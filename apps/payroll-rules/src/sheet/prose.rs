@@ -60,7 +60,7 @@ pub(super) fn has_stray_number(text: &str, header: &str, is_known: impl Fn(Cents
         let is_counted =
             || is_among(after, COUNTED) || (is_capitalized(after) && is_among(word(index + 2), COUNTED));
         let repeats_header = || words(header).any(|it| it.eq_ignore_ascii_case(before));
-        !(is_small() || is_day() || is_code() || is_named() || is_counted() || repeats_header())
+        !(is_small() || is_code() || is_counted() || is_named() || repeats_header() || is_day())
             && (!is_year(number) || number == "2000")
     })
 }

@@ -52,7 +52,9 @@ impl Time {
             let is_it = |(_, nouns, alone): &&(_, &str, &str)| {
                 is_among(word, alone) || (is_noun && is_among(word, nouns))
             };
-            if let Some(&(Self(days), ..)) = TIMES.iter().find(is_it) {
+            if (is_noun || word.len() > 2)
+                && let Some(&(Self(days), ..)) = TIMES.iter().find(is_it)
+            {
                 return Some(Self(match () {
                     _ if is_among(before, "bi two 2 other") => 2 * days,
                     _ if is_among(before, "semi half twice") || is_among(earlier, "twice") => days / 2,

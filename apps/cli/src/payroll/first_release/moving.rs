@@ -11,7 +11,7 @@ use crate::{
     output::Output,
     payroll::{
         command::{Change, Command},
-        founding::introduce,
+        founding::{introduce, new_rates},
         office::Office,
         party::AtFirm,
         statements::Summary,
@@ -147,7 +147,17 @@ impl Guard {
             }
             _ => return Ok(Self(None)),
         };
-        let is_moving = match (stage(at).await?, effect) {
+        let stage = stage(at).await?;
+        match command {
+            Command::Change(Change::Rates { rates, .. }) => {
+                stage.check_ended_limits(Some(new_rates(&rates.check()?).net()), None).await?
+            }
+            Command::Change(Change::Salary { terms, .. }) => {
+                stage.check_ended_limits(None, Some((terms.worker, terms.amount))).await?
+            }
+            _ => {}
+        }
+        let is_moving = match (stage, effect) {
             (Stage::Unmoved, _) => false,
             (Stage::Copying(_), _) | (Stage::Closing, Effect::RunOrYear) => true,
             // Another program has hired it here since, and it could go on borrowing.

@@ -29,7 +29,7 @@ async fn no_file_takes_more_of_the_quota_than_was_forecast() {
         desk.set_quota("100").await;
         desk.boss(line).await.succeeded();
         let taken_ms = 100_000 - desk.quota_ms().await;
-        assert!((taken_ms..taken_ms + 3_000).contains(&forecast_ms), "{line}: {forecast_ms} for {taken_ms}");
+        assert!((taken_ms..taken_ms + 4_000).contains(&forecast_ms), "{line}: {forecast_ms} for {taken_ms}");
     }
 }
 

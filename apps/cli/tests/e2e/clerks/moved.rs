@@ -168,12 +168,16 @@ async fn a_moved_firm_knows_those_who_left_before_the_move() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_limit_that_no_longer_fits_when_a_move_goes_on_is_lowered() {
+async fn no_change_while_a_move_waits_leaves_it_stuck_on_a_limit() {
     let (mut desk, [_, bob]) = Desk::of_first_release(10_000).await;
     desk.run("ann", "advance 100").await.succeeded();
     desk.boss("move --paid-until 2026-12-31").await.failed(4, "1 of the staff owe");
-    desk.boss(&format!("salary {bob} 1500")).await.succeeded();
+    for change in [&format!("salary {bob} 1500"), "rates --federal 50 --state 5 --social 10 --retirement 5"] {
+        desk.boss(change).await.failed(3, "keeps a limit of $1,000.00");
+    }
     desk.boss("rates --federal 30 --state 5 --social 10 --retirement 5").await.succeeded();
+    let (_, other_program) = desk.old_employer(&desk.payroll).await;
+    other_program.set_salary(bob, old::Cents(150_000)).await.unwrap();
     desk.pay_old(1, "2027-01").await;
     desk.move_on("2027-01-31").await;
     assert_shows(&desk.boss("staff").await.json(), &[("/0/limit", "1000.00"), ("/1/limit", "750.00")]);
