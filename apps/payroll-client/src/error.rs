@@ -68,6 +68,11 @@ pub enum Error {
         "a former key used this reference before the firm moved. If you mean that, it is done. For another, give a new reference"
     )]
     ReferenceOfFormerKey,
+    #[error(
+        "this may be among the {0} that you have drawn already, whose references were lost with your former key. It \
+         can be drawn once a pay has repaid that"
+    )]
+    MayBeDrawn(Micros),
     #[error("that proposal would last over four days, so it is not as the employer's program wrote it")]
     ProposalTooLong,
     #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]
@@ -230,6 +235,11 @@ fn explain(refusal: &Refusal) -> String {
         Refusal::ReserveNotProved(it) => {
             format!("the credit of {} has changed meanwhile; ask again", it.account)
         }
+        Refusal::WithdrawalVoid(it) => format!(
+            "the unfinished withdrawal to {} is from before the ledger was restored. Call it off first, with a \
+            withdrawal of 0, and ask for it anew if it is still meant",
+            it.to
+        ),
         Refusal::StaleDues(_) => "what is due has changed meanwhile; look at it again".into(),
         Refusal::WithdrawalWaiting(_) => "another withdrawal is waiting, and must be called off first".into(),
         Refusal::NoSuchWithdrawal(_) => "that withdrawal is not waiting any more".into(),

@@ -86,7 +86,9 @@ abstract contract Approvals is Backing {
         _progress[id].isCancelled = true;
         if (id == _withdrawalApproval) _callOffWithdrawal();
         uint24 run = _progress[id].run;
-        if (run > _fundedRuns) (_heldAt[run], _duesVersion) = (_releases, _duesVersion + 1);
+        if (run > _fundedRuns) {
+            (_holds[run].releases, _duesVersion) = (_releases, _duesVersion + 1);
+        }
         emit ApprovalCancelled(id);
     }
 

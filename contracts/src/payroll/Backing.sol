@@ -47,12 +47,14 @@ abstract contract Backing is State {
     /// A withdrawal that waits was not asked for by the new key, so it is called off.
     function _handOver(Officers calldata next) internal {
         (address old, address heir) = (_purseOf(_officers), _purseOf(next));
+        if (next.employer != _officers.employer || next.reader != _officers.reader) {
+            _callOffWithdrawal();
+        }
         if (!_isBacked() || heir == old) return;
         for (uint256 i; i < PAYEES; ++i) {
             if (_payees[i] == old) _checkPayee(_payees[i] = heir);
         }
         emit PayeesChanged(_payees);
-        _callOffWithdrawal();
     }
 
     /// @dev The key that gets the employer's tokens.

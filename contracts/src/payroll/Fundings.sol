@@ -29,6 +29,7 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
     event Funded(uint24 runs, eint treasury);
 
     error StaleTreasury();
+    error WithdrawalVoid(address to);
 
     /// @notice Has it checked that the treasury covers all that is due.
     /// @param basis The treasury that was opened. A proof that met another would publish a difference.
@@ -117,6 +118,7 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
         }
         (_fundings[_idOf(checks)], _requestedAt) = (funding, uint64(block.number));
         (_wantedAt, _requestedOn) = (uint40(block.timestamp), basis);
+        _requestMark = uint56(Restores.mark());
         emit FundingRequested(checks);
     }
 
@@ -187,6 +189,8 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
     function _payWithdrawal() private {
         Withdrawal memory withdrawal = _withdrawal;
         if (withdrawal.to == address(0)) return;
+        // A block that a restore has lost may have called it off.
+        require(_withdrawalMark == Restores.mark(), WithdrawalVoid(withdrawal.to));
         delete _withdrawal;
         _markDone(address(this), withdrawal.idempotencyKey);
         _payOut(withdrawal.to, withdrawal.amount);

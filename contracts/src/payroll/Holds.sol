@@ -1,12 +1,14 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
+import {Restores} from "../lib/Restores.sol";
 import {State} from "./State.sol";
 
 /// @title Keeping payments reversible until an officer has checked them
 /// @notice A funding covers all that is due, so none is finalized while any run is held.
-/// @dev A run is held while `_heldAt` is the present count of releases. So one write lifts every hold,
-/// and a run that no code has marked counts as held, which is the side that loses nothing.
+/// @dev A run is held while its `Hold` has the present count of releases. So one write lifts every hold,
+/// and a run that no code has marked counts as held, which is the side that loses nothing. So does
+/// one from before a restore of the ledger, since a lost block may have held or reversed it.
 abstract contract Holds is State {
     struct Dues {
         /// @dev What `release` names.
@@ -27,7 +29,7 @@ abstract contract Holds is State {
     function hold(uint24[] calldata runs) external only(OFFICERS) {
         for (uint256 i; i < runs.length; ++i) {
             require(_fundedRuns < runs[i] && runs[i] <= _runCount, StaleDues());
-            _heldAt[runs[i]] = _releases;
+            _holds[runs[i]].releases = _releases;
         }
         ++_duesVersion;
         emit RunsHeld(runs);
@@ -37,11 +39,12 @@ abstract contract Holds is State {
     function release(uint64 version) external only(OFFICERS) {
         require(version == _duesVersion, StaleDues());
         (_releases, _wantedAt) = (_releases + 1, uint40(block.timestamp));
+        _releaseMark = Restores.mark();
         emit HoldsReleased(version);
     }
 
     function dues() external view returns (Dues memory) {
-        return Dues(_duesVersion, _heldRuns(), _requestedAt);
+        return Dues(_duesVersion, _heldRuns(), _requestMark == Restores.mark() ? _requestedAt : 0);
     }
 
     function _checkReleased() internal view {
@@ -52,9 +55,11 @@ abstract contract Holds is State {
 
     function _heldRuns() private view returns (uint24[] memory held) {
         held = new uint24[](_runCount - _fundedRuns);
-        uint256 count;
+        (uint256 count, uint64 mark) = (0, Restores.mark());
         for (uint24 run = _fundedRuns + 1; run <= _runCount; ++run) {
-            if (_heldAt[run] == _releases && _runs[run].payments != 0) held[count++] = run;
+            bool isHeld = _holds[run].releases == _releases || _holds[run].mark != mark
+                && _releaseMark != mark;
+            if (isHeld && _runs[run].payments != 0) held[count++] = run;
         }
         assembly ("memory-safe") {
             mstore(held, count)

@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Veil, eint} from "../Veil.sol";
 import {Reads} from "../lib/Reads.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Bindings} from "./Bindings.sol";
 import {Debts} from "./Debts.sol";
 import {IFirstPayroll} from "./Founding.sol";
@@ -71,7 +72,7 @@ abstract contract Payments is Posting, Debts {
         Payment[] calldata payments
     ) external approved {
         uint24 run = _payAll(period, isItemised, label, payments);
-        if (run != 0) _heldAt[run] = _releases;
+        if (run != 0) _holds[run].releases = _releases;
     }
 
     /// @dev Gives the run, or 0 if everybody was skipped.
@@ -140,7 +141,7 @@ abstract contract Payments is Posting, Debts {
             // A wallet may have been created at a payee's address since it was named.
             if (_isBacked()) _checkPayees();
             Run storage run = _runs[batch.run = latest[batch.isItemised] = ++_runCount];
-            (run.rates, _heldAt[batch.run]) = (_rates, NOT_HELD);
+            (run.rates, _holds[batch.run]) = (_rates, Hold(NOT_HELD, Restores.mark()));
             if (label == 0 && _move.predecessor != address(0)) {
                 // A firm's numbers go on from those that it had before it moved.
                 label = uint32(uint256(IFirstPayroll(_move.predecessor).latestRun()) + batch.run);

@@ -62,6 +62,13 @@ abstract contract State {
         bool isStaffCopied;
     }
 
+    /// @dev See `Holds`.
+    struct Hold {
+        uint32 releases;
+        /// @dev `Restores.mark` when its run began.
+        uint64 mark;
+    }
+
     /// @dev What was funded for a payee, and not credited yet.
     struct Pool {
         /// @dev In Unix seconds. Zero while the pool is empty.
@@ -160,8 +167,11 @@ abstract contract State {
     uint64 internal _requestedAt;
     /// @dev When a funding was last requested or released, in Unix seconds.
     uint40 internal _wantedAt;
-    /// @dev See `Holds`.
-    mapping(uint24 run => uint32 releases) internal _heldAt;
+    /// @dev `Restores.mark` as of the latest request, release and withdrawal.
+    uint56 internal _requestMark;
+    uint64 internal _releaseMark;
+    uint64 internal _withdrawalMark;
+    mapping(uint24 run => Hold) internal _holds;
     /// @dev The approval that made the withdrawal which waits.
     bytes32 internal _withdrawalApproval;
     mapping(address payee => Pool) internal _pools;

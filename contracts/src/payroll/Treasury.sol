@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {Program, Term, eint} from "../Veil.sol";
+import {Restores} from "../lib/Restores.sol";
 import {Backing} from "./Backing.sol";
 import {Bindings} from "./Bindings.sol";
 import {Idempotency} from "./Idempotency.sol";
@@ -110,7 +111,7 @@ abstract contract Treasury is Backing, Idempotency {
         _checkPayee(to);
         _setTreasury(p.runFor(p.sub(p.load(_treasury), amount)));
         _withdrawal = Withdrawal(to, idempotencyKey, _keep(p.valueOf(amount), _officers.reader));
-        (_withdrawalApproval, _awaitsFunding) = (_approval, true);
+        (_withdrawalApproval, _withdrawalMark, _awaitsFunding) = (_approval, Restores.mark(), true);
         ++_duesVersion;
         emit WithdrawalRequested(to, _treasury);
     }

@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../Veil.sol";
+import {Bindings} from "./Bindings.sol";
 import {PaidDays} from "./PaidDays.sol";
 import {Sums} from "./Sums.sol";
 import {
@@ -185,14 +186,31 @@ abstract contract Views is Sums {
         }
     }
 
-    /// @dev From the latest payment back, which is mostly the one.
+    /// @dev Entries are in the order of their runs, but for runs that were due together. So the search
+    /// begins at the period's last run, and an old period costs little more than the latest.
     function _findEntry(Period calldata period, address account, Standing memory found)
         private
         view
     {
-        for (uint16 year = _workers[account].year; year != 0 && year >= _runs[1].year; --year) {
+        mapping(bool => uint24) storage latest = _latestRunOf[Bindings.key(period)];
+        uint24 run = latest[true] > latest[false] ? latest[true] : latest[false];
+        if (run == 0) return;
+        uint16 year = _runs[run].year;
+        _searchBack(period, account, year, _countUpTo(account, year, run), found);
+        if (found.entry.run != 0) return;
+        _searchBack(period, account, year, _countEntries(account, year), found);
+    }
+
+    function _searchBack(
+        Period calldata period,
+        address account,
+        uint16 year,
+        uint16 index,
+        Standing memory found
+    ) private view {
+        for (; year >= _runs[1].year; index = _countEntries(account, --year)) {
             Year storage record = _years[account][year];
-            for (uint16 index = _countEntries(account, year); index != 0;) {
+            while (index != 0) {
                 Run storage run = _runs[record.entries[--index].run];
                 bool isFor = run.offCycle == period.offCycle
                     && (period.offCycle != 0
@@ -206,8 +224,23 @@ abstract contract Views is Sums {
         }
     }
 
-    function _countEntries(address account, uint16 year) private view returns (uint16 count) {
-        if (year == _workers[account].year) return _workers[account].entries;
-        while (_years[account][year].entries[count].run != 0) ++count;
+    function _countEntries(address account, uint16 year) private view returns (uint16) {
+        return _countUpTo(account, year, type(uint24).max);
+    }
+
+    /// @dev By bisection, how many of a year's entries come before those of runs after this one.
+    function _countUpTo(address account, uint16 year, uint24 run) private view returns (uint16) {
+        (Year storage record, Worker storage worker) = (_years[account][year], _workers[account]);
+        if (year == worker.year && _isUpTo(record, worker.entries, run)) return worker.entries;
+        (uint256 count, uint256 step) = (0, 32);
+        while (_isUpTo(record, count + step, run)) count += step;
+        while ((step /= 2) != 0) if (_isUpTo(record, count + step, run)) count += step;
+        return uint16(count);
+    }
+
+    function _isUpTo(Year storage record, uint256 count, uint24 run) private view returns (bool) {
+        if (count == 0) return true;
+        uint24 last = record.entries[count - 1].run;
+        return last != 0 && last <= run;
     }
 }

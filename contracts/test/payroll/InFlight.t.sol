@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
+import {Wallet} from "../../lab/Wallet.sol";
 import {eint} from "../../src/Veil.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
@@ -8,6 +9,7 @@ import {Holds} from "../../src/payroll/Holds.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
+import {Officers} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
@@ -69,6 +71,15 @@ contract FirmInFlightTest is BackedOffice {
         _settle(check);
         _pay(0, ANN, 0);
         vm.assertEq(_leftToRepay(), 0);
+    }
+
+    function test_aHandoverCallsOffAWithdrawalAlthoughTheSameKeyGetsTheTokens() public {
+        _do(_withdrawing("first", OUTSIDER, 700));
+        _do(_handover(Officers(BOSS, address(0), BOSS), [BOSS_KEY, 0]));
+        _do(_withdrawing("second", OUTSIDER, 700));
+        _do(_handover(Officers(address(new Wallet(BOSS)), address(0), BOSS), [BOSS_KEY, 0]));
+        vm.assertEq(firm.pendingWithdrawal().to, address(0));
+        vm.assertEq(_open(firm.summary().treasury, BOSS), 100_000e6);
     }
 
     function test_noNoteOrProfileIsTooLongToRead() public {

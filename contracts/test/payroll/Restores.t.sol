@@ -5,6 +5,7 @@ import {eint} from "../../src/Veil.sol";
 import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
+import {Holds} from "../../src/payroll/Holds.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Officers} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
@@ -38,5 +39,26 @@ contract FirmRestoresTest is BackedOffice {
         _send(_relayed(ANN, ANN_KEY, naming));
         _fund();
         _advance(1, LIMIT - 1);
+    }
+
+    function test_aRestoreHoldsWhatWasDueAndVoidsAWaitingWithdrawalAndTheProofThatWasLeft() public {
+        _deposit(100_000e6);
+        _do(_withdrawing("out", OUTSIDER, 700));
+        _pay(0, BOB, 0);
+        _requestFunding();
+        _markRestored();
+
+        vm.assertEq(uint256(firm.dues().requestedAt), 0);
+        bytes memory funding = _finalizing(_requestFunding());
+        vm.assertEq(firm.dues().requestedAt, block.number);
+        _fails(OUTSIDER, funding, Holds.RunHeld.selector);
+        _releaseHolds();
+        _fails(OUTSIDER, funding, Fundings.WithdrawalVoid.selector);
+        vm.prank(BOSS);
+        firm.callOffWithdrawal("out");
+        _do(_withdrawing("out", OUTSIDER, 700));
+        _pay(1, BOB, 0);
+        _fund();
+        vm.assertEq(_tokens(OUTSIDER), 700 * CENT);
     }
 }

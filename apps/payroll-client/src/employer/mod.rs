@@ -196,8 +196,8 @@ impl<H: Host> Employer<H> {
         report: impl Fn(Progress),
     ) -> Result<Sent, Error> {
         report(Progress { done: 0, total: prepared.steps() });
-        let is_newly_held = match job {
-            Job::Pay(payday) if payday.is_held => self.hold(payday).await?,
+        let is_held = match job {
+            Job::Pay(payday) if payday.is_held => self.hold(payday).await.map(|()| true)?,
             _ => false,
         };
         let mut sent = match prepared.steps() {
@@ -217,7 +217,7 @@ impl<H: Host> Employer<H> {
             Job::AdoptToken(_) => self.confirm_adoption().await?,
             _ => {}
         }
-        if is_newly_held || sent.steps != 0 && !prepared.proposal.countersignature.is_empty() {
+        if is_held || sent.steps != 0 && !prepared.proposal.countersignature.is_empty() {
             // The job is done in any case, and an approver who finds no proof is told so.
             let _ = self.leave_proof().await;
         }

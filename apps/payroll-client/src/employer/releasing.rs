@@ -60,13 +60,13 @@ impl<H: Host> Employer<H> {
         Ok(())
     }
 
-    /// Holds those of a file's payments that were made without a hold, and are still due. Says whether there were any.
-    pub(super) async fn hold(&self, payday: &Payday) -> Result<bool, Error> {
+    /// Holds those of a file's payments that were made without a hold, and are still due.
+    pub(super) async fn hold(&self, payday: &Payday) -> Result<(), Error> {
         let runs = self.position(payday).await?.unheld;
         if runs.is_empty() {
-            return Ok(false);
+            return Ok(());
         }
-        self.send_as_officer(Contract::holdCall { runs }).await.map(|()| true)
+        self.send_as_officer(Contract::holdCall { runs }).await
     }
 
     /// Fails if a file that is not held could not be paid for good without paying something else.

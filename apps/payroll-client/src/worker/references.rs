@@ -34,6 +34,12 @@ impl<H: Host> Worker<H> {
         if firm.view(Contract::doneAtCall { account, idempotencyKey: key(derived) }).await? != 0 {
             return Ok(key(derived));
         }
+        if self.may_owe_under_lost_secret(worker) {
+            let (owed, asked) = (self.owed().await?.unwrap_or_default(), cents.into());
+            if owed == asked || worker.advances > 1 && owed > asked {
+                return Err(Error::MayBeDrawn(owed));
+            }
+        }
         fits?;
         self.keep_secret(worker, derived).await?;
         match self.kept_secret().await? {
@@ -42,6 +48,11 @@ impl<H: Host> Worker<H> {
             None if self.derived_secret(worker).await? == derived => Ok(key(derived)),
             None => Err(Error::Refused(Refusal::UnknownFunction(Contract::UnknownFunction))),
         }
+    }
+
+    /// For a worker with no kept secret, whose debt is therefore from 0.2.0. Keeping a new one would hide that.
+    fn may_owe_under_lost_secret(&self, worker: &abi::Worker) -> bool {
+        worker.owner != self.account && worker.advances != 0
     }
 
     pub(super) async fn kept_secret(&self) -> Result<Option<[B256; 2]>, Error> {
@@ -62,7 +73,7 @@ impl<H: Host> Worker<H> {
     /// Has the firm keep it, unless it has one already, or its code cannot yet.
     pub(super) async fn keep_secret(&self, worker: &abi::Worker, secret: Secret) -> Result<(), Error> {
         let (firm, account) = (&self.firm, self.account);
-        if firm.dues().await?.is_none() {
+        if self.may_owe_under_lost_secret(worker) || firm.dues().await?.is_none() {
             return Ok(());
         }
         let mut inputs = firm.encrypt(bindings::worker(account), secret.halves()).await?;

@@ -1,6 +1,7 @@
 //! What a release stored opens whole, and goes on working. See testing/frozen.
 
 mod anvil;
+mod lost_references;
 mod releasing;
 mod second_release;
 mod stores;
