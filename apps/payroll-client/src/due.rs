@@ -27,7 +27,7 @@ pub struct DueRun {
     pub period: PayPeriod,
     pub payments: u32,
     /// The handle of its gross, which every payment and reversal changes.
-    gross: B256,
+    pub(crate) gross: B256,
 }
 
 /// A withdrawal that is not paid out yet.

@@ -17,6 +17,7 @@ mod employer;
 mod error;
 mod firm;
 mod funds;
+mod handover;
 mod history;
 mod host;
 mod job;

@@ -4,7 +4,7 @@ mod before_move;
 mod payslips;
 mod references;
 
-use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes};
 use veilpay_payroll_rules::{Cents, Micros, Rate};
 
 pub use self::before_move::WholeYear;
@@ -21,8 +21,6 @@ use crate::{
 /// As in `Sums.sol` and `Collecting.sol`.
 const MOST_UNSUMMED: u16 = 32;
 const SUMMED_PER_CALL: u16 = 48;
-/// As in `Token.sol`.
-const CREDITS_PER_HANDOVER: usize = 12;
 /// As `Holder.Worker`.
 const HOLDER_IS_WORKER: u8 = 1;
 
@@ -287,13 +285,7 @@ impl<H: Host> Worker<H> {
         if token.is_zero() || !firm.view(Contract::canRecoverTokensCall { account, former }).await? {
             return Ok(());
         }
-        let balance =
-            firm.view_at(token, &[abi::token::confidentialBalanceOfCall { account: former }]).await?[0];
-        let (deposited, credits) = firm.credits_of(token, former).await?;
-        let has_more = !balance.is_zero() || deposited != Micros(0);
-        for round in 1..=credits.div_ceil(CREDITS_PER_HANDOVER).max(has_more.into()) {
-            // The oldest first, since a stranger can only add to the end.
-            let end = U256::from(round * CREDITS_PER_HANDOVER);
+        for end in firm.handover_rounds(token, former).await? {
             firm.send_as(owner, Contract::recoverTokensCall { account, former, to, end }).await?;
         }
         Ok(())

@@ -99,7 +99,17 @@ fn no_request() -> JsError {
 pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
     let employer = Employer::new(Firm::open(page.clone(), firm.parse()?).await?);
     let report = |progress| page.report(progress);
-    match from_str(&request)? {
+    let request = from_str(&request)?;
+    // Each of these can lead to a credit for the employer.
+    if matches!(
+        request,
+        Request::Apply(Order::Job(Job::Pay(_) | Job::Withdraw(_)), _)
+            | Request::Finish(_)
+            | Request::Release(_)
+    ) {
+        employer.dedicate_purse().await?;
+    }
+    match request {
         Request::Name(()) => json(employer.name().await?),
         Request::Staff(()) => json(employer.staff().await?),
         Request::PresentStaff(()) => json(employer.staff_with_terms(|it| it.is_employed).await?),

@@ -1,7 +1,7 @@
 /** The pages send money only where somebody can spend it, and find it there. The tests tell one story. */
 
 import type { Page } from 'playwright-core'
-import { getAddress } from 'viem'
+import { getAddress, parseAbi } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { veilActions } from '../../../sdk/src/index.ts'
@@ -214,6 +214,11 @@ test("a contract wallet's firm pays its employer where the employer can spend", 
       return card(page, MONEY).locator('.figure').innerText()
     })
     .toBe('$1,116.00')
+  const abi = parseAbi(['function purses() view returns (bool isDedicated, address[] formers)'])
+  expect(await owner.readContract({ address: firm, abi, functionName: 'purses' })).toEqual([
+    true,
+    [],
+  ])
 
   const asWorker = await enter((await pageOf(boss, { contract })).page, firm, 'worker')
   await press(card(asWorker, MONEY), 'Sign')

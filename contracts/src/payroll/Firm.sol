@@ -9,6 +9,7 @@ import {Disclosures} from "./Disclosures.sol";
 import {Founding} from "./Founding.sol";
 import {Fundings} from "./Fundings.sol";
 import {Payments} from "./Payments.sol";
+import {Purses} from "./Purses.sol";
 import {Reissues} from "./Reissues.sol";
 import {Reserves} from "./Reserves.sol";
 import {Reversals} from "./Reversals.sol";
@@ -31,6 +32,7 @@ abstract contract Firm is
     Fundings,
     Staffing,
     Reserves,
+    Purses,
     Disclosures,
     Reversals,
     Reissues,
@@ -81,7 +83,7 @@ contract FirmViews is Views, Secrets, Carried, Module {
     constructor(bytes32 next) Module(next) {}
 }
 
-contract FirmMoney is Fundings, Module {
+contract FirmMoney is Fundings, Purses, Module {
     constructor(bytes32 next) Module(next) {}
 }
 

@@ -193,6 +193,8 @@ abstract contract State {
     address[] internal _formerOfficers;
     /// @dev See `Carried`.
     mapping(address account => mapping(bool isOwn => bytes)) internal _carried;
+    /// @dev Every reader that has called `dedicatePurse`.
+    address[] internal _purses;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

@@ -44,6 +44,7 @@ abstract contract WorkerKeys is Backing {
     function declareKey(address account, bool isWorkers) external {
         require(_sender() == _recipientOf(account), NotTheWorker(_sender()));
         _declare(account, isWorkers ? Holder.Worker : Holder.Helper);
+        if (isWorkers && _isBacked()) _token.dedicate(_sender(), account);
         if (msg.sender != address(this)) ++_nonces[msg.sender];
     }
 

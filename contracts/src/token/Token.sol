@@ -109,6 +109,8 @@ contract Token is Upgradeable {
     /// @dev The block of each movement that an account made after it was handed over.
     mapping(address account => mapping(bytes32 key => uint256)) private _lateAt;
     QuotaReserve.Rights private _reserve;
+    /// @notice For whom a key has said that it holds its tokens. If for several, the token itself.
+    mapping(address key => address) public dedicatedTo;
 
     bool private transient _isCallingAsset;
     /// @dev For whom the token is calling itself.
@@ -296,6 +298,12 @@ contract Token is Upgradeable {
         bool isTypo = typed != to && Typos.means(typed, to) && typed.code.length == 0;
         require(isTypo && (to == _owner() || _isFirm(to)), NotMeant(typed, to));
         _handOver(typed, to, end);
+    }
+
+    /// @notice Notes what a key has told a firm.
+    function dedicate(address key, address party) external onlyFirm {
+        bool isShared = dedicatedTo[key] != address(0) && dedicatedTo[key] != party;
+        dedicatedTo[key] = isShared ? address(this) : party;
     }
 
     /// @notice Pays out of what a firm has taken. The firm has proved that it holds `amount`, and

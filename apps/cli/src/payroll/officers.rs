@@ -100,6 +100,15 @@ impl Office<'_> {
                  with the same addresses. Give what that prints as --consent",
             ));
         };
+        if reader != now.reader
+            && !self.summary.token.is_zero()
+            && self.firm().employers_purse().await? == now.reader
+        {
+            self.output.warn(format!(
+                "if {} is a signer's own key, it keeps the tokens that it holds for the wallet",
+                now.reader
+            ));
+        }
         if reader != now.reader {
             self.output.warn(format!(
                 "the present key keeps all that it could read, and its quota pays until `veilpay payroll sponsor` names \

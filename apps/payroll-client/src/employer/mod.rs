@@ -17,6 +17,7 @@ mod outsiders;
 mod payees;
 mod paying;
 mod proposals;
+mod purses;
 mod register;
 mod releasing;
 mod reserves;
@@ -214,6 +215,7 @@ impl<H: Host> Employer<H> {
                 }
             }
             Job::SetTerms(_) => self.trim_reserves().await.map_err(|it| it.after(prepared.steps()))?,
+            Job::Officers { .. } => self.recover_purses().await.map_err(|it| it.after(prepared.steps()))?,
             Job::AdoptToken(_) => self.confirm_adoption().await?,
             _ => {}
         }

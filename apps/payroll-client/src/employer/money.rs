@@ -144,7 +144,7 @@ impl<H: Host> Employer<H> {
         Ok(pending.idempotencyKey == key || self.is_done(key).await?)
     }
 
-    async fn is_done(&self, key: B256) -> Result<bool, Error> {
+    pub(super) async fn is_done(&self, key: B256) -> Result<bool, Error> {
         Ok(self.firm.view(Contract::doneAtCall { account: self.firm.address(), idempotencyKey: key }).await?
             != 0)
     }

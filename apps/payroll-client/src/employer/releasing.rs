@@ -24,6 +24,32 @@ struct Position {
 impl<H: Host> Employer<H> {
     /// Pays just what was `seen` to be due, for good, and funds any new credit limits. Either officer may.
     pub async fn release(&self, seen: &Due) -> Result<(), Error> {
+        match self.try_release(seen).await {
+            // Another release came first.
+            Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_)))
+                if self.is_paid(seen).await? =>
+            {
+                Ok(())
+            }
+            released => released,
+        }
+    }
+
+    /// Whether there was anything, and all of it was paid just as it was seen.
+    async fn is_paid(&self, seen: &Due) -> Result<bool, Error> {
+        let (firm, funded) = (&self.firm, self.firm.summary().await?.fundedRuns.to());
+        for it in &seen.runs {
+            if it.run > funded || firm.run(it.run).await?.books[0] != it.gross {
+                return Ok(false);
+            }
+        }
+        match seen.withdrawal {
+            Some(it) => self.is_done(it.key).await,
+            None => Ok(!seen.runs.is_empty()),
+        }
+    }
+
+    async fn try_release(&self, seen: &Due) -> Result<(), Error> {
         let firm = &self.firm;
         let is_approver = firm.summary().await?.officers.approver == firm.host.actor();
         self.take_deposits().await?;

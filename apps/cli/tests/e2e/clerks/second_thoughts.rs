@@ -54,7 +54,8 @@ async fn a_cancelled_pay_stays_due_and_an_approver_releases_after_its_own_deposi
     office.run("boss", pay).await.failed(4, "cancelled");
     office.run("cfo", "payroll fund 5").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["is_due"], true);
-    office.run("cfo", "payroll release").await.succeeded();
+    let first = office.run("cfo", "payroll release");
+    overtaken::<Contract::requestFundingCall>(&office, "boss", "payroll release", first).await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["is_due"], false);
     assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "1905.00");
 }
