@@ -136,7 +136,8 @@ contract FirmFeaturesTest is BackedOffice {
         _byApproval(abi.encodeCall(Treasury.withdrawMicros, ("all", OUTSIDER, all)));
         _finish();
         annsTokens += annsNet;
-        _byWorker(abi.encodeCall(Collecting.collect, (ANN, new eint[](0))));
+        (address to,) = firm.keysOf(ANN);
+        _byWorker(abi.encodeCall(Collecting.collect, (ANN, to, new eint[](0))));
         vm.assertEq(_collect(BOB), int256(2 * SALARY) * NET_RATE);
         vm.assertEq(_tokens(_payee(0)), gross / CENT * 2_200);
         address[5] memory parties = [ANN, _party(SPARE), _party(ANNS_READER), BOB, OUTSIDER];
