@@ -1,6 +1,6 @@
 # text-without-a-limit: an employer could store a note or a profile of any size
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** An independent reading of the contracts.
 
@@ -8,7 +8,9 @@
 
 **Cause.** Only the clients had a limit.
 
-**Fix.** The contract refuses more than 1,024 bytes. The clients' longest text has 392.
+**Fix.** The contract refuses a note of more than 1,024 bytes. The clients' longest has 392.
+
+**Still open.** The same limit on profiles was undone. They grow with each renewal of their secret, so it locked a firm after 24 changes of keys. No profile has been shown to stop a payslip.
 
 **Cost.** None.
 

@@ -131,7 +131,6 @@ abstract contract Staffing is Debts {
                     _input(next.secret[half], SECRET_LIMBS, Bindings.profile(next.account));
                 profile.secret[half] = _keep(secret, reader);
             }
-            require(next.text.length <= MAX_TEXT_SIZE, TextTooLong());
             profile.text = next.text;
             emit ProfileChanged(next.account);
         }

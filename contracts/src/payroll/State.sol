@@ -79,7 +79,7 @@ abstract contract State {
     uint256 internal constant MAX_BATCH = 200;
     /// @dev Anyone can finish a request, so one that its sender gave up on must not last.
     uint256 internal constant REQUEST_LIFETIME = 1 hours;
-    /// @dev Of a profile or a note. A longer one could keep a worker from reading its payslips.
+    /// @dev Of a note. A profile has no limit, since it grows with each renewal of its secret.
     uint256 internal constant MAX_TEXT_SIZE = 1_024;
 
     // The roles, as bits. An officer decides, and a reader does not. Only whoever may read a value may

@@ -7,7 +7,6 @@ import {Credit} from "../../src/payroll/Credit.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
-import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Officers} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
@@ -82,12 +81,9 @@ contract FirmInFlightTest is BackedOffice {
         vm.assertEq(_open(firm.summary().treasury, BOSS), 100_000e6);
     }
 
-    function test_noNoteOrProfileIsTooLongToRead() public {
+    function test_noNoteIsTooLongToRead() public {
         Posting.Payment memory payment = _bonus(_day(0), ANN, 0);
         payment.note = new bytes(1_025);
         _refuse(_paying(_day(0), payment), State.TextTooLong.selector);
-        Staffing.NewProfile[] memory profiles = new Staffing.NewProfile[](1);
-        (profiles[0].account, profiles[0].text) = (ANN, payment.note);
-        _refuse(abi.encodeCall(Staffing.setProfiles, (profiles)), State.TextTooLong.selector);
     }
 }
