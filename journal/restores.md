@@ -57,4 +57,5 @@ Its `Committees` has no `reseat`, and code may change only with a threshold's ap
 
 A certificate is a keyed hash. Its key is the log's salt, which every copy of a folder has and no client sees, or the replicas' secret. So existing folders need no new file.
 An old copy gives certificates too until it is stopped, and a stranger could have kept one to stop the true chain. So of two blocks at one height, only the earlier stops the later.
+The first version named only the newest block, and a copy that had got further than the true chain [stopped that](bugs/old-copy-halts-the-true-ledger.md). A certificate now also names a block of each of the last 16 starts, where chains part. Ancestors at growing distances were dropped on paper: they miss a short true chain once the copy has run for long.
 

@@ -1,6 +1,5 @@
 //! The `veilpay` command.
 
-mod certificates;
 mod committee;
 mod demo;
 mod exit;

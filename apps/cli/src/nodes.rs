@@ -1,14 +1,15 @@
 //! The commands that are a node, and run until they are stopped.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
+use veilpay_chain::Rpc;
+use veilpay_ledger::Certificates;
 use veilpay_localnet::Role;
 use veilpay_node::{BadConfig, CancellationToken, Context};
 
 use crate::{
-    certificates::Certificates,
     exit::Exit,
     restarts::{is_of_the_machine, keep_running},
     seat,
@@ -16,6 +17,7 @@ use crate::{
 
 /// Many nodes may share a machine, and each role has threads of its own for heavy work.
 const IO_THREADS: usize = 4;
+const EXCHANGE_PATIENCE: Duration = Duration::from_secs(5);
 pub const LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn,openraft=off";
 
 #[derive(Subcommand)]
@@ -68,12 +70,15 @@ fn run_member(
             stop.cancelled().await;
             shutdown.cancel();
         });
-        let mut certificates = Certificates::of(&context).context(BadConfig)?;
+        // A client of its own, so that an endpoint which refuses these calls is not left for that.
+        let rpc = &Rpc::new(&context.ledger_url).context(BadConfig)?.with_timeout(EXCHANGE_PATIENCE);
+        let mut certificates = Certificates::open(&context.data_dir, |method, params| async move {
+            rpc.request(method, params).await.ok()
+        });
         let ended = tokio::select! {
             ended = seat::follow(context.clone(), role, run) => ended,
             never = certificates.keep_exchanging() => match never {},
         };
-        // It may have seen that the ledger lost blocks, before the ledger has.
         if context.alarm().is_some() {
             certificates.show().await;
         }

@@ -21,6 +21,7 @@ use veilpay_node::{Alarm, BadConfig, Limits, Server, TlsFiles};
 
 use crate::block::Block;
 use crate::certificates::Certifier;
+use crate::certificates::lineage::Lineage;
 use crate::chain::Chain;
 use crate::mirror::Mirror;
 use crate::node::Node;
@@ -118,7 +119,9 @@ pub(crate) async fn start_on(
     };
     let (view, disk, index) =
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
-    let certifier = Certifier::new(membership.map_or(view.log().salt().into(), |(_, secret)| secret));
+    let lineage = Arc::new(Lineage::in_folder(&args.data));
+    let secret = membership.map_or(view.log().salt().into(), |(_, secret)| secret);
+    let certifier = Certifier::new(secret, lineage.clone(), &view);
     let chain = Chain::new(view);
     let parts = Arc::new(Parts::new(chain.clone(), args.execution_thread_count()));
     let (read_index, restore_mark) = Default::default();
@@ -145,11 +148,13 @@ pub(crate) async fn start_on(
     tasks.spawn(store::keep_written(chain.clone(), disk, alone));
     tasks.spawn(store::keep_indexed(chain.clone(), index, args.clone()));
     tasks.spawn(store::check_index(chain.clone(), node.shutdown.clone()));
-    tasks.spawn(store::keep_witnessed(chain.clone(), args.clone()));
+    tasks.spawn(store::keep_witnessed(chain.clone(), lineage.clone(), args.clone()));
     tasks.spawn(mending::keep_whole(chain.clone(), Mirror::of_peers(&args), node.shutdown.clone()));
     tasks.spawn(node.clone().keep_confirming());
     let (shared, folder) = (node.clone(), args.data.clone());
-    tasks.spawn(async move { shared.certifier.until_outdated(folder).await });
+    tasks.spawn(async move {
+        tokio::try_join!(lineage.note_this_start(&shared), shared.certifier.until_outdated(folder)).map(drop)
+    });
     let replica_routes = node.replica.clone().map(replica::routes).unwrap_or_default();
     tasks.spawn(serve(server, rpc::routes().merge(replica_routes), node.clone()));
     if let Some(control) = control {
@@ -158,7 +163,7 @@ pub(crate) async fn start_on(
     let interval = Duration::from_millis(args.block_ms);
     match (node.replica.clone(), node.mirror.clone()) {
         (Some(replica), _) => tasks.spawn(replica.run(node.parts.clone(), interval)),
-        (_, Some(mirror)) => tasks.spawn(mirror.follow(node.parts.clone())),
+        (_, Some(mirror)) => tasks.spawn(mirror.follow(node.parts.clone(), args.data.clone())),
         _ => tasks.spawn(run_alone(node.clone(), interval)),
     };
 

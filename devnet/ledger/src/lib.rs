@@ -44,6 +44,7 @@ mod view;
 
 pub use args::Args;
 pub use backup::{BackupArgs, Copied, back_up};
+pub use certificates::Certificates;
 pub use launch::{Ledger, run, run_until, runtime, start};
 pub use limits::{BASE_FEE_WEI, BLOCK_GAS, MAX_TRANSACTION_GAS};
 pub use producer::{Fate, Reorg};

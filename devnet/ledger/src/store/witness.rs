@@ -6,11 +6,12 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 use alloy_primitives::keccak256;
+use alloy_sol_types::SolValue;
 use anyhow::{anyhow, ensure};
 use tokio::sync::oneshot;
 use veilpay_node::BadConfig;
@@ -18,6 +19,7 @@ use veilpay_node::BadConfig;
 use super::StoreError;
 use crate::Args;
 use crate::certificates::IF_IT_IS_OLD;
+use crate::certificates::lineage::{Kinship, Landmark, Lineage, kinship};
 use crate::chain::Chain;
 use crate::state::State;
 use crate::view::View;
@@ -43,16 +45,20 @@ impl Note {
         bytes
     }
 
-    fn read(path: &Path) -> Option<Self> {
+    /// Also gives the starts of its chain, which follow it in the file.
+    fn read(path: &Path) -> Option<(Self, Vec<Landmark>)> {
         let stored = fs::read(path).ok()?;
         let [restore_mark, sequence] = stored.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
-        Some(Self { restore_mark, sequence }).filter(|note| note.encode() == stored)
+        let note = Self { restore_mark, sequence };
+        let starts = stored.strip_prefix(&note.encode()[..])?;
+        Some((note, Vec::<Landmark>::abi_decode(starts).unwrap_or_default()))
     }
 
     /// It is not synced, since an older note is still true.
-    fn write(self, path: &Path) -> io::Result<()> {
+    fn write(self, path: &Path, starts: Option<Vec<Landmark>>) -> io::Result<()> {
+        let bytes = [self.encode(), starts.map(|it| it.abi_encode()).unwrap_or_default()].concat();
         fs::create_dir_all(path.with_file_name(""))?;
-        File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(&self.encode(), 0)
+        File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(&bytes, 0)
     }
 }
 
@@ -77,8 +83,9 @@ pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
         );
         return Ok(());
     };
+    let (Some((noted, starts)), own) = (noted, Note::of(view)?) else { return Ok(()) };
     ensure!(
-        noted <= Some(Note::of(view)?),
+        noted <= own || (noted.restore_mark == own.restore_mark && kinship(view, &starts)? == Kinship::Copy),
         anyhow!(
             "it is an old copy: it ends at block {}, and {} shows that the chain has gone on. {IF_IT_IS_OLD}",
             view.head().number(),
@@ -90,7 +97,7 @@ pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
 }
 
 /// No block waits for this, so a disk that fails or hangs here stops nothing else.
-pub async fn keep_witnessed(chain: Chain, args: Args) -> anyhow::Result<()> {
+pub async fn keep_witnessed(chain: Chain, lineage: Arc<Lineage>, args: Args) -> anyhow::Result<()> {
     let view = chain.when(|view| view.progress().written > 0).await;
     let (path, mut note, mut has_warned) = (path(&args, &view)?, Note::of(&view)?, false);
     drop(view);
@@ -98,7 +105,8 @@ pub async fn keep_witnessed(chain: Chain, args: Args) -> anyhow::Result<()> {
     loop {
         // On a thread of its own, since a stopping node waits for those of its runtime.
         let ((sender, written), file) = (oneshot::channel(), path.clone());
-        thread::Builder::new().spawn(move || sender.send(note.write(&file)))?;
+        let starts = lineage.starts();
+        thread::Builder::new().spawn(move || sender.send(note.write(&file, starts)))?;
         if let Err(error) = written.await?
             && !std::mem::replace(&mut has_warned, true)
         {

@@ -2,10 +2,11 @@
 
 use alloy_primitives::Bytes;
 use serde_json::json;
-use veilpay_ledger::Ledger;
+use veilpay_ledger::{Args, Ledger};
 
 use crate::backups::restore;
 use crate::harness::*;
+use crate::mirrors::{mirror_of, start_ready};
 use crate::network::*;
 
 /// `None` if no certificate comes back, as from a node that halts.
@@ -19,7 +20,7 @@ async fn certify(client: &Client, wallet: Wallet, kept: &Bytes) -> Bytes {
     let nonce = client.nonce(wallet, "latest").await;
     let receipt = client.included(client.send(wallet.count(nonce)).await).await;
     client.reach("finalized", receipt.block_number.unwrap()).await;
-    eventually("a certificate", async || show(client, kept).await).await
+    eventually("a certificate", async || show(client, kept).await.filter(|newer| newer != kept)).await
 }
 
 async fn assert_halts((ledger, client): (Ledger, Client), kept: &Bytes) {
@@ -54,7 +55,7 @@ async fn a_certificate_stops_an_old_copy_on_any_machine_until_that_is_restored()
     assert!(format!("{refusal:#}").contains("it is an old copy"), "{refusal:#}");
 
     // This one seals other blocks at those heights before anybody tells it, and a stranger takes its certificate.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let_time_pass().await;
     let height = client.height("latest").await;
     let ahead = start(site.args("ahead", 40)).await;
     let of_the_copy = certify(&ahead.1, Wallet(1), &Bytes::new()).await;
@@ -96,4 +97,68 @@ async fn a_certificate_stops_replicas_that_were_all_taken_back_and_not_one_that_
         network.processes[0].as_mut().unwrap().0.try_wait().unwrap()
     };
     assert_eq!(eventually("it halts", has_ended).await.code(), Some(7));
+}
+
+/// Timestamps are in seconds.
+async fn let_time_pass() {
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_the_note_nor_a_certificate_of_a_copy_that_got_further_stops_the_true_chain() {
+    let site = Site::new();
+    let on = |machine| Args { state_dir: Some(site.path(machine)), ..site.args("ledger", 20) };
+    let rename = |from, to| std::fs::rename(site.path(from), site.path(to)).unwrap();
+    let run_past = async |machine, height| {
+        let (ledger, client) = start(on(machine)).await;
+        client.reach("finalized", height + 20).await;
+        let reached = (certify(&client, Wallet(0), &Bytes::new()).await, client.height("latest").await);
+        ledger.stop().await.map(|()| reached).unwrap()
+    };
+    let (_, height) = run_past("one", 0).await;
+    copy_folder(&site.path("ledger"), &site.path("old"));
+    let (_, height) = run_past("one", height + 100).await;
+    let_time_pass().await;
+    rename("ledger", "newest");
+    rename("old", "ledger");
+    let (_, height) = run_past("another", height).await;
+    let (of_the_copy, _) = run_past("another", height + 100).await;
+
+    rename("ledger", "old");
+    rename("newest", "ledger");
+    let (_ledger, client) = start(on("another")).await;
+    show(&client, &of_the_copy).await;
+    certify(&client, Wallet(0), &of_the_copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_was_only_tried_stops_neither_its_source_nor_a_later_restore() {
+    let site = Site::new();
+    let (_ledger, source) = site.start(20).await;
+    let mut kept = certify(&source, Wallet(0), &Bytes::new()).await;
+    let_time_pass().await;
+    for (from, name) in [("ledger", "first"), ("first", "second"), ("ledger", "third")] {
+        restore(&site, from, name).unwrap();
+        let (ledger, client) = start(site.args(name, 20)).await;
+        kept = certify(&client, Wallet(0), &kept).await;
+        certify(&source, Wallet(0), &kept).await;
+        ledger.stop().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_stops_an_old_copy_even_after_its_own_restart() {
+    let site = Site::new();
+    site.start(20).await.0.stop().await.unwrap();
+    copy_folder(&site.path("ledger"), &site.path("old"));
+    let (ledger, client) = site.start(20).await;
+    certify(&client, Wallet(0), &Bytes::new()).await;
+    let (mirror, _) = start_ready(mirror_of(&site, "mirror", &[client])).await;
+    let kept = || std::fs::read(site.path("mirror/certificates")).ok().filter(|it| !it.is_empty());
+    eventually("it has a certificate", async || kept()).await;
+    tokio::try_join!(mirror.stop(), ledger.stop()).unwrap();
+
+    let old = start(site.args("old", 20)).await;
+    let _mirror = veilpay_ledger::start(mirror_of(&site, "mirror", std::slice::from_ref(&old.1))).await;
+    assert_halts(old, &Bytes::new()).await;
 }

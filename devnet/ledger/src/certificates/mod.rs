@@ -3,7 +3,13 @@
 //! The ledger knows no members, and a stranger's word must not stop it. So it certifies what it calls final, with a
 //! secret that every copy of its folder has too. Nodes keep the newest certificate, and show it at each exchange.
 
+mod holder;
+pub mod lineage;
+
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_sol_types::{SolValue, sol};
@@ -15,6 +21,8 @@ use veilpay_node::{Alarm, BadConfig, whole_file};
 use crate::state::State;
 use crate::store::StoreError;
 use crate::view::View;
+pub use holder::Certificates;
+use lineage::{Kinship, Landmark, Lineage, kinship};
 
 pub const METHOD: &str = "ledger_exchangeCertificates";
 pub const IF_IT_IS_OLD: &str = "Put the newest folder back. If that is lost, move this one away, and make a new one \
@@ -27,9 +35,8 @@ const CHAINS_KEPT: usize = 8;
 sol! {
     struct Claim {
         uint64 restoreMark;
-        uint64 number;
-        bytes32 hash;
-        uint64 timestamp;
+        /// Those of the latest starts, and then the newest final block.
+        Landmark[] landmarks;
     }
 
     struct Certificate {
@@ -41,13 +48,17 @@ sol! {
 pub struct Certifier {
     /// The replicas' own, or the salt of a lone node's log.
     secret: B256,
+    lineage: Arc<Lineage>,
+    /// The Unix times between the last block of the folder and this start.
+    idle: RangeInclusive<u64>,
     /// A final block that this chain lacks.
     lost: watch::Sender<Option<u64>>,
 }
 
 impl Certifier {
-    pub fn new(secret: B256) -> Self {
-        Self { secret, lost: watch::Sender::default() }
+    pub fn new(secret: B256, lineage: Arc<Lineage>, view: &View) -> Self {
+        let idle = view.head().header.timestamp..=UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        Self { secret, lineage, idle, lost: watch::Sender::default() }
     }
 
     /// Gives what to keep in place of `shown`. All that any replica has called final must be in the `view`.
@@ -60,14 +71,28 @@ impl Certifier {
         let (own, others): (Vec<_>, Vec<_>) =
             all.partition(|it| keccak256(it.tag) == keccak256(tag_of(&it.claim)));
         for Certificate { claim, .. } in own {
-            if is_lost(view, &claim)? {
-                self.lost.send_replace(Some(claim.number));
+            if self.is_lost(view, &claim)? {
+                self.lost.send_replace(claim.landmarks.last().map(|block| block.number));
                 return Ok(shown.clone());
             }
         }
-        let newest =
-            claim_at(view, view.finalized())?.map(|claim| Certificate { tag: tag_of(&claim), claim });
+        let Some(mut landmarks) = self.lineage.starts() else { return Ok(shown.clone()) };
+        landmarks.extend(Landmark::at(view, view.finalized())?);
+        let claim = Claim { restoreMark: State::latest(view).nonce_floor()?, landmarks };
+        let newest = [Certificate { tag: tag_of(&claim), claim }];
         Ok(Vec::from_iter(newest.into_iter().chain(others).take(CHAINS_KEPT)).abi_encode().into())
+    }
+
+    fn is_lost(&self, view: &View, claim: &Claim) -> Result<bool, StoreError> {
+        let mark = State::latest(view).nonce_floor()?;
+        if claim.restoreMark == mark {
+            return Ok(kinship(view, &claim.landmarks)? == Kinship::Original);
+        }
+        // A restore gives blocks up on purpose. One that ran beside this chain was only a trial, and one that ran
+        // before this chain's own has been given up.
+        let sealed_at = claim.landmarks.last().map_or(0, |block| block.timestamp);
+        let is_later = claim.restoreMark > mark && sealed_at > Duration::from_micros(mark).as_secs();
+        Ok(is_later && self.idle.contains(&sealed_at))
     }
 
     /// Ends once a certificate has shown that the `folder` is old.
@@ -91,20 +116,4 @@ pub fn check_folder(folder: &Path) -> anyhow::Result<()> {
             .context(BadConfig)
     );
     Ok(())
-}
-
-fn claim_at(view: &View, number: u64) -> Result<Option<Claim>, StoreError> {
-    let mark = State::latest(view).nonce_floor()?;
-    let block = view.block(number)?;
-    Ok(block.map(|it| Claim { restoreMark: mark, number, hash: it.hash, timestamp: it.header.timestamp }))
-}
-
-fn is_lost(view: &View, claim: &Claim) -> Result<bool, StoreError> {
-    // A restore gives blocks up on purpose.
-    let mark = State::latest(view).nonce_floor()?;
-    if claim.restoreMark != mark || view.hash_of(claim.number)? == Some(claim.hash) {
-        return Ok(claim.restoreMark > mark);
-    }
-    // Of two blocks at one height, the later is the old copy's. Its certificates must not stop the true chain.
-    Ok(claim_at(view, claim.number)?.is_none_or(|own| own.timestamp >= claim.timestamp))
 }
