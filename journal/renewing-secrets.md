@@ -16,6 +16,7 @@ Changes under 0.2.0 left no count. So a secret that was never renewed also count
 
 A profile keeps each earlier secret masked under the next, so one decryption still opens everything. A reference keeps the key that it was used with, and a new one takes the present secret, so a former officer cannot guess a later withdrawal.
 Renewals are the first steps of the job's own approval, and the client sends each stage only once the one before is final. Only the officers know the later steps' calls, so nobody else can send them early.
+The first form of this had three faults: it [met a limit on texts](bugs/renewals-lock-the-firm.md), [an old program could undo it](bugs/old-program-erases-a-renewed-firms-names.md), and it [voided other proposals](bugs/renewal-voids-other-proposals.md).
 
 ## Sealing
 

@@ -155,3 +155,12 @@ async function walkDown(ledger: Client, from: BlockId, number: bigint): Promise<
   }
   return blockHash
 }
+
+/** What contracts take for now. An idle chain's newest block is old, and only its pending one tells. */
+export async function getLedgerTime(ledger: Client): Promise<bigint> {
+  const [newest, next] = await Promise.all([
+    getBlock(ledger),
+    getBlock(ledger, { blockTag: 'pending' }).catch(() => {}),
+  ])
+  return next && next.timestamp > newest.timestamp ? next.timestamp : newest.timestamp
+}

@@ -242,7 +242,7 @@ export class RequestRejectedError extends VeilError {
   override name = 'RequestRejectedError'
   constructor(readonly reason: 'forged' | 'malformed') {
     super(
-      `Every gateway rejected the request as ${reason}.`,
+      `No gateway takes the request, since it counts as ${reason}.`,
       "Check that the wallet signs with an ordinary key, and that the network file is this network's.",
     )
   }

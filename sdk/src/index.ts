@@ -38,6 +38,7 @@ export {
   type BlockId,
   getAncestorHash,
   getFinalHash,
+  getLedgerTime,
   getNewestBlock,
   MAX_FORK_BLOCKS,
   type NewestTag,

@@ -1,6 +1,7 @@
 /** A network's members and contracts, and what follows from them. */
 
 import { type Address, type Chain, defineChain, type Hex, hexToBytes } from 'viem'
+import { InvalidNetworkError } from './errors.ts'
 
 export type Member = { address: Address; url: string }
 
@@ -50,7 +51,25 @@ export type Network = {
 
 /** The ledger's endpoints: one, or one for each replica. */
 export const ledgerUrls = ({ ledger }: Pick<Network, 'ledger'>) =>
-  ledger.split(',').map((url) => url.trim())
+  ledger.split(',').map((url) => unlessExposed(url.trim()))
+
+/** As in `crates/transport/src/cleartext.rs`, no login leaves this machine without TLS. */
+function unlessExposed(url: string): string {
+  if (!URL.canParse(url)) return url
+  const { protocol, hostname, username, password } = new URL(url)
+  const { process } = globalThis as { process?: { env: Record<string, string | undefined> } }
+  const isLocal = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname)
+  if (
+    protocol !== 'http:' ||
+    !(username || password) ||
+    isLocal ||
+    process?.env.VEILPAY_TRUSTED_NETWORK === '1'
+  )
+    return url
+  throw new InvalidNetworkError(
+    `the ledger's password would cross the network to ${hostname} unencrypted`,
+  )
+}
 
 /** The network's ledger as a viem chain. */
 export function ledgerChain(network: Network): Chain {

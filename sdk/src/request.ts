@@ -17,6 +17,7 @@ import { privateKeyToAccount } from 'viem/accounts'
 import { signTypedData } from 'viem/actions'
 import { generateSealingKey, type SealingKey, sealingKeyOf } from './cipher/seal.ts'
 import type { Context } from './context.ts'
+import { RequestRejectedError } from './errors.ts'
 import type { SignedRequest } from './gateway/api.ts'
 import { at } from './lists.ts'
 import { decryptionDomain } from './network.ts'
@@ -90,6 +91,7 @@ export async function signRequests(
         message: { first: first.message, second: second.message },
       })
     : signTypedData(client, { account, ...first.typedData }))
+  if (!/^0x.{128}(0[01]|1[bc])$/i.test(given)) throw new RequestRejectedError('forged')
   // Some hardware wallets end a signature in 0 or 1, where contracts expect 27 or 28.
   const signature = serializeSignature(parseSignature(given))
   const inPair = (place: number) => {

@@ -30,7 +30,7 @@ const CALL_CODES = [-32700, -32600, -32601, -32004, 4200]
 export function couldNotFindOut(error: unknown): error is BaseError {
   if (!(error instanceof BaseError)) return false
   const has = (test: (cause: unknown) => boolean) => error.walk(test) !== null
-  if (has((cause) => cause instanceof VeilError || isRevert(cause))) return false
+  if (has((cause) => cause instanceof VeilError || saysRevert(cause))) return false
   return has((cause) => OF_AN_ENDPOINT.some((kind) => cause instanceof kind))
 }
 
@@ -54,7 +54,11 @@ export const mayLackTheMethod = (error: unknown): boolean =>
   refusalIn(error) !== undefined ||
   (error instanceof HttpRequestError && [400, 401, 403, 404, 405].includes(error.status ?? 0))
 
+/** viem's own class for that also stands for an endpoint's internal error. */
+export const isRevert = (error: unknown): boolean =>
+  error instanceof BaseError && error.walk(saysRevert) !== null
+
 /** A revert without data has no code of its own. */
-const isRevert = (error: unknown) =>
+const saysRevert = (error: unknown) =>
   (error instanceof RpcError || error instanceof RpcRequestError) &&
   (error.code === REVERT_CODE || /revert/i.test(error.details))

@@ -1,6 +1,6 @@
 /** The token's actions, through an endpoint that misbehaves in one way. */
 
-import { createWalletClient, custom, keccak256, parseGwei, toHex } from 'viem'
+import { createWalletClient, custom, keccak256, parseGwei, toFunctionSelector, toHex } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
 import {
@@ -52,6 +52,17 @@ test('an endpoint that fails for a while ends no wait', async () => {
   const error = await away.getTokenBalance({ token, timeoutMs: 5000 }).catch((error) => error)
   expect(error).toBeInstanceOf(WaitTimeoutError)
   expect(error.cause.message).toContain('no upstream')
+})
+
+test("an endpoint's internal error is not taken for code that lacks a view", async () => {
+  let failures = 0
+  const selector = toFunctionSelector('creditsOf(address,uint256,uint256)')
+  const client = through(({ params }, forward) => {
+    if (params?.[0]?.data?.startsWith(selector) && ++failures <= 6)
+      throw { code: -32603, message: 'restarting' }
+    return forward()
+  })
+  expect(await client.getTokenBalance({ token })).toBe(5n)
 })
 
 test('a block whose state is gone is left for a newer one', async () => {

@@ -1,10 +1,25 @@
 /** A token's client under mistakes, odd wallets and wrong clocks, on a real network. */
 
-import { concat, decodeFunctionData, type Hex, hexToNumber, numberToHex, slice } from 'viem'
+import {
+  concat,
+  createWalletClient,
+  custom,
+  decodeFunctionData,
+  type Hex,
+  hexToNumber,
+  numberToHex,
+  slice,
+} from 'viem'
 import { afterAll, afterEach, beforeAll, expect, test, vi } from 'vitest'
 import { canReach } from '../src/actions/recipient.ts'
 import { tokenAbi } from '../src/artifacts.ts'
-import { type Token, TokenRefusedError, veilActions } from '../src/index.ts'
+import {
+  ledgerTransport,
+  RequestRejectedError,
+  type Token,
+  TokenRefusedError,
+  veilActions,
+} from '../src/index.ts'
 import { at } from '../src/lists.ts'
 import { artifact, type Localnet, type Person, startLocalnet } from './support/localnet.ts'
 
@@ -59,6 +74,36 @@ test('nothing is withdrawn to a contract that an upgraded network began with', a
     })
   expect(await reaches()).toBe(true)
   expect(await reaches({ appRegistry: contracts.appRegistry, decryption: to })).toBe(false)
+})
+
+test("an unfit asset, and a contract wallet's signature, give the SDK's own errors", async () => {
+  const ann = clientOf(net.sample.employer)
+  await expect(ann.createToken({ asset: net.sample.payroll })).rejects.toThrow(TokenRefusedError)
+  const request = async (call: { method: string }) =>
+    call.method === 'eth_signTypedData_v4' ? `0x${'ab'.repeat(200)}` : ann.request(call as never)
+  const wallet = createWalletClient({
+    account: ann.account.address,
+    transport: custom({ request }),
+  }).extend(veilActions({ network: net.network }))
+  await expect(wallet.decrypt({ handles: [`0x${'11'.repeat(25)}040000000000ff`] })).rejects.toThrow(
+    RequestRejectedError,
+  )
+})
+
+test('a new token has a quota', async () => {
+  expect((await clientOf(net.sample.employer).getQuota(token))?.capacityMs).toBeGreaterThan(0)
+})
+
+test("no ledger's password leaves this machine without TLS", () => {
+  expect(() => ledgerTransport({ ledger: 'http://me:secret@ledger.example' })).toThrow(
+    'unencrypted',
+  )
+  for (const ledger of [
+    'https://me:secret@ledger.example',
+    'http://me:secret@127.0.0.1:1',
+    'http://ledger.example',
+  ])
+    expect(() => ledgerTransport({ ledger })).not.toThrow()
 })
 
 test('a spend is relayed although the clock is slow and signatures end in 0 or 1', async () => {

@@ -121,7 +121,7 @@ fn of_call(call: Call) -> Result<String, Error> {
     })
 }
 
-fn of_payday(Payday { period, rows, .. }: &Payday) -> String {
+fn of_payday(Payday { period, rows, label, is_held }: &Payday) -> String {
     let (mut bonuses, mut lines) = (Vec::new(), Vec::new());
     for row in rows {
         match row.value.amounts {
@@ -136,6 +136,12 @@ fn of_payday(Payday { period, rows, .. }: &Payday) -> String {
     }
     if !lines.is_empty() {
         words += &format!(" Itemised pay takes {} from the treasury.", sum(lines));
+    }
+    if *label != 0 {
+        words += &format!(" The run gets the number {label}.");
+    }
+    if !is_held {
+        words += " It is not held, so it can be paid for good without a release.";
     }
     words
 }

@@ -281,23 +281,41 @@ impl<H: Host> Firm<H> {
         outputs.iter().map(decode::<C>).collect()
     }
 
-    /// Makes a call that anyone may make.
+    /// Makes a call that takes no prompt. If a wallet's signer is not the firm's reader, it sends an officer's call
+    /// under the wallet's signature.
     pub(crate) async fn send(&self, call: impl SolCall) -> Result<Vec<Log>, Error> {
-        Ok(self.host.send(self.address, call.abi_encode().into(), None).await?)
+        let (call, actor) = (Bytes::from(call.abi_encode()), self.host.actor());
+        match self.send_itself(call.clone()).await {
+            Err(Error::Refused(Refusal::NotAnOfficer(_))) if actor != self.host.sender() => {
+                self.relay(actor, call).await
+            }
+            sent => sent,
+        }
     }
 
     /// Makes a call as `signer`, who needs no gas if the host sends from another account.
     pub(crate) async fn send_as(&self, signer: Address, call: impl SolCall) -> Result<Vec<Log>, Error> {
+        let call = call.abi_encode().into();
         if signer == self.host.sender() {
-            return self.send(call).await;
+            self.send_itself(call).await
+        } else {
+            self.relay(signer, call).await
         }
-        let (call, expires_at) = (Bytes::from(call.abi_encode()), self.host.now().await? + VALIDITY_S);
+    }
+
+    async fn send_itself(&self, call: Bytes) -> Result<Vec<Log>, Error> {
+        Ok(self.host.send(self.address, call, None).await?)
+    }
+
+    async fn relay(&self, signer: Address, call: Bytes) -> Result<Vec<Log>, Error> {
+        let expires_at = self.host.now().await? + VALIDITY_S;
         loop {
             let nonce = self.view(Contract::nonceOfCall { signer }).await?;
             let message =
                 Message::call(&self.host.network(), self.address, signer, call.clone(), nonce, expires_at);
             let (call, signature) = (call.clone(), self.host.sign(signer, &message).await?);
-            match self.send(Contract::relayCall { signer, call, expiresAt: expires_at, signature }).await {
+            let relayed = Contract::relayCall { signer, call, expiresAt: expires_at, signature };
+            match self.send_itself(relayed.abi_encode().into()).await {
                 // A call of another process, or of one that was interrupted, has taken the nonce.
                 Err(Error::Refused(Contract::ContractErrors::NotSignedBy(_)))
                     if self.view(Contract::nonceOfCall { signer }).await? != nonce => {}
@@ -339,12 +357,19 @@ impl<H: Host> Firm<H> {
         reader: Address,
         account: Address,
     ) -> Result<Option<(Lineage, Names)>, Error> {
-        let profile = self.view(Contract::profilesOfCall { accounts: vec![account] }).await?.remove(0);
+        let profile = self.stored_profile(account).await?;
         if profile.secret[0].is_zero() {
             return Ok(None);
         }
         let secret = self.open_secret(reader, &profile.secret).await?;
         Ok(Some(Lineage::open(secret, &profile.text).unwrap_or((Lineage::first(secret), Names::default()))))
+    }
+
+    pub(crate) async fn stored_profile(&self, account: Address) -> Result<Contract::Profile, Error> {
+        match self.view(Contract::profilesOfCall { accounts: vec![account] }).await {
+            Err(Error::Refused(Refusal::ProgramOutdated(_))) => self.view(Contract::ownProfileCall {}).await,
+            found => Ok(found?.remove(0)),
+        }
     }
 
     pub(crate) async fn open_secret(&self, reader: Address, halves: &[B256; 2]) -> Result<Secret, Error> {

@@ -22,7 +22,8 @@ pub trait Host: Clone {
     /// Every contract that the network's file names.
     fn contracts(&self) -> Vec<Address>;
 
-    /// The time of the ledger's newest block, in Unix seconds. Contracts judge by that, whatever this machine's clock says.
+    /// The time of the ledger's newest block, or of its pending one, since an idle chain's newest is old. It is in Unix
+    /// seconds. Contracts judge by that, whatever this machine's clock says.
     async fn now(&self) -> Result<u64, HostError>;
 
     /// The most gas that one transaction should ask of this ledger.

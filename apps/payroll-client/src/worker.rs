@@ -153,7 +153,10 @@ impl<H: Host> Worker<H> {
                 }
                 // The proof was for terms that have changed since, and the new ones may cover as much.
                 Err(Error::Refused(
-                    Refusal::LimitNotCovered(_) | Refusal::DebtInInstalments(_) | Refusal::StaleTerms(_),
+                    Refusal::LimitNotCovered(_)
+                    | Refusal::DebtInInstalments(_)
+                    | Refusal::StaleTerms(_)
+                    | Refusal::StaleHeadroom(_),
                 )) if firm.summary().await?.termsVersion != terms => {}
                 // A pay has changed the headroom, which voids the request.
                 Err(Error::Refused(Refusal::StaleHeadroom(_))) if self.record().await?.paidAt != paid_at => {}

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::{Address, B256, Bytes, Log, U256, hex};
+use alloy_primitives::{Address, B256, Bytes, Log, U64, U256, hex};
 use alloy_sol_types::SolValue;
 use futures::{TryFutureExt, future::try_join_all};
 use parking_lot::Mutex;
@@ -97,6 +97,11 @@ struct Snapshot {
 #[derive(Deserialize)]
 struct Receipt {
     logs: Vec<Log>,
+}
+
+#[derive(Deserialize)]
+struct PendingBlock {
+    timestamp: U64,
 }
 
 impl Native {
@@ -331,7 +336,13 @@ impl Host for Native {
     }
 
     async fn now(&self) -> Result<u64, HostError> {
-        Ok(self.patiently(|| self.client().rpc().header(Tag::Latest)).await.map_err(failure)?.timestamp)
+        let rpc = self.client().rpc();
+        let next = rpc.request("eth_getBlockByNumber", json!([Tag::Pending, false]));
+        let (newest, next) = tokio::join!(self.patiently(|| rpc.header(Tag::Latest)), next);
+        Ok(newest
+            .map_err(failure)?
+            .timestamp
+            .max(next.map_or(0, |PendingBlock { timestamp }| timestamp.to())))
     }
 
     async fn most_gas(&self) -> Result<u64, HostError> {

@@ -1,17 +1,19 @@
 //! Having the network's relayer pay for a worker's call. It is believed in nothing: the ledger says what was done.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use alloy_primitives::{Address, B256, Bytes, Log, U64};
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use veilpay_chain::{Rpc, RpcError, Tag};
 
 use crate::{Error, outcome::refusing_for_good};
 
 const TOO_LATE: &str = "says that another change came first";
+/// A reorganization may drop a call that a relayer has forgotten. It counts once, however often it is posted.
+const LOST_AFTER: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(250);
 
 /// For whom a relayer pays.
@@ -66,13 +68,28 @@ pub(crate) async fn send(
             }
             return Err(unknown(TOO_LATE));
         };
+        let (mut hashes, mut last_seen) = (BTreeSet::from([hash]), Instant::now());
         loop {
-            match if_final(rpc, hash).await {
-                Ok(Some((sent, _))) if sent != wanted => return Err(unknown("named another transaction")),
-                Ok(Some((_, receipt))) if receipt.status.is_zero() => return Err(unknown(TOO_LATE)),
-                Ok(Some((_, receipt))) => return Ok(receipt.logs),
-                Ok(None) | Err(_) => sleep(POLL).await,
+            let mut failures = 0;
+            for &hash in &hashes {
+                match if_final(rpc, hash).await {
+                    Ok(Some((sent, _))) if sent != wanted => {
+                        return Err(unknown("named another transaction"));
+                    }
+                    Ok(Some((_, receipt))) if receipt.status.is_zero() => failures += 1,
+                    Ok(Some((_, receipt))) => return Ok(receipt.logs),
+                    Ok(None) => last_seen = Instant::now(),
+                    Err(_) => {}
+                }
             }
+            if failures != 0 {
+                return Err(unknown(TOO_LATE));
+            }
+            if last_seen.elapsed() > LOST_AFTER {
+                hashes.extend(post(url, &order).await.ok().flatten());
+                last_seen = Instant::now();
+            }
+            sleep(POLL).await;
         }
     };
     let late = |_| unknown(format!("got nothing confirmed in {} s", timeout.as_secs()));
@@ -97,7 +114,8 @@ async fn post(url: &str, call: &Value) -> Result<Option<B256>, Error> {
             reply.json().await.map(|Accepted { hash }| Some(hash)).map_err(|error| no_answer(&error))
         }
         409 => Ok(None),
-        424 | 429 => Err(unknown("says that it is busy, or has paid for all that it may today")),
+        424 => Err(unknown("says that it cannot send just now")),
+        429 => Err(unknown("says that it is busy, or has paid for all that it may today")),
         400..500 => Err(unknown("says that it does not pay for this firm or this call")),
         _ => Err(no_answer(&reply.status())),
     }

@@ -26,6 +26,8 @@ const mac = (secret: Hex, label: string, data: Hex) =>
   keccak256(concat([secret, toHex(label), data]))
 
 async function profileOf(account: Address) {
+  if (account === clerk.firm)
+    return viewOf<{ secret: Handle[]; text: Hex }>(boss, account, 'ownProfile')
   const [profile] = await viewOf<[{ secret: Handle[]; text: Hex }]>(
     boss,
     clerk.firm,
@@ -101,6 +103,10 @@ test("a worker's lost key reads no later note, and its spare reads them all", as
   await run(boss, await payLine(2))
   expect(await notesOpenedBy([lost])).toEqual(['note 1'])
   await expectNotes(2)
+  // Every job of 0.2.0 begins with this call.
+  await expect(viewOf(boss, clerk.firm, 'profilesOf', [clerk.firm])).rejects.toThrow(
+    'ProgramOutdated',
+  )
 })
 
 test('a former employer reads no later note or name, and its references stay used', async () => {
@@ -172,4 +178,41 @@ test('nobody can test a guess of the treasury that a firm moved with', async () 
     mac(slice(zeroHash, 16), 'once', toHex(`opening\n${cents}\n70000 less 0`))
   const guess = concat([slice(half(''), 0, 16), slice(half('70000'), 16)])
   expect(await viewOf(heir, payroll, 'doneAt', payroll, guess)).toBe(0n)
+})
+
+/** Has two jobs of a firm with a new approver approved, sends the first, and says whether the second can then be sent. */
+async function outlasts(first: string, note: string) {
+  clerk = await foundFirm(boss, ` --books-only --reference ${note.length}`)
+  await clerk.run('hire rows.csv --yes', 'address,salary', `${ann.address},1000`)
+  const officers = `--employer ${boss.address} --approver ${cfo.address}`
+  await clerk.run(
+    `officers ${officers} --consent ${await run(cfo, `payroll consent ${officers}`)}`,
+    'address,bonus,payslip note',
+    `${ann.address},0,${note}`,
+  )
+  const lines = [first, 'fund 5 --reference more'].map(
+    (it, i) => `payroll ${it} --proposal ${note}${i}.json`,
+  )
+  for (const line of lines) {
+    await expect(run(boss, line)).rejects.toThrow('waits for')
+    await run(cfo, line)
+  }
+  await run(boss, `${lines[0]}`)
+  return run(boss, `${lines[1]}`).then(
+    () => true,
+    (error) => (`${error}`.includes('waits for') ? false : Promise.reject(error)),
+  )
+}
+
+const PAY = 'pay rows.csv --period 2027-01 --yes'
+let outlastsNotes: boolean | undefined
+
+test('a job that writes no text voids no other proposal', async () => {
+  expect(await outlasts(PAY, '')).toBe(true)
+  outlastsNotes = await outlasts(PAY, 'thanks')
+})
+
+// Known issue: renewal-voids-other-proposals.
+test.fails('nor does a pay with notes', () => {
+  expect(outlastsNotes).not.toBe(false)
 })

@@ -98,4 +98,19 @@ test('an approved withdrawal is not called done while it waits, and its approver
   expect(await drop(second, 'Cancel this request')).toContain('called off')
   expect(await drop(page, 'Approve and send')).toContain('was cancelled')
   expect((await run('treasury')).treasury).toBe('45000.00')
+
+  await upload(
+    card(second, SECOND),
+    'request.json',
+    await savedBy(page, () => takeBack(page, '800')),
+  )
+  await upload(
+    card(page, SECOND),
+    'approved.json',
+    await savedBy(second, () => press(second, 'Check and approve')),
+  )
+  expect(await act(page, SECOND, 'Approve and send')).toContain('not paid yet')
+  expect(await act(page, 'Treasury', 'Call it off')).toContain('called off')
+  await run('release', cfo)
+  expect((await run('register --period 2027-03'))[0].status).toBe('paid')
 })

@@ -1,6 +1,6 @@
 /** Money moves once, and the page can say afterwards what has moved. */
 
-import { toFunctionSelector } from 'viem'
+import { toFunctionSelector, toHex } from 'viem'
 import { expect, test } from 'vitest'
 import { card, press, see, tableOf } from './support/browser.ts'
 import { type Clerk, foundFirm } from './support/clerk.ts'
@@ -49,6 +49,24 @@ test('after a reload, a worker sees what it has sent, and what it has only begun
   await press(page, 'Open their amounts')
   await see(card(page, MONEY), `Payment of $200.00 to ${bob.address}`)
   await see(card(page, MONEY), `Not finished: Payment of $30.00 to ${heir.address}`)
+})
+
+test("a withdrawal names the ERC-20's fee", async () => {
+  const page = await enter((await pageOf(ann)).page, clerk.firm, 'worker')
+  const isOfFee = (call: { params?: { data?: string }[] }) =>
+    call.params?.[0]?.data?.startsWith(toFunctionSelector('feeOf(address,bytes32)'))
+  await page.route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    if (!calls.some(isOfFee)) return route.fallback()
+    const response = await route.fetch()
+    const json = await response.json()
+    for (const [i, reply] of [json].flat().entries())
+      if (isOfFee(calls[i])) reply.result = toHex(200_000, { size: 32 })
+    await route.fulfill({ response, json })
+  })
+  await press(page, 'Show balance')
+  expect(await move(page, 'Withdraw', '100')).toContain('Only $99.80 arrived')
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
 })
 
 test("the staff's export has the names and the terms of one time", async () => {

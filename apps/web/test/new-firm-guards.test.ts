@@ -211,6 +211,10 @@ test('a worker who has no gas takes an advance, which the relayer sends and cann
     await page.route(RELAY, (route) => route.fulfill(answer), { times: 1 })
     expect(await askFor(page, '73.21')).toContain(words)
   }
+  // As if a reorganization had dropped it.
+  await page.route(RELAY, (route) => route.fulfill({ json: { hash: `0x${'11'.repeat(32)}` } }), {
+    times: 1,
+  })
   expect(await act(page, 'Advance', 'Take advance')).toContain('$73.21 advanced')
   await press(page, 'Show headroom')
   await see(card(page, 'Advance'), '$926.79')

@@ -225,4 +225,13 @@ test("a contract wallet's firm pays its employer where the employer can spend", 
   await press(asWorker, 'Show balance')
   expect(await move(asWorker, 'Withdraw', '1000')).toBe('$1,000.00 withdrawn.')
   expect(await balancesOn(asWorker)).toEqual(['$116.00', '$16,000.00'])
+
+  await veilpay(`fund --key funder.key ${boss.address} --dollars 700`)
+  const asSigner = (line: string) =>
+    veilpay(`payroll ${line} --payroll ${firm} --wallet ${contract}`, boss)
+  await asSigner('fund 700 --reference april')
+  expect((await asSigner('withdraw 50 --reference back')).when).toBe('now')
+  await turnTo(page, 'Pay')
+  await page.getByLabel('Its reference').fill('april')
+  expect(await deposit(page, '7000')).toContain('used for another amount')
 })

@@ -117,8 +117,8 @@ abstract contract Approvals is Backing {
     function setOfficers(Officers calldata next, bytes[2] calldata consents) external approved {
         require(next.employer != next.approver && next.reader != address(0), InvalidOfficers());
         _handOver(next);
-        if (_officers.employer != next.employer) _formerOfficers.push(_officers.employer);
-        if (_officers.approver != next.approver) _formerOfficers.push(_officers.approver);
+        if (_officers.employer != next.employer) _depositors.push(_officers.employer);
+        if (_officers.approver != next.approver) _depositors.push(_officers.approver);
         _officers = next;
         _checkBoth(_consentTo(next, next.reader), _consentTo(next, address(0)), consents);
         ++_termsVersion;

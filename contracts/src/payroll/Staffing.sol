@@ -126,6 +126,9 @@ abstract contract Staffing is Debts {
             require(isFirms || _workers[next.account].salaries != 0, NotEmployed(next.account));
             address reader = isFirms ? _officers.reader : _readerOf(next.account);
             Profile storage profile = _profiles[next.account];
+            if (profile.secret[0].isInitialized() && next.secret[0].length != 0) {
+                _hasRenewed = true;
+            }
             for (uint256 half; half < 2 && next.secret[0].length != 0; ++half) {
                 eint secret =
                     _input(next.secret[half], SECRET_LIMBS, Bindings.profile(next.account));

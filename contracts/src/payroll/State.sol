@@ -190,11 +190,13 @@ abstract contract State {
     eint internal _requestedOn;
     /// @dev How many runs the firm had when it last hired a worker.
     mapping(address account => uint24 runs) internal _hiredAfter;
-    address[] internal _formerOfficers;
+    address[] internal _depositors;
     /// @dev See `Carried`.
     mapping(address account => mapping(bool isOwn => bytes)) internal _carried;
     /// @dev Every reader that has called `dedicatePurse`.
     address[] internal _purses;
+    /// @dev Some profile has got a second secret.
+    bool internal _hasRenewed;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

@@ -63,6 +63,11 @@ abstract contract Treasury is Backing, Idempotency {
         emit DepositsTaken(_treasury);
     }
 
+    /// @notice Names a key that deposits for an officer, as a wallet's signer does.
+    function addDepositor(address key) external only(OFFICERS) {
+        _depositors.push(key);
+    }
+
     /// @notice Takes cents from the treasury, which the next funding credits to `to`, once for each
     /// key. One that waits must be called off first, so nobody replaces it unawares.
     function withdraw(bytes32 idempotencyKey, address to, bytes calldata cents)

@@ -64,6 +64,8 @@ abstract contract Views is Sums {
         uint16 index;
     }
 
+    error ProgramOutdated();
+
     function summary() external view returns (Summary memory s) {
         (s.officers, s.rates, s.year, s.termsVersion) = (_officers, _rates, _year, _signedVersion());
         (s.members, s.runs, s.fundedRuns) = (_members.length, _runCount, _fundedRuns);
@@ -123,15 +125,22 @@ abstract contract Views is Sums {
         return _salaries[account][number];
     }
 
-    /// @notice Every employer and approver who has left office, since the token keeps the references of
-    /// their deposits under their keys. Zero stands for no approver.
-    function formerOfficers() external view returns (address[] memory) {
-        return _formerOfficers;
+    /// @notice The keys beside the officers' under which the token may keep a deposit's reference: all
+    /// who have left office, and those of `addDepositor`. Zero stands for no approver.
+    function depositors() external view returns (address[] memory) {
+        return _depositors;
     }
 
+    function ownProfile() external view returns (Profile memory) {
+        return _profiles[address(this)];
+    }
+
+    /// @dev A client that knows of no renewals would erase earlier secrets, and use references anew.
+    /// Each of its jobs begins with the firm's profile, so that is then left to `ownProfile`.
     function profilesOf(address[] calldata accounts) external view returns (Profile[] memory page) {
         page = new Profile[](accounts.length);
         for (uint256 i; i < accounts.length; ++i) {
+            require(accounts[i] != address(this) || !_hasRenewed, ProgramOutdated());
             page[i] = _profiles[accounts[i]];
         }
     }

@@ -92,6 +92,11 @@ contract FirmRolesTest is BackedOffice {
         _assertRow(call, State.NotAnOfficer.selector, [true, true, false, false, false]);
     }
 
+    function test_onlyAnOfficerNamesADepositor() public {
+        bytes memory call = abi.encodeCall(Treasury.addDepositor, (OUTSIDER));
+        _assertRow(call, State.NotAnOfficer.selector, [true, true, false, false, false]);
+    }
+
     /// @dev Arguments that are all zeros decode as empty ones.
     function test_nobodyChangesTheFirmAlone() public {
         bytes4[24] memory calls = [

@@ -56,7 +56,8 @@ pub async fn verify_network(rpc: &Rpc, network: &Network) -> Result<(), VerifyEr
     let addresses: Vec<_> = platform.creations.iter().map(|creation| creation.address).collect();
     let probe = hex::decode(PROBE).expect("the artifact is hex");
     let data = Bytes::from([probe, (addresses, network.contracts.executor).abi_encode_params()].concat());
-    let findings: Bytes = rpc.request("eth_call", json!([{ "data": data }, Tag::Latest])).await?;
+    let findings: Bytes =
+        crate::until_found(|| rpc.request("eth_call", json!([{ "data": data }, Tag::Latest]))).await?;
     let (found, actual, code_hashes) =
         <(u64, u64, Vec<B256>)>::abi_decode_params(&findings).map_err(RpcError::malformed)?;
 

@@ -1,17 +1,10 @@
 /** An account's pending credits, and which of them its owner takes. apps/token/src/credits.rs does the same. */
 
-import {
-  type Address,
-  BaseError,
-  type Client,
-  ContractFunctionRevertedError,
-  ExecutionRevertedError,
-  type Hash,
-  parseAbi,
-} from 'viem'
+import { type Address, type Client, type Hash, parseAbi } from 'viem'
 import { readContract } from 'viem/actions'
 import { tokenAbi } from '../artifacts.ts'
 import { type Handle, shapeOf } from '../handle.ts'
+import { isRevert } from '../verdict.ts'
 
 // As in Token.sol.
 const CREDITS_PER_CALL = 32
@@ -60,13 +53,6 @@ export async function readPending(
     return { deposited: 0n, credits: sums, needsRelease: true }
   }
 }
-
-/** As when a token's earlier code lacks a view. */
-export const isRevert = (error: unknown) =>
-  error instanceof BaseError &&
-  error.walk(
-    (it) => it instanceof ContractFunctionRevertedError || it instanceof ExecutionRevertedError,
-  ) !== null
 
 /** The arguments of the `applyPending` that takes in the most money, unless it would take nothing in. */
 export function pickCredits(

@@ -9,9 +9,9 @@ import {
   parseSignature,
   serializeSignature,
 } from 'viem'
-import { getBlock, readContract, signTypedData } from 'viem/actions'
+import { readContract, signTypedData } from 'viem/actions'
 import { tokenAbi } from '../artifacts.ts'
-import { readNewest } from '../blocks.ts'
+import { getLedgerTime, readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { decryptionDomain } from '../network.ts'
 
@@ -37,7 +37,7 @@ export async function signCall(
   call: Hex,
 ): Promise<Hex> {
   // The token judges the expiry by the ledger's clock, whatever this device's says.
-  const { timestamp } = await getBlock(ledger)
+  const timestamp = await getLedgerTime(ledger)
   const [signer, expiresAt] = [account.address, timestamp + VALID_S]
   const question = {
     address: token,

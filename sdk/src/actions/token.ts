@@ -53,13 +53,15 @@ import { at } from '../lists.ts'
 import { codeHashOf, codeName } from '../platform.ts'
 import { waitForReceipt } from '../receipts.ts'
 import { type Send, transact } from '../transact.ts'
+import { isRevert } from '../verdict.ts'
 import { type App, deployApp, verifyApp } from './apps.ts'
-import { isRevert, pickCredits, readPending } from './credits.ts'
+import { pickCredits, readPending } from './credits.ts'
 import { decrypt } from './decrypt.ts'
 import { decryptPublic } from './decryptPublic.ts'
 import { depositByAnother } from './deposits.ts'
 import { encryptWitness } from './encryptCarries.ts'
 import { encryptInput } from './encryptInput.ts'
+import { requestQuota } from './quotas.ts'
 import { canReach } from './recipient.ts'
 import { type Relay, signCall } from './relayed.ts'
 
@@ -109,7 +111,11 @@ export async function createToken(context: Context, { asset }: { asset: Address 
     abi: [{ type: 'constructor', stateMutability: 'nonpayable', inputs }],
     bytecode: platform.Proxy.creation,
     args: [decryption, releases, NAME, encodeAbiParameters([{ type: 'address' }], [asset])],
+  }).catch((error: unknown) => {
+    throw isRevert(error) ? new TokenRefusedError(`${asset} is no ERC-20 with six decimals`) : error
   })
+  // Without one its work is best effort, which is slower only while others crowd it out.
+  await requestQuota(context, app).catch(() => {})
   return { ...app, asset }
 }
 

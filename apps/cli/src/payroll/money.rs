@@ -81,7 +81,12 @@ impl Office<'_> {
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
         let outcome = account.deposit(firm, amount, &once, &colleagues).await.map_err(of_token)?;
-        self.employer.take_deposits().await.map_err(|error| {
+        let key = party.identity()?.address();
+        let take = async {
+            self.employer.note_depositor(key).await?;
+            self.employer.take_deposits().await
+        };
+        take.await.map_err(|error| {
             Exit::Unknown.because(format!(
                 "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"
             ))
@@ -132,7 +137,6 @@ impl Office<'_> {
         let done = match seen.or(self.firm().due().await?.withdrawal) {
             Some(waiting) => {
                 self.employer.call_off(waiting).await?;
-                let _ = self.employer.leave_proof().await;
                 format!("The withdrawal to {} is called off, and back in the treasury.", waiting.to)
             }
             None => "No withdrawal was waiting, and none that was approved until now can be sent.".into(),

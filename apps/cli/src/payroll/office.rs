@@ -9,7 +9,8 @@ use veilpay_client::Work;
 use veilpay_node::whole_file;
 use veilpay_payroll::{Error as HostError, Native};
 use veilpay_payroll_client::{
-    Employer, Firm, Job, Progress, Proposal, ProposalFile, Sent, Submitted, abi::Views::Summary,
+    Employer, Firm, Job, Progress, Proposal, ProposalFile, Sent, Submitted,
+    abi::{Contract, Views::Summary},
 };
 
 use super::{
@@ -114,7 +115,11 @@ impl<'a> Office<'a> {
             _ if self.is_approver() => {
                 _ = self.employer.resume(job, self.open_proposal(&self.read_proposal()?).await?).await?
             }
-            _ => _ = read(self.proposal_file()?)?,
+            _ => {
+                read(self.proposal_file()?)?;
+                // Code that lacks this view cannot keep the key of a proposal either.
+                self.firm().view(Contract::duesCall {}).await?;
+            }
         }
         Ok(())
     }

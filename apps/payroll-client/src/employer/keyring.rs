@@ -25,6 +25,8 @@ pub(crate) struct Keyring {
     pub firm: Lineage,
     /// Those that the job writes to, if they have a profile.
     workers: BTreeMap<Address, (Lineage, Names)>,
+    /// The job seals some name or note.
+    has_texts: bool,
 }
 
 impl Keyring {
@@ -53,14 +55,16 @@ impl<H: Host> Employer<H> {
         if !job.needs_secret() {
             return Ok(Keyring::default());
         }
-        let accounts = [vec![self.firm.address()], self.addressees(job).await?].concat();
+        let accounts = self.addressees(job).await?;
         let profiles =
             self.firm.view_list(&accounts, |accounts| Contract::profilesOfCall { accounts }).await?;
-        let firm = Lineage::open(secret, &profiles[0].text).map_or(Lineage::first(secret), |(it, _)| it);
-        let workers = accounts.into_iter().zip(profiles).skip(1);
+        let own = self.firm.stored_profile(self.firm.address()).await?;
+        let firm = Lineage::open(secret, &own.text).map_or(Lineage::first(secret), |(it, _)| it);
+        let has_texts = !accounts.is_empty() || matches!(job, Job::Name(_));
+        let workers = accounts.into_iter().zip(profiles);
         let workers =
             workers.filter_map(|(account, it)| Some((account, firm.open_worker(account, &it.text)?)));
-        Ok(Keyring { workers: workers.collect(), firm })
+        Ok(Keyring { workers: workers.collect(), firm, has_texts })
     }
 
     /// The workers for whom a job seals a name or a note.
@@ -90,12 +94,17 @@ impl<H: Host> Employer<H> {
         let accounts = Vec::from_iter([app].into_iter().chain(keys.workers.keys().copied()));
         let counts = async {
             match firm.view_list(&accounts, |accounts| Contract::keyChangesOfCall { accounts }).await {
-                Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(vec![0; accounts.len()]),
-                counts => counts,
+                Err(Error::Refused(Refusal::UnknownFunction(_))) => Ok(None),
+                counts => counts.map(Some),
             }
         };
         let (counts, summary, founder, records) =
             futures::try_join!(counts, firm.summary(), self.founder(), firm.workers(&accounts[1..]))?;
+        // The old code would let an old program undo a renewal. And a renewal voids other proposals, so under an
+        // approver it waits for a text.
+        let Some(counts) = counts.filter(|_| keys.has_texts || summary.officers.approver.is_zero()) else {
+            return Ok(BTreeMap::new());
+        };
         let has_changed = |it: &Lineage, count, has_first_keys: bool| {
             count != it.key_changes || (it.earlier.is_empty() && !has_first_keys)
         };

@@ -259,7 +259,9 @@ impl<H: Host> Employer<H> {
     /// Voids whatever of a proposal is not sent yet, and calls off its withdrawal if that is not paid out yet.
     pub async fn cancel(&self, proposal: &Proposal) -> Result<(), Error> {
         self.vet_firm(proposal)?;
-        self.send_as_officer(Contract::cancelCall { id: self.message(proposal).digest }).await
+        self.send_as_officer(Contract::cancelCall { id: self.message(proposal).digest }).await?;
+        let _ = self.leave_proof().await;
+        Ok(())
     }
 
     /// What an employer and an approver must each sign before they take office. It holds until the firm next changes.
@@ -407,9 +409,7 @@ impl<H: Host> Employer<H> {
     }
 
     async fn has_secret(&self) -> Result<bool, Error> {
-        let profiles =
-            self.firm.view(Contract::profilesOfCall { accounts: vec![self.firm.address()] }).await?;
-        Ok(!profiles[0].secret[0].is_zero())
+        Ok(!self.firm.stored_profile(self.firm.address()).await?.secret[0].is_zero())
     }
 
     /// The worker that each row means. A file may have the address that was hired, or one that has recovered it.

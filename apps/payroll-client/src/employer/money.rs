@@ -66,17 +66,32 @@ impl<H: Host> Employer<H> {
             "" => format!("deposit of {amount} at {to}"),
             _ => format!("deposit at {to}: {reference}"),
         };
-        let mut colleagues = BTreeSet::from([officers.employer, officers.approver, self.founder().await?]);
-        match self.firm.view(Contract::formerOfficersCall {}).await {
-            Err(Error::Refused(Refusal::UnknownFunction(_))) => {}
-            former => colleagues.extend(former?),
+        Ok((text, self.depositors().await?))
+    }
+
+    /// For after a deposit from a wallet's signer, so that the other officers and its successors know its references.
+    pub async fn note_depositor(&self, key: Address) -> Result<(), Error> {
+        match key == self.firm.host.actor() || self.depositors().await?.contains(&key) {
+            true => Ok(()),
+            false => self.send_as_officer(Contract::addDepositorCall { key }).await,
         }
-        Ok((text, colleagues.into_iter().filter(|it| !it.is_zero()).collect()))
+    }
+
+    async fn depositors(&self) -> Result<Vec<Address>, Error> {
+        let officers = self.firm.summary().await?.officers;
+        let mut keys = BTreeSet::from([officers.employer, officers.approver, self.founder().await?]);
+        match self.firm.view(Contract::depositorsCall {}).await {
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => {}
+            others => keys.extend(others?),
+        }
+        Ok(keys.into_iter().filter(|it| !it.is_zero()).collect())
     }
 
     /// Returns the withdrawal that was seen waiting to the treasury. Either officer may, whatever else is due.
     pub async fn call_off(&self, seen: Waiting) -> Result<(), Error> {
-        self.send_as_officer(Contract::callOffWithdrawalCall { idempotencyKey: seen.key }).await
+        self.send_as_officer(Contract::callOffWithdrawalCall { idempotencyKey: seen.key }).await?;
+        let _ = self.leave_proof().await;
+        Ok(())
     }
 
     /// Pays out a withdrawal that waits, unless that would pay anything else. Says whether it is paid out.

@@ -89,8 +89,7 @@ impl<H: Host> Employer<H> {
         }
         if job.needs_secret() {
             // Under another secret a reference would count anew. Only the true one opens the firm's profile.
-            let accounts = vec![self.firm.address()];
-            let profile = self.firm.view(Contract::profilesOfCall { accounts }).await?.remove(0);
+            let profile = self.firm.stored_profile(self.firm.address()).await?;
             if Lineage::open(proposal.secret, &profile.text)
                 .is_none_or(|(_, it)| it.firm != proposal.firm_name)
             {

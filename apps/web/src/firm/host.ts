@@ -3,6 +3,7 @@
 import {
   carryInputs,
   getFinalHash,
+  getLedgerTime,
   getNewestBlock,
   type Handle,
   uniqueSuffix,
@@ -31,7 +32,7 @@ import { COPY_LIMB } from '../ui/vault.ts'
 import { hasCode } from './accounts.ts'
 import type { Opener, OpenWatch } from './opener.ts'
 import { callAt, estimate, Reverted, revertDataOf } from './refusals.ts'
-import { ANYONE, relay } from './relayer.ts'
+import { ANYONE, relay, untilRelayed } from './relayer.ts'
 import type { Errand, Sender, Transaction } from './sender.ts'
 
 export type Steps = { done: number; total: number }
@@ -112,7 +113,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
       await estimate(ledger, { from, to, data })
       return unknown(new Error('only the relayer says that the firm refused it'))
     }
-    const receipt = await finalReceipt(visitor, hash)
+    const receipt = await untilRelayed(visitor, to, input, hash)
     // The relayer is not trusted, and could name any transaction that succeeded.
     const named = await untilFound(() =>
       ledger.getTransaction({ hash: receipt.transactionHash }),
@@ -148,7 +149,7 @@ export function hostOf(keys: Keys, watch: Watch = {}) {
   }
   const later = {
     ...keys.predecessor,
-    now: async () => Number((await ledger.getBlock()).timestamp),
+    now: async () => Number(await getLedgerTime(ledger)),
     // A transaction that asks for a whole block waits for an empty one.
     mostGas: async () => Math.min(2 ** 24, Number(((await ledger.getBlock()).gasLimit / 4n) * 3n)),
     isFirm: (address: Address) => isFirm(visitor, address),

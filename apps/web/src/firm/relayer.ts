@@ -1,7 +1,7 @@
 /** For a worker who has no gas: the network's relayer sends what the worker signs. */
 
-import { type Address, type Hash, type Hex, isHash } from 'viem'
-import { finalReceipt, sent, unknown } from '../payroll/contract.ts'
+import { type Address, type Hash, type Hex, isHash, type TransactionReceipt } from 'viem'
+import { finalReceipt, nextPoll, sent, unknown } from '../payroll/contract.ts'
 import type { Visitor } from '../session.ts'
 import { estimate } from './refusals.ts'
 
@@ -10,6 +10,7 @@ export const ANYONE: Address = '0x000000000000000000000000000000000000dEaD'
 /** More than the four transactions of a first advance take. */
 const ENOUGH_GAS = 4_000_000n
 const TIMEOUT_MS = 240_000
+const POLLS_UNTIL_LOST = 16
 const REVERTED = 409
 
 /** A call to a token names the worker whose pay it spends. */
@@ -42,6 +43,29 @@ export const relay = (
       ? transactionHash
       : unknown(new Error('the relayer may have sent it first'))
   })
+
+/**
+ * Gives whichever copy of a call is final. A reorganization may drop one that the relayer has forgotten,
+ * and the call counts once, however often it is posted.
+ */
+export async function untilRelayed(visitor: Visitor, to: Address, data: Hex, hash: Hash) {
+  let hasEnded = false
+  const postAgain = async (): Promise<TransactionReceipt> => {
+    for (let misses = 0; !hasEnded; await nextPoll()) {
+      const isThere = await visitor.ledger.getTransaction({ hash }).catch(() => false)
+      misses = isThere ? 0 : misses + 1
+      if (misses < POLLS_UNTIL_LOST) continue
+      const next = await askRelayer(visitor, to, data).catch(() => undefined)
+      if (next) return finalReceipt(visitor, next)
+      misses = 0
+    }
+    return first
+  }
+  const first = finalReceipt(visitor, hash)
+  return Promise.race([first, postAgain()]).finally(() => {
+    hasEnded = true
+  })
+}
 
 /** The gas for a call, if the visitor can pay for it. */
 async function affordableGas({ ledger, address }: Visitor, to: Address, data: Hex) {

@@ -91,14 +91,21 @@ export function TokenCard({ visitor, holder = visitor, payer, address, holdsFor 
         )
       const to =
         kind === 'transfer' ? await confirmedRecipient(visitor, recipient, amount) : visitor.address
-      const isNew = await move(holder, { token, number, kind, amount, to, signal }, payer)
+      const { wasDoneBefore, fee } = await move(
+        holder,
+        { token, number, kind, amount, to, signal },
+        payer,
+      )
       setAmount('')
       setRecipient('')
       look()
       const [dollars, [, done]] = [formatMicros(amount), VERBS[kind]]
-      return isNew
-        ? `${dollars} ${done}.`
-        : `${dollars} had been ${done} already, and nothing more was.`
+      const words = wasDoneBefore
+        ? `${dollars} had been ${done} already, and nothing more was.`
+        : `${dollars} ${done}.`
+      return fee
+        ? `${words} Only ${formatMicros(amount - fee)} arrived: the ERC-20 took a fee of ${formatMicros(fee)}.`
+        : words
     })
   const kinds = (['transfer', 'unwrap', 'wrap'] as const).filter(
     (kind) => kind !== 'wrap' || isAddressEqual(holder.address, visitor.address),

@@ -98,17 +98,11 @@ export async function relayFor(
   return undefined
 }
 
-/** Says whether this call moved the money, or an earlier one. */
-export async function move(
-  holder: Visitor,
-  { number, ...movement }: Movement,
-  payer?: Payer,
-): Promise<boolean> {
+export async function move(holder: Visitor, { number, ...movement }: Movement, payer?: Payer) {
   const isPaidFor = movement.kind !== 'wrap' || (payer && 'send' in payer)
   movement.relay = await relayFor(holder, movement, isPaidFor ? payer : undefined)
   try {
-    return !(await holder.wallet.moveTokens({ ...movement, reference: referenceOf(number) }))
-      .wasDoneBefore
+    return await holder.wallet.moveTokens({ ...movement, reference: referenceOf(number) })
   } catch (cause) {
     if (cause instanceof TransactionUnknownError)
       throw new Error(

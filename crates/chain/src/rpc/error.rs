@@ -29,10 +29,7 @@ impl RpcError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Unreachable(_) | Self::TimedOut | Self::Missing | Self::Malformed(_) => true,
-            // EIP-1474: limit exceeded.
-            Self::Rejected(rejection) => {
-                rejection.blames_the_endpoint() || rejection.code == -32005 || rejection.says(&["is full"])
-            }
+            Self::Rejected(rejection) => rejection.is_busy() || rejection.says(&["is full"]),
             Self::Reverted(_) => false,
         }
     }
@@ -112,6 +109,11 @@ impl Rejection {
     /// EIP-1474: internal error, and resource unavailable.
     pub(crate) fn blames_the_endpoint(&self) -> bool {
         matches!(self.code, -32603 | -32002)
+    }
+
+    /// Those two, and EIP-1474's limit exceeded.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.blames_the_endpoint() || self.code == -32005
     }
 
     /// EIP-1474 has a code for it, and geth and anvil have only words.

@@ -56,6 +56,8 @@ pub struct Rpc {
     /// Whether a reply that is marked stale may stand for the present state.
     takes_stale: bool,
     shares_downloads: bool,
+    /// For how long a read is repeated that every endpoint has refused as busy. A node has loops of its own for that.
+    outage: Duration,
 }
 
 #[derive(Debug)]
@@ -97,18 +99,22 @@ impl<T> Envelope<T> {
 /// The answer to one call, or to a batch.
 trait Reply {
     /// Whether it has an error that another replica may not have.
-    fn blames_the_endpoint(&self) -> bool;
+    fn blames_the_endpoint(&self) -> bool {
+        self.has(Rejection::blames_the_endpoint)
+    }
+
+    fn has(&self, test: fn(&Rejection) -> bool) -> bool;
 }
 
 impl<T> Reply for Envelope<T> {
-    fn blames_the_endpoint(&self) -> bool {
-        self.error.as_ref().is_some_and(Rejection::blames_the_endpoint)
+    fn has(&self, test: fn(&Rejection) -> bool) -> bool {
+        self.error.as_ref().is_some_and(test)
     }
 }
 
 impl<T> Reply for Vec<Envelope<T>> {
-    fn blames_the_endpoint(&self) -> bool {
-        self.iter().any(Reply::blames_the_endpoint)
+    fn has(&self, test: fn(&Rejection) -> bool) -> bool {
+        self.iter().any(|it| it.has(test))
     }
 }
 
@@ -138,6 +144,7 @@ impl Rpc {
             timeout: DEFAULT_TIMEOUT,
             takes_stale: false,
             shares_downloads: false,
+            outage: Duration::ZERO,
         })
     }
 
@@ -147,9 +154,10 @@ impl Rpc {
     }
 
     /// The same endpoint, for somebody who waits no longer than `timeout` for anything. A call still gets the time to
-    /// connect, and to be sent again.
+    /// connect and to be sent again, and a read outlasts an outage of that length.
     pub fn within(&self, timeout: Duration) -> Self {
-        self.with_timeout(timeout.max(CONNECT_TIMEOUT + MIN_PATIENCE).min(self.timeout))
+        let outage = CONNECT_TIMEOUT + MIN_PATIENCE;
+        Self { timeout: timeout.max(outage).min(self.timeout), outage, ..self.clone() }
     }
 
     /// The same endpoint, for a caller that must never wait behind the calls of this one's clones.

@@ -25,6 +25,7 @@ const RESTORED_HEADER: &str = "ledger-restored";
 const SILENCE_COUNTS_FOR: Duration = Duration::from_secs(30);
 /// During an election every replica is stale, so they are asked again after this pause.
 const STALE_PAUSE: Duration = Duration::from_millis(100);
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(super) struct Replicas {
@@ -141,14 +142,18 @@ impl Rpc {
             if !matches!(reply, Err(RpcError::TimedOut)) {
                 permit.answered();
             }
-            if reply.as_ref().is_ok_and(|reply| !reply.blames_the_endpoint()) {
+            if !reply.as_ref().is_ok_and(|reply| !reply.blames_the_endpoint()) {
+                replicas.leave(replica);
+                failures += 1;
+                if failures < replicas.len() && is_read(method) {
+                    continue;
+                }
+            }
+            let is_busy = reply.as_ref().is_ok_and(|reply| reply.has(super::Rejection::is_busy));
+            if !(is_busy && is_read(method) && started.elapsed() < self.outage) {
                 return reply;
             }
-            replicas.leave(replica);
-            failures += 1;
-            if failures == replicas.len() || !is_read(method) {
-                return reply;
-            }
+            sleep(BUSY_PAUSE).await;
         }
     }
 

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::task::block_in_place;
 use veilpay_payroll_client::abi::Contract;
 
-use super::{Desk, assert_shows};
+use super::{Desk, assert_shows, figures::overtaken};
 use crate::{
     employer::Office,
     proxy::Handling,
@@ -46,6 +46,11 @@ async fn an_advance_is_drawn_although_a_pay_overtakes_it_and_not_again_after_a_r
     office.run("ann", &format!("recovery set {spare}")).await.succeeded();
     office.run("spare", &format!("recovery use {ann}")).await.succeeded();
     assert_shows(&office.run("spare", rent).await.json(), &[("/when", "before"), ("/headroom", "800.00")]);
+
+    let raise = format!("payroll limit {ann} 1200");
+    let beside =
+        overtaken::<Contract::settleAdvanceCall>(&office, "spare", "advance 50", office.run("boss", &raise));
+    assert_shows(&beside.await.json(), &[("/when", "now"), ("/headroom", "950.00")]);
 }
 
 /// `Batches.t.sol` shows that 32 of them can take more than 2^24 gas, and 25 cannot.

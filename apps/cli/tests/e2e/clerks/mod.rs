@@ -26,6 +26,7 @@ mod restoring;
 mod reviews;
 mod second_thoughts;
 mod slips;
+mod tampering;
 mod typos;
 
 use std::{fs, path::Path};

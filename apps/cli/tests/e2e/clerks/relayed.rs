@@ -30,9 +30,13 @@ async fn an_advance_needs_no_gas_and_no_relayer_can_have_one_called_done_that_is
     let lie = json!({ "hash": logs[0]["transactionHash"] }).to_string();
     let (file, url) = (desk.net.network_file(), desk.net.network().registrar_url.clone().unwrap());
     let network = fs::read_to_string(&file).unwrap();
-    for (status, exit, words) in
-        [(200, 8, "another transaction"), (403, 8, "does not pay"), (429, 8, "busy"), (502, 8, "no answer")]
-    {
+    for (status, exit, words) in [
+        (200, 8, "another transaction"),
+        (403, 8, "does not pay"),
+        (424, 8, "cannot send"),
+        (429, 8, "busy"),
+        (502, 8, "no answer"),
+    ] {
         let (listener, reply) = (
             TcpListener::bind("127.0.0.1:0").await.unwrap(),
             (StatusCode::from_u16(status).unwrap(), lie.clone()),
@@ -87,4 +91,22 @@ async fn no_relayer_can_have_a_worker_sign_one_call_again_and_again() {
     let ran = tokio::time::timeout(Duration::from_secs(60), desk.run("ann", &line)).await;
     assert_eq!(sent.load(Relaxed), 1, "{ran:?}");
     assert!([0, 8].contains(&ran.unwrap().code));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_the_ledger_and_the_relayer_have_both_lost_is_posted_again() {
+    let desk = desk_with_a_worker().await;
+    let (file, url) = (desk.net.network_file(), desk.net.network().registrar_url.clone().unwrap());
+    let (listener, posts) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<AtomicUsize>::default());
+    let front = format!("http://{}", listener.local_addr().unwrap());
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(&url, &front)).unwrap();
+    let relay = async move |Json(call): Json<Value>| {
+        if posts.fetch_add(1, Relaxed) == 0 {
+            return json!({ "hash": alloy_primitives::B256::repeat_byte(1) }).to_string();
+        }
+        let reply = veilpay_node::http::client().post(format!("{url}/v1/relay")).json(&call).send().await;
+        reply.unwrap().text().await.unwrap()
+    };
+    tokio::spawn(axum::serve(listener, Router::new().route("/v1/relay", post(relay))).into_future());
+    desk.run("ann", &format!("recovery set {}", desk.party("spare"))).await.succeeded();
 }
