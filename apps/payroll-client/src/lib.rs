@@ -50,10 +50,9 @@ pub use moving::{Intent, Move, OldFirm, Predecessor, Stage, check_cutoff};
 pub use progress::Progress;
 pub use secret::Names;
 pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};
-pub use typos::means;
 pub use unpaid::Unpaid;
 pub use veilpay_payroll_rules::{
-    Cutoff, EarlierPeriod,
+    Cutoff, EarlierPeriod, means,
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay},
 };
 pub use witness::{Sum, Unit};

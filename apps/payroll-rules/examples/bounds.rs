@@ -17,7 +17,7 @@ use veilpay_payroll_rules::sheet::Layout;
 type Case = (&'static str, fn() -> Vec<u8>);
 
 const HIRES: &[u8] = b"address,salary";
-const CASES: [Case; 24] = [
+const CASES: [Case; 25] = [
     ("700,000 workers", || text("", "", 700_000)),
     ("5 million unused numbers", || text(&",tip".repeat(97), ",7", 50_000)),
     ("5 million unused words", || text(&",x".repeat(97), ",in ab", 50_000)),
@@ -45,6 +45,9 @@ const CASES: [Case; 24] = [
     }),
     ("cells that share a text", || {
         book(1, &workers(50_000, &r#"<c t="s"><v>0</v></c>"#.repeat(97)), "", "in abc in abc in 12")
+    }),
+    ("cells that share short words", || {
+        book(1, &workers(50_000, &r#"<c t="s"><v>0</v></c>"#.repeat(97)), "", "p p p p p p p p p 1")
     }),
     ("cells that share a long text", || {
         book(1, &workers(50_000, &r#"<c t="s"><v>0</v></c>"#.repeat(97)), "", &"in ".repeat(100))

@@ -11,6 +11,7 @@ mod money;
 mod period;
 mod review;
 pub mod sheet;
+mod typos;
 mod withholding;
 
 pub use cutoff::{Cutoff, PaidBeyond};
@@ -21,4 +22,5 @@ pub use review::{
     Employee, Finding, HireFacts, Line, Names, PayFacts, Review, Severity, Summary, Verdict, is_contract,
     is_unusual_raise, review_dismissals, review_hire, review_pay, review_terms, review_unopened,
 };
+pub use typos::means;
 pub use withholding::retirement_of;

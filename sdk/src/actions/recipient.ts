@@ -1,7 +1,7 @@
 /** Who could ever get money out again. The token takes any recipient, so its clients must ask. */
 
-import { type Address, isAddressEqual, keccak256, parseAbi, zeroHash } from 'viem'
-import { getCode, readContract } from 'viem/actions'
+import { type Address, getAddress, isAddressEqual, keccak256, parseAbi, zeroHash } from 'viem'
+import { getCode, getTransactionCount, readContract } from 'viem/actions'
 import { appRegistryAbi } from '../artifacts.ts'
 import { readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
@@ -47,4 +47,9 @@ export async function canReach(
     const summary = { address: to, abi: firmAbi, functionName: 'summary' } as const
     return isAddressEqual((await readContract(ledger, { ...summary, ...block }))[1], token.address)
   })
+}
+
+/** Whether something shows that an address was typed rightly: its checksum, or its count of transactions, which a contract has too. */
+export async function isVouchedFor({ ledger }: Context, address: Address): Promise<boolean> {
+  return getAddress(address) === address || (await getTransactionCount(ledger, { address })) > 0
 }

@@ -13,6 +13,7 @@ import {
   encodeAbiParameters,
   encodeFunctionData,
   erc20Abi,
+  getAddress,
   type Hex,
   isAddressEqual,
   keccak256,
@@ -62,7 +63,7 @@ import { depositByAnother } from './deposits.ts'
 import { encryptWitness } from './encryptCarries.ts'
 import { encryptInput } from './encryptInput.ts'
 import { requestQuota } from './quotas.ts'
-import { canReach } from './recipient.ts'
+import { canReach, isVouchedFor } from './recipient.ts'
 import { type Relay, signCall } from './relayed.ts'
 
 const NAME = codeName('token')
@@ -185,6 +186,12 @@ export async function moveTokens(
   if (amount <= 0n || amount >> 64n !== 0n) throw new ValueOutOfRangeError(MAX_LIMBS)
   if (!(await wait.forLedger(() => canReach(context, token, { to, isAsset: kind === 'unwrap' }))))
     throw new TokenRefusedError(`whatever is sent to ${to} would be lost`)
+  // No ERC-20 lets anybody claim what went to a mistyped address.
+  const leaves = kind === 'unwrap' && !isAddressEqual(to, ownerOf(context).address)
+  if (leaves && !(await wait.forLedger(() => isVouchedFor(context, to))))
+    throw new TokenRefusedError(
+      `${to} has no checksum and has sent nothing, so a wrong character in it would lose the money. If it is right, give it as ${getAddress(to)}`,
+    )
   const order = {
     token,
     kind,

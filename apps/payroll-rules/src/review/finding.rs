@@ -89,6 +89,8 @@ pub enum Finding {
     HiredUnderOtherName { lines: Vec<Line> },
     /// New addresses with the name of somebody who was hired before.
     Namesake { lines: Vec<Line> },
+    /// New addresses within two digits of one that was hired before.
+    NearlyHired { lines: Vec<Line> },
     /// The new salaries are the old ones in another order.
     SalariesSwapped { lines: Vec<Line> },
     /// New salaries far below the present ones.
@@ -139,6 +141,7 @@ impl Finding {
             | Self::NotOpened
             | Self::HiredUnderOtherName { .. }
             | Self::Namesake { .. }
+            | Self::NearlyHired { .. }
             | Self::SalariesSwapped { .. }
             | Self::UnusualCut { .. }
             | Self::Leavers { .. }
@@ -177,6 +180,7 @@ impl Finding {
             | Self::PaidOtherSalary { lines }
             | Self::HiredUnderOtherName { lines }
             | Self::Namesake { lines }
+            | Self::NearlyHired { lines }
             | Self::SalariesSwapped { lines }
             | Self::UnusualCut { lines }
             | Self::Leavers { lines }
@@ -308,6 +312,11 @@ impl fmt::Display for Finding {
             Self::Namesake { .. } => {
                 write!(f, "The firm has these names already, at other addresses. Are these other people?")
             }
+            Self::NearlyHired { .. } => write!(
+                f,
+                "The firm has hired these people before, and one address of each pair is mistyped. If that is the first, \
+                 its worker can take it over with all its pay, so pay none of those days again."
+            ),
             Self::SalariesSwapped { .. } => {
                 write!(f, "These workers only trade their salaries. Were only some of the columns sorted?")
             }

@@ -12,6 +12,7 @@ use super::{
 use crate::{
     Cents,
     sheet::{About, Row, Sheet, Terms, quoted},
+    typos::near_misses,
 };
 
 /// What the ledger says of the firm, and of the workers in a hire file.
@@ -63,6 +64,10 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     let namesake = |row: &Row<About>| {
         Some(format!("would be a second {}", quoted(row.value.names.iter().find(|it| directory.has(it))?)))
     };
+    let near = near_misses(facts.names.keys().chain(strangers.iter().map(|row| &row.worker)));
+    let corrected = |row: &Row<About>| {
+        Some(format!("is nearly {}", near.get(&row.worker).filter(|it| facts.names.contains_key(*it))?))
+    };
     let unchecked = |row: &Row<About>| (!row.value.has_checksum).then(|| "has no checksum".into());
     // Where the others were copied with their capitals, one that has none was probably typed.
     let is_odd = 2 * sheet.lines.iter().filter(|it| it.value.has_checksum).count() > sheet.lines.len();
@@ -72,6 +77,7 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     let renamed = directory.lines(returning.into_iter(), |fit| fit >= Fit::Unlike);
     findings.extend(of_lines(renamed, |lines| Finding::OtherName { lines }));
     findings.extend(about(&strangers, namesake, |lines| Finding::Namesake { lines }));
+    findings.extend(about(&strangers, corrected, |lines| Finding::NearlyHired { lines }));
     findings.extend(about(&strangers, unchecked, |lines| Finding::NoChecksum { is_odd, lines }));
     findings.extend(about(&new, made_up, |lines| Finding::MadeUpAddress { lines }));
     findings.extend(about(&new, large, |lines| Finding::UnusualAmount { lines }));

@@ -69,7 +69,8 @@ pub(super) fn has_stray_number(text: &str, header: &str, is_known: impl Fn(Cents
 fn amount(word: &str) -> Option<Cents> {
     word.starts_with(|it: char| it.is_ascii_digit()).then_some(())?;
     let (number, unit) = word.split_at(word.trim_end_matches(char::is_alphabetic).len());
-    let cents = Notation::Point.cents(number).or_else(|| Notation::Comma.cents(number))?;
+    let whole = number.parse::<u32>().ok().map(|dollars| Cents(u64::from(dollars) * 100));
+    let cents = whole.or_else(|| Notation::Point.cents(number)).or_else(|| Notation::Comma.cents(number))?;
     match unit {
         "k" | "K" if number != "401" => Some(Cents(cents.0.saturating_mul(1_000))),
         _ => (says_dollars(unit) || has_other_currency(unit)).then_some(cents),

@@ -15,10 +15,13 @@ use super::{
     table::{Flaw, Record, Table, clipped, is_control, quoted},
     totals::{Sum, Sums, Total},
     unused::{Line, Objection, Role, Watch},
+    words::has_letter,
 };
 use crate::{AMOUNT_LIMBS, Cents};
 
 const MAX_PROBLEMS: usize = 10_000;
+/// Words cost far more to judge than numbers, so this bounds the time that a file takes.
+const MAX_PROSE_BYTES: usize = 12 << 20;
 
 /// A field whose cell is empty is left out.
 pub(super) type Amounts = BTreeMap<Field, Cents>;
@@ -78,6 +81,7 @@ struct Tally<'a> {
     problems: Vec<Problem>,
     doubts: Vec<Problem>,
     claims: Vec<(u64, String, Time)>,
+    prose_bytes: usize,
 }
 
 impl Tally<'_> {
@@ -270,7 +274,16 @@ impl<'a> Reader<'a> {
             if let Role::Date(dated) = watch.role {
                 dates.push((dated, clipped(&cell.text, 80).into()));
             }
-            let objection = watch.see(cell, &context);
+            let is_prose = matches!(watch.role, Role::Unknown | Role::Quantity) && has_letter(&cell.text);
+            let read_before = tally.prose_bytes;
+            tally.prose_bytes += if is_prose { clipped(&cell.text, 300).len() } else { 0 };
+            let objection = match is_prose && tally.prose_bytes > MAX_PROSE_BYTES {
+                true if read_before > MAX_PROSE_BYTES => None,
+                true => Some(Objection::Doubt(
+                    "the unused columns have too much text, so it was not read from here on".into(),
+                )),
+                false => watch.see(cell, &context),
+            };
             tally.unless_wrong(line, objection)?;
         }
         if let Some((field, _)) =

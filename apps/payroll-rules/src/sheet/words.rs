@@ -64,7 +64,7 @@ pub(super) fn says_dollars(text: &str) -> bool {
 
 /// The same for any cell, in which `US` would be a country.
 pub(super) fn names_dollars(text: &str) -> bool {
-    (text.contains('$') || has_any(text, "usd dollar dollars")) && says_dollars(text)
+    says_dollars(text) && (text.contains('$') || has_any(text, "usd dollar dollars"))
 }
 
 /// A currency only if it is a whole cell, in capitals.

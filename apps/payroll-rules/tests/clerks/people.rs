@@ -77,6 +77,19 @@ fn a_new_address_without_a_checksum_is_named() {
 }
 
 #[test]
+fn hiring_the_correction_of_a_mistyped_address_needs_a_yes() {
+    let near = |changes: &[(usize, u8)]| {
+        let mut it = address(1);
+        changes.iter().for_each(|&(place, change)| it[place] ^= change);
+        hire(&format!("address,salary\n{it},3000"))
+    };
+    for changes in [&[(19, 0x01)][..], &[(0, 0x11)], &[(6, 0x01), (7, 0x10)], &[(0, 0x10), (19, 0x0f)]] {
+        near(changes).is(NeedsYes, &format!("is nearly {}", address(1)));
+    }
+    near(&[(3, 0x11), (4, 0x10)]).is(Clean, "$3,000.00");
+}
+
+#[test]
 fn new_terms_show_every_change_and_doubt_a_shuffle() {
     terms("name,address,salary\nBob Elm,ANN,3100\nAnn Oak,BOB,4100")
         .is(NeedsYes, "but is called \"Bob Elm\"");

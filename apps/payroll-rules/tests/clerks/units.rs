@@ -145,3 +145,10 @@ fn a_month_in_a_title_or_on_a_tab_is_held_against_the_period() {
         }
     }
 }
+
+#[test]
+fn more_unused_text_than_is_read_needs_a_yes() {
+    let lines = String::from_iter((0..50_000).map(|it| format!("0x{it:040x},{}\n", "word ".repeat(55))));
+    let refusal = sheet::Layout::default().workers(format!("address,note\n{lines}").as_bytes()).unwrap_err();
+    assert!(refusal.to_string().contains("too much text"), "{refusal}");
+}
