@@ -148,11 +148,12 @@ impl Recording {
         }
     }
 
-    /// Up to `most` checkpoints that have their quorum and should be submitted now.
+    /// Up to `most` checkpoints that have their quorum and should be submitted now, covered ones first.
     pub fn take_submissions(&mut self, network: &Network, most: usize) -> Vec<SignedCheckpoint> {
         let (head, quorum) = (self.head, self.quorum);
-        let due = self.duties.iter_mut().filter(|(_, duty)| duty.is_due(head));
-        let submissions = due.filter_map(|(&batch, duty)| {
+        let mut due: Vec<_> = self.duties.iter_mut().filter(|(_, duty)| duty.is_due(head)).collect();
+        due.sort_by_key(|(batch, _)| batch.tier() != Tier::Covered);
+        let submissions = due.into_iter().filter_map(|(&batch, duty)| {
             let root = duty.root?;
             let signed: Vec<_> = duty
                 .endorsements

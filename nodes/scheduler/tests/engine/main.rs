@@ -6,6 +6,7 @@ mod history;
 mod hostile;
 mod order;
 mod random;
+mod recording;
 mod reorganizations;
 mod rig;
 mod rushes;
