@@ -73,6 +73,16 @@ impl Hedges {
         }
     }
 
+    /// A late read was taken for old while it was being fetched. Without its values, it may wait minutes for operators.
+    pub(super) fn on_fetch_ended(&mut self, entry: &mut Entry, route: Route, serial: Serial) {
+        if entry.late_as == Some(Age::Old) && entry.values.is_empty() {
+            let (late, key) = (&mut self.late[route.lane()], (route.flow, entry.since_ms, serial));
+            late[Age::Old as usize].set(key, false);
+            late[Age::New as usize].set(key, true);
+            entry.late_as = Some(Age::New);
+        }
+    }
+
     /// Whether calls from before this time are late in many flows, or in its own for want of key nodes. Anyone can make
     /// many flows of best effort.
     fn has_later_than(&self, route: Route, age: Age, are_key_nodes_slow: bool, before_ms: u64) -> bool {

@@ -187,6 +187,7 @@ impl RequestPool {
         let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
         let route = entry.route.expect("only an admitted entry subscribes");
         entry.phase = Phase::Subscribed;
+        self.hedges.on_fetch_ended(entry, route, serial);
         self.fetcher.queues[route.class].remove(route.flow, entry.place_in_backlog(serial));
         if entry.answers.len() < self.threshold && !entry.values.is_empty() {
             self.old_values[route.class].insert(serial);

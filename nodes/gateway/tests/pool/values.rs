@@ -365,3 +365,16 @@ fn if_all_that_were_to_send_a_value_are_silent_the_others_are_asked_for_it_once(
     world.pass(60_000);
     assert_eq!(world.told, told);
 }
+
+#[test]
+fn reads_that_turn_out_to_wait_for_operators_hold_no_hedged_call_for_an_old_value() {
+    let (mut world, _) = world();
+    (10..23).for_each(|firm| _ = of_a_small_firm(&mut world, firm, 0));
+    // They are late before it is known that they have no checkpoint.
+    world.pass(310);
+    serve(&mut world, |_| None);
+    world.pass(60_000);
+    let id = of_a_small_firm(&mut world, 99, 1);
+    serve(&mut world, |_| Some(value(0)));
+    assert!(brought(&world, id).len() >= 9);
+}
