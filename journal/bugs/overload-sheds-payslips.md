@@ -17,4 +17,4 @@
 
 **What is open.** The measurement was not repeated, since it needs 16 quiet cores. By arithmetic, its rig had also used up its own 393,000 streams, on which payslips then waited to be sent.
 
-**Test.** `a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_of_its_connections` and `a_payslip_leaves_the_queue_however_late_the_gateway_reads_its_block` fail with their fixes switched off. The limit of 3 s has no test.
+**Test.** `a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_of_its_connections` and `a_payslip_leaves_the_queue_however_late_the_gateway_reads_its_block` fail with their fixes switched off. `a_full_gate_that_is_behind_the_ledger_has_a_caller_back_by_finality` holds the 3 s.

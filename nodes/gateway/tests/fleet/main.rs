@@ -5,6 +5,7 @@
 mod distance;
 mod fleet;
 mod key_node;
+mod national;
 mod timeouts;
 
 use fleet::{Fleet, Kind};
