@@ -213,7 +213,8 @@ impl Gateway {
             .call_turn(Caller { queued_ms, address, is_spare }, || self.marks.await_reads_of(handles));
         turn.await.map_err(|Full { oldest_ms }| {
             counter!("veilpay_gateway_turned_away_total").increment(1);
-            let longest_ms = if self.is_behind.load(Relaxed) { MAYBE_PAYSLIP_AWAY_MS } else { u64::MAX };
+            let may_be_payslip = self.is_behind.load(Relaxed) || self.gate.refuses_at_once();
+            let longest_ms = if may_be_payslip { MAYBE_PAYSLIP_AWAY_MS } else { u64::MAX };
             too_many(self.now_ms().saturating_sub(oldest_ms).min(longest_ms))
         })
     }

@@ -218,7 +218,7 @@ async fn a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_o
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_gate_that_is_behind_the_ledger_has_a_caller_back_by_finality() {
+async fn a_full_gate_that_may_have_missed_a_mark_has_its_caller_back_by_finality() {
     let (gateway, _folder) = idle_gateway();
     let (mut unmarked, address) = (payslip(&gateway), [10, 0, 0, 1].into());
     unmarked.request.handles[0].0[0] += 1;
@@ -229,8 +229,8 @@ async fn a_full_gate_that_is_behind_the_ledger_has_a_caller_back_by_finality() {
         crowd.spawn(async move { gateway.subscribe(call, address).await.is_ok() });
     }
     tokio::time::sleep(Duration::from_secs(20)).await;
-    gateway.gate.on_server_use(100);
-    for (is_behind, away_ms) in [(false, 20_000), (true, 3_000)] {
+    for (is_behind, percent, away_ms) in [(false, 80, 21_000), (true, 80, 3_000), (false, 90, 3_000)] {
+        gateway.gate.on_server_use(percent);
         gateway.is_behind.store(is_behind, Relaxed);
         let refusal = gateway.subscribe(unmarked.clone(), address).await.err().unwrap();
         assert_eq!(refusal.retry_after_ms, Some(away_ms));

@@ -177,9 +177,7 @@ impl Gate {
         loop {
             match timeout_at(came + lag, &mut turn).await {
                 Ok(Ok(turn)) => return Ok(Some(turn)),
-                Ok(Err(_)) if self.0.lock().server_use_percent >= FOR_REFUSALS_PERCENT => {
-                    return Err(Full { oldest_ms: caller.queued_ms });
-                }
+                Ok(Err(full)) if self.refuses_at_once() => return Err(full),
                 Ok(Err(full)) => {
                     sleep_until(came + lag).await;
                     return if may_be_payslip() { Ok(None) } else { Err(full) };
@@ -188,6 +186,11 @@ impl Gate {
                 Err(_) => lag *= 2,
             }
         }
+    }
+
+    /// Without a second look.
+    pub fn refuses_at_once(&self) -> bool {
+        self.0.lock().server_use_percent >= FOR_REFUSALS_PERCENT
     }
 
     /// How much of its limits the server is using. The gate leaves the last of them to payslips.
