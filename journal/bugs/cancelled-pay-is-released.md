@@ -8,7 +8,7 @@
 
 **Cause.** `cancel` voided only the steps that were not taken, and a repeat with no steps left never looked at its proposal.
 
-**Fix.** `cancel` holds the run that its approval last paid into, which stops any funding. A repeat with that proposal is refused while its payments are due.
+**Fix.** `cancel` holds the run that its approval last paid into, which stops any funding. [Only a release](running-pay-lifts-a-cancels-hold.md) ends that hold.
 
 **Cost.** 20,000 gas for each proposal to pay.
 

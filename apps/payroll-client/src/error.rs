@@ -73,6 +73,8 @@ pub enum Error {
          can be drawn once a pay has repaid that"
     )]
     MayBeDrawn(Micros),
+    #[error("a run is held, since an officer cancelled or held it after it was sent. Only a release pays it")]
+    RunStopped,
     #[error("that proposal would last over four days, so it is not as the employer's program wrote it")]
     ProposalTooLong,
     #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]

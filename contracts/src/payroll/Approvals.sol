@@ -86,9 +86,7 @@ abstract contract Approvals is Backing {
         _progress[id].isCancelled = true;
         if (id == _withdrawalApproval) _callOffWithdrawal();
         uint24 run = _progress[id].run;
-        if (run > _fundedRuns) {
-            (_holds[run].releases, _duesVersion) = (_releases, _duesVersion + 1);
-        }
+        if (run > _fundedRuns) _stop(run);
         emit ApprovalCancelled(id);
     }
 

@@ -42,19 +42,21 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
         only(WITNESSES)
         returns (eint[] memory)
     {
-        return _request(basis, witnesses, new bytes[](0));
+        return _request(basis, witnesses, _split(new bytes[](0), 0));
     }
 
     /// @notice The same, where payments of zero may make one worker's pay look like a sum of several.
     /// @param waiting For the regular gross and each itemised withholding that has a witness, the part
     /// that the witness leaves out, in the same form. It is set aside as a lone worker's share is.
-    /// Nobody else can tell whether these are zero.
-    function requestFundingInParts(eint basis, Witness[] calldata witnesses, bytes[] memory waiting)
-        external
-        only(WITNESSES)
-        returns (eint[] memory)
-    {
-        return _request(basis, witnesses, waiting);
+    /// Nobody else can tell whether these are zero. It may be empty.
+    /// @param linesApart A bit for each withholding whose earlier shares go on waiting.
+    function requestFundingInParts(
+        eint basis,
+        Witness[] calldata witnesses,
+        bytes[] memory waiting,
+        uint8 linesApart
+    ) external only(WITNESSES) returns (eint[] memory) {
+        return _request(basis, witnesses, _split(waiting, linesApart));
     }
 
     /// @notice Makes every due payment a paid one, and credits the payees, unless more than deposits has
@@ -87,14 +89,11 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
         emit Funded(_fundedRuns = _runCount, _treasury);
     }
 
-    function _request(eint basis, Witness[] calldata witnesses, bytes[] memory waiting)
+    function _request(eint basis, Witness[] calldata witnesses, Funding memory funding)
         private
         returns (eint[] memory checks)
     {
         require(_isSame(basis, _treasury), StaleTreasury());
-        Funding memory funding;
-        if (_isBacked()) (funding.regular, funding.itemised) = _due();
-        if (waiting.length != 0) _takeWaiting(funding, waiting);
         uint256 first = funding.regular.isInitialized() ? 2 : 1;
         uint256 end = first + funding.itemised.length;
         require(witnesses.length == end + (_reserved.bound() > 255 ? 1 : 0), LengthMismatch());
@@ -123,7 +122,14 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
     }
 
     /// @dev What is left of each sum has an unsigned witness, so no part can be more than its sum.
-    function _takeWaiting(Funding memory funding, bytes[] memory waiting) private {
+    function _split(bytes[] memory waiting, uint8 linesApart)
+        private
+        returns (Funding memory funding)
+    {
+        if (_isBacked()) (funding.regular, funding.itemised) = _due();
+        // Any share of a funding in parts may be zero.
+        funding.linesApart = waiting.length == 0 ? linesApart : type(uint8).max;
+        if (waiting.length == 0) return funding;
         uint256 first = funding.regular.isInitialized() ? 1 : 0;
         funding.waitingItemised = new eint[](funding.itemised.length == 0 ? 0 : WITHHOLDINGS);
         require(waiting.length == first + funding.waitingItemised.length, LengthMismatch());

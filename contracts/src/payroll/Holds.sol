@@ -16,6 +16,8 @@ abstract contract Holds is State {
         uint24[] heldRuns;
         /// @dev The block of the latest `FundingRequested`, or 0 if that is stale.
         uint64 requestedAt;
+        /// @dev A held run that `hold` or `cancel` has stopped, or 0. No client releases it unasked.
+        uint24 stoppedRun;
     }
 
     event RunsHeld(uint24[] runs);
@@ -29,9 +31,8 @@ abstract contract Holds is State {
     function hold(uint24[] calldata runs) external only(OFFICERS) {
         for (uint256 i; i < runs.length; ++i) {
             require(_fundedRuns < runs[i] && runs[i] <= _runCount, StaleDues());
-            _holds[runs[i]].releases = _releases;
+            _stop(runs[i]);
         }
-        ++_duesVersion;
         emit RunsHeld(runs);
     }
 
@@ -43,8 +44,12 @@ abstract contract Holds is State {
         emit HoldsReleased(version);
     }
 
-    function dues() external view returns (Dues memory) {
-        return Dues(_duesVersion, _heldRuns(), _requestMark == Restores.mark() ? _requestedAt : 0);
+    function dues() external view returns (Dues memory found) {
+        (found.version, found.heldRuns) = (_duesVersion, _heldRuns());
+        if (_requestMark == Restores.mark()) found.requestedAt = _requestedAt;
+        for (uint256 i; i < found.heldRuns.length; ++i) {
+            if (_holds[found.heldRuns[i]].isStopped) found.stoppedRun = found.heldRuns[i];
+        }
     }
 
     function _checkReleased() internal view {

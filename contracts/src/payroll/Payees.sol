@@ -19,35 +19,39 @@ abstract contract Payees is Backing {
 
     /// @notice Credits a payee what has waited too long for a funding of several workers. Anyone may.
     function remit(address payee) external {
-        Pool memory pool = _pools[payee];
-        require(pool.opensAt != 0 && pool.opensAt <= block.timestamp, NotRemittable(pool.opensAt));
-        delete _pools[payee];
-        for (uint256 i; i < PAYEES; ++i) {
-            if (pool.lines[i].isInitialized()) _payOut(payee, pool.lines[i]);
-        }
+        require(_payOverdue(payee), NotRemittable(remittableAt(payee)));
     }
 
     /// @notice From when `remit` works, in Unix seconds. Zero if nothing is set aside for this payee.
-    function remittableAt(address payee) external view returns (uint40) {
-        return _pools[payee].opensAt;
+    function remittableAt(address payee) public view returns (uint40 first) {
+        uint40[PAYEES] memory opensAt = _pools[payee].opensAt;
+        for (uint256 i; i < PAYEES; ++i) {
+            if (first == 0 || opensAt[i] != 0 && opensAt[i] < first) first = opensAt[i];
+        }
     }
 
-    /// @dev What each payee may be credited with this funding, or unset if that adds nothing. Of a
-    /// funding in parts this may be zero, so what has waited must not go with it.
+    /// @notice A bit for each withholding of which something is set aside for its present payee.
+    function linesWaiting() external view returns (uint8 lines) {
+        for (uint256 i; i < WITHHOLDINGS; ++i) {
+            if (_pools[_payees[i]].opensAt[i] != 0) lines |= uint8(1 << i);
+        }
+    }
+
+    /// @dev What each payee may be credited with this funding, or unset if that adds nothing.
     function _shares(Funding memory funding) internal returns (eint[PAYEES] memory shares) {
         shares = _sharesOf(funding.regular, funding.itemised);
-        if (funding.waitingRegular.isInitialized() || funding.waitingItemised.length != 0) {
-            return shares;
-        }
         for (uint256 i; i < PAYEES; ++i) {
-            if (shares[i].isInitialized()) {
-                shares[i] = _plus(_pools[_payees[i]].lines[i], shares[i]);
-            }
+            if (!shares[i].isInitialized() || funding.linesApart >> i & 1 == 1) continue;
+            shares[i] = _plus(_pools[_payees[i]].lines[i], shares[i]);
         }
     }
 
     /// @dev The runs that it is for must still be due.
     function _remit(Funding memory funding) internal {
+        // Or a share that is set aside now would not wait at all.
+        for (uint256 i; i < WITHHOLDINGS; ++i) {
+            _payOverdue(_payees[i]);
+        }
         eint[PAYEES] memory shares = _shares(funding);
         eint[PAYEES] memory waiting = _sharesOf(funding.waitingRegular, funding.waitingItemised);
         (bool isSummed, address purse) = (_paysSeveralOrAll(), _purseOf(_officers));
@@ -55,6 +59,7 @@ abstract contract Payees is Backing {
             (eint share, eint rest, address payee) = (shares[i], waiting[i], _payees[i]);
             if (!share.isInitialized()) continue;
             if (rest.isInitialized()) rest = _plus(_pools[payee].lines[i], rest);
+            else if (funding.linesApart >> i & 1 == 1) rest = _pools[payee].lines[i];
             // A garnishment or another deduction is no share of the gross, and so shows nothing of it.
             if (i >= WITHHOLDINGS || payee == purse) {
                 (share, rest) = (_plus(rest, share), eint.wrap(0));
@@ -84,9 +89,20 @@ abstract contract Payees is Backing {
         }
     }
 
+    function _payOverdue(address payee) private returns (bool hasPaid) {
+        Pool storage pool = _pools[payee];
+        for (uint256 i; i < WITHHOLDINGS; ++i) {
+            if (pool.opensAt[i] == 0 || pool.opensAt[i] > block.timestamp) continue;
+            eint sum = pool.lines[i];
+            _clear(pool, i);
+            _payOut(payee, sum);
+            hasPaid = true;
+        }
+    }
+
     function _setAside(Pool storage pool, uint256 line, eint sum) private {
         pool.lines[line] = sum.allowThis();
-        if (pool.opensAt == 0) pool.opensAt = uint40(block.timestamp + MAX_WAIT);
+        if (pool.opensAt[line] == 0) pool.opensAt[line] = uint40(block.timestamp + MAX_WAIT);
     }
 
     /// @dev A run pays each of its workers once.
@@ -107,11 +123,6 @@ abstract contract Payees is Backing {
     }
 
     function _clear(Pool storage pool, uint256 line) private {
-        if (!pool.lines[line].isInitialized()) return;
-        pool.lines[line] = eint.wrap(0);
-        for (uint256 i; i < PAYEES; ++i) {
-            if (pool.lines[i].isInitialized()) return;
-        }
-        pool.opensAt = 0;
+        if (pool.opensAt[line] != 0) (pool.lines[line], pool.opensAt[line]) = (eint.wrap(0), 0);
     }
 }

@@ -53,6 +53,7 @@ abstract contract Reversals is Posting, Debts {
         emit Reversed(batch.run, payment.account, index, worker.paidAt, slip, payment.note);
         worker.paidAt = uint40(block.number);
         _closeBatch(batch, _runs[batch.run].payments - 1);
+        if (_runs[batch.run].payments == 0) _holds[batch.run].isStopped = false;
     }
 
     function _hasRepaymentDue(Year storage record, uint256 entries) private view returns (bool) {

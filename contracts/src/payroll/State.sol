@@ -51,6 +51,8 @@ abstract contract State {
         /// @dev The parts that wait for a funding of several workers, and that those two leave out.
         eint waitingRegular;
         eint[] waitingItemised;
+        /// @dev A bit for each line whose share may be zero, so that what has waited must not go with it.
+        uint8 linesApart;
     }
 
     struct Move {
@@ -67,12 +69,14 @@ abstract contract State {
         uint32 releases;
         /// @dev `Restores.mark` when its run began.
         uint64 mark;
+        /// @dev An officer held it after its payments were made.
+        bool isStopped;
     }
 
     /// @dev What was funded for a payee, and not credited yet.
     struct Pool {
-        /// @dev In Unix seconds. Zero while the pool is empty.
-        uint40 opensAt;
+        /// @dev For each line, in Unix seconds. Zero while it is empty.
+        uint40[PAYEES] opensAt;
         eint[PAYEES] lines;
     }
 
@@ -253,6 +257,11 @@ abstract contract State {
             if (_runs[run].payments != 0) return true;
         }
         return false;
+    }
+
+    function _stop(uint24 run) internal {
+        (_holds[run].releases, _holds[run].isStopped) = (_releases, true);
+        ++_duesVersion;
     }
 
     /// @dev The worker's record, if the caller is its owner.

@@ -7,6 +7,7 @@ import {Credit} from "../../src/payroll/Credit.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
+import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Officers} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
@@ -85,5 +86,12 @@ contract FirmInFlightTest is BackedOffice {
         Posting.Payment memory payment = _bonus(_day(0), ANN, 0);
         payment.note = new bytes(1_025);
         _refuse(_paying(_day(0), payment), State.TextTooLong.selector);
+    }
+
+    function test_aProfileHasRoomForHundredsOfRenewedSecrets() public {
+        Staffing.NewProfile[] memory profiles = new Staffing.NewProfile[](1);
+        (profiles[0].account, profiles[0].text) = (ANN, new bytes(392 + 200 * 32));
+        _do(abi.encodeCall(Staffing.setProfiles, (profiles)));
+        vm.assertEq(firm.profilesOf(_only(ANN))[0].text.length, profiles[0].text.length);
     }
 }

@@ -39,13 +39,25 @@ contract FirmPayeesTest is BackedOffice {
         vm.assertEq(uint256(firm.remittableAt(_payee(0))), 0);
     }
 
+    function test_aShareWaitsItsOwnTimeWhateverHasWaitedBeforeIt() public {
+        _payInParts("both", [uint256(100), 200], 0);
+        vm.warp(36 days);
+        _pay(0, ANN, 0);
+        _fund();
+        _fails(OUTSIDER, abi.encodeCall(Payees.remit, (_payee(0))), Payees.NotRemittable.selector);
+        vm.assertEq(_tokens(_payee(0)), 300 * 2_200);
+        vm.assertEq(uint256(firm.remittableAt(_payee(0))), 71 days);
+    }
+
     function test_noPartThatWaitsIsMoreThanWasWithheld() public {
         _deposit(100_000e6);
         _pay(0, ANN, 0);
         bytes[] memory waiting = _one(_seal(1, 6, Bindings.firm()));
         _fails(
             BOSS,
-            _finalizing(firm.requestFundingInParts(firm.summary().treasury, _witnesses(), waiting)),
+            _finalizing(
+                firm.requestFundingInParts(firm.summary().treasury, _witnesses(), waiting, 0)
+            ),
             UNKNOWN_SIGNER
         );
     }
@@ -99,6 +111,6 @@ contract FirmPayeesTest is BackedOffice {
         Fundings.Witness[] memory witnesses = _witnesses();
         witnesses[1] = _witness(bonuses[0] + bonuses[1] - waiting, 6);
         bytes[] memory parts = _one(_seal(waiting, 6, Bindings.firm()));
-        _send(_finalizing(firm.requestFundingInParts(firm.summary().treasury, witnesses, parts)));
+        _send(_finalizing(firm.requestFundingInParts(firm.summary().treasury, witnesses, parts, 0)));
     }
 }

@@ -61,7 +61,7 @@ contract FirmRolesTest is BackedOffice {
             Fundings.requestFunding, (firm.summary().treasury, _alone(_witness(0, 8)))
         );
         _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
-        call = bytes.concat(Fundings.requestFundingInParts.selector, new bytes(96));
+        call = bytes.concat(Fundings.requestFundingInParts.selector, new bytes(128));
         _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
         call = abi.encodeCall(Coverage.claimCover, (ANN, claim, _blank()));
         _assertRow(call, State.NotAnOfficer.selector, [true, false, true, true, false]);

@@ -154,7 +154,9 @@ fn unreleased(error: Error) -> anyhow::Error {
     match error {
         Error::TreasuryShort(_) => Exit::Refused
             .because(format!("{error}. Deposit that with `veilpay payroll fund`, and run this again")),
-        Error::OthersDue(_) => advise(error, "the payments are due, but not paid", Exit::Refused),
+        Error::OthersDue(_) | Error::RunStopped => {
+            advise(error, "the payments are due, but not paid", Exit::Refused)
+        }
         Error::Lines(_) | Error::NotAsInFile(_) => error.into(),
         _ => anyhow::Error::from(error).context("the payments are due, but not paid as far as is known"),
     }
@@ -162,7 +164,7 @@ fn unreleased(error: Error) -> anyhow::Error {
 
 fn advise(error: Error, state: &str, exit: Exit) -> anyhow::Error {
     match error {
-        Error::OthersDue(_) => exit.because(format!(
+        Error::OthersDue(_) | Error::RunStopped => exit.because(format!(
             "{state}: {error}. `veilpay payroll release` pays all that is due, and `--hold` leaves these due too"
         )),
         other => other.into(),

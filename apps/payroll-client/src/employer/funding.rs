@@ -72,8 +72,16 @@ impl<H: Host> Employer<H> {
         let shown = [(free, Unit::Micros)].into_iter().chain(due.clone()).chain(reserved);
         let mut witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
 
-        let logs = if remittance == Remittance::ByCount || firm.dues().await?.is_none() {
+        let logs = if remittance == Remittance::ByCount {
             firm.send(Contract::requestFundingCall { basis, witnesses }).await?
+        } else if let Remittance::Apart(lines) = remittance {
+            firm.send(Contract::requestFundingInPartsCall {
+                basis,
+                witnesses,
+                waiting: Vec::new(),
+                linesApart: lines,
+            })
+            .await?
         } else {
             // Of each sum's two parts, one is zero. So the carries are the same either way.
             let parts = if due.len() < PAYEE_LINES.len() { &due } else { &due[..due.len() - NEVER_WAITING] };
@@ -86,7 +94,8 @@ impl<H: Host> Employer<H> {
                     .zip(&mut witnesses[1..])
                     .for_each(|(zero, it)| std::mem::swap(zero, &mut it.value));
             }
-            firm.send(Contract::requestFundingInPartsCall { basis, witnesses, waiting }).await?
+            firm.send(Contract::requestFundingInPartsCall { basis, witnesses, waiting, linesApart: 0 })
+                .await?
         };
         let requested = events::<Contract::FundingRequested>(firm.address(), &logs).next();
         Ok(requested.ok_or(Error::NotAFirm(firm.address()))?.checks)

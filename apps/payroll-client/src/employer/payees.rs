@@ -19,6 +19,8 @@ const SAMPLE: usize = 4;
 pub(super) enum Remittance {
     /// As the contract's count of the payments says.
     ByCount,
+    /// The same, but what has waited in these lines goes on waiting, since their shares may be zero. A bit for each.
+    Apart(u8),
     /// Now, in a funding that looks like the next kind.
     Now,
     /// With a later sum, since these are one worker's.
@@ -41,23 +43,33 @@ impl<H: Host> Employer<H> {
         }
         // Zeros are common in off-cycle pay, so the ledger must not show whether it has any.
         let has_payday = runs.iter().any(|(_, run)| run.offCycle.is_zero());
-        for (number, run) in runs {
-            if self.pays_several(number, &run).await? {
-                return Ok(if has_payday { Remittance::ByCount } else { Remittance::Now });
-            }
+        if self.firm.dues().await?.is_none() {
+            return Ok(Remittance::ByCount);
         }
-        Ok(Remittance::Later)
+        let (mut pays_several, mut apart) = (false, self.firm.view(Contract::linesWaitingCall {}).await?);
+        for (number, run) in runs {
+            let summed = self.summed_lines(number, &run, if run.isItemised { apart } else { 0 }).await?;
+            pays_several |= summed.is_some();
+            apart &= !summed.unwrap_or(0);
+        }
+        Ok(match (pays_several, has_payday, apart) {
+            (false, ..) => Remittance::Later,
+            (_, false, _) => Remittance::Now,
+            (.., 0) => Remittance::ByCount,
+            _ => Remittance::Apart(apart),
+        })
     }
 
-    /// Whether something is known to be withheld from two of a run's payments.
-    async fn pays_several(&self, number: u32, run: &Run) -> Result<bool, Error> {
+    /// A bit for each withholding that two of a run's payments are known to have. It looks until it has found the
+    /// `wanted` ones. `None` unless anything at all is withheld from two.
+    async fn summed_lines(&self, number: u32, run: &Run, wanted: u8) -> Result<Option<u8>, Error> {
         let members = Vec::from_iter(self.firm.members().await?.iter().map(|it| it.account));
         let standings = self.firm.standings(&PayPeriod::of(run), &members).await?;
         let payments =
             members.into_iter().zip(&standings).filter(|(_, it)| it.entry.run.to::<u32>() == number);
         let payments = Vec::from_iter(payments);
         let (sample, rest) = payments.split_at(SAMPLE.min(payments.len()));
-        let mut count = 0;
+        let (mut count, mut seen, mut summed) = (0, 0, 0);
         for some in [sample, rest] {
             // First, since it shows a new reader the salaries too.
             let amounts = self.amounts_of(some.to_vec()).await?;
@@ -68,12 +80,15 @@ impl<H: Host> Employer<H> {
             for (account, it) in known {
                 let salary = salaries.get(&account).map_or(Cents(0), |it| cents[it]);
                 let it = Lines::of(&amounts[&it.entry.inputs], salary, &run.rates);
-                count += usize::from([it.federal, it.state, it.social, it.retirement] != [Micros(0); 4]);
+                let lines = [it.federal, it.state, it.social, it.retirement];
+                let lines = lines.iter().rfold(0, |bits, it| bits << 1 | u8::from(*it != Micros(0)));
+                (count, summed, seen) =
+                    (count + usize::from(lines != 0), summed | seen & lines, seen | lines);
             }
-            if count > 1 {
-                return Ok(true);
+            if count > 1 && wanted & !summed == 0 {
+                break;
             }
         }
-        Ok(false)
+        Ok((count > 1).then_some(summed))
     }
 }

@@ -6,7 +6,7 @@ use alloy_sol_types::SolEvent;
 use super::{Employer, Sent};
 use crate::{
     Due, Error, Host, Payday,
-    abi::{Contract, Contract::ContractErrors as Refusal},
+    abi::{Contract, Contract::ContractErrors as Refusal, Holds::Dues},
     firm::events,
 };
 
@@ -24,7 +24,7 @@ struct Position {
 impl<H: Host> Employer<H> {
     /// Pays just what was `seen` to be due, for good, and funds any new credit limits. Either officer may.
     pub async fn release(&self, seen: &Due) -> Result<(), Error> {
-        match self.try_release(seen).await {
+        match self.try_release(seen, true).await {
             // Another release came first.
             Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_)))
                 if self.is_paid(seen).await? =>
@@ -49,7 +49,8 @@ impl<H: Host> Employer<H> {
         }
     }
 
-    async fn try_release(&self, seen: &Due) -> Result<(), Error> {
+    /// A run that an officer has stopped is released only if that very thing `is_asked`.
+    async fn try_release(&self, seen: &Due, is_asked: bool) -> Result<(), Error> {
         let firm = &self.firm;
         let is_approver = firm.summary().await?.officers.approver == firm.host.actor();
         self.take_deposits().await?;
@@ -59,6 +60,7 @@ impl<H: Host> Employer<H> {
         if due != *seen {
             return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
         }
+        stop_in(dues.as_ref().filter(|_| !is_asked)).map_or(Ok(()), Err)?;
         if summary.fundedRuns == summary.runs && !summary.awaitsFunding {
             return self.free_reserves().await;
         }
@@ -109,7 +111,7 @@ impl<H: Host> Employer<H> {
             return Ok(!is_due);
         }
         obstacle.map_or(Ok(()), Err)?;
-        match self.release(&due).await {
+        match self.try_release(&due, false).await {
             // Another clerk has released them, and may have reversed some first.
             Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_)))
                 if !self.position(payday).await?.is_due =>
@@ -134,17 +136,13 @@ impl<H: Host> Employer<H> {
         }
     }
 
-    /// Whether any of a file's payments is made, and not paid yet.
-    pub(super) async fn is_due(&self, payday: &Payday) -> Result<bool, Error> {
-        Ok(self.position(payday).await?.is_due)
-    }
-
     async fn position(&self, payday: &Payday) -> Result<Position, Error> {
         let due = self.firm.due().await?;
         if due.runs.is_empty() {
             return Ok(Position { due, is_due: false, unheld: Vec::new(), obstacle: None });
         }
-        let held = self.firm.dues().await?.map(|it| it.heldRuns);
+        let dues = self.firm.dues().await?;
+        let (stop, held) = (stop_in(dues.as_ref()), dues.map(|it| it.heldRuns));
         let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
         let own = |run: u32| standings.iter().filter(|it| it.entry.run.to::<u32>() == run).count();
         let is_held = |run: u32| held.as_ref().is_none_or(|held| held.contains(&U24::from(run)));
@@ -153,8 +151,14 @@ impl<H: Host> Employer<H> {
         let obstacle = due.runs.iter().find(|it| {
             !it.period.is_same(&payday.period) || is_held(it.run) && own(it.run) < it.payments as usize
         });
-        let (obstacle, is_due) =
-            (obstacle.map(|it| Error::OthersDue(it.period)), due.runs.iter().any(|it| own(it.run) != 0));
+        let (obstacle, is_due) = (
+            obstacle.map(|it| Error::OthersDue(it.period)).or(stop),
+            due.runs.iter().any(|it| own(it.run) != 0),
+        );
         Ok(Position { due, is_due, unheld, obstacle })
     }
+}
+
+fn stop_in(dues: Option<&Dues>) -> Option<Error> {
+    dues.is_some_and(|it| !it.stoppedRun.is_zero()).then_some(Error::RunStopped)
 }

@@ -34,7 +34,6 @@ impl<H: Host> Employer<H> {
             Some(file) => {
                 match async { self.resume(job, self.open_proposal(&file, None).await?.0).await }.await {
                     Err(Error::OtherProposal | Error::ProposalOfOtherFirm(_) | Error::ProposalSpent) => {
-                        self.refuse_to_finish(job, &file.outline()).await?;
                         self.prepare(job, valid_s).await?
                     }
                     resumed => resumed?,
@@ -66,18 +65,6 @@ impl<H: Host> Employer<H> {
             sent => sent,
         }
         .map(Submitted::Sent)
-    }
-
-    /// A pay that was cancelled on its way leaves its payments due. Only a release may pay those.
-    async fn refuse_to_finish(&self, job: &Job, proposal: &Proposal) -> Result<(), Error> {
-        match job {
-            Job::Pay(payday)
-                if !payday.is_held && self.is_cancelled(proposal).await? && self.is_due(payday).await? =>
-            {
-                Err(Error::ProposalCancelled)
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Cancels an approval that was refused, and gives what to report. Whoever has seen a step could otherwise send it

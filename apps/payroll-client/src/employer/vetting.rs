@@ -110,7 +110,7 @@ impl<H: Host> Employer<H> {
         if done.contains(&false) { Ok(()) } else { Err(Error::ProposalSpent) }
     }
 
-    pub(super) async fn is_cancelled(&self, proposal: &Proposal) -> Result<bool, Error> {
+    async fn is_cancelled(&self, proposal: &Proposal) -> Result<bool, Error> {
         let id = self.message(proposal).digest;
         Ok(self.firm.dues().await?.is_some()
             && self.firm.view(Contract::progressOfCall { id }).await?.isCancelled)

@@ -12,9 +12,9 @@ use crate::{
 pub enum Change {
     /// End an unfinished run for good, so that another can begin. Whoever it paid stays paid
     Abandon {
-        /// The pay run
+        /// The pay run, in a firm of the first release
         #[arg(long)]
-        run: u32,
+        run: Option<u32>,
         #[command(flatten)]
         at: AtFirm,
     },

@@ -182,6 +182,8 @@ async fn apply(change: Change) -> Result<String> {
             format!("The salary of {worker} is now {amount}.{debt}")
         }
         Change::Abandon { run, at } => {
+            let run =
+                run.ok_or_else(|| Exit::BadInput.because("nothing was sent: say which run, with --run"))?;
             let record = at.employer().await?.abandon(run).await?;
             let (unpaid, size) = (record.unpaid(), record.size);
             format!(

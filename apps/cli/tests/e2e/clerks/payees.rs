@@ -14,7 +14,8 @@ async fn no_payment_of_zero_shows_a_payee_anothers_pay_and_no_part_of_a_cent_sta
         ("2027-01 --off-cycle both", "bonus", "100", "50", "30.00"),
         ("2027-01", "bonus", "0", "0", "30.00"),
         ("2027-02", "net,federal", "700,300", "0,0", "30.00"),
-        ("2027-03", "bonus", "0", "500", "2630.00"),
+        ("2027-03", "net,state", "90,10", "90,10", "30.00"),
+        ("2027-04", "bonus", "0", "500", "2630.00"),
     ] {
         desk.write("pay.csv", format!("address,{columns}\n{ann},{anns}\n{bob},{bobs}\n"));
         desk.boss(&format!("pay pay.csv --period {period} --yes")).await.succeeded();
@@ -23,8 +24,8 @@ async fn no_payment_of_zero_shows_a_payee_anothers_pay_and_no_part_of_a_cent_sta
 
     let gift = format!("token deposit 0.009999 --to {} --reference gift", desk.payroll);
     desk.run("boss", &gift).await.succeeded();
-    desk.boss("withdraw 5350.009999 --reference all").await.succeeded();
-    desk.boss("withdraw 5350.009998 --reference all").await.failed(4, "another amount");
-    assert_eq!(desk.boss("withdraw 5350.009999 --reference all").await.json()["when"], "before");
+    desk.boss("withdraw 5150.009999 --reference all").await.succeeded();
+    desk.boss("withdraw 5150.009998 --reference all").await.failed(4, "another amount");
+    assert_eq!(desk.boss("withdraw 5150.009999 --reference all").await.json()["when"], "before");
     assert_eq!(desk.treasury().await, "1000.00");
 }

@@ -20,6 +20,7 @@ async fn a_late_hold_holds_and_nobody_can_send_a_refused_change_once_it_would_pa
     for line in ["pay ann.csv --period 2027-01 --yes --hold", "fund 900000"] {
         desk.boss(line).await.succeeded();
     }
+    desk.boss("pay ann.csv --period 2027-01 --yes").await.failed(4, "Only a release");
     desk.boss("pay bob.csv --period 2027-01 --yes").await.failed(3, "other payments for");
 
     let (rpc, office, seen) = (desk.net.rpc().clone(), Office::from(desk), Arc::new(OnceLock::new()));
@@ -52,6 +53,8 @@ async fn a_cancelled_pay_stays_due_and_an_approver_releases_after_its_own_deposi
     let cancel = office.run("cfo", "payroll cancel job.json");
     overtaken::<Contract::requestFundingCall>(&office, "boss", pay, cancel).await.failed(4, "is held");
     office.run("boss", pay).await.failed(4, "cancelled");
+    office.run("cfo", "payroll abandon").await.succeeded();
+    office.run("boss", &pay.replace("job.json", "new.json")).await.failed(4, "Only a release");
     office.run("cfo", "payroll fund 5").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["is_due"], true);
     let first = office.run("cfo", "payroll release");
