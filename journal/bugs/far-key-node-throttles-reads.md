@@ -11,6 +11,7 @@
 **Fix.** Once a second, a gateway times a call that is no work for the key node, and takes the quicker of the last two for the round trip. What it has sent within that time does not count as waiting.
 So that a node which is both far and slow is not swamped, that holds only up to the node's pace, with 32,768 limbs a second on top until it has proved slow. Near nodes are still chosen first.
 The first case now has 150 served a second from the start, at a median wait of 1.6 s.
+The first version also left the round trip out of the wait for a straggler, so that nodes just as far were asked in its place. `a_far_key_node_is_not_replaced_by_one_that_is_just_as_far` failed on it.
 
 Two other ways were set aside on paper. The quickest reply on the stream itself creeps up under a queue that stands, and would then allow a longer one. Taking the round trip off the delay would let what is sent grow by only half in each round trip.
 

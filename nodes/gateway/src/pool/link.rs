@@ -130,6 +130,11 @@ impl Link {
         self.delay_with_ms(0)
     }
 
+    /// Until a new request's answer would be back.
+    pub fn answer_ms(&self) -> u64 {
+        self.delay_ms().saturating_add(self.round_trip_ms)
+    }
+
     fn delay_with_ms(&self, hidden_limbs: u64) -> u64 {
         if self.window == 0 {
             return u64::MAX;

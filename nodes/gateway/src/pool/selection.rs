@@ -120,8 +120,8 @@ impl RequestPool {
         let Some(route) = entry.route.filter(|_| entry.asked.spares_some && missing > 0) else { return };
         let lane = route.lane();
         let spares = self.quickest(lane, entry.lot(), entry.asked.chosen, missing);
-        // If the spares are as slow as the stragglers, asking them would only make both slower.
-        let delay_ms = spares.iter().map(|at| self.links[lane][at].delay_ms()).max().unwrap_or(0);
+        // If the spares are as slow or as far as the stragglers, asking them would only make both slower.
+        let delay_ms = spares.iter().map(|at| self.links[lane][at].answer_ms()).max().unwrap_or(0);
         // Only answers prove a long delay. Without them it is a guess.
         let is_proven = spares.iter().all(|at| self.links[lane][at].answers_slowly);
         let patience_ms = delay_ms.saturating_mul(2).min(if is_proven { MAX_PATIENCE_MS } else { GRACE_MS });

@@ -45,3 +45,11 @@ fn a_ledger_that_comes_to_be_far_away_is_still_given_all_that_there_is_to_screen
     // Screenings leave in waves, so a read can wait for one to come back, and then for its own.
     assert!(measure(&mut fleet, 30, load).old_value_p99_ms < 2 * 1_500);
 }
+
+#[test]
+fn a_far_key_node_is_not_replaced_by_one_that_is_just_as_far() {
+    let (mut fleet, load) = (Fleet::new(WELL), [0, 0, 1_600, 0, 0]);
+    fleet.health[5..].fill(Health { round_trip_ms: 200, ..WELL });
+    fleet.play(2, load);
+    assert!(measure(&mut fleet, 5, load).asks_per_s < 10 * 1_600);
+}
