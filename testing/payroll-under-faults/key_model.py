@@ -11,7 +11,7 @@ OF_WORKERS = {"payslip", "sums", "headroom", "advance", "collect", "name-recover
 OF_ANYONE = {"create", "consent", "recover", "send", "cash"}
 OF_EITHER_OFFICER = {"release", "revoke", "cancel"}
 # Either officer alone may cause these.
-UNAPPROVED_EVENTS = {"Released", "AccessRevoked"}
+UNAPPROVED_EVENTS = {"Released", "AccessRevoked", "ApprovalCancelled"}
 
 
 @dataclass

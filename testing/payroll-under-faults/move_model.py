@@ -23,7 +23,10 @@ class LeavingBooks(Books):
         return 0
 
     def forbids(self, errand: Json) -> str | None:
-        if errand["verb"] != "move":
+        verb, args = errand["verb"], errand["args"]
+        if verb == "salary" and not self.covers(args["cents"], self.limits.get(args["worker"], 0)):
+            return "the limit that the move keeps would be above the net salary"
+        if verb != "move":
             return super().forbids(errand)
         if any(it.is_unfinished() for it in self.runs.values()):
             return "a run is unfinished"

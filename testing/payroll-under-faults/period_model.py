@@ -121,10 +121,6 @@ class PeriodBooks(Books):
             return any(it.run == args["run"] for it in self.granted(args["reader"]).values())
         return super().shows_done(errand)
 
-    def apply_chore(self, event: Json) -> bool:
-        """A command cancels its own approval if the contract refuses a step."""
-        return event["kind"] == "ApprovalCancelled" or super().apply_chore(event)
-
     def apply(self, event: Json, errand: Json) -> Iterator[str]:
         if event["kind"] in ("Hired", "LimitChanged"):
             self.without_credit.discard(event["worker"])

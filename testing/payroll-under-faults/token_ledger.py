@@ -43,7 +43,7 @@ def final_events(url: str, token: str, firm: str, holders: list[str], last: int)
             yield event_of("Funded", log)
         elif sender not in holders or log["transactionHash"] in fetches or calls(url, log, b"recover(address,address,bytes)"):
             continue
-        elif calls(url, log, b"recoverTokens(address,address,uint256)"):
+        elif calls(url, log, b"recoverTokens(address,address,address,uint256)"):
             fetches.add(log["transactionHash"])
             yield event_of("Fetched", log) | {"from": sender, "to": to}
         else:
