@@ -40,7 +40,12 @@ pub(crate) mod token {
         function confidentialBalanceOf(address account) returns (bytes32);
         function creditsOf(address account, uint256 first, uint256 count)
             returns (uint64 deposited, uint256 total, bytes32[] page);
-        /// In its place, while a network still runs the code of 0.2.0.
+        function formersOf(address account) returns (Former[]);
+        struct Former {
+            address key;
+            uint64 until;
+        }
+        /// In place of `creditsOf`, while a network still runs the code of 0.2.0.
         function pendingOf(address account) returns (bytes32[]);
     }
 }

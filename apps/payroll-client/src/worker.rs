@@ -267,7 +267,11 @@ impl<H: Host> Worker<H> {
         let (account, now) = (self.account, self.record().await?);
         if now.owner != spare {
             let consent = self.consent_of(reader, spare).await?;
-            self.firm.send_as(spare, Contract::recoverCall { account, reader, consent }).await?;
+            match self.firm.send_as(spare, Contract::recoverCall { account, reader, consent }).await {
+                // An earlier try was still on its way.
+                Err(Error::Refused(Refusal::NotTheWorker(_))) if self.record().await?.owner == spare => {}
+                sent => drop(sent?),
+            }
         } else if now.reader != reader {
             self.set_keys(reader, Some(now.recovery)).await?;
         }
@@ -288,7 +292,13 @@ impl<H: Host> Worker<H> {
         if token.is_zero() || !firm.view(Contract::canRecoverTokensCall { account, former }).await? {
             return Ok(());
         }
-        for end in firm.handover_rounds(token, former).await? {
+        let mut rounds = Vec::from_iter(firm.handover_rounds(token, former).await?);
+        let known = firm.view_at(token, &[abi::token::formersOfCall { account: to }]).await?.remove(0);
+        // Even an empty key hands over the references that it has used.
+        if rounds.is_empty() && known.iter().all(|it| it.key != former) {
+            rounds.push(alloy_primitives::U256::ZERO);
+        }
+        for end in rounds {
             firm.send_as(owner, Contract::recoverTokensCall { account, former, to, end }).await?;
         }
         Ok(())

@@ -33,6 +33,7 @@ enum Request {
         tokens_follow: Option<bool>,
     },
     DeclareKey(bool),
+    TokensFollow(()),
     /// Takes over from the worker whose key is lost.
     Recover {
         lost: Address,
@@ -114,6 +115,7 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
         Request::NameSpare { spare, tokens_follow } => {
             worker.name_spare(spare, tokens_follow).await.map(json)?
         }
+        Request::TokensFollow(()) => json(worker.tokens_follow().await?),
         Request::DeclareKey(tokens_follow) => worker.declare_key(tokens_follow).await.map(json)?,
         Request::Recover { reader, .. } => worker.recover(visitor, reader).await.map(json)?,
     }

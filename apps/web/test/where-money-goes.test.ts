@@ -177,14 +177,20 @@ test('a spare that is lost in turn hands its tokens on once it has said so, with
   const token = await sdkOf(spare).verifyToken({ address: funded.token })
   const rent = { token, kind: 'unwrap', amount: 1_000_000n, reference: 'rent' } as const
   await sdkOf(spare).moveTokens(rent)
+  await press(page, 'Show balance')
+  expect(await move(page, 'Withdraw', '2')).toBe('$2.00 withdrawn.')
   const left = await sdkOf(spare).getTokenBalance({ token })
 
   expect(await name(page, next.address)).toContain('say whether its tokens')
   await page.getByLabel('I am this worker').check()
   expect(await name(page, next.address)).toContain('is now your')
-  await takeOver(await visit(next), spare)
+  const later = await visit(next)
+  await takeOver(later, spare)
   await expect(sdkOf(next).moveTokens(rent)).rejects.toThrow(`earlier key ${spare.address}`)
   expect(await sdkOf(next).getTokenBalance({ token })).toBe(left)
+  await card(later, 'Pay to collect').waitFor()
+  await press(later, 'Show balance')
+  expect(await move(later, 'Withdraw', '3')).toBe('$3.00 withdrawn.')
 })
 
 test("a contract wallet's firm pays its employer where the employer can spend", async () => {

@@ -46,6 +46,7 @@ abstract contract Backing is State {
     /// @dev What would go to the employer follows it to its next key, since the old one may be lost.
     /// A withdrawal that waits was not asked for by the new key, so it is called off.
     function _handOver(Officers calldata next) internal {
+        _leftAt[address(this)][_purseOf(_officers)] = block.number;
         (address old, address heir) = (_purseOf(_officers), _purseOf(next));
         if (next.employer != _officers.employer || next.reader != _officers.reader) {
             _callOffWithdrawal();
@@ -100,6 +101,10 @@ abstract contract Backing is State {
     {
         recipient = _checkCanSpend(account);
         require(recipient == meant, OtherRecipient(recipient));
+    }
+
+    function _isInUseAgain(address party, address key) internal view returns (bool) {
+        return _token.activeAt(key) > _leftAt[party][key];
     }
 
     function _hasKey(address account) internal view returns (bool) {

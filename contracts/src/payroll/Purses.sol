@@ -45,7 +45,6 @@ abstract contract Purses is Backing {
             isKnown = _purses[i] == key;
         }
         return isKnown && key != _purseOf(_officers) && _hasKey(_purseOf(_officers))
-            && _token.dedicatedTo(key) == _officers.employer
-            && _token.fateOf(key) != Token.Fate.InUseAgain;
+            && _token.dedicatedTo(key) == _officers.employer && !_isInUseAgain(address(this), key);
     }
 }

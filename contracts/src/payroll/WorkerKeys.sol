@@ -36,13 +36,15 @@ abstract contract WorkerKeys is Backing {
         if (msg.sender != address(this)) ++_nonces[msg.sender];
         // A wallet that had no reader could not spend what it was credited meanwhile.
         if (!_hasKey(_sender())) _declare(account, Holder.Worker);
+        if (reader != _readerOf(account)) _leftAt[account][_recipientOf(account)] = block.number;
         _setReader(account, reader, consent);
     }
 
     /// @notice Says whether all that the caller holds is the worker's, and so follows it to its next key.
     /// Nothing else can tell a worker's spare from a helper who stands in, and has tokens of its own.
     function declareKey(address account, bool isWorkers) external {
-        require(_sender() == _recipientOf(account), NotTheWorker(_sender()));
+        bool retracts = !isWorkers && _isFormerKey(account, _sender());
+        require(retracts || _sender() == _recipientOf(account), NotTheWorker(_sender()));
         _declare(account, isWorkers ? Holder.Worker : Holder.Helper);
         if (isWorkers && _isBacked()) _token.dedicate(_sender(), account);
         if (msg.sender != address(this)) ++_nonces[msg.sender];
@@ -54,6 +56,7 @@ abstract contract WorkerKeys is Backing {
         (Worker storage worker, address sender) = (_workers[account], _sender());
         require(_mayTakeOver(account, sender), NotTheWorker(sender));
         address former = _recipientOf(account);
+        _leftAt[account][former] = block.number;
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
         if (_accountOf(sender) == address(0)) _recovered[sender] = account;
         (worker.owner, worker.recovery) = (sender, address(0));
@@ -89,8 +92,7 @@ abstract contract WorkerKeys is Backing {
 
     /// @notice Whether `recoverTokens` may take from a key. Never from one that is in use again.
     function canRecoverTokens(address account, address former) public view returns (bool) {
-        return _isBacked() && _isFormerKey(account, former)
-            && _token.fateOf(former) != Token.Fate.InUseAgain;
+        return _isBacked() && _isFormerKey(account, former) && !_isInUseAgain(account, former);
     }
 
     /// @notice What `keepSecret` has kept. Unset before that.

@@ -37,14 +37,6 @@ contract Token is Upgradeable {
         Unwrap
     }
 
-    /// @notice What has become of a key.
-    enum Fate {
-        Kept,
-        HandedOver,
-        /// @dev Its owner has taken credits in since a handover, so it is not lost.
-        InUseAgain
-    }
-
     /// @notice That a spend leaves no less than zero.
     struct Proof {
         /// @dev The balance that was opened. A proof that met another would publish a difference.
@@ -102,7 +94,9 @@ contract Token is Upgradeable {
     /// @notice Whether `deposit` has taken effect with these arguments.
     mapping(address to => mapping(bytes32 key => mapping(uint64 amount => bool))) public
         isDeposited;
-    mapping(address account => Fate) public fateOf;
+    /// @notice The latest block in which an account took money in. A key that does so is not lost.
+    mapping(address account => uint256) public activeAt;
+    mapping(address account => bool) private _wasHandedOver;
     /// @notice How much of an unwrap did not arrive, because the asset has begun to take a fee.
     mapping(address account => mapping(bytes32 key => uint64)) public feeOf;
     mapping(address account => Lineage.Former[]) private _formers;
@@ -181,7 +175,7 @@ contract Token is Upgradeable {
         address owner = _owner();
         (eint balance, uint64 deposited) = (confidentialBalanceOf[owner], _deposited[owner]);
         if (deposited == 0 && credits.length == 0) return;
-        if (fateOf[owner] == Fate.HandedOver) fateOf[owner] = Fate.InUseAgain;
+        activeAt[owner] = block.number;
 
         Program memory p;
         Term sum = p.load(balance);
@@ -346,6 +340,11 @@ contract Token is Upgradeable {
         return _done[account][key];
     }
 
+    /// @notice The keys whose used references count for `account`.
+    function formersOf(address account) external view returns (Lineage.Former[] memory) {
+        return _formers[account].latest();
+    }
+
     /// @notice Who used `key` before its tokens were handed over to `account`, or zero. Such a key is
     /// used up for `account` too.
     function formerUserOf(address account, bytes32 key) public view returns (address) {
@@ -412,7 +411,7 @@ contract Token is Upgradeable {
     }
 
     function _handOver(address from, address to, uint256 end) private {
-        fateOf[from] = Fate.HandedOver;
+        _wasHandedOver[from] = true;
         uint64 deposited = _deposited[from];
         _deposited[from] = 0;
         _deposited[to] += deposited;
@@ -431,7 +430,7 @@ contract Token is Upgradeable {
 
     function _record(address account, bytes32 key, Movement memory movement) private {
         _done[account][key] = movement;
-        if (fateOf[account] != Fate.Kept) _lateAt[account][key] = block.number;
+        if (_wasHandedOver[account]) _lateAt[account][key] = block.number;
     }
 
     function _owner() private view returns (address) {

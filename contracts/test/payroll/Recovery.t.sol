@@ -175,8 +175,31 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertEq(token.formerUserOf(vm.addr(9), "rent"), ANN);
     }
 
+    function test_aSignerThatReturnsHandsOnWhatItHoldsAndOneThatHasLeftKeepsItsOwn() public {
+        address wallet = address(dollar);
+        _hire(wallet, SALARY, 0);
+        for (uint256 turn; turn < 4; ++turn) {
+            (uint256 key, address former) = (9 + turn % 2, vm.addr(10 - turn % 2));
+            vm.roll(vm.getBlockNumber() + 1);
+            vm.prank(wallet);
+            firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
+            _declare(wallet, vm.addr(key), true);
+            if (turn != 0) {
+                vm.prank(wallet);
+                firm.recoverTokens(wallet, former, vm.addr(key), 12);
+            }
+            vm.roll(vm.getBlockNumber() + 1);
+            token.wrap(_newKey(), vm.addr(key), 5);
+            Tokens.applyAll(token, vm.addr(key));
+        }
+        vm.assertTrue(_tokens(vm.addr(10)) == 20 && firm.canRecoverTokens(wallet, vm.addr(9)));
+        _declare(wallet, vm.addr(9), false);
+        vm.assertFalse(firm.canRecoverTokens(wallet, vm.addr(9)));
+    }
+
     function test_aKeyThatIsInUseAgainKeepsWhatItGets() public {
         _recover(ANN, ANN, SPARE);
+        vm.roll(vm.getBlockNumber() + 1);
         token.wrap("found", ANN, 5);
         Tokens.applyAll(token, ANN);
         _fails(

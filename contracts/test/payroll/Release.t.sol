@@ -44,6 +44,13 @@ contract FirmReleaseTest is BackedOffice {
         _evaluate();
     }
 
+    function test_aKeyThatWasRecoveredUnderEarlierCodeKeepsItsTokensOnceItIsUsed() public {
+        _releaseThisCode();
+        vm.assertTrue(firm.canRecoverTokens(BOB, BOB));
+        Tokens.applyAll(token, BOB);
+        vm.assertFalse(firm.canRecoverTokens(BOB, BOB));
+    }
+
     function test_aWalletThatRecoveredUnderEarlierCodeGetsWhatWasCreditedToIt() public {
         address wallet = address(dollar);
         vm.startPrank(ANN);

@@ -47,7 +47,7 @@ pub enum RecoveryCommand {
         /// Without it, nobody may
         #[arg(value_parser = recipient)]
         address: Option<Address>,
-        /// It gets all of this key's tokens too. That is the default only for the key that was hired
+        /// All of this key's tokens are the worker's, and go to its next key or signer. That is the default only for the key that was hired
         #[arg(long)]
         with_tokens: bool,
         /// This key only stands in for the worker, and keeps its tokens

@@ -58,7 +58,11 @@ export function Record({ holder, token, nextNumber }: Props) {
     (_, i) => nextNumber - 1 - i,
   )
   const past = useLoad(
-    () => Promise.all(numbers.map((it) => movementOf(holder, token, it))),
+    // The other numbers are those of a former key.
+    async () =>
+      (await Promise.all(numbers.map((it) => movementOf(holder, token, it)))).filter(
+        (it) => it.kind !== 0,
+      ),
     [nextNumber, count],
   )
   const open = useLoad(() => unfinished(holder, token), [nextNumber])

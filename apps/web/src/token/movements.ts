@@ -11,7 +11,16 @@ import {
   TokenRefusedError,
   TransactionUnknownError,
 } from '@veilpay/sdk'
-import { type Address, erc20Abi, keccak256, parseAbi, stringToHex } from 'viem'
+import {
+  type Address,
+  BaseError,
+  ContractFunctionRevertedError,
+  erc20Abi,
+  keccak256,
+  parseAbi,
+  stringToHex,
+  zeroAddress,
+} from 'viem'
 import { type Employee, NotRelayedError, needsRelayer, relay } from '../firm/relayer.ts'
 import type { Sender } from '../firm/sender.ts'
 import { noGas, pausesWhileMoving } from '../payroll/contract.ts'
@@ -21,6 +30,7 @@ export const abi = parseAbi([
   'struct Movement { uint8 kind; address to; uint64 shown; bytes32 amount; }',
   'struct Spend { Movement movement; bytes32 key; bytes32 balance; bytes32 rest; uint64 expiresAt; }',
   'function movementOf(address account, bytes32 key) view returns (Movement)',
+  'function formerUserOf(address account, bytes32 key) view returns (address)',
   'function spendOf(address account, bytes32 check) view returns (Spend)',
   'function confidentialBalanceOf(address account) view returns (bytes32)',
   'event SpendRequested(address indexed from, bytes32 indexed check)',
@@ -39,8 +49,22 @@ export function movementOf(
   return readNewest(ledger, tag, (at) => ledger.readContract({ ...call, ...at }))
 }
 
-const isUsed = async (...which: Parameters<typeof movementOf>) =>
-  (await movementOf(...which)).kind !== 0
+/** By the holder, or by a key whose tokens it has taken over. */
+async function isUsed(holder: Visitor, token: Token, number: number, tag: NewestTag = 'finalized') {
+  if ((await movementOf(holder, token, number, tag)).kind !== 0) return true
+  const args = [holder.address, keccak256(stringToHex(referenceOf(number)))] as const
+  const call = { address: token.address, abi, functionName: 'formerUserOf', args } as const
+  const former = await readNewest(holder.ledger, tag, (at) =>
+    holder.ledger.readContract({ ...call, ...at }),
+  ).catch(
+    // The code of 0.2.0 lacks that view.
+    (error: unknown) =>
+      error instanceof BaseError && error.walk((it) => it instanceof ContractFunctionRevertedError)
+        ? zeroAddress
+        : Promise.reject(error),
+  )
+  return former !== zeroAddress
+}
 
 /**
  * Read it before the balance, so that it is never the newer of the two. It waits for a movement that is in a block

@@ -92,6 +92,16 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     desk.run("heir", &format!("recovery set {wallet} --with-tokens")).await.succeeded();
     desk.run("signer", &format!("recovery use {ann} --wallet {wallet}")).await.succeeded();
     assert_shows(&desk.tokens("signer").await, &[("/balance", "50.00")]);
+
+    // Past a helper, who hands nothing on, the references of the empty former keys still count.
+    let line = format!("recovery set {} --without-tokens --wallet {wallet}", desk.party("last"));
+    desk.run("signer", &line).await.succeeded();
+    let takeover = format!("recovery use {ann}");
+    desk.net.fund(&[desk.party("last")]).await.unwrap();
+    for twin in join_all([(); 2].map(|()| desk.run("last", &takeover))).await {
+        twin.succeeded();
+    }
+    desk.run("last", "token withdraw 3300 --reference all").await.failed(3, &format!("earlier key {spare}"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -125,19 +125,23 @@ function Reading(account: Account) {
   const unlock = () =>
     unlocking.start(async (_, signal) => {
       const reader = await (isOwnKey ? deriveReaderTwice : deriveReader)(session)
-      if (isAddressEqual(reader.address, record.reader)) return reader
-      if (
-        !isOwnKey &&
-        !confirm(
-          'Another key reads your pay now. Have this one read it instead, and hold your money?',
-        )
-      )
+      const isNamed = isAddressEqual(reader.address, record.reader)
+      const question =
+        'Another key reads your pay now. Have this one read it instead, and hold your money?'
+      if (!isNamed && !isOwnKey && !confirm(question))
         throw new Error(`Your pay is read by the key of ${getAddress(record.reader)}.`)
       const ask = asWorker(session, reader, record.account)
       // For its present owner, that names the reader, and fetches the tokens of the former ones.
-      await ask('recover', { lost: record.account, reader: reader.address }, { signal })
+      if (!isNamed)
+        await ask('recover', { lost: record.account, reader: reader.address }, { signal })
+      // The code of 0.2.0 cannot be asked, and must not keep anybody from reading.
+      const follows = await ask('tokens_follow', null, { signal }).catch(() => undefined)
       // Or its tokens would be out of reach once the wallet has another signer.
-      if (isAddressEqual(record.account, session.address))
+      if (
+        follows === null &&
+        account.summary.token &&
+        isAddressEqual(record.account, session.address)
+      )
         await ask('declare_key', true, { signal })
       return reader
     })
@@ -146,7 +150,7 @@ function Reading(account: Account) {
       <Card title="Open your pay">
         <p>
           {isOwnKey
-            ? 'Your wallet is a contract, and needs a key that reads for it. Setting that up takes two signatures and two transactions, once.'
+            ? 'Your wallet is a contract, and needs a key that reads for it. Setting that up takes two signatures and up to two transactions, once.'
             : 'One signature gives this tab the key that reads your pay.'}
         </p>
         <Failure error={unlocking.error} />
