@@ -13,6 +13,8 @@
 
 A handover now [carries](../a-moved-firm.md) those lines, so the next employer has all that the former had.
 
-**What is left, and why.** Let Ann get a bonus of $100 in January and Bob one in February, and let only the retirement rate change between. Swap the two bonuses, and every value that the old contract can grant its employer stays the same: salaries, totals, and each worker's gross and taxes. Their savings differ. So no program can work them out for the employer. The cells are empty, and a warning says where the figures are.
+**What is left, and why.** Let Ann get a bonus of $100 in January and Bob one in February, and let only the retirement rate change between. Swap the two bonuses, and every value that the old contract can grant its employer stays the same: salaries, totals, and each worker's gross and taxes. Their savings differ. So no program can work them out from the ledger alone. The cells are empty, and a warning says where the figures are.
+
+Two fixes are left to try: the employer supplies its old pay files, which each run's keyed fingerprint verifies, or each worker seals its lines for the employer.
 
 **Test.** `earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_only_with_the_approver`, in `e2e/clerks/moved.rs`. The unit tests of `payroll-rules/src/withholding.rs` have the changes of rates.

@@ -8,8 +8,10 @@
 
 **Cause.** The old contract cannot be changed, locked or handed to another key.
 
-**Fix.** `grant-auditor` refuses at the old address if the new firm has a second approver. At the new address it grants an earlier run once that approver has signed.
+**Fix.** `grant-auditor` refuses at the old address if the new firm has a second approver. At the new address it grants an earlier run once that approver has signed. The new firm refuses to pay a worker for days that overlap a period of the old one, under any usual name of a month, a week or a quarter.
 
-**What is left, and why.** We looked for a state from which the old contract can never pay. An unfinished run can be abandoned, the highest run number leaves the lower ones, an exhausted treasury can be restarted, and rates can be set again. So whoever has that key can always pay there, as it could in a firm that it creates anew. That contract keeps only books, and moves no money. The new firm refuses a period that it has paid under the same name, and adds its pay to every year's sums.
+**What is left, and why.** We looked for a state from which the old contract can never pay. An unfinished run can be abandoned, the highest run number leaves the lower ones, an exhausted treasury can be restarted, and rates can be set again. So whoever has that key can always pay there, as it could in a firm that it creates anew. That contract keeps only books, and moves no money.
+
+One fix is left to try: record the block of the move, and make any later run of the old firm a Check if its days are unknown. Today a run with no name, or one such as `sprint-four`, goes unnoticed until a year's sums show it.
 
 **Test.** `earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_only_with_the_approver` in `e2e/clerks/moved.rs`.

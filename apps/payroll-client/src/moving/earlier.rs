@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
-use veilpay_payroll_rules::Cents;
+use veilpay_payroll_rules::{Cents, EarlierPeriod};
 
 use super::{Carried, OldFirm};
 use crate::{
@@ -141,22 +141,34 @@ impl<H: Host> Firm<H> {
         Ok(Some(Step { calls: vec![[&read.abi_encode(), grant.as_slice()].concat().into()], gas: None }))
     }
 
-    /// Whether the predecessor has paid each of these for that very period. Its contract cannot be closed, so another
-    /// program may have hired and paid there since the move.
+    /// Whether the predecessor has paid each of these for some of these days. Its contract cannot be closed, so another
+    /// program may have hired and paid there since the move. It cannot list its periods, and is asked for the usual names.
     pub(crate) async fn are_paid_by_predecessor(
         &self,
         period: &PayPeriod,
         accounts: &[Address],
     ) -> Result<Vec<bool>, Error> {
-        if let (Some(old), None) = (self.predecessor().await?, period.off_cycle)
-            && let run @ 1.. = old.view(Payroll::periodNamedCall { name: period.dates.name().0 }).await?
-            && PayPeriod::day(period.dates.first)? >= self.summary().await?.firstDay
-        {
-            return old
-                .view_list(&self.resolve(accounts).await?, |workers| Payroll::arePaidCall { run, workers })
-                .await;
+        let mut are_paid = vec![false; accounts.len()];
+        let (Some(old), None) = (self.predecessor().await?, period.off_cycle) else { return Ok(are_paid) };
+        if PayPeriod::day(period.dates.first)? < self.summary().await?.firstDay {
+            return Ok(are_paid);
         }
-        Ok(vec![false; accounts.len()])
+        let names = period.dates.spellings();
+        let calls = Vec::from_iter(names.iter().map(|name| Payroll::periodNamedCall { name: name.0 }));
+        let runs = old.view_each(calls.into_iter()).await?;
+        let (year, old_year) =
+            (old.view(Payroll::yearCall {}).await?, old.view(Payroll::lastRunOfOldYearCall {}).await?);
+        for (name, run) in names.into_iter().zip(runs) {
+            let earlier =
+                EarlierPeriod { run, name: Some(name), is_of_this_year: run > old_year, paid: Vec::new() };
+            if run != 0 && earlier.dates(year).is_some_and(|days| days.overlaps(period.dates)) {
+                let accounts = self.resolve(accounts).await?;
+                let in_run =
+                    old.view_list(&accounts, |workers| Payroll::arePaidCall { run, workers }).await?;
+                are_paid.iter_mut().zip(in_run).for_each(|(is_paid, it)| *is_paid |= it);
+            }
+        }
+        Ok(are_paid)
     }
 
     /// Whether the predecessor ever hired each of these.

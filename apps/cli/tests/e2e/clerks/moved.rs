@@ -129,6 +129,8 @@ async fn a_move_carries_ended_limits_a_deficit_and_references_and_no_day_is_paid
     other_program.rehire(&[old::sheet::Row { line: 2, worker: ann, value: terms }], |_| ()).await.unwrap();
     desk.pay_as_before(&old, 3, "2027-04", &[(ann, 0)]).await;
     desk.boss("pay pay.csv --period 2027-04 --yes").await.failed(3, "by the firm that this one moved from");
+    desk.pay_as_before(&old, 4, "2027-w19", &[(ann, 0)]).await;
+    desk.boss("pay pay.csv --period 2027-05 --yes").await.failed(3, "by the firm that this one moved from");
     desk.boss_at(&old, &format!("dismiss {ann}")).await.succeeded();
 }
 
@@ -348,7 +350,7 @@ async fn no_day_is_paid_again_that_another_program_has_paid_in_the_old_firm_sinc
     let terms = old::sheet::Terms { salary: old::Cents(500_000), limit: None };
     let row = old::sheet::Row { line: 2, worker: ann, value: terms };
     desk.old_employer(&old).await.1.rehire(&[row], |_| ()).await.unwrap();
-    desk.pay_as_before(&old, 1, "2027-w06", &[(ann, 0)]).await;
+    desk.pay_as_before(&old, 1, "sprint-four", &[(ann, 0)]).await;
     let paid = desk.boss("pay pay.csv --period 2027-02").await;
     assert!(paid.code != 0, "both firms paid those days");
 }
