@@ -1,6 +1,6 @@
 //! A running local network.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitStatus, sync::Arc};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitStatus, sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, Bytes, U256, uint};
 use anyhow::{Context, Result, ensure};
@@ -23,6 +23,8 @@ use crate::{
 
 /// 10,000 ether, the gas of a whole payday at a gwei.
 const GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
+/// A ledger that halts fails calls before it ends, and its own reason is the one to give.
+const HALTING_TIME: Duration = Duration::from_secs(2);
 /// Names the factory of the code that a start has last deployed for its folder.
 const RELEASE_FILE: &str = "release";
 
@@ -95,7 +97,22 @@ impl Localnet {
             let created = tokio::time::timeout(PATIENCE, dollars.create(&funder)).await;
             created.context("the test dollars have not become final")?.context("cannot create test dollars")
         };
-        tokio::try_join!(start_all(&nodes, members().filter(sits)), nodes.start_registrar(), create_token)?;
+        let started = async {
+            let started = tokio::try_join!(
+                start_all(&nodes, members().filter(sits)),
+                nodes.start_registrar(),
+                create_token
+            );
+            if started.is_err() {
+                tokio::time::sleep(HALTING_TIME).await;
+            }
+            started
+        };
+        // They halt a ledger whose folder is old.
+        tokio::select! {
+            started = started => started.map(drop)?,
+            ended = nodes.end_of_a_ledger() => return Err(ended),
+        }
         let adopted = async {
             while veilpay_chain::check_adoption(&rpc, &network).await.is_err() {
                 tokio::time::sleep(POLL).await;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, process::ExitStatus, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
@@ -85,6 +85,18 @@ impl Nodes {
         let (ledgers, others): (Vec<_>, _) = self.plan.nodes().partition(|node| node.id.role == Role::Ledger);
         for nodes in [others, ledgers] {
             join_all(nodes.iter().map(|node| self.terminate(node.id))).await;
+        }
+    }
+
+    /// Says why a ledger node has ended, once one has.
+    pub async fn end_of_a_ledger(&self) -> anyhow::Error {
+        loop {
+            for node in self.plan.nodes_of(Role::Ledger) {
+                if let Some(status) = self.exit_status(node.id) {
+                    return anyhow!("{} ended ({status}){}", node.id, log_tail(&node.log_file()));
+                }
+            }
+            sleep(POLL).await;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use veilpay_chain::Tag;
-use veilpay_localnet::{NodeId, Options};
+use veilpay_localnet::{NodeId, Options, Plan};
 
 use crate::support::network::{TestNet, eventually};
 
@@ -40,4 +40,10 @@ async fn any_one_node_stops_a_ledger_on_an_old_copy_of_its_folder_even_after_its
         }
         net.kill(id);
     }
+
+    net.wipe(NodeId::LEDGER).unwrap();
+    copy(&old, &data);
+    let again = Plan::new(net.plan().dir(), net.plan().options().clone()).unwrap();
+    let refusal = again.start().await.err().expect("the network started");
+    assert!(format!("{refusal:#}").contains("it is an old copy"), "{refusal:#}");
 }

@@ -17,6 +17,8 @@ use crate::view::View;
 
 const STARTS_FILE: &str = "blocks.starts";
 const STARTS_KEPT: usize = 16;
+/// The time of a start whose clock was behind its chain. Its blocks' timestamps stood still, and would pass for early.
+const UNKNOWN_TIME: u64 = u64::MAX;
 
 sol! {
     /// A final block.
@@ -46,12 +48,13 @@ pub enum Kinship {
     Copy,
 }
 
-/// `landmarks` are of one chain, in ascending order.
-pub fn kinship(view: &View, landmarks: &[Landmark]) -> Result<Kinship, StoreError> {
-    for landmark in landmarks {
-        if view.hash_of(landmark.number)? != Some(landmark.hash) {
-            let is_later =
-                Landmark::at(view, landmark.number)?.is_some_and(|own| own.timestamp < landmark.timestamp);
+/// `landmarks` are of one chain, in ascending order. `own_starts` are the view's.
+pub fn kinship(view: &View, own_starts: &[Landmark], landmarks: &[Landmark]) -> Result<Kinship, StoreError> {
+    for &Landmark { number, hash, timestamp } in landmarks {
+        if view.hash_of(number)? != Some(hash) {
+            let start = own_starts.iter().rfind(|start| start.number <= number + view.rules().depth);
+            let is_later = start.is_none_or(|start| start.timestamp != UNKNOWN_TIME)
+                && Landmark::at(view, number)?.is_some_and(|own| own.timestamp < timestamp);
             return Ok(if is_later { Kinship::Copy } else { Kinship::Original });
         }
     }
@@ -76,12 +79,17 @@ impl Lineage {
     pub async fn note_this_start(&self, node: &Parts) -> anyhow::Result<()> {
         node.ready.subscribe().wait_for(|is_ready| *is_ready).await?;
         let (first, file) = (node.chain.view().head().number() + 1, self.file.clone());
+        // A block bears the time at which it was due, rounded down.
+        let is_behind = node.inbox.now().as_secs() + 1 < node.chain.view().head().header.timestamp;
         let view = node.chain.when(|view| view.finalized() >= first).await;
         let note = move || {
             let mut starts =
                 Vec::<Landmark>::abi_decode(&fs::read(&file).unwrap_or_default()).unwrap_or_default();
             starts.retain(|start| view.hash_of(start.number).is_ok_and(|hash| hash == Some(start.hash)));
-            starts.extend(Landmark::at(&view, first).ok().flatten());
+            let own = Landmark::at(&view, first).ok().flatten();
+            starts.extend(
+                own.map(|it| if is_behind { Landmark { timestamp: UNKNOWN_TIME, ..it } } else { it }),
+            );
             starts.drain(..starts.len().saturating_sub(STARTS_KEPT));
             // The block log reports a disk that fails.
             _ = whole_file::replace(&file, whole_file::PUBLIC, &starts.abi_encode());

@@ -70,23 +70,24 @@ impl Certifier {
         // Hashed again, so that the time of a comparison says nothing of the tag.
         let (own, others): (Vec<_>, Vec<_>) =
             all.partition(|it| keccak256(it.tag) == keccak256(tag_of(&it.claim)));
+        let starts = self.lineage.starts();
         for Certificate { claim, .. } in own {
-            if self.is_lost(view, &claim)? {
+            if self.is_lost(view, starts.as_deref().unwrap_or_default(), &claim)? {
                 self.lost.send_replace(claim.landmarks.last().map(|block| block.number));
                 return Ok(shown.clone());
             }
         }
-        let Some(mut landmarks) = self.lineage.starts() else { return Ok(shown.clone()) };
+        let Some(mut landmarks) = starts else { return Ok(shown.clone()) };
         landmarks.extend(Landmark::at(view, view.finalized())?);
         let claim = Claim { restoreMark: State::latest(view).nonce_floor()?, landmarks };
         let newest = [Certificate { tag: tag_of(&claim), claim }];
         Ok(Vec::from_iter(newest.into_iter().chain(others).take(CHAINS_KEPT)).abi_encode().into())
     }
 
-    fn is_lost(&self, view: &View, claim: &Claim) -> Result<bool, StoreError> {
+    fn is_lost(&self, view: &View, starts: &[Landmark], claim: &Claim) -> Result<bool, StoreError> {
         let mark = State::latest(view).nonce_floor()?;
         if claim.restoreMark == mark {
-            return Ok(kinship(view, &claim.landmarks)? == Kinship::Original);
+            return Ok(kinship(view, starts, &claim.landmarks)? == Kinship::Original);
         }
         // A restore gives blocks up on purpose. One that ran beside this chain was only a trial, and one that ran
         // before this chain's own has been given up.

@@ -85,7 +85,8 @@ pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
     };
     let (Some((noted, starts)), own) = (noted, Note::of(view)?) else { return Ok(()) };
     ensure!(
-        noted <= own || (noted.restore_mark == own.restore_mark && kinship(view, &starts)? == Kinship::Copy),
+        noted <= own
+            || (noted.restore_mark == own.restore_mark && kinship(view, &[], &starts)? == Kinship::Copy),
         anyhow!(
             "it is an old copy: it ends at block {}, and {} shows that the chain has gone on. {IF_IT_IS_OLD}",
             view.head().number(),

@@ -4,7 +4,7 @@ use alloy_primitives::Bytes;
 use serde_json::json;
 use veilpay_ledger::{Args, Ledger};
 
-use crate::backups::restore;
+use crate::backups::{back_up, restore};
 use crate::harness::*;
 use crate::mirrors::{mirror_of, start_ready};
 use crate::network::*;
@@ -161,4 +161,43 @@ async fn a_mirror_stops_an_old_copy_even_after_its_own_restart() {
     let old = start(site.args("old", 20)).await;
     let _mirror = veilpay_ledger::start(mirror_of(&site, "mirror", std::slice::from_ref(&old.1))).await;
     assert_halts(old, &Bytes::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_stops_an_old_copy_whose_clock_is_behind() {
+    let (site, listen) = (Site::new(), free_addr());
+    let (library, client) = (site.build_library("fast_clock"), Client::new(listen));
+    let run_a_day_ahead = async |copy: Option<&str>| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_veilpay-ledger"));
+        command.env("LD_PRELOAD", &library).env("FAST_CLOCK", &library);
+        let process = site.spawn_with(command, "ledger", listen, &[]);
+        client.ready().await;
+        let reached = (certify(&client, Wallet(0), &Bytes::new()).await, client.height("latest").await);
+        drop(process);
+        copy.inspect(|copy| copy_folder(&site.path("ledger"), &site.path(copy)));
+        reached
+    };
+    run_a_day_ahead(Some("old")).await;
+    let_time_pass().await;
+    let (kept, height) = run_a_day_ahead(None).await;
+    let old = start(site.args("old", 20)).await;
+    old.1.reach("finalized", height).await;
+    certify(&old.1, Wallet(1), &Bytes::new()).await;
+    assert_halts(old, &kept).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it goes on")] // Known issue: copy-from-before-a-restore-runs
+async fn a_certificate_of_a_restored_backup_stops_the_folder_that_was_given_up() {
+    let site = Site::new();
+    let (ledger, client) = site.start(20).await;
+    certify(&client, Wallet(0), &Bytes::new()).await;
+    back_up(&site, &client, "backup").await.unwrap();
+    ledger.stop().await.unwrap();
+    restore(&site, "backup", "restored").unwrap();
+    let (_restored, client) = start(site.args("restored", 20)).await;
+    let kept = certify(&client, Wallet(0), &Bytes::new()).await;
+    let (_given_up, client) = site.start(20).await;
+    certify(&client, Wallet(0), &Bytes::new()).await;
+    assert!(show(&client, &kept).await.is_none_or(|answer| answer == kept), "it goes on");
 }
