@@ -119,6 +119,33 @@ async fn a_ledger_that_rewrites_finalized_blocks_makes_every_node_halt_with_an_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn running_nodes_halt_a_lone_ledger_that_is_given_an_old_disk() {
+    let fault = (NodeId::LEDGER, Rewind);
+    let scene = Scene::start(Options::small(), &[fault]).await;
+    let net = scene.net();
+    scene.bed.prepare().await.unwrap();
+    scene.user.read(scene.user.compute(100, 5).await).await;
+    let certificates = || fs::read(net.plan().node(NodeId::key(0)).data_dir().join("certificates")).ok();
+    for _ in 0..2 {
+        let before = certificates();
+        eventually("a node has a newer certificate", async || certificates() != before).await;
+    }
+    scene.inflict(&[fault]).await;
+    scene.heal(&[fault]).await;
+
+    eventually("the ledger halts", async || net.exit_status(NodeId::LEDGER).is_some()).await;
+    let log = fs::read_to_string(net.plan().node(NodeId::LEDGER).log_file()).unwrap();
+    assert!(log.contains("it is an old copy"), "{log}");
+    // Any other node has either seen no other final block and waits, or has halted too.
+    for node in net.plan().nodes() {
+        if let Some(status) = net.exit_status(node.id) {
+            assert_eq!(status.code(), Some(HALTED), "{}", node.id);
+            assert!(fs::read_to_string(node.log_file()).unwrap().contains(r#""alarm":true"#), "{}", node.id);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_disk_is_full_loses_nothing_and_recovers_once_there_is_room() {
     // A file size limit of zero makes every write fail, as a full disk does, and takes no privilege. The
     // wrapper turns off the signal that would otherwise kill the node before it saw the error.

@@ -11,7 +11,7 @@ use veilpay_payroll_client::abi::Contract::disclosedToCall;
 use veilpay_protocol::{Signature, reseatWithLostCodeCall, voucher_hash};
 
 use super::{
-    Thawed,
+    Read, Thawed,
     second_release::{Expected, assert_all_figures_and_sequels},
 };
 use crate::support::{
@@ -103,6 +103,13 @@ async fn the_key_outlasts_a_restore_to_before_the_release_although_half_its_hold
     (audit.exit, audit.figures) = (4, Default::default());
     let firm = audit.command.split(' ').find_map(|word| word.parse().ok()).unwrap();
     assert!(client.rpc().call(firm, &disclosedToCall { outsider }, Tag::Head).await.unwrap().is_zero());
+    // A lost block may have called its waiting withdrawal off, so the employer has to ask for that anew.
+    let is_waiting = |step: &Read| step.command.contains("--reference waiting");
+    let sequel = thawed.expected.sequels.iter_mut().find(|it| it.iter().any(is_waiting)).unwrap();
+    let waiting = sequel.iter_mut().find(|step| is_waiting(step)).unwrap();
+    let command = waiting.command.replace("5000 --reference waiting", "0 --reference off");
+    waiting.command = waiting.command.replace("waiting", "anew");
+    sequel.insert(0, Read { command, exit: 0, figures: Default::default() });
     assert_all_figures_and_sequels(&thawed).await;
 }
 

@@ -9,7 +9,7 @@ use crate::support::command::veilpay;
 pub struct Expected {
     pub(super) reads: Vec<Read>,
     /// For each firm, commands to run in order.
-    sequels: Vec<Vec<Read>>,
+    pub(super) sequels: Vec<Vec<Read>>,
 }
 
 async fn assert_opens_whole(name: &str) {
