@@ -21,6 +21,22 @@ contract FirmStrangersTest is BackedOffice {
         vm.assertTrue(operations == 2 && _treasury() == 150);
     }
 
+    function test_noFirmCanCreditWhatABalanceCouldNotTakeIn() public {
+        vm.startPrank(address(firm));
+        bytes32 wide = executor.constantOf(255);
+        for (uint256 i; i < 28; ++i) {
+            wide = executor.add(wide, wide);
+        }
+        executor.allowTransient(wide, address(token));
+        token.credit(ANN, eint.wrap(wide));
+        wide = executor.add(wide, wide);
+        vm.expectPartialRevert(Token.CreditTooWide.selector);
+        token.credit(ANN, eint.wrap(wide));
+        vm.stopPrank();
+        Tokens.applyAll(token, ANN);
+        vm.assertEq(_open(token.confidentialBalanceOf(ANN), ANN), 255 << 28);
+    }
+
     function test_aFirmTakesTransfersInParts() public {
         token.wrap("own", OUTSIDER, 40);
         Tokens.applyAll(token, OUTSIDER);
