@@ -12,6 +12,6 @@
 
 **Cost.** One transaction after such a refusal, and a prompt on the page.
 
-**Still open.** A command that is killed can send nothing more, and the ledger cannot tell its signature from that of a slow command. So its steps, spends and advances can land until they expire, or until `payroll abandon` voids the steps. No such command has said that nothing happened. A refused proposal stands for its four days, as N17 promises.
+**Still open.** A command that is killed can send nothing more, and the ledger cannot tell its signature from that of a slow command. So its steps, spends and advances can land until they expire, or until `payroll abandon` voids the steps. No such command has said that nothing happened. A refused proposal still stands for its four days. The fix left to try is to cancel it too, or to report an unknown outcome. Cancelling would cost a new second approval after every refusal.
 
 **Test.** `e2e/clerks/second_thoughts.rs`.

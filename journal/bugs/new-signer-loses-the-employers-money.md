@@ -8,7 +8,7 @@
 
 **Cause.** The reader holds a wallet's tokens, and follows from one signer's signature.
 
-**Fix.** Before a pay, a withdrawal or a release, the page's reader tells the firm that its tokens are the wallet's. A change of keys then fetches them. Moving them unasked would let a firm rob anyone whom it names as its reader. One signer has one reader for all its wallets, so the token gives no employer a key that has named two parties.
+**Fix.** Before a pay, a withdrawal or a release, the page's reader tells the firm that its tokens are the wallet's. The step that changes the reader then moves the balance and 60 credits, and the client any more. Moving all of it afterwards was tried first, and the page showed $0.00 meanwhile. Moving them unasked would let a firm rob anyone whom it names as its reader. One signer has one reader for all its wallets, so the token gives no employer a key that has named two parties.
 
 **Cost.** One transaction with no prompt, once for each reader.
 

@@ -8,6 +8,9 @@ import {Backing} from "./Backing.sol";
 /// @notice Its reader holds them, and a new signer of the wallet means a new reader. They follow only
 /// from a key that has agreed, since a firm can name anybody as its reader.
 abstract contract Purses is Backing {
+    /// @dev Of `Token.handOver`. They take a year's withholdings, within Ethereum's cap on gas.
+    uint256 private constant ROUNDS = 5;
+
     error NotAPurse(address key);
 
     /// @notice Says that all the caller's tokens are the employer's.
@@ -23,6 +26,14 @@ abstract contract Purses is Backing {
     function recoverPurse(address former, uint256 end) external only(WITNESSES) backed {
         require(_isRecoverable(former), NotAPurse(former));
         _token.handOver(former, _purseOf(_officers), end);
+    }
+
+    /// @notice The same for the latest of them, if it may. The step that changes the reader ends with this.
+    function recoverLatestPurse() external approved {
+        if (_purses.length == 0 || !_isRecoverable(_purses[_purses.length - 1])) return;
+        for (uint256 i; i < ROUNDS; ++i) {
+            _token.handOver(_purses[_purses.length - 1], _purseOf(_officers), type(uint256).max);
+        }
     }
 
     /// @return isDedicated Whether the present reader has called `dedicatePurse`.

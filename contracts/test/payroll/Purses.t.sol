@@ -6,9 +6,11 @@ import {Purses} from "../../src/payroll/Purses.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Officers} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
+import {Tokens} from "../support/Tokens.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
 /// @dev The employer is a contract wallet, and its reader has tokens.
+/// forge-config: default.isolate = true
 contract FirmPursesTest is BackedOffice {
     address private constant FIRST = address(0xf1);
     address private constant NEXT = address(0xf2);
@@ -34,8 +36,22 @@ contract FirmPursesTest is BackedOffice {
         vm.assertTrue(_tokens(FIRST) == 0 && _tokens(NEXT) == 30_000e6);
     }
 
+    function test_theStepOfAHandoverTakesAYearsCreditsAlong() public {
+        _dedicate();
+        for (uint256 i; i < 60; ++i) {
+            _spend(OUTSIDER, FIRST, 0);
+        }
+        _name(wallet, NEXT);
+        _fails(NEXT, abi.encodeCall(Purses.recoverLatestPurse, ()), State.NotApproved.selector);
+        _do(abi.encodeCall(Purses.recoverLatestPurse, ()));
+        vm.assertLe(vm.lastCallGas().used, 2 ** 23);
+        vm.assertTrue(Tokens.credits(token, FIRST).length == 0 && _tokens(NEXT) == 30_000e6);
+    }
+
     function test_nothingIsTakenFromAReaderThatNeverAgreed() public {
         _name(wallet, NEXT);
+        _do(abi.encodeCall(Purses.recoverLatestPurse, ()));
+        vm.assertEq(_tokens(NEXT), 0);
         _fails(NEXT, recovery, Purses.NotAPurse.selector);
     }
 

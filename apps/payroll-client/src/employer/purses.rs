@@ -1,17 +1,33 @@
 //! The tokens that a reader holds for an employer that is a contract wallet (`Purses.sol`).
 
+use alloy_sol_types::SolCall;
+
 use super::Employer;
-use crate::{Error, Host, abi::Contract};
+use crate::{Error, Host, Step, abi::Contract};
 
 impl<H: Host> Employer<H> {
     /// Has all of the sender's tokens follow the wallet to its next reader. Only for a sender that is nobody's own key.
     pub async fn dedicate_purse(&self) -> Result<(), Error> {
         match self.purses().await? {
+            None => return Ok(()),
             Some(it) if !it.isDedicated && self.firm.host.sender() == self.reader().await? => {
-                self.firm.send(Contract::dedicatePurseCall {}).await.map(drop)
+                self.firm.send(Contract::dedicatePurseCall {}).await?;
             }
-            _ => Ok(()),
+            Some(_) => {}
         }
+        self.recover_purses().await
+    }
+
+    /// A change of officers that takes the wallet's tokens along, so that a closed tab leaves none behind.
+    pub(super) async fn handover_step(&self, call: Contract::setOfficersCall) -> Result<Step, Error> {
+        let now = self.firm.summary().await?;
+        let is_new_reader =
+            call.next.employer == now.officers.employer && call.next.reader != now.officers.reader;
+        let mut step = Step::of(call, None);
+        if is_new_reader && !now.token.is_zero() {
+            step.calls.push(Contract::recoverLatestPurseCall {}.abi_encode().into());
+        }
+        Ok(step)
     }
 
     /// Fetches what former readers still hold.

@@ -112,9 +112,11 @@ impl<H: Host> Employer<H> {
                 let next = Officers { employer, approver: approver.unwrap_or_default(), reader };
                 let consents = [0, 1].map(|it| on.evidence.get(it).cloned().unwrap_or_default());
                 let is_done = self.firm.summary().await?.officers == next;
-                Ok(Vec::from_iter(
-                    (!is_done).then(|| Step::of(Contract::setOfficersCall { next, consents }, None)),
-                ))
+                Ok(if is_done {
+                    Vec::new()
+                } else {
+                    vec![self.handover_step(Contract::setOfficersCall { next, consents }).await?]
+                })
             }
             Job::Call(call) => Ok(vec![Step { calls: vec![call.clone()], gas: None }]),
         }

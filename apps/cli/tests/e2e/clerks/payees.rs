@@ -29,3 +29,16 @@ async fn no_payment_of_zero_shows_a_payee_anothers_pay_and_no_part_of_a_cent_sta
     assert_eq!(desk.boss("withdraw 5150.009999 --reference all").await.json()["when"], "before");
     assert_eq!(desk.treasury().await, "1000.00");
 }
+
+// Known issue: payee-learns-gross
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the payee has one worker's line")]
+async fn a_line_that_only_one_worker_of_an_itemised_run_has_waits() {
+    let (desk, _) = Desk::backed().await;
+    let [ann, bob] = ["ann", "bob"].map(|name| desk.party(name));
+    desk.write("pay.csv", format!("address,net,federal,state\n{ann},700,200,50\n{bob},500,0,30\n"));
+    for line in ["fund 5000", "hire staff.csv", "pay pay.csv --period 2027-01 --yes"] {
+        desk.boss(line).await.succeeded();
+    }
+    assert_ne!(desk.tokens("irs").await["balance"], "200.00", "the payee has one worker's line");
+}
