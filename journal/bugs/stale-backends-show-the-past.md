@@ -12,6 +12,6 @@
 
 A lag of under 20 s is not seen, nor one that half of the gateways share or cannot answer for. No client can see the second, since it then hears nothing that an idle chain would not say.
 
-**Cost.** On a chain with slow finality, one call to each gateway for each of those. A majority of gateways that lie can delay clients there.
+**Cost.** On a chain with slow finality, one call to each gateway for each of those. A majority of gateways that lie can [delay clients there](two-gateways-stop-every-command.md).
 
 **Test.** `a_poor_endpoint_gives_the_present_figures_or_none_and_holds_no_command_past_its_time_out`, in `apps/cli/tests/e2e/clerks/mishaps.rs`. Also "an endpoint that has stopped gives no balance, and an old block alone refuses none", in `sdk/test/endpoint-faults.test.ts`.

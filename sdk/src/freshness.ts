@@ -5,7 +5,7 @@
 
 import { BlockNotFoundError, type Client } from 'viem'
 import { getBlock } from 'viem/actions'
-import { getNewestBlock, untilFound } from './blocks.ts'
+import { getNewestBlock, type NewestTag, untilFound } from './blocks.ts'
 import { Gateway } from './gateway/api.ts'
 import type { Network } from './network.ts'
 
@@ -19,16 +19,30 @@ class BehindError extends BlockNotFoundError {
   override message = this.shortMessage
 }
 
-/** Throws if the endpoint's final block is old, and most gateways have a later one. */
+async function isNew(ledger: Client, blockTag: NewestTag): Promise<boolean> {
+  const { timestamp } = await getBlock(ledger, { blockTag })
+  return Date.now() / 1000 - Number(timestamp) <= SUSPECT_AGE_S
+}
+
+/**
+ * Throws if the endpoint's final block is old, and most gateways have a later one. If its head is new,
+ * all that answer must have.
+ */
 export async function refuseStaleLedger(ledger: Client, { gateways }: Network): Promise<void> {
-  const { timestamp } = await getBlock(ledger, { blockTag: 'finalized' })
-  if (Date.now() / 1000 - Number(timestamp) <= SUSPECT_AGE_S) return
+  if (await isNew(ledger, 'finalized')) return
   const signal = AbortSignal.timeout(STATUS_TIMEOUT_MS)
-  const heights = await Promise.all(
-    gateways.map(({ url }) => new Gateway(url, signal).finalized().catch(() => 0)),
+  const said = await Promise.all(
+    gateways.map(({ url }) => new Gateway(url, signal).finalized().catch(() => [])),
   )
-  const reached = heights.sort((a, b) => b - a)[heights.length >> 1] ?? 0
-  await untilFound(async () => {
-    if ((await getNewestBlock(ledger, 'finalized')).number < reached) throw new BehindError({})
-  })
+  const heights = said.flat().sort((a, b) => b - a)
+  const reach = (height = 0): Promise<void> =>
+    untilFound(async () => {
+      if ((await getNewestBlock(ledger, 'finalized')).number < height) throw new BehindError({})
+    })
+  try {
+    await reach(heights[gateways.length >> 1])
+  } catch (error) {
+    if (!(error instanceof BehindError && (await isNew(ledger, 'latest')))) throw error
+    await reach(heights.at(-1))
+  }
 }

@@ -1,14 +1,15 @@
 //! Telling an endpoint that has stopped from a ledger that is idle, or from a clock that is wrong.
 //!
 //! All three show an old block. Gateways follow the ledger through endpoints of their own, so they can tell. Their word
-//! only ever delays a client, and counts only if most of them agree. `sdk/src/freshness.ts` does the same.
+//! only ever delays a client, and counts only if most of them agree. Against an endpoint with a new head, all that answer
+//! must, since most may lie. `sdk/src/freshness.ts` does the same.
 
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use serde::Deserialize;
 use tokio::time::sleep;
-use veilpay_chain::{Rpc, RpcError, Tag};
+use veilpay_chain::{Header, Rpc, RpcError, Tag};
 
 use crate::gateways::Gateways;
 
@@ -25,15 +26,13 @@ struct Status {
 
 pub(crate) async fn refuse_stale_ledger(rpc: &Rpc, gateways: &Gateways) -> Result<(), RpcError> {
     let mut block = rpc.header(Tag::Finalized).await?;
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    if now.saturating_sub(block.timestamp) <= SUSPECT_AGE_S {
+    if is_new(&block) {
         return Ok(());
     }
     let statuses = (0..gateways.len()).map(|it| gateways.get::<Status>(it, "/v1/status", STATUS_TIMEOUT));
-    let mut heights =
-        Vec::from_iter(join_all(statuses).await.into_iter().map(|it| it.map_or(0, |it| it.finalized)));
+    let mut heights = Vec::from_iter(join_all(statuses).await.into_iter().flatten().map(|it| it.finalized));
     heights.sort_unstable();
-    let reached = heights.iter().rev().nth(heights.len() / 2).copied().unwrap_or(0);
+    let reached = heights.iter().rev().nth(gateways.len() / 2).copied().unwrap_or(0);
     for _ in 0..RETRIES {
         if block.number >= reached {
             return Ok(());
@@ -41,8 +40,53 @@ pub(crate) async fn refuse_stale_ledger(rpc: &Rpc, gateways: &Gateways) -> Resul
         sleep(RETRY_PAUSE).await;
         block = rpc.header(Tag::Finalized).await?;
     }
+    if heights.first().is_some_and(|&lowest| lowest <= block.number) && is_new(&rpc.header(Tag::Head).await?)
+    {
+        return Ok(());
+    }
     Err(RpcError::Unreachable(format!(
         "its endpoint is behind, at final block {} of {reached}",
         block.number
     )))
+}
+
+fn is_new(block: &Header) -> bool {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    now.saturating_sub(block.timestamp) <= SUSPECT_AGE_S
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Json, Router, extract::Path, routing::get, routing::post};
+    use serde_json::{Value, json};
+    use veilpay_protocol::{Address, B256, GatewayInfo};
+
+    use super::*;
+
+    /// The endpoint's final block is number 100, and ten minutes old.
+    async fn is_believed(head_age_s: u64, said_final: [u64; 3]) -> bool {
+        let ledger = async move |Json(call): Json<Value>| {
+            let (number, age_s) =
+                if call["params"][0] == "finalized" { (100, 600) } else { (150, head_age_s) };
+            let timestamp = format!("{:#x}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - age_s);
+            let block = json!({ "number": format!("{number:#x}"), "timestamp": timestamp, "hash": B256::ZERO,
+                "parentHash": B256::ZERO, "receiptsRoot": B256::ZERO, "transactions": [] });
+            Json(json!({ "id": call["id"], "result": block }))
+        };
+        let status = async |Path(finalized): Path<u64>| Json(json!({ "finalized": finalized }));
+        let router = Router::new().route("/", post(ledger)).route("/{finalized}/v1/status", get(status));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let gateways =
+            said_final.map(|it| GatewayInfo { address: Address::ZERO, url: format!("{url}/{it}") });
+        refuse_stale_ledger(&Rpc::new(&url).unwrap(), &Gateways::new(&gateways)).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn two_of_three_gateways_outweigh_only_an_endpoint_that_has_stopped() {
+        let cases = [(0, [900, 900, 100]), (500, [900, 900, 100]), (0, [900; 3])];
+        let believed = join_all(cases.map(|(head_age_s, said)| is_believed(head_age_s, said))).await;
+        assert_eq!(believed, [true, false, false]);
+    }
 }
