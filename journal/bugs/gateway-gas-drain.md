@@ -9,6 +9,6 @@
 **Cause.** The gateway pays for readers whom it cannot tell from strangers.
 
 **Fix.** None is possible at the gateway. A stranger's requests are the same as an honest reader's. If their total is bounded, the stranger reaches the bound, and that reader is refused for good, which breaks R17 and Q1 and [was tried](gateway-gas.md). If it is not, the stranger can spend it.
-Keeping half of the balance back was worked out too: readers without a quota are then refused after about half as long. The cure is for such readers to pay their own gas, which neither client can do.
+Keeping half of the balance back was worked out too: readers without a quota are then refused after about half as long. Left to try: such readers submit their own requests, which neither client can do yet, and the gateway then keeps a floor.
 
 **Test.** `a_stranger_who_stays_for_two_weeks_leaves_a_gateway_most_of_its_balance` is expected to fail.

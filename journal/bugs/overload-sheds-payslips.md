@@ -15,6 +15,6 @@
 
 **Cost.** Whoever fills three quarters of a gateway's server in another way shrinks its gate to 1,024 calls. In those two cases, refused readers come back sooner.
 
-**What is open.** The measurement was not repeated, since it needs 16 quiet cores. By arithmetic, its rig had also used up its own 393,000 streams, on which payslips then waited to be sent.
+**What is open.** The measurement was not repeated, since it needs 16 quiet cores. By arithmetic, its rig had also used up its own 393,000 streams, on which payslips then waited to be sent. That can still happen behind a proxy that has few connections: a gate that is not full lets other reads hold all 1,024 streams of one. `a_payslip_gets_a_stream_on_a_connection_that_other_reads_have_filled` is expected to fail.
 
 **Test.** `a_flood_of_other_reads_leaves_room_in_the_server_for_a_payslip_on_one_of_its_connections` and `a_payslip_leaves_the_queue_however_late_the_gateway_reads_its_block` fail with their fixes switched off. `a_full_gate_that_may_have_missed_a_mark_has_its_caller_back_by_finality` holds the 3 s.

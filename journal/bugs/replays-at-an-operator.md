@@ -71,4 +71,4 @@ Unlike the two earlier tries, that costs nothing to readers whom all key nodes k
 **Cost.** A payslip that has its quorum at nine or more key nodes, and still needs another, waits once more for the length of the line. If there are very many such, they get only that pace while payslips fill the slots. Five key nodes that have all restarted or are bad can still make replays a full demand, which is more than may be faulty.
 
 **Test.** `replayed_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns` now measures the wait, since an operator rightly computes replays while the new payslip waits for finality. The engine's two tests in `stragglers.rs` hold the pace.
-The wait first stayed at 16 s. That was the simulator's: its operator read no wants while lists filled a stream, where the real one lets both take turns.
+The wait first stayed at 16 s. That was the simulator's: its operator read no wants while lists filled a stream, where the real one lets both take turns. With that corrected and the fix switched off, the wait is 16 s again, and the test fails.

@@ -24,3 +24,4 @@ Turns by connection, or the shortest call first, would pass the test and stop on
 
 **Later.** A flood of other reads no longer takes [a payslip's room in the server](overload-sheds-payslips.md), also at its own address. The wait to be read is as before.
 Serving the connection that has been read least would pass the test, but a flood that opens a connection for each call would then stand ahead of every reader who keeps one, which is worse than today.
+That argument holds for a first contact. Left to try, for readers who have been served before: a ticket with a MAC in a header, issued with a served payslip, and turns by ticket.

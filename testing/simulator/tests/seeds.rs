@@ -94,7 +94,7 @@ fn replayed_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns
         let [without, with @ ..] = [None, Some(Class::Awaited), Some(Class::Covered)]
             .map(|replays| wait_of_a_new_payslip_ms(seed, replays, replays.is_some()));
         assert!(
-            with.iter().all(|&ms| ms <= without),
+            with.iter().all(|&ms| ms <= without) && without <= 8_000,
             "replays stood ahead: {with:?} ms, and {without} without"
         );
     }
