@@ -318,6 +318,7 @@ impl RequestPool {
                 basis,
                 reader: request.reader,
                 stands_ms: opened_ms,
+                crowding_ms: 0,
                 is_replay: false,
             };
         }
@@ -335,13 +336,11 @@ impl RequestPool {
             (None, _) => 0,
         };
         let stands_ms = opened_ms.saturating_add(age_ms.saturating_sub(now_ms - opened_ms));
-        let route =
-            Route { class, flow: Flow::of(request), basis, reader: request.reader, stands_ms, is_replay };
+        let (flow, reader) = (Flow::of(request), request.reader);
+        let route = Route { class, flow, basis, reader, stands_ms, crowding_ms: 0, is_replay };
         let open = route.share().and_then(|share| self.admission.open.get(&share).copied()).unwrap_or(0);
-        Route {
-            stands_ms: stands_ms.saturating_add(open.saturating_sub(FEW_OF_A_READER) * CROWDING_SETBACK_MS),
-            ..route
-        }
+        let crowding_ms = open.saturating_sub(FEW_OF_A_READER) * CROWDING_SETBACK_MS;
+        Route { stands_ms: stands_ms.saturating_add(crowding_ms), crowding_ms, ..route }
     }
 
     fn objection(&mut self, request: &Requested, route: Route, size: u64, now_ms: u64) -> Option<Problem> {

@@ -150,6 +150,9 @@ struct Route {
     /// The time by which it stands in its flow: that of its arrival, or for a payslip as much later as it was old by
     /// then. Whoever has seen a request can bring it again, and that must not hold up a new payslip.
     stands_ms: u64,
+    /// The part of that which is for its reader's other requests. It grows with a backlog, so it must not count once
+    /// the newest go first.
+    crowding_ms: u64,
     /// It was admitted before. That is not its reader's doing, for all that the gateway knows.
     is_replay: bool,
 }
@@ -172,7 +175,7 @@ impl Entry {
 
     fn wait(&self, finalized: u64) -> Wait {
         let since_ms = self.block().is_none_or(|block| block <= finalized).then_some(self.since_ms);
-        let mut age_ms = self.route.map_or(0, |route| route.stands_ms - self.opened_ms);
+        let mut age_ms = self.route.map_or(0, |route| route.stands_ms - route.crowding_ms - self.opened_ms);
         if self.route.is_some_and(|route| route.class == Class::Awaited) {
             age_ms -= age_ms % PAYSLIP_AGE_STEP_MS;
         }

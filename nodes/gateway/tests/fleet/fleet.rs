@@ -90,6 +90,8 @@ pub struct Fleet {
     /// A few of them have most readers, unless `firms_are_equal`.
     pub firms: u32,
     pub firms_are_equal: bool,
+    /// The most accounts that make one firm's reads.
+    pub readers: usize,
     /// The requests that the ledger screens, for all gateways and the oldest first. With `None` it is prompt.
     pub screened_per_s: Option<u32>,
     pub ledger_round_trip_ms: u64,
@@ -127,6 +129,7 @@ impl Fleet {
             timeout_ms: None,
             firms: FIRMS,
             firms_are_equal: false,
+            readers: usize::MAX,
             screened_per_s: None,
             ledger_round_trip_ms: 0,
             ledger_free_us: 0,
@@ -192,7 +195,9 @@ impl Fleet {
     fn plan(&mut self, kind: Kind, events: &mut Vec<Event>) {
         let (place, firms, lot) = (self.reads.len(), f64::from(self.firms), self.rng.r#gen::<f64>());
         let firm = if self.firms_are_equal { firms * lot } else { firms.powf(lot) } as u32;
-        let reader = Address::left_padding_from(&[&place.to_be_bytes()[..], &firm.to_be_bytes()].concat());
+        let reader = Address::left_padding_from(
+            &[&(place % self.readers).to_be_bytes()[..], &firm.to_be_bytes()].concat(),
+        );
         let (final_ms, within_ms) = (self.now_ms + FINALITY_BLOCKS * 1_000, self.rng.gen_range(0..1_000));
         let (handles, calls_ms, due_ms) = match kind {
             Kind::Payslip => (vec![handle(place + 1)], self.now_ms + within_ms / 4, final_ms),

@@ -60,3 +60,11 @@ fn so_are_old_values_when_it_is_the_ledger_that_lacks_time() {
     fleet.play(25, [0, 0, capacity_per_s * 5 / 2, 0, 0]);
     assert_survives_a_flood(fleet, Kind::OldValue, capacity_per_s);
 }
+
+#[test]
+fn so_are_the_reads_of_a_few_accounts_that_have_thousands_open() {
+    let mut fleet = Fleet::new(Health { per_s: KEY_NODE_PER_S, ..WELL });
+    fleet.health[..4].fill(DEAD);
+    (fleet.timeout_ms, fleet.firms, fleet.readers) = (Some(10_000), 1, 32);
+    assert_survives_a_flood(fleet, Kind::OldValue, KEY_NODE_PER_S);
+}
