@@ -69,6 +69,10 @@ pub enum Error {
     )]
     ReferenceOfFormerKey,
     #[error(
+        "this key cannot tell whether an equal amount took effect before the firm moved. If you mean a new one, give it a reference"
+    )]
+    NewKeyNeedsReference,
+    #[error(
         "this may be among the {0} that you have drawn already, whose references were lost with your former key. It \
          can be drawn once a pay has repaid that"
     )]

@@ -8,7 +8,7 @@ use jiff::civil::Date;
 use crate::{
     Period,
     period::{month, named_month, small, words, year},
-    sheet::{SUBJECTS, has_any, without_names},
+    sheet::{SUBJECTS, has_any, without_likely_names},
 };
 
 /// In German, French, Spanish, Portuguese, Italian and Dutch, where they are not the beginning of the English.
@@ -68,7 +68,7 @@ pub(crate) fn of_title(title: &str, near: Date) -> Vec<(Period, bool)> {
             .chain(coded.map(|it| (it, false))),
     );
     if readings.is_empty() {
-        lone_months(&without_names(title), near).map(|it| (it, false)).collect()
+        lone_months(&without_likely_names(title), near).map(|it| (it, false)).collect()
     } else {
         readings
     }

@@ -24,7 +24,11 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         Lines(_) | Amount(_) | LimitsAbovePay(_) | NotAFirm(_) | PeriodOutOfRange | TextTooLong(_) => {
             Exit::BadInput
         }
-        PaidBeyond(_) | BeyondTaxYear { .. } | MovedWithOtherDay | ReferenceOfFormerKey => Exit::BadInput,
+        PaidBeyond(_)
+        | BeyondTaxYear { .. }
+        | MovedWithOtherDay
+        | ReferenceOfFormerKey
+        | NewKeyNeedsReference => Exit::BadInput,
         ProposalOfOtherFirm(_) | ProposalTooLong | Indescribable => Exit::BadInput,
         OwnSpare | UndeclaredKey | OtherFirmExists { .. } | ReferenceOfOtherDays(_) => Exit::BadInput,
         ProposalSpent | ReferenceOfBooks => Exit::BadInput,

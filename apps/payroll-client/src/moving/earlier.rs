@@ -83,7 +83,11 @@ impl<H: Host> Firm<H> {
         carried: &Carried,
         intent: Intent<'_>,
     ) -> Result<(), Error> {
-        let signature = carried.signatures.get(intent.action).filter(|_| !intent.reference.is_empty());
+        if intent.reference.is_empty() {
+            // Each amount then has a signature of its own, so none could be carried.
+            return Err(Error::NewKeyNeedsReference);
+        }
+        let signature = carried.signatures.get(intent.action);
         let Some((signature, old)) = signature.zip(self.predecessor().await?) else { return Ok(()) };
         match old
             .view(Payroll::doneAtCall {
@@ -180,6 +184,12 @@ impl<H: Host> Firm<H> {
 
     pub(crate) async fn old_firm(&self) -> Result<Option<OldFirm<H>>, Error> {
         Ok(self.predecessor().await?.map(OldFirm))
+    }
+
+    /// Whether the predecessor dismissed this worker with a debt that is not closed.
+    pub async fn left_debt_before_move(&self, account: Address) -> Result<bool, Error> {
+        let Some(old) = self.predecessor().await? else { return Ok(false) };
+        Ok(old.view(Payroll::workerOfCall { account }).await?.advances != 0)
     }
 
     /// Whether the predecessor has a run with this number.

@@ -53,7 +53,7 @@ impl<H: Host> OldFirm<H> {
         Ok(self.0.view(Payroll::employerCall {}).await? == self.0.host.actor())
     }
 
-    /// The tax years in which it may have paid, newest first. They end at the second in a row in which it paid nobody.
+    /// The tax years in which it paid these workers, or anybody, newest first.
     pub(crate) async fn tax_years(&self, accounts: Option<&[Address]>) -> Result<Vec<u16>, Error> {
         let everyone = match accounts {
             Some(some) => some.to_vec(),
@@ -61,11 +61,12 @@ impl<H: Host> OldFirm<H> {
         };
         let calls = Vec::from_iter(everyone.iter().map(|&account| Payroll::workerOfCall { account }));
         let latest = self.0.view_each(calls.into_iter()).await?.iter().map(|it| it.year).max().unwrap_or(0);
-        let mut years = Vec::new();
+        // It does not store its first year. A worker may be away far longer than a whole firm pays nobody.
+        let (mut years, longest_gap) = (Vec::new(), if accounts.is_some() { 50 } else { 5 });
         for year in (1..=latest).rev() {
             if !self.sums_of(year, &everyone).await?.is_empty() {
                 years.push(year);
-            } else if years.last() != Some(&(year + 1)) {
+            } else if years.last().is_none_or(|last| last - year > longest_gap) {
                 break;
             }
         }

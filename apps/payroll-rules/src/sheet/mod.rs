@@ -42,7 +42,7 @@ pub use self::{
     unused::Column,
 };
 pub(crate) use self::{
-    prose::{SUBJECTS, without_names},
+    prose::{SUBJECTS, without_likely_names},
     table::quoted,
     times::Time,
     unused::Dated,

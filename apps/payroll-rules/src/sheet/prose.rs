@@ -13,9 +13,9 @@ pub(super) const CELL_BREAK: &str = "|";
 const LEAST_AMOUNT: Cents = Cents(2_000);
 /// A number after one of these is a name.
 const NUMBERED: &str = "no nr number id code ref ticket invoice order project room suite floor store shop branch site \
-    unit team level grade band building bldg route box form run batch page of week wk version ext extension dept \
+    unit team level grade band building bldg route box form run batch page week wk version ext extension dept \
     department center centre account employee employees workers headcount count zip tel phone fax office studio \
-    plant age call ending";
+    plant age ending";
 /// A number before one of these counts something else than dollars.
 const COUNTED: &str = "days weeks months year years yr yrs percent employees workers people staff records rows lines k street st road rd \
     avenue ave lane ln drive dr boulevard blvd way";
@@ -56,12 +56,12 @@ pub(super) fn has_stray_number(text: &str, header: &str, is_known: impl Fn(Cents
                 || number.starts_with('0')
                 || (after.len() > 2 && after.bytes().all(|it| it.is_ascii_digit()))
         };
-        let is_named = || is_among(before, NUMBERED) && (before != "of" || cents.0 < 10_000);
+        let is_named = || is_among(before, NUMBERED);
         let is_counted =
             || is_among(after, COUNTED) || (is_capitalized(after) && is_among(word(index + 2), COUNTED));
         let repeats_header = || words(header).any(|it| it.eq_ignore_ascii_case(before));
         !(is_small() || is_code() || is_counted() || is_named() || repeats_header() || is_day())
-            && (!is_year(number) || number == "2000")
+            && (!is_year(number) || number == "2000" || is_among(before, SUMS))
     })
 }
 
@@ -83,22 +83,39 @@ pub(super) fn is_numbered(header: &str) -> bool {
 }
 
 /// A text without the names of firms and people in it, such as `The Daily Planet` or `by SAR`.
-pub(crate) fn without_names(text: &str) -> String {
-    let parts = Vec::from_iter(text.split_whitespace());
+pub(super) fn without_names(text: &str) -> String {
+    without(text, false)
+}
+
+/// The same, and without whatever only looks like a name, such as `October Films`. `Annual Gross` looks so too, so this
+/// is no way to find a unit.
+pub(crate) fn without_likely_names(text: &str) -> String {
+    without(text, !has_any(text, SUBJECTS) && !has_any(text, STATEMENT))
+}
+
+fn without(text: &str, drops_likely: bool) -> String {
+    let mut parts = Vec::from_iter(text.split_whitespace());
+    // The comma of `Acme, Inc.` has made two cells of it.
+    if let Some(place) = parts.windows(2).position(|it| it[0] == CELL_BREAK && has_any(it[1], LEGAL_FORMS)) {
+        parts.remove(place);
+    }
     let is_of_name = |part: &&str| is_capitalized(part) && !has_any(part, SUBJECTS) && !part.ends_with(':');
-    let is_statement = has_any(text, SUBJECTS) || has_any(text, STATEMENT);
     let (mut kept, mut before) = (Vec::new(), "");
     let mut runs = parts
         .chunk_by(|one, next| is_of_name(one) && is_of_name(next) && !has_any(one, LEGAL_FORMS))
         .peekable();
     while let Some(run) = runs.next() {
         let leads_to_subject = runs.peek().is_some_and(|next| has_any(next[0], SUBJECTS));
-        let is_surely_name = has_any(run[run.len() - 1], LEGAL_FORMS)
-            || (run[0].eq_ignore_ascii_case("the") && run.len() > 2 && !leads_to_subject)
-            || (has_any(before, "by initials signed") && run.len() == 1);
+        let is_firm = has_any(run[run.len() - 1], LEGAL_FORMS)
+            || (run[0].eq_ignore_ascii_case("the") && run.len() > 2 && !leads_to_subject);
+        // As in `Salaries EUR Acme GmbH`.
+        let goes_on = has_any(before, SUBJECTS)
+            || run.iter().any(|it| has_any(it, STATEMENT) || (it.len() == 3 && has_other_currency(it)));
+        let is_surely_name =
+            (is_firm && !goes_on) || (has_any(before, "by initials signed") && run.len() == 1);
         let is_one_word = run.iter().filter(|it| it.contains(char::is_alphabetic)).count() == 1;
         // A code such as `EUR` counts beside a name too.
-        let counts = |it: &&&str| is_statement || is_one_word || !it.contains(char::is_lowercase);
+        let counts = |it: &&&str| !drops_likely || is_one_word || !it.contains(char::is_lowercase);
         kept.extend(run.iter().filter(|it| !is_surely_name && counts(it)).copied());
         before = if run == [CELL_BREAK] { before } else { run[run.len() - 1] };
     }

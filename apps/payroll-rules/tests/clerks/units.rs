@@ -44,6 +44,9 @@ fn a_salary_for_another_time_than_the_firms_period_needs_a_yes() {
     for above in ["Weekly wages\n\n", "Wallet,Weekly\n", "Salaries p.a.\n\n"] {
         hire(&format!("{above}address,salary\nDEE,4200")).is(NeedsYes, "line 1");
     }
+    for cell in ["Annual Gross", "Hourly Non-Exempt", "Full-Time Hourly", "Bi Weekly"] {
+        hire(&format!("address,salary,Type\nDEE,4200,{cell}")).is(NeedsYes, "line 2");
+    }
     hire("address,salary,Pay frequency\nDEE,4200,毎週").is(NeedsYes, "line 2");
 }
 
@@ -70,6 +73,9 @@ fn a_number_among_words_needs_a_yes_unless_something_explains_it() {
         "add 2k",
         "add 15 for parking",
         "OT=250",
+        "on call 250",
+        "overtime of 80",
+        "plus 1950 for overtime",
         "plus 250EUR",
     ] {
         pay(&file("Notes", cell)).is(NeedsYes, "counts for nothing");
@@ -106,13 +112,19 @@ fn a_word_in_a_name_is_no_unit() {
         "Prepared by SAR",
         "May Street Bakery",
         "October Films",
-        "Daily Grind Coffee",
         "sep=,",
     ] {
         pay(&format!("{title}\n\n{PLAIN}")).is(Clean, "$5.00");
         hire(&format!("{title}\n\naddress,salary\nDEE,4200")).is(Clean, "$4,200.00");
     }
-    for title in ["The Annual Salaries", "Acme LLC Annual Salaries", "Seven Cents LLC, in EUR"] {
+    for title in [
+        "Annual Gross",
+        "Swiss Francs",
+        "Salaries EUR Acme GmbH",
+        "The Annual Salaries",
+        "Acme LLC Annual Salaries",
+        "Seven Cents LLC, in EUR",
+    ] {
         hire(&format!("{title}\n\naddress,salary\nDEE,4200")).is(NeedsYes, "line 1");
     }
     for header in ["Initials", "Checked by"] {

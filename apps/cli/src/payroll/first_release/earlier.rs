@@ -157,9 +157,12 @@ impl Office<'_> {
 
     /// The debts of those who left before the move stay in the old firm.
     pub async fn refuse_former_staff(&self, worker: Address) -> Result<()> {
-        if let Err(Error::NotAWorker(_)) = self.firm().account_of(worker).await
-            && let Some(old) = former_employer(self.firm(), &self.at.party, worker).await?
-        {
+        let is_former = match self.firm().worker(worker).await {
+            Err(Error::NotAWorker(_)) => true,
+            // A move that waited for this very debt has copied its debtor.
+            own => own?.advances == 0 && self.firm().left_debt_before_move(worker).await?,
+        };
+        if is_former && let Some(old) = former_employer(self.firm(), &self.at.party, worker).await? {
             return Err(Exit::Refused
                 .because(format!("{worker} left before the firm moved, so give --payroll {old}")));
         }

@@ -317,6 +317,7 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
     desk.run("heir", "payroll fund 100000 --reference first")
         .await
         .failed(3, "a former key used this reference");
+    desk.run("heir", "payroll fund 5").await.failed(3, "give it a reference");
     desk.run("heir", "payroll fund 5 --reference second").await.succeeded();
     desk.run("heir", &format!("payroll revoke {tax}")).await.succeeded();
     let grant = format!("grant-tax {tax} bob.csv");
@@ -324,6 +325,30 @@ async fn earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_onl
     desk.boss_at(&old, &grant).await.succeeded();
     desk.run("heir", &format!("payroll {grant}")).await.succeeded();
     desk.run("heir", &format!("payroll revoke {tax}")).await.failed(4, &format!("only the key of {boss}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_debtor_who_left_during_a_move_still_owes_and_a_spare_gets_the_years_before_a_gap() {
+    let (mut desk, [ann, bob]) = Desk::of_first_release(20_000).await;
+    desk.pay_old(1, "2027-01").await;
+    for year in 2028..=2030 {
+        desk.boss(&format!("year {year}")).await.succeeded();
+    }
+    desk.pay_old(2, "2030-01").await;
+    desk.run("bob", "advance 500").await.succeeded();
+    desk.boss("move --paid-until 2030-01-31").await.failed(4, "1 of the staff owe");
+    desk.boss(&format!("dismiss {bob}")).await.succeeded();
+    let old = desk.move_on("2030-01-31").await;
+    for verb in ["debt", "close-debt"] {
+        desk.boss(&format!("{verb} {bob}")).await.failed(4, "left before the firm moved");
+    }
+    desk.boss_at(&old, &format!("close-debt {bob}")).await.succeeded();
+
+    let spare = desk.party("spare");
+    desk.net.fund(&[spare]).await.unwrap();
+    desk.run("ann", &format!("recovery set {spare}")).await.succeeded();
+    desk.run("spare", &format!("recovery use {ann}")).await.succeeded();
+    assert_eq!(desk.run("spare", "payslip --year 2027").await.json()["amounts"]["gross"], "5100.00");
 }
 
 // Known issue: move-loses-statement-lines
