@@ -141,7 +141,8 @@ abstract contract Payments is Posting, Debts {
             // A wallet may have been created at a payee's address since it was named.
             if (_isBacked()) _checkPayees();
             Run storage run = _runs[batch.run = latest[batch.isItemised] = ++_runCount];
-            (run.rates, _holds[batch.run]) = (_rates, Hold(NOT_HELD, Restores.mark(), false));
+            run.rates = _rates;
+            _holds[batch.run] = Hold(NOT_HELD, Restores.mark(), false);
             if (label == 0 && _move.predecessor != address(0)) {
                 // A firm's numbers go on from those that it had before it moved.
                 label = uint32(uint256(IFirstPayroll(_move.predecessor).latestRun()) + batch.run);
