@@ -28,7 +28,7 @@ const OLD_SHARED_SETBACK_MS: u64 = 60_000;
 /// A replay stands this far behind new requests. It is short, since it may be a reader who has lost its connection.
 const REPLAY_SETBACK_MS: u64 = 10_000;
 /// A reader's request stands this much later in its flow for each that it has open there, beyond a few. So no reader
-/// can put a long line ahead of its firm's others. All replays count as one reader.
+/// can put a long line ahead of its firm's others. Replays count apart, since anyone can bring them.
 const CROWDING_SETBACK_MS: u64 = 1_000;
 const FEW_OF_A_READER: u64 = 16;
 
@@ -78,7 +78,7 @@ pub struct Admission {
     /// in its tenant's name, so these give way before any other.
     lingering: PerClass<BTreeSet<Serial>>,
     /// How many of `held` each [share](Route::share) has.
-    open: HashMap<(Flow, Option<Address>), u64>,
+    open: HashMap<(Flow, Address, bool), u64>,
     /// These keep one reader from using up its tenant's turns.
     readers: TokenBuckets<Address>,
     /// Whoever has seen a request can open it again, so it counts against an allowance once in [`BURST_S`].
@@ -135,9 +135,12 @@ impl Admission {
 
 impl Route {
     /// Whose part of its flow it takes. A payslip is read only a few times, and a public value in everybody's name.
-    fn share(self) -> Option<(Flow, Option<Address>)> {
-        (self.class != Class::Awaited && self.reader != ANYONE)
-            .then_some((self.flow, (!self.is_replay).then_some(self.reader)))
+    fn share(self) -> Option<(Flow, Address, bool)> {
+        (self.class != Class::Awaited && self.reader != ANYONE).then_some((
+            self.flow,
+            self.reader,
+            self.is_replay,
+        ))
     }
 
     /// Anyone can replay a request from the ledger, and that must not use up its reader's allowance.
