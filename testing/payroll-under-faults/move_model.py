@@ -73,6 +73,9 @@ class MovedBooks(PeriodBooks):
         return 0
 
     def is_for_old(self, errand: Json) -> bool:
+        """A run from before the move can be granted at either address."""
+        if errand["verb"] == "grant-auditor" and errand["args"]["run"] in self.old.runs:
+            return True
         return errand.get("at") == self.old_address and errand["verb"] != "move"
 
     def was_paid_before(self, address: str, year: int) -> bool:
@@ -126,7 +129,7 @@ class MovedBooks(PeriodBooks):
         if event["kind"] == "Moved":
             yield from self.take_over(errand)
         elif event.get("is_old"):
-            if event["kind"] not in ("TaxAuthorityGranted", "AccessRevoked"):
+            if event["kind"] not in ("AuditorGranted", "TaxAuthorityGranted", "AccessRevoked"):
                 yield "the old firm was closed"
             yield from self.old.apply(event, errand)
         elif errand["verb"] == "move":
