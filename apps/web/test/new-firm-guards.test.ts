@@ -473,7 +473,8 @@ test('an employer is warned before a file that the quota would not cover, and ma
     functionName: 'setQuota',
     args: [boss.address, 300n, 0n],
   })
-  await see(card(page, 'Pay run'), 'This takes 2.04 core-seconds, and the quota has 0.3.')
+  // Two payments and their funding take 2.04, and the proofs and instalments of both debts the rest.
+  await see(card(page, 'Pay run'), 'This takes 2.895 core-seconds, and the quota has 0.3.')
   await send(page, 'Pay run')
   expect(await outcomeOf(card(page, 'Pay run'))).toContain('final and due')
 })

@@ -25,7 +25,11 @@ struct Status {
 }
 
 pub(crate) async fn refuse_stale_ledger(rpc: &Rpc, gateways: &Gateways) -> Result<(), RpcError> {
-    let mut block = rpc.header(Tag::Finalized).await?;
+    // A client has just read it, to connect.
+    let mut block = match rpc.known_final_header() {
+        Some(known) => known,
+        None => rpc.header(Tag::Finalized).await?,
+    };
     if is_new(&block) {
         return Ok(());
     }
