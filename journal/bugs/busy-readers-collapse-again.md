@@ -8,8 +8,8 @@
 
 **Cause.** A reader's setback grows with its open requests, so its newer ones have more. Among those that [were passed over](../readers-who-leave.md), that turned newest first back into oldest first.
 
-**Fix.** That setback no longer counts there. A colleague's new request still goes ahead.
+**Fix.** The setback was taken out. Leaving it out of that order alone had cured the first case.
 
-**Cost.** None.
+**Cost.** firm-share-flood is open again.
 
 **Test.** The fleet's `so_are_the_reads_of_a_few_accounts_that_have_thousands_open`.

@@ -8,7 +8,7 @@
 
 **Cause.** A request that comes again is a replay, and all of a firm's replays counted as one reader, with a second's setback for each.
 
-**Fix.** They count by their own readers.
+**Fix.** The setback was taken out.
 
 **Cost.** A bad gateway's replays can again delay a firm's other reads, as in the last release. That takes a bad gateway, where this took an ordinary fault.
 

@@ -5,7 +5,6 @@ use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use veilpay_fair::{FairQueue, TokenBucket, TokenBuckets};
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
 use veilpay_protocol::{ANYONE, Address, Class, Network, PerClass, RequestId, Requested, SignedRequest, Via};
@@ -27,10 +26,6 @@ const LEAST_RETRY_AFTER_MS: u64 = 1_000;
 const OLD_SHARED_SETBACK_MS: u64 = 60_000;
 /// A replay stands this far behind new requests. It is short, since it may be a reader who has lost its connection.
 const REPLAY_SETBACK_MS: u64 = 10_000;
-/// A reader's request stands this much later in its flow for each that it has open there, beyond a few. So no reader
-/// can put a long line ahead of its firm's others. Replays count apart, since anyone can bring them.
-const CROWDING_SETBACK_MS: u64 = 1_000;
-const FEW_OF_A_READER: u64 = 16;
 
 /// A well-formed [`DecryptCall`]. Hashing it is slow, so that is done before the pool is entered.
 #[derive(Debug)]
@@ -77,8 +72,6 @@ pub struct Admission {
     /// Those of `held` whose callers have long had a threshold of answers. Whoever has seen a request can hold it open
     /// in its tenant's name, so these give way before any other.
     lingering: PerClass<BTreeSet<Serial>>,
-    /// How many of `held` each [share](Route::share) has.
-    open: HashMap<(Flow, Address, bool), u64>,
     /// These keep one reader from using up its tenant's turns.
     readers: TokenBuckets<Address>,
     /// Whoever has seen a request can open it again, so it counts against an allowance once in [`BURST_S`].
@@ -94,24 +87,14 @@ impl Admission {
             open_limbs: settings.open_limbs,
             held: PerClass::default(),
             lingering: PerClass::default(),
-            open: HashMap::default(),
             readers: TokenBuckets::new(TokenBucket::new(per_s, BURST_S * per_s), REMEMBERED_ALLOWANCES),
             charged: TokenBuckets::new(TokenBucket::new(1, 1), REMEMBERED_ALLOWANCES),
             seen: Seen::default(),
         }
     }
 
-    fn hold(&mut self, route: Route, serial: Serial, size: u64) {
-        self.held[route.class].push(route.flow, (route.stands_ms, serial), size);
-        route.share().into_iter().for_each(|share| *self.open.entry(share).or_default() += 1);
-    }
-
     pub fn remove(&mut self, route: Route, serial: Serial) {
-        if self.held[route.class].remove(route.flow, (route.stands_ms, serial))
-            && let Some((share, open @ 2..)) = route.share().and_then(|share| self.open.remove_entry(&share))
-        {
-            self.open.insert(share, open - 1);
-        }
+        self.held[route.class].remove(route.flow, (route.stands_ms, serial));
         self.lingering[route.class].remove(&serial);
     }
 
@@ -134,15 +117,6 @@ impl Admission {
 }
 
 impl Route {
-    /// Whose part of its flow it takes. A payslip is read only a few times, and a public value in everybody's name.
-    fn share(self) -> Option<(Flow, Address, bool)> {
-        (self.class != Class::Awaited && self.reader != ANYONE).then_some((
-            self.flow,
-            self.reader,
-            self.is_replay,
-        ))
-    }
-
     /// Anyone can replay a request from the ledger, and that must not use up its reader's allowance.
     fn is_free(self) -> bool {
         self.class == Class::Awaited || self.is_replay || matches!(self.basis, Basis::Ledger(Some(_)))
@@ -264,7 +238,7 @@ impl RequestPool {
             Basis::Ledger(None) => self.relay(serial, route),
             _ => self.on_allowed(serial, now_ms),
         }
-        self.admission.hold(route, serial, size);
+        self.admission.held[route.class].push(route.flow, (route.stands_ms, serial), size);
         let limit = route.class.part_of(self.admission.open_limbs);
         while self.admission.held[route.class].total() > limit
             && let Some(&oldest) = self.admission.lingering[route.class].first()
@@ -315,15 +289,7 @@ impl RequestPool {
         // Anyone can make up any number of these. The ledger charges nobody for them either, once it has them.
         if request.is_public && !signed.request.is_shared() {
             let (class, flow) = (Class::BestEffort, Flow::STRANGERS);
-            return Route {
-                class,
-                flow,
-                basis,
-                reader: request.reader,
-                stands_ms: opened_ms,
-                crowding_ms: 0,
-                is_replay: false,
-            };
+            return Route { class, flow, basis, stands_ms: opened_ms, is_replay: false };
         }
         let class = self.index.class_of(request);
         let is_replay = class == Class::Covered && self.admission.is_replay(request.id, basis, now_ms);
@@ -339,11 +305,7 @@ impl RequestPool {
             (None, _) => 0,
         };
         let stands_ms = opened_ms.saturating_add(age_ms.saturating_sub(now_ms - opened_ms));
-        let (flow, reader) = (Flow::of(request), request.reader);
-        let route = Route { class, flow, basis, reader, stands_ms, crowding_ms: 0, is_replay };
-        let open = route.share().and_then(|share| self.admission.open.get(&share).copied()).unwrap_or(0);
-        let crowding_ms = open.saturating_sub(FEW_OF_A_READER) * CROWDING_SETBACK_MS;
-        Route { stands_ms: stands_ms.saturating_add(crowding_ms), crowding_ms, ..route }
+        Route { class, flow: Flow::of(request), basis, stands_ms, is_replay }
     }
 
     fn objection(&mut self, request: &Requested, route: Route, size: u64, now_ms: u64) -> Option<Problem> {

@@ -36,7 +36,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
-use veilpay_protocol::{Address, ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
+use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
 use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 
 use admission::Admission;
@@ -146,13 +146,9 @@ struct Route {
     class: Class,
     flow: Flow,
     basis: Basis,
-    reader: Address,
     /// The time by which it stands in its flow: that of its arrival, or for a payslip as much later as it was old by
     /// then. Whoever has seen a request can bring it again, and that must not hold up a new payslip.
     stands_ms: u64,
-    /// The part of that which is for its reader's other requests. It grows with a backlog, so it must not count once
-    /// the newest go first.
-    crowding_ms: u64,
     /// It was admitted before. That is not its reader's doing, for all that the gateway knows.
     is_replay: bool,
 }
@@ -175,7 +171,7 @@ impl Entry {
 
     fn wait(&self, finalized: u64) -> Wait {
         let since_ms = self.block().is_none_or(|block| block <= finalized).then_some(self.since_ms);
-        let mut age_ms = self.route.map_or(0, |route| route.stands_ms - route.crowding_ms - self.opened_ms);
+        let mut age_ms = self.route.map_or(0, |route| route.stands_ms - self.opened_ms);
         if self.route.is_some_and(|route| route.class == Class::Awaited) {
             age_ms -= age_ms % PAYSLIP_AGE_STEP_MS;
         }
