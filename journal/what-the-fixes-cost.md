@@ -21,3 +21,17 @@
 The wait for a payslip is the same, and a payment takes 2 to 4% more gas.
 
 **A firm's total missed its limit** in two of three runs before, and in all three after. The ranges overlap, so these runs neither show nor rule out a change. The cause of the miss was not looked for.
+
+## The later fixes
+
+`3e2017c4` ran alternately against two later commits, on `flood` with seed 97201. No run had a violation. The machine was shared with others, so the last row says how long its cores waited for the host's.
+
+| Three runs each | `3e2017c4` | `aec72e98` | `3e2017c4` | `75c94b68` | Limit |
+|---|---|---|---|---|---|
+| Payslip, p99 in s | 7.05, 7.05, 7.04 | 7.06, 7.30, 7.35 | 7.05, 7.10, 7.05 | 7.08, 7.04, 7.05 | 7.8 |
+| Old value, p99 in s | 0.26, 0.26, 0.26 | 0.29, **3.49**, **3.76** | 0.26, **1.51**, 0.27 | 0.89, 0.27, 0.26 | 1 |
+| Gas for a payment | 363,500 | 365,300 | 363,500 | 365,700 | |
+| Funding gas for a payment | 34,400 | 36,000 | 34,400 | 36,300 | |
+| Waiting for cores, in s | 51, 29, 56 | 276, 221, 271 | 3, 336, 104 | 184, 114, 31 | |
+
+A payment takes 0.6% more gas. All three misses came in runs that waited over 200 s for cores, and one of them is the earlier commit's. That points to the host, and does not prove it. `75c94b68` also has `5aea5bea`, which cures one way in which a stall made gateways ask more key nodes.
