@@ -32,7 +32,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`staff-left-out`](bugs/staff-left-out.md) | Staff who are missing from a pay file are never named. | Y2 | Fixed |
 | [`wrong-tax-year`](bugs/wrong-tax-year.md) | Pay for January is booked in the year before. | Y23 | Fixed |
 | [`paid-from-nothing`](bugs/paid-from-nothing.md) | A run is "Paid" from an empty treasury. | Y11 | Fixed |
-| [`pay-to-nobody`](bugs/pay-to-nobody.md) | An address without a key can be hired and paid. | Y18 | Partly fixed |
+| [`pay-to-nobody`](bugs/pay-to-nobody.md) | An address without a key can be hired and paid. | Y18 | Fixed |
 | [`split-amount`](bugs/split-amount.md) | An unquoted 1,250.50 pays a bonus of 1. | Y2 | Fixed |
 | [`negative-net`](bugs/negative-net.md) | Another client can make a net pay negative, and erase a debt. | Y14, Y15 | Fixed |
 | [`hire-undoes-dismissal`](bugs/hire-undoes-dismissal.md) | A repeated `hire` takes back a worker who is dismissed meanwhile. | Y17 | Fixed |
@@ -174,7 +174,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`pruned-dealings`](bugs/pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
 | [`rehired-before-final`](bugs/rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |
 | [`rejected-on-a-gateways-word`](bugs/rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
-| [`replays-at-an-operator`](bugs/replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Partly fixed |
+| [`replays-at-an-operator`](bugs/replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Fixed |
 | [`resumed-hire-forgets-its-first-batch`](bugs/resumed-hire-forgets-its-first-batch.md) | A resumed hire ended well although a reorganization had dropped its first batch. | C18 | Fixed |
 | [`rest-of-another-run`](bugs/rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
 | [`restart-in-a-rush`](bugs/restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
@@ -380,7 +380,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`read-only-backup-not-restored`](bugs/read-only-backup-not-restored.md) | a read-only backup could not be restored. | L22 | Fixed |
 | [`recovered-cli-read-needs-gas`](bugs/recovered-cli-read-needs-gas.md) | a year's sums needed gas after a recovery. |  | Fixed |
 | [`recovery-address-without-a-key`](bugs/recovery-address-without-a-key.md) | a spare that could never act was taken. | N19, Y28, N29 | Fixed |
-| [`recovery-leaves-tokens`](bugs/recovery-leaves-tokens.md) | a worker who recovered a lost key got none of its tokens back. |  | Partly fixed |
+| [`recovery-leaves-tokens`](bugs/recovery-leaves-tokens.md) | a worker who recovered a lost key got none of its tokens back. |  | Fixed |
 | [`recovery-loses-year-to-date`](bugs/recovery-loses-year-to-date.md) | new payslips had no year to date after a recovery. | N19 | Fixed |
 | [`refresh-ends-gasless-advances`](bugs/refresh-ends-gasless-advances.md) | a refresh of the key nodes failed gasless advances. | M7 | Fixed |
 | [`relayer-pays-for-copies`](bugs/relayer-pays-for-copies.md) | the relayer paid for copies of a call. | C22 | Fixed |
@@ -543,14 +543,14 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`pay-exits-0-after-a-reversal`](bugs/pay-exits-0-after-a-reversal.md) | `pay` said that it had paid a reversed payment. | Y2 | Fixed |
 | [`reader-key-releases-money`](bugs/reader-key-releases-money.md) | the firm's reader could pay a held run. | Y19 | Fixed |
 | [`recovery-draws-a-reference-twice`](bugs/recovery-draws-a-reference-twice.md) | after a recovery, a repeated advance was drawn again. | Y7, C1 | Partly fixed |
-| [`recovery-repeats-a-send`](bugs/recovery-repeats-a-send.md) | after a recovery, a repeated send paid again. | N36 | Partly fixed |
+| [`recovery-repeats-a-send`](bugs/recovery-repeats-a-send.md) | after a recovery, a repeated send paid again. | N36 | Fixed |
 | [`references-count-per-sender`](bugs/references-count-per-sender.md) | both officers deposited under one reference. | C1 | Fixed |
 | [`refused-advance-is-drawn`](bugs/refused-advance-is-drawn.md) | an advance that ran out of gas was called refused, and was then drawn. | C4, C5 | Fixed |
 | [`repeat-releases-a-hold`](bugs/repeat-releases-a-hold.md) | a repeated `pay` released another file. | C1 | Fixed |
 | [`repeated-fund-never-finishes`](bugs/repeated-fund-never-finishes.md) | an interrupted deposit never reached the treasury. | C1, N33, Y11 | Fixed |
 | [`repeated-replace-is-called-swapped`](bugs/repeated-replace-is-called-swapped.md) | a repeated `replace` of an operator who was no founder exited 3. |  | Fixed |
 | [`repeated-reverse-takes-another-period`](bugs/repeated-reverse-takes-another-period.md) | a repeated `reverse` took back the next period's pay. | C1 | Fixed |
-| [`restore-before-a-release-loses-the-key`](bugs/restore-before-a-release-loses-the-key.md) | a backup with the code of 0.2.0 cannot take a lost ceremony back. |  | Open |
+| [`restore-before-a-release-loses-the-key`](bugs/restore-before-a-release-loses-the-key.md) | a backup with the code of 0.2.0 cannot take a lost ceremony back. |  | Fixed |
 | [`restore-replays-a-relayed-spend`](bugs/restore-replays-a-relayed-spend.md) | after a restore, a recipient could send a lost payment again. | N55 | Fixed |
 | [`restore-replays-approvals`](bugs/restore-replays-approvals.md) | after a restore of the ledger, anyone could send a lost approval again. | N55, Y22 | Fixed |
 | [`restored-folder-called-old`](bugs/restored-folder-called-old.md) | a restored folder was refused once it had the ledger's usual name. |  | Fixed |
@@ -565,7 +565,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`statements-count-a-held-run`](bugs/statements-count-a-held-run.md) | statements counted a held run without a warning. | N11, N5 | Fixed |
 | [`terms-batch-over-the-gas-cap`](bugs/terms-batch-over-the-gas-cap.md) | new terms for 32 debtors never fitted Ethereum's cap on gas. | D11 | Fixed |
 | [`title-of-another-period`](bugs/title-of-another-period.md) | A title of another period raises no question. | N28 | Fixed |
-| [`twin-change-is-refused`](bugs/twin-change-is-refused.md) | a change was refused although it was done. | C1, C5, N41 | Partly fixed |
+| [`twin-change-is-refused`](bugs/twin-change-is-refused.md) | a change was refused although it was done. | C1, C5, N41 | Fixed |
 | [`upgrade-opens-a-helpers-tokens`](bugs/upgrade-opens-a-helpers-tokens.md) | the new code let a worker take the tokens of a friend who had once stood in. | N19 | Fixed |
 | [`upper-header-over-several-columns`](bugs/upper-header-over-several-columns.md) | A heading over several columns counts only for the first. | N28 | Fixed |
 | [`use-token-forgets-references`](bugs/use-token-forgets-references.md) | a deposit for the books was repeated in real money. | Y7, C1 | Fixed |
@@ -577,6 +577,150 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`withdrawal-cannot-be-called-off`](bugs/withdrawal-cannot-be-called-off.md) | a held run forced a wrong withdrawal through. | N31 | Fixed |
 | [`withdrawal-to-a-founding-contract`](bugs/withdrawal-to-a-founding-contract.md) | money was withdrawn to the first release's contracts. | N29 | Fixed |
 | [`settled-advance-changes-the-headroom`](bugs/settled-advance-changes-the-headroom.md) | A repeated advance can be told only that its headroom has changed. |  | Fixed |
+| [`a-workers-renewals-stop-payday`](bugs/a-workers-renewals-stop-payday.md) | one worker's 24th change of keys stopped a pay with notes. | Y2, N19 | Fixed |
+| [`advance-of-zero-blocks-the-token`](bugs/advance-of-zero-blocks-the-token.md) | a draw of $0 under a limit of $0 kept `use-token` refused. |  | Fixed |
+| [`advance-taken-for-a-repeat`](bugs/advance-taken-for-a-repeat.md) | a second equal advance exited 0, and drew nothing. |  | Fixed |
+| [`approval-outlives-its-command`](bugs/approval-outlives-its-command.md) | a change that was refused could still be sent. |  | Partly fixed |
+| [`approver-is-not-shown-a-hold`](bugs/approver-is-not-shown-a-hold.md) | a request did not say whether its pay was held. |  | Fixed |
+| [`approvers-deposit-ends-its-release`](bugs/approvers-deposit-ends-its-release.md) | an approver who deposited could no longer release. |  | Fixed |
+| [`approvers-firm-cannot-pay-before-the-release`](bugs/approvers-firm-cannot-pay-before-the-release.md) | a dry run promised a pay that the old code cannot take. | N27 | Partly fixed |
+| [`backed-cannot-see-a-mint`](bugs/backed-cannot-see-a-mint.md) | the check of a token's backing summed only the model's claims. |  | Partly fixed |
+| [`batch-over-the-block-limit`](bugs/batch-over-the-block-limit.md) | no full batch could be sent on a chain with small blocks. | D11 | Fixed |
+| [`bought-producer`](bugs/bought-producer.md) | many accounts with the highest tips keep pay runs out of the bundled ledger. |  | Open |
+| [`buried-credits`](bugs/buried-credits.md) | very wide credits could bury smaller ones. |  | Fixed |
+| [`busy-readers-collapse-again`](bugs/busy-readers-collapse-again.md) | a flood from a few accounts was served at none a second. | B19 | Fixed |
+| [`call-at-a-twin-block`](bugs/call-at-a-twin-block.md) | a twin of the final block could have answered a key node's access check. |  | Fixed |
+| [`cancel-leaves-an-earlier-withdrawal`](bugs/cancel-leaves-an-earlier-withdrawal.md) | `cancel` called a withdrawal off that the old code kept waiting. | C2, N16 | Fixed |
+| [`cancelled-pay-is-released`](bugs/cancelled-pay-is-released.md) | a pay that was cancelled after its steps was still paid. |  | Fixed |
+| [`capital-tag-reads-the-past`](bugs/capital-tag-reads-the-past.md) | `"Finalized"` got an older block from a replica that was behind. |  | Fixed |
+| [`capitals-hide-a-unit`](bugs/capitals-hide-a-unit.md) | "Annual Gross" was taken for a name. | N28 | Fixed |
+| [`change-fails-a-command`](bugs/change-fails-a-command.md) | a change of members failed a proof that was on its way. |  | Fixed |
+| [`check-quota-false-yes`](bugs/check-quota-false-yes.md) | the quota was said to cover a run that it did not. | Q8 | Fixed |
+| [`checkpoints-lag`](bugs/checkpoints-lag.md) | in a long rush, checkpoints lag by minutes. |  | Open |
+| [`copy-from-before-a-restore-runs`](bugs/copy-from-before-a-restore-runs.md) | after a restore of a backup, no node can halt the lone ledger's earlier folder. | B1, B14 | Open |
+| [`corrected-typo-is-paid-twice`](bugs/corrected-typo-is-paid-twice.md) | correcting a mistyped address paid its worker twice. |  | Fixed |
+| [`cosigner-takes-a-signers-savings`](bugs/cosigner-takes-a-signers-savings.md) | a wallet's next signer took what a former one had saved since. | T2 | Fixed |
+| [`credential-lasts-for-ever`](bugs/credential-lasts-for-ever.md) | a credential's expiry had no upper bound. |  | Fixed |
+| [`damaged-fork-stops-mending`](bugs/damaged-fork-stops-mending.md) | damage to a replaced block kept a replica from mending anything. | N57 | Fixed |
+| [`debtor-blocks-the-firm`](bugs/debtor-blocks-the-firm.md) | a worker who always drew first kept a firm from its token. |  | Fixed |
+| [`debtor-dismissed-during-a-move-owes-nothing`](bugs/debtor-dismissed-during-a-move-owes-nothing.md) | the new address denied a debt, and called it closed. | N21 | Fixed |
+| [`decoding-outlasts-its-timeout`](bugs/decoding-outlasts-its-timeout.md) | `timeoutMs` did not end a decoding. |  | Partly fixed |
+| [`earlier-deposit-is-taken-again`](bugs/earlier-deposit-is-taken-again.md) | a deposit of 0.2.0 was taken again from the firm's next key. | Y7 | Fixed |
+| [`far-key-node-throttles-reads`](bugs/far-key-node-throttles-reads.md) | a key node that was idle but far away was taken for full. |  | Fixed |
+| [`fault-models-are-outdated`](bugs/fault-models-are-outdated.md) | payroll under faults expected bugs that had been fixed. |  | Partly fixed |
+| [`firm-share-flood`](bugs/firm-share-flood.md) | one worker, or a gateway that replayed, delayed its firm's statements and old values. |  | Open |
+| [`fixes-without-a-test`](bugs/fixes-without-a-test.md) | two fixes had no test. |  | Partly fixed |
+| [`flaky-unexplained`](bugs/flaky-unexplained.md) | an upgrade on anvil exited 6, and a spend of the SDK ended unknown. |  | Partly fixed |
+| [`former-keys-read-new-notes`](bugs/former-keys-read-new-notes.md) | a lost key read notes from after the recovery. |  | Fixed |
+| [`full-disk-condemns-a-store`](bugs/full-disk-condemns-a-store.md) | an operator could take a full disk for damage. |  | Fixed |
+| [`funding-never-expires`](bugs/funding-never-expires.md) | anyone could finish a stopped funding at any later time. |  | Fixed |
+| [`gate-goes-by-arrival`](bugs/gate-goes-by-arrival.md) | reads collapsed when a gateway or its ledger was the bottleneck. |  | Fixed |
+| [`gateway-gas-drain`](bugs/gateway-gas-drain.md) | a stranger who stays halves a gateway's balance in a week. |  | Open |
+| [`gateway-publishes-direct-reads`](bugs/gateway-publishes-direct-reads.md) | a gateway can put a direct request on the ledger. |  | Open |
+| [`given-up-restore-halts-the-next`](bugs/given-up-restore-halts-the-next.md) | a certificate of an abandoned restore halted the next. |  | Fixed |
+| [`handover-frees-a-deposits-reference`](bugs/handover-frees-a-deposits-reference.md) | a former officer's reference took another amount. | Y7 | Fixed |
+| [`handover-to-a-wallet-keeps-a-withdrawal`](bugs/handover-to-a-wallet-keeps-a-withdrawal.md) | a handover said that a withdrawal was called off, and the next pay sent it. | C2 | Fixed |
+| [`heir-repeats-a-deposit-from-before-the-move`](bugs/heir-repeats-a-deposit-from-before-the-move.md) | a new employer's plain deposit counted twice. |  | Fixed |
+| [`helper-drops-a-later-keys-references`](bugs/helper-drops-a-later-keys-references.md) | past a helper, a worker could pay a reference again. | N36 | Fixed |
+| [`hung-state-dir-stops-the-ledger`](bugs/hung-state-dir-stops-the-ledger.md) | a lone ledger neither stopped nor started while its `--state-dir` hung. | D1 | Fixed |
+| [`identity-key-is-a-share`](bugs/identity-key-is-a-share.md) | a stolen identity key gives a key node's past shares. |  | Open |
+| [`idle-chain-expires-a-change`](bugs/idle-chain-expires-a-change.md) | the first change on an idle chain was refused as expired. | D11, C5 | Fixed |
+| [`instalments-go-to-a-keyless-wallet`](bugs/instalments-go-to-a-keyless-wallet.md) | a dismissal returned instalments to an address that could not spend them. | N24, N20, N29 | Fixed |
+| [`internal-error-is-taken-for-a-revert`](bugs/internal-error-is-taken-for-a-revert.md) | the SDK took an endpoint's internal error for a revert. |  | Fixed |
+| [`junk-checkpoints-go-first`](bugs/junk-checkpoints-go-first.md) | checkpoints of best-effort work were submitted ahead of a payment's. |  | Fixed |
+| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | Open |
+| [`late-hold-holds-nothing`](bugs/late-hold-holds-nothing.md) | `pay --hold` of payments that were due held nothing. |  | Fixed |
+| [`lost-employer-key`](bugs/lost-employer-key.md) | an officer who loses a plain key strands the firm's treasury. |  | Open |
+| [`lost-proof-is-not-fetched`](bugs/lost-proof-is-not-fetched.md) | a running key node did not notice that its proof of a ceremony was gone. |  | Fixed |
+| [`mirror-hides-an-old-copy`](bugs/mirror-hides-an-old-copy.md) | nodes behind a restarted mirror never stopped an old copy. | B1, B14 | Fixed |
+| [`move-and-a-new-key`](bugs/move-and-a-new-key.md) | a new key lost a moved firm's earlier years and references. |  | Fixed |
+| [`move-reuses-run-numbers`](bugs/move-reuses-run-numbers.md) | each run after a move hid one from before it. |  | Fixed |
+| [`move-shows-the-treasury`](bugs/move-shows-the-treasury.md) | anyone could work out the treasury that a firm moved with. |  | Fixed |
+| [`move-stuck-on-an-ended-limit`](bugs/move-stuck-on-an-ended-limit.md) | a move was refused for limits that it had ended itself. |  | Fixed |
+| [`moved-firm-denies-a-leaver`](bugs/moved-firm-denies-a-leaver.md) | the new address denied pay and debts from before the move. |  | Fixed |
+| [`national-reads-collapse`](bugs/national-reads-collapse.md) | at ten times payday's rate, reads fell to tens a second. |  | Open |
+| [`new-file-pays-a-cancelled-pay`](bugs/new-file-pays-a-cancelled-pay.md) | a new proposal file paid a cancelled pay, and asked nobody. | Y6 | Fixed |
+| [`new-hire-shown-unpaid`](bugs/new-hire-shown-unpaid.md) | somebody hired after a run was called unpaid. |  | Fixed |
+| [`new-signer-draws-a-reference-twice`](bugs/new-signer-draws-a-reference-twice.md) | a wallet's next signer drew a used reference again. | Y7, C1 | Fixed |
+| [`new-signer-loses-the-employers-money`](bugs/new-signer-loses-the-employers-money.md) | a wallet employer's tokens stayed with a removed signer. | B15, N20 | Partly fixed |
+| [`new-terms-fail-an-advance`](bugs/new-terms-fail-an-advance.md) | an advance was refused when terms changed beside it. |  | Fixed |
+| [`newcomer-that-nobody-reaches`](bugs/newcomer-that-nobody-reaches.md) | a newcomer with a wrong URL got a seat. |  | Fixed |
+| [`next-pay-skips-an-advance`](bugs/next-pay-skips-an-advance.md) | a pay passed over an advance that came while it was prepared. | Y15 | Fixed |
+| [`no-record-of-sends`](bugs/no-record-of-sends.md) | after a reload, nothing said what had been sent. |  | Fixed |
+| [`note-refuses-the-newest-folder`](bugs/note-refuses-the-newest-folder.md) | an old copy's note kept the true folder from starting. |  | Fixed |
+| [`off-cycle-run-opens-the-pool`](bugs/off-cycle-run-opens-the-pool.md) | a payee could take a lone worker's share at once. | T9 | Fixed |
+| [`old-contract-stays-open`](bugs/old-contract-stays-open.md) | a moved firm's old contract still obeys its employer. |  | Partly fixed |
+| [`old-copy-halts-the-true-ledger`](bugs/old-copy-halts-the-true-ledger.md) | a certificate of an old copy halted the true ledger for good. |  | Fixed |
+| [`old-periods-over-the-gas-cap`](bugs/old-periods-over-the-gas-cap.md) | the register of an old period could pass a chain's cap on calls. |  | Fixed |
+| [`old-program-erases-a-renewed-firms-names`](bugs/old-program-erases-a-renewed-firms-names.md) | a program of 0.2.0 could undo a renewal. | B15, N31, N18 | Fixed |
+| [`old-withdrawal-has-no-amount`](bugs/old-withdrawal-has-no-amount.md) | a withdrawal that had waited since 0.2.0 was shown without its amount. |  | Fixed |
+| [`one-refusal-ends-a-command`](bugs/one-refusal-ends-a-command.md) | one refused read ended a command that the SDK outlasts. |  | Fixed |
+| [`operator-keeps-lost-blocks`](bugs/operator-keeps-lost-blocks.md) | an operator whose checkpoints lagged did not notice that final blocks were lost. |  | Fixed |
+| [`operator-stops-reading`](bugs/operator-stops-reading.md) | with 8 million operations undone, an operator reads no further block. |  | Open |
+| [`overload-sheds-payslips`](bugs/overload-sheds-payslips.md) | a flood of old values kept payslips out of a gateway. |  | Partly fixed |
+| [`page-call-off-ends-the-approvers-release`](bugs/page-call-off-ends-the-approvers-release.md) | after a call-off on the page, the approver could not release. | N16 | Fixed |
+| [`page-deposit-counts-twice`](bugs/page-deposit-counts-twice.md) | a deposit on the page was taken again from another officer. |  | Fixed |
+| [`page-deposits-a-used-reference`](bugs/page-deposits-a-used-reference.md) | the page took another amount under a colleague's reference. | Y7 | Partly fixed |
+| [`page-hides-a-fee`](bugs/page-hides-a-fee.md) | the page called a withdrawal whole although the ERC-20 took a fee. | T4, C15 | Fixed |
+| [`page-never-raises-its-fee`](bugs/page-never-raises-its-fee.md) | the page's job stalled once fees had risen. |  | Fixed |
+| [`page-wallet-firm-cannot-pay-by-command`](bugs/page-wallet-firm-cannot-pay-by-command.md) | a wallet's firm from the page could pay nothing out on the command line. | N20, C15, C5 | Fixed |
+| [`payroll-bug-is-a-token-bug`](bugs/payroll-bug-is-a-token-bug.md) | a flaw in the code of firms could mint or move anybody's tokens. |  | Open |
+| [`payslip-loses-its-class`](bugs/payslip-loses-its-class.md) | a restarted gateway served a payslip older than 128 blocks as an old value. |  | Fixed |
+| [`payslip-needs-transaction-index`](bugs/payslip-needs-transaction-index.md) | an old payment's inputs could not be found without an index of transactions. | N19, Y18, D11 | Fixed |
+| [`payslip-redirects-a-collect`](bugs/payslip-redirects-a-collect.md) | a wallet's second signer got the pay that the first was collecting. | T8, N20, C5 | Fixed |
+| [`proposal-shows-amounts`](bugs/proposal-shows-amounts.md) | whoever saw a proposal could read its amounts, and all names. |  | Fixed |
+| [`random-signatures-draw-twice`](bugs/random-signatures-draw-twice.md) | a wallet that signs at random gave a repeated advance a new key. |  | Fixed |
+| [`reconnected-readers-starve`](bugs/reconnected-readers-starve.md) | readers who had lost their connections were passed by later ones until they timed out. | R12 | Fixed |
+| [`recovered-payslips-lack-year`](bugs/recovered-payslips-lack-year.md) | a payslip from before a recovery had no year to date. |  | Fixed |
+| [`recovery-before-the-release-is-not-renewed`](bugs/recovery-before-the-release-is-not-renewed.md) | a recovery under the old code went unseen after a renewal. | N15 | Fixed |
+| [`recovery-leaves-a-wallets-tokens`](bugs/recovery-leaves-a-wallets-tokens.md) | a contract wallet's recovery brought back none of its tokens. | B15, N19, N20 | Fixed |
+| [`recovery-locks-the-page`](bugs/recovery-locks-the-page.md) | a spare could move no tokens on the page. | N19 | Fixed |
+| [`registrar-cannot-be-replaced`](bugs/registrar-cannot-be-replaced.md) | a stolen or lost registrar key stays the registrar. |  | Open |
+| [`rejected-input-shown-as-good`](bugs/rejected-input-shown-as-good.md) | with few operators up, a look-up called a rejected input not rejected. |  | Fixed |
+| [`relayed-call-is-never-posted-again`](bugs/relayed-call-is-never-posted-again.md) | a relayed call that was dropped was waited for until the time-out. | N42, C22 | Fixed |
+| [`relayed-copies-untested`](bugs/relayed-copies-untested.md) | no test counted what copies of one call cost. |  | Fixed |
+| [`renewal-voids-other-proposals`](bugs/renewal-voids-other-proposals.md) | sending one proposal voided another. | N17 | Partly fixed |
+| [`renewals-lock-the-firm`](bugs/renewals-lock-the-firm.md) | the 24th change of officers locked the treasury. | T7, N18 | Fixed |
+| [`reopened-payslip-lacks-a-signature`](bugs/reopened-payslip-lacks-a-signature.md) | the second of two old payslips was refused. | C5, Y18 | Fixed |
+| [`repeated-limit-locks-money`](bugs/repeated-limit-locks-money.md) | a repeated `limit` set the limit aside twice. | C1 | Fixed |
+| [`repeated-recovery-is-refused`](bugs/repeated-recovery-is-refused.md) | a recovery exited 4 although it had taken over. |  | Fixed |
+| [`reseat-gives-two-seats`](bugs/reseat-gives-two-seats.md) | a restore could leave one address in both committees. |  | Fixed |
+| [`restore-ends-the-approvers-release`](bugs/restore-ends-the-approvers-release.md) | after a restore, an approver could never release. | N16, C5 | Fixed |
+| [`restore-erases-evidence`](bugs/restore-erases-evidence.md) | the documented restore erased every key node's evidence. | R10, B15 | Fixed |
+| [`restore-lists-revoked-outsiders`](bugs/restore-lists-revoked-outsiders.md) | after a restore, a firm listed auditors who could no longer read. |  | Fixed |
+| [`restore-pays-a-cancelled-withdrawal`](bugs/restore-pays-a-cancelled-withdrawal.md) | a restore revived a withdrawal that was called off. | N31 | Fixed |
+| [`returning-signer-strands-tokens`](bugs/returning-signer-strands-tokens.md) | a wallet's tokens stopped following it once a signer came back. |  | Fixed |
+| [`running-pay-lifts-a-cancels-hold`](bugs/running-pay-lifts-a-cancels-hold.md) | a running `pay` lifted the hold of a `cancel` or a late `--hold`. | Y6 | Fixed |
+| [`sdk-differs-in-small-ways`](bugs/sdk-differs-in-small-ways.md) | the SDK threw others' errors, and asked for no token's quota. |  | Fixed |
+| [`sdk-sends-a-password-in-the-clear`](bugs/sdk-sends-a-password-in-the-clear.md) | the SDK sent a ledger's password over plain HTTP. |  | Fixed |
+| [`sdk-withdraws-to-a-typo`](bugs/sdk-withdraws-to-a-typo.md) | the SDK withdrew the ERC-20 to a mistyped address. |  | Fixed |
+| [`second-signer-draws-a-reference-again`](bugs/second-signer-draws-a-reference-again.md) | a wallet's second signer drew a used reference again. | Y7, C1, N20 | Fixed |
+| [`slow-clock-hides-an-old-copy`](bugs/slow-clock-hides-an-old-copy.md) | an old copy whose clock was behind ignored true certificates. | B1, B14 | Fixed |
+| [`spare-empties-a-key-in-use`](bugs/spare-empties-a-key-in-use.md) | a spare could empty a former key that was in use again. | T2 | Fixed |
+| [`spare-loses-the-years-before-a-gap`](bugs/spare-loses-the-years-before-a-gap.md) | a spare key lacked the years before a long absence. | N19 | Fixed |
+| [`staff-export-reads-two-blocks`](bugs/staff-export-reads-two-blocks.md) | the page's export of the staff mixed two times. |  | Fixed |
+| [`stale-backends-show-the-past`](bugs/stale-backends-show-the-past.md) | an endpoint that had stopped passed for the present. |  | Partly fixed |
+| [`status-calls-earlier-code-its-own`](bugs/status-calls-earlier-code-its-own.md) | `status` called the contracts of 0.2.0 "this release's code". |  | Fixed |
+| [`strangers-firm`](bugs/strangers-firm.md) | a stranger's firm can pose as a worker's employer. |  | Partly fixed |
+| [`text-without-a-limit`](bugs/text-without-a-limit.md) | an employer could store a note or a profile of any size. |  | Partly fixed |
+| [`timeout-is-not-kept`](bugs/timeout-is-not-kept.md) | a frozen ledger or registrar held a command past its time-out. |  | Fixed |
+| [`token-quota-is-anyones`](bugs/token-quota-is-anyones.md) | a stranger could make every spend of a token best effort. |  | Fixed |
+| [`treasury-after-a-run-hides-a-reversal`](bugs/treasury-after-a-run-hides-a-reversal.md) | a run's treasury did not say that an earlier run had changed. |  | Fixed |
+| [`treasury-keeps-part-of-a-cent`](bugs/treasury-keeps-part-of-a-cent.md) | a part of a cent could not be withdrawn. |  | Fixed |
+| [`trial-restore-halts-the-replicas`](bugs/trial-restore-halts-the-replicas.md) | a certificate from a trial of a restore halted the live replicas. |  | Fixed |
+| [`twin-release-is-refused`](bugs/twin-release-is-refused.md) | one of two releases exited 4 although all was paid. |  | Fixed |
+| [`two-gateways-stop-every-command`](bugs/two-gateways-stop-every-command.md) | two gateways that overstated finality stopped every command. | R11 | Fixed |
+| [`two-treasury-figures`](bugs/two-treasury-figures.md) | the review and the card gave two sums as the treasury. |  | Fixed |
+| [`uncharged-wants`](bugs/uncharged-wants.md) | a caller's wants and cancellations cost it none of its time at a key node. |  | Fixed |
+| [`uncomputed-reads-hold-hedges`](bugs/uncomputed-reads-hold-hedges.md) | reads that waited for operators held back hedged calls for old values. |  | Fixed |
+| [`unread-damage-stops-a-replica`](bugs/unread-damage-stops-a-replica.md) | damage that nobody read kept a replica from starting much later. |  | Fixed |
+| [`up-cancels-a-change`](bugs/up-cancels-a-change.md) | `veilpay up` released its code over a change of members that was under way. |  | Fixed |
+| [`up-waits-for-a-halted-ledger`](bugs/up-waits-for-a-halted-ledger.md) | `veilpay up` did not say that its ledger had been halted. |  | Fixed |
+| [`waiting-share-joins-a-zero`](bugs/waiting-share-joins-a-zero.md) | a lone worker's share was credited with a line of zero. | T9 | Fixed |
+| [`wallet-reader-stays-undeclared`](bugs/wallet-reader-stays-undeclared.md) | an interrupted first visit left a wallet's tokens unable to follow it. |  | Fixed |
+| [`wallet-spare-is-refused-halfway`](bugs/wallet-spare-is-refused-halfway.md) | a recovery to a contract wallet took over, and then said that it was refused. | C5, C1, N19, N20 | Fixed |
+| [`withdraw-0-needs-a-reference`](bugs/withdraw-0-needs-a-reference.md) | the advice to run `withdraw 0` did not work. |  | Fixed |
+| [`words-beside-amounts`](bugs/words-beside-amounts.md) | files said in words that they meant something else, and raised no question. |  | Fixed |
 
 ## Reads
 
@@ -673,6 +817,9 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Roles, and a hold that the contract knows](roles-and-holds.md) | 2027-01-09 | |
 | [A moved firm: what is copied, and what is asked for](a-moved-firm.md) | 2027-01-09 | |
 | [What a release pays](what-a-release-pays.md) | 2027-01-09 | |
+| [A mistyped address belongs to the key that was meant](mistyped-addresses.md) | 2027-01-09 | |
+| [Renewing the secrets of names and notes, and sealing proposals](renewing-secrets.md) | 2027-01-09 | |
+| [Reserves under a debt](reserves-under-a-debt.md) | 2027-01-09 | |
 
 ## Measuring
 
@@ -715,3 +862,4 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [What held a key node at a national payday](national-key-nodes.md) | 2027-01-08 | |
 | [Key nodes without a lock](key-nodes-without-a-lock.md) | 2027-01-08 | |
 | [Checks of `4cd33282`, and of the first fixes to it](checks-of-the-first-fixes.md) | 2027-01-09 | |
+| [Checks of `3e2017c4`, and of the later fixes](checks-of-the-later-fixes.md) | 2027-01-09 | |

@@ -1,6 +1,6 @@
 # fixes-without-a-test: two fixes had no test
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** A review of the fixes.
 
@@ -9,3 +9,5 @@
 **Cause.** The first needed an account whose gas ends between two transactions, and the second an upgraded network.
 
 **Fix.** [refused-advance-is-drawn](refused-advance-is-drawn.md) is held on a host that has that mishap, and [withdrawal-to-a-founding-contract](withdrawal-to-a-founding-contract.md) with a network file that names such a contract. Their entries name the tests.
+
+**Still open.** These later fixes have no test of the case that showed the bug: `cancel-leaves-an-earlier-withdrawal`, `recovery-before-the-release-is-not-renewed`, `earlier-deposit-is-taken-again` and `wallet-reader-stays-undeclared`.

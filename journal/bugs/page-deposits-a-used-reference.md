@@ -1,6 +1,6 @@
 # page-deposits-a-used-reference: the page took another amount under a colleague's reference
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** An independent test of the clients.
 

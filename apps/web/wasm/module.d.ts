@@ -57,16 +57,6 @@ export function outline(file: Uint8Array | number[], layout: string): string;
 export function plan(page: any, firm: string, purpose: string, file: Uint8Array | number[], layout: string): Promise<string>;
 
 /**
- * Reads the file that carries an order to a second approver and back, and says what it does.
- */
-export function read_request(file: string): string;
-
-/**
- * See [`retirement_of`]. It takes a list of years, and gives one answer for each.
- */
-export function retirement_savings(years: string, runs: string): string;
-
-/**
  * Has the page's sender sign in, and gives the secret key of its reader.
  */
 export function sign_in(page: any): Promise<string>;
@@ -86,8 +76,6 @@ export interface InitOutput {
     readonly max_bytes: () => number;
     readonly outline: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly plan: (a: any, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => any;
-    readonly read_request: (a: number, b: number) => [number, number, number, number];
-    readonly retirement_savings: (a: number, b: number, c: number, d: number) => [number, number, number, number];
     readonly sign_in: (a: any) => any;
     readonly wasm_bindgen__convert__closures_____invoke__h0e9c35b4ae84bb35: (a: number, b: number, c: any, d: any) => void;
     readonly wasm_bindgen__convert__closures_____invoke__hcd3a2ffef66ce637: (a: number, b: number, c: any) => [number, number];
