@@ -44,7 +44,7 @@ An independent review read every change up to `4b82cb6d`, and ran nothing. The o
 |---|---|
 | Payroll under faults excused every cancelled approval | It excuses one only during an employer's refused or interrupted command |
 | The adversary's test of alarms wipes the ledger, where it rewound it | The rewind has a test again, without the audit |
-| The simulator's operator became a little kinder than the real one, and the test of replays passed only then | See [replays-at-an-operator](bugs/replays-at-an-operator.md) |
+| The simulator's operator became a little kinder than the real one, and the test of replays passed only then | Unchanged |
 | Y19 admits that an auditor reads the treasury after a run | A correction: the released manual said so |
 
 It also tried to refute each claim that no fix is possible. The claim holds for `dismissal-shows-advances`, `free-sponsors` and `gateway-publishes-direct-reads`. For ten others it named a cure that is left to try.
