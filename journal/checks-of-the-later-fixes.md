@@ -34,17 +34,19 @@ Nobody has tried to break the fixes of these finds, or those of most finds in th
 - A wallet approver's `--dry-run` may send a transaction. Cancelling an overwritten proposal may not hold its earlier payments. A rehire may turn a missed worker into a later hire.
 - In a moved firm, new payslips fail if an old block of that year is pruned, a later hire can be granted earlier totals, and `pay --run` can take the next automatic number.
 - A lone ledger with a truncated log exits 1. A key node whose clock is half an hour behind may throttle all gateways.
-- "Pay half only" in a note, and the title "Canadian Dollars", raise no question. "Daily Grind Coffee" raises a needless one.
+- "Pay half only" in a note, and the title "Canadian Dollars", raise no question.
 
 ## The tests that the fixes changed
 
-An independent review read every change up to `4b82cb6d`, and ran nothing. The others were as strict as before.
+An independent review read the changes to existing tests up to `4b82cb6d`, and a second those up to `0dc7817d`. Neither ran anything, and the first skipped most deleted scripts. What is not in this table was as strict as before.
 
 | Weaker | Since then |
 |---|---|
-| Payroll under faults excused every cancelled approval | It excuses one only during an employer's refused or interrupted command |
+| Payroll under faults excused every cancelled approval | It excuses them only during an employer's refused or interrupted command |
 | The adversary's test of alarms wipes the ledger, where it rewound it | The rewind has a test again, without the audit |
 | The simulator's operator became a little kinder than the real one, and the test of replays passed only then | Unchanged |
+| The scripts of `pay-to-nobody` and `recovery-leaves-tokens` would not pass as written | Their successors hold that the money comes back |
+| The test of ordinary names dropped "Daily Grind Coffee", which `9db7008f` questions | Unchanged |
 | Y19 admits that an auditor reads the treasury after a run | A correction: the released manual said so |
 
 It also tried to refute each claim that no fix is possible. The claim holds for `dismissal-shows-advances`, `free-sponsors` and `gateway-publishes-direct-reads`. For ten others it named a cure that is left to try.
@@ -67,7 +69,7 @@ On `d6b26ddf`, with up to ten times more work than cores, five Rust tests and tw
 |---|---|
 | Both counts of a payslip's calls | The check for a stale endpoint added one |
 | The page's warning of a quota, and the next in its story | A wrong figure in the test |
-| A restore to before a release | Its set-up met the new rule on withdrawals |
+| A restore to before a release | Its commands had to follow the new rule on withdrawals |
 | An upgrade on anvil | Unknown: [key-node-never-ready](bugs/key-node-never-ready.md) |
 | The time to repair a pack | Probably the load |
 
