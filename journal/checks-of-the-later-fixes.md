@@ -24,8 +24,11 @@ Each had about half an hour.
 | Restores and old folders | 8 | The rereading of the log, restarts after disk errors |
 | Reads | 3 | An overloaded gate, a restart's priorities, parked work |
 | Files and moved firms | 4 | The pages, wallets, workbooks, kills |
+| The fixes of the first two rows' finds, on `19e9c535` | 7, all open | Restores, old programs, a wallet employer's tokens, payees, the pages |
 
-Nobody has tried to break the fixes of these finds, or those of most finds in the first table.
+Nobody has tried to break the other fixes of these finds.
+
+The 59 scripts of the earlier finds ran again on `19e9c535`. 55 pass, one of them with `--with-tokens` added, and two show bugs that are open. One can no longer be set up. In that of `reopened-payslip-lacks-a-signature`, one of two payslips without gas exits 8, where one exited 4.
 
 ## Suspicions that nobody has followed
 
@@ -33,6 +36,7 @@ Nobody has tried to break the fixes of these finds, or those of most finds in th
 - The page may override an earlier `--without-tokens`. `token claim` refuses a mistyped wallet, and prints `NotMeant` as hex. Sponsored calls do not follow a recovery.
 - A wallet approver's `--dry-run` may send a transaction. Cancelling an overwritten proposal may not hold its earlier payments. A rehire may turn a missed worker into a later hire.
 - In a moved firm, new payslips fail if an old block of that year is pruned, a later hire can be granted earlier totals, and `pay --run` can take the next automatic number.
+- After a restore, a refused `release` may have lifted the holds, and a repeated `pay` may pay a run whose cancellation was lost.
 - A lone ledger with a truncated log exits 1. A key node whose clock is half an hour behind may throttle all gateways.
 - "Pay half only" in a note, and the title "Canadian Dollars", raise no question.
 

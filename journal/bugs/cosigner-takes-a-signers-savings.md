@@ -11,3 +11,5 @@
 **Fix.** The same, and a former key may call `declareKey` to take it back. No command sends that call. The option's help names later signers.
 
 **Test.** `test_aSignerThatReturns…` in `Recovery.t.sol`.
+
+**Left open:** `late-cosigner-takes-savings`, in [`testing/open-bugs`](../../testing/open-bugs).

@@ -11,3 +11,5 @@
 **Fix.** The token notes when each key last took money in, and the firm when a key stopped being its party's. Nothing is fetched from a key that was active after that. This replaces the three states of a key. Taking money in writes one more slot.
 
 **Test.** `test_aKeyThatWasRecoveredUnderEarlierCode…` in `Release.t.sol`.
+
+**Left open:** `upgrade-opens-a-key-in-use` and `deposit-leaves-a-key-idle`, in [`testing/open-bugs`](../../testing/open-bugs).
