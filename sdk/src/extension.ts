@@ -53,17 +53,11 @@ import {
   requestQuota,
   sponsorApp,
 } from './actions/quotas.ts'
-import {
-  type ClaimTokensParameters,
-  claimTokens,
-  createToken,
-  getTokenBalance,
-  type MoveTokensParameters,
-  moveTokens,
-  type Token,
-  type TokenBalanceParameters,
-  verifyToken,
-} from './actions/token.ts'
+import { getTokenBalance, type TokenBalanceParameters } from './actions/token/balance.ts'
+import { type ClaimTokensParameters, claimTokens } from './actions/token/claim.ts'
+import { moveTokens } from './actions/token/move.ts'
+import type { MoveTokensParameters } from './actions/token/order.ts'
+import { createToken, type Token, verifyToken } from './actions/token/token.ts'
 import { type Context, createContext, type VeilConfig } from './context.ts'
 import { untilHeadIsFinal } from './finality.ts'
 import type { HandleStatus } from './gateway/api.ts'

@@ -28,12 +28,10 @@ export {
   type Work,
 } from './actions/quotas.ts'
 export { isKeyless } from './actions/recipient.ts'
-export type {
-  ClaimTokensParameters,
-  MoveTokensParameters,
-  Token,
-  TokenBalanceParameters,
-} from './actions/token.ts'
+export type { TokenBalanceParameters } from './actions/token/balance.ts'
+export type { ClaimTokensParameters } from './actions/token/claim.ts'
+export type { MoveTokensParameters } from './actions/token/order.ts'
+export type { Token } from './actions/token/token.ts'
 export {
   type BlockId,
   getAncestorHash,
