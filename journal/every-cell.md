@@ -28,7 +28,21 @@ The first reader found the rest by lists of English words, and each word that a 
 - **Comparison** (`peers.rs`). One cell that is understood shows what its column answers, and every other answer is then doubted. A salary's time is compared with the firm's own period, so `Weekly` passes in a weekly firm.
 - **Closed sets.** There are twelve months, seven times and some 150 currencies. These have lists, since no shape shows them.
 
-So a column that says only `viikko`, under a header that is unknown too, still passes with a Note. We found no design that doubts it and not a department.
+That still [missed most new wordings](bugs/words-go-unread.md). We wrote three sets of small files, model-labelled as ordinary or not, and scored each design on a set that it had not been tuned on.
+
+| Design | Second set: missed of 89, needless of 194 | Third set: of 45, of 60 |
+|---|---|---|
+| A list of phrases for each case | 77, 4 | 39, 2 |
+| Doubt every note that is not known to be harmless | 26, 77 | 3, 16 |
+| **Doubt by place and grammar, and quote the rest** | Tuned on it | 10, 1 |
+
+We expected the second design to win, since a gap in its list costs no money. But reasons for a bonus are an open set: it questioned 52 of 68 ordinary notes.
+
+- **One vocabulary** (`vocabulary.txt`) says what a word does: names the money, restricts, denies, or nothing. A run of capitals that ends in an unknown word is a name.
+- **A place with few meanings doubts whatever is unknown:** a status, the word after `Amounts in`, a mark that only some lines have.
+- **A note** is doubted unless it is a bare phrase: an order, a question, a negation, a restriction or a closing participle is more than a reason.
+- **Currencies** come from ISO 4217, through `iso_currency`.
+- **The rest is quoted** in the review. So a column that says only `viikko` passes, but in the clerk's sight. We found no design that doubts it and not a department.
 
 ## Reading workbooks
 
@@ -61,4 +75,4 @@ Half a million runs of the fuzzer, on text and on a workbook's parts, found no p
 
 ## What stays
 
-An amount column that was sorted alone, in a file with no salaries, reads like a sound one. So does a relative's name at a worker's address, if the relative does not work there. Comments and fill colours are not read. Nor is a wish without a digit, such as `pay half only`, or a `No` under a header that is not known.
+An amount column that was sorted alone, in a file with no salaries, reads like a sound one. So does a relative's name at a worker's address, if the relative does not work there. The meaning of a fill colour is not read. A wish in the form of a bare phrase, such as `Let go`, is only quoted.

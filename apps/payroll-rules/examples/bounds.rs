@@ -17,10 +17,12 @@ use veilpay_payroll_rules::sheet::Layout;
 type Case = (&'static str, fn() -> Vec<u8>);
 
 const HIRES: &[u8] = b"address,salary";
-const CASES: [Case; 25] = [
+const CASES: [Case; 27] = [
     ("700,000 workers", || text("", "", 700_000)),
     ("5 million unused numbers", || text(&",tip".repeat(97), ",7", 50_000)),
     ("5 million unused words", || text(&",x".repeat(97), ",in ab", 50_000)),
+    ("5 million notes", || text(&",Notes".repeat(97), ",Ab", 50_000)),
+    ("notes of many names", || hires(",Notes", &format!(",{}", "Q ".repeat(140)), 90_000)),
     ("3 million numbers among words", || text(",x", &format!(",ab{}", " 25 days".repeat(37)), 90_000)),
     ("hires with 5 million words", || hires(&",x".repeat(97), ",a b c", 50_000)),
     ("hires with 4 million times", || hires(&",x".repeat(97), ",Weekly", 44_000)),

@@ -8,7 +8,7 @@ use jiff::civil::Date;
 use crate::{
     Period,
     period::{month, named_month, small, words, year},
-    sheet::{SUBJECTS, has_any, without_likely_names},
+    sheet::{has_any, is_subject, without_names},
 };
 
 /// In German, French, Spanish, Portuguese, Italian and Dutch, where they are not the beginning of the English.
@@ -68,7 +68,7 @@ pub(crate) fn of_title(title: &str, near: Date) -> Vec<(Period, bool)> {
             .chain(coded.map(|it| (it, false))),
     );
     if readings.is_empty() {
-        lone_months(&without_likely_names(title), near).map(|it| (it, false)).collect()
+        lone_months(&without_names(title), near).map(|it| (it, false)).collect()
     } else {
         readings
     }
@@ -88,7 +88,7 @@ fn lone_months(title: &str, near: Date) -> impl Iterator<Item = Period> {
         let mut neighbours = [index.wrapping_sub(1), index + 1].into_iter().filter_map(|it| all.get(it));
         let is_month = all.len() == 1
             || !has_any(all[index], ALSO_NAMES)
-            || neighbours.any(|it| has_any(it, SUBJECTS) || has_any(it, "for month period"));
+            || neighbours.any(|it| is_subject(it) || has_any(it, "for month period"));
         Period::months(nearest_year(month, near), month, 1).filter(|_| is_month)
     })
 }
@@ -102,6 +102,9 @@ fn in_english(word: &str) -> String {
     let word = word.to_lowercase();
     if let Some((month, year)) = word.split_once(['/', '.', '-']).and_then(|(m, y)| small(m).zip(year(y))) {
         return format!("{year}-{month:02}");
+    }
+    if let Some((year, month)) = word.strip_suffix('月').and_then(|it| it.split_once('年')) {
+        return format!("{year}-{month:0>2}");
     }
     let may_be_foreign = word.len() > 2 && !word.contains(|it: char| it.is_ascii_digit());
     OTHER_MONTHS

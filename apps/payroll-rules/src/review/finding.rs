@@ -109,6 +109,8 @@ pub enum Finding {
     OtherPeriodInTitle { lines: Vec<Problem> },
     /// Unused columns that hold no money.
     UnusedColumns { columns: Vec<String> },
+    /// Titles, notes and the words under unknown headers, as they stand in the file.
+    UnreadText { lines: Vec<Problem> },
     /// Titles, totals and the like.
     SkippedLines { numbers: Vec<u64> },
 }
@@ -155,6 +157,7 @@ impl Finding {
             | Self::NewLimit { .. }
             | Self::NewName { .. }
             | Self::NoChecksum { is_odd: false, .. }
+            | Self::UnreadText { .. }
             | Self::SkippedLines { .. } => Severity::Note,
         }
     }
@@ -191,7 +194,9 @@ impl Finding {
                 .iter()
                 .map(|Line { line, worker, remark }| format!("line {line}: {worker} {remark}"))
                 .collect(),
-            Self::MaybeMisread { lines } | Self::OtherPeriodInTitle { lines } => {
+            Self::MaybeMisread { lines }
+            | Self::OtherPeriodInTitle { lines }
+            | Self::UnreadText { lines } => {
                 lines.iter().map(|Problem { line, reason }| format!("line {line}: {reason}")).collect()
             }
             Self::StaffLeftOut { workers } => workers.iter().map(Address::to_string).collect(),
@@ -341,6 +346,7 @@ impl fmt::Display for Finding {
             }
             Self::UnusualAmount { .. } => write!(f, "These amounts are unusually large."),
             Self::ZeroSalary { .. } => write!(f, "These workers will be paid only their bonuses."),
+            Self::UnreadText { .. } => write!(f, "The file also says this, which changes nothing."),
             Self::SkippedLines { numbers } => {
                 let numbers: Vec<_> = numbers.iter().map(u64::to_string).collect();
                 write!(f, "Passed over as a title or a total: line {}.", numbers.join(", line "))

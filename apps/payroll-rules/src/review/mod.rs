@@ -157,13 +157,14 @@ fn unused<'a>(columns: impl Iterator<Item = &'a Column>) -> Vec<Finding> {
 }
 
 /// What the reader made nothing of, beside whole columns.
-fn passed_over<T>(Sheet { skipped, doubts, timing, .. }: &Sheet<T>) -> impl Iterator<Item = Finding> {
+fn passed_over<T>(Sheet { skipped, doubts, unread, timing, .. }: &Sheet<T>) -> impl Iterator<Item = Finding> {
     let mut lines = Vec::from_iter(doubts.iter().cloned().chain(timing.doubts()));
     lines.sort_by_key(|it| it.line);
     let doubts = (!lines.is_empty()).then_some(Finding::MaybeMisread { lines });
     doubts
         .into_iter()
         .chain((!skipped.is_empty()).then(|| Finding::SkippedLines { numbers: skipped.clone() }))
+        .chain((!unread.is_empty()).then(|| Finding::UnreadText { lines: unread.clone() }))
 }
 
 /// The middle one of the amounts that are not zero, or the lower of two.

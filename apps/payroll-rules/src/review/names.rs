@@ -13,6 +13,7 @@ pub type Names = BTreeMap<Address, String>;
 
 /// So many bearers of each word are tried as the one whom a line means.
 const BEARERS_TRIED: usize = 30;
+const LINES_SAMPLED: usize = 100;
 
 /// `LEE, Zoë` has the same as `Zoe Lee`.
 type Words = BTreeSet<String>;
@@ -55,10 +56,13 @@ impl<'a> Directory<'a> {
         lines: impl Iterator<Item = &'l Row<About>>,
         is_meant: impl Fn(Fit) -> bool,
     ) -> Vec<Line> {
-        let mut firsts = HashMap::new();
+        let (lines, mut firsts) = (Vec::from_iter(lines), HashMap::new());
+        let unannounced = self.columns_of_names(&lines);
         let judge = |&Row { line, worker, ref value }: &'l Row<About>| {
-            let given = value.names.iter().filter(|it| is_name(it));
-            let own = self.names.get(&worker).filter(|it| !it.is_empty());
+            let own = self.names.get(&worker).map(String::as_str).filter(|it| !it.is_empty());
+            let others = unannounced.iter().map(|&column| &*value.maybe_names[column]);
+            let others = others.filter(move |it| own.is_some_and(|own| self.fit(it, own) == Fit::Anothers));
+            let given = value.names.iter().map(String::as_str).filter(|it| is_name(it)).chain(others);
             if own.is_none()
                 && let Some(name) = given.clone().find(|it| self.has(it))
             {
@@ -78,7 +82,24 @@ impl<'a> Directory<'a> {
             };
             is_meant(fit).then(|| Line { line, worker, remark: remark() })
         };
-        lines.filter_map(judge).collect()
+        lines.into_iter().filter_map(judge).collect()
+    }
+
+    /// Whatever its header, a column holds names if nearly all its cells name somebody in the file.
+    fn columns_of_names(&self, lines: &[&Row<About>]) -> Vec<usize> {
+        let Some(first) = lines.first().filter(|it| !it.value.maybe_names.is_empty()) else {
+            return Vec::new();
+        };
+        let listed = Words::from_iter(
+            lines.iter().filter_map(|it| self.names.get(&it.worker)).flat_map(|it| words(it)),
+        );
+        let sample = &lines[..lines.len().min(LINES_SAMPLED)];
+        let holds_names = |&column: &usize| {
+            let cells = sample.iter().map(|it| words(&it.value.maybe_names[column]));
+            4 * cells.filter(|it| it.iter().any(|word| word.len() > 1 && listed.contains(word))).count()
+                > 3 * sample.len()
+        };
+        (0..first.value.maybe_names.len()).filter(holds_names).collect()
     }
 
     fn fit(&self, given: &str, own: &str) -> Fit {

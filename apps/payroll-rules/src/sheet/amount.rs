@@ -2,7 +2,7 @@
 
 use super::{
     table::{Cell, Held, quoted},
-    words::has_other_currency,
+    units::has_other_currency,
 };
 use crate::Cents;
 

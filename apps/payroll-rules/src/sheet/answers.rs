@@ -45,7 +45,9 @@ impl Question {
     /// A newcomer's status may well be `Pending`, and a payment's may not.
     pub fn is_against(self, answer: &str, is_payment: bool) -> bool {
         match self {
-            Self::Go => is_among(answer, "n 0 ✗ ☐") || begins_with(answer, "no not false pending awaiting"),
+            Self::Go => {
+                is_no(answer) || answer == "0" || begins_with(answer, "no not false pending awaiting")
+            }
             Self::Stop => is_yes(answer) || (is_payment && is_among(answer, "paid")),
             Self::Status => {
                 is_payment
@@ -60,7 +62,11 @@ fn begins_with(text: &str, list: &str) -> bool {
 }
 
 pub(super) fn is_yes(text: &str) -> bool {
-    is_among(text, "y x true 1 ✓ ✔ ☑") || begins_with(text, "yes")
+    is_among(text, "y x true 1 ✓ ✔ ☑ ✅ ja oui sí sì si sim wahr vrai") || begins_with(text, "yes")
+}
+
+pub(super) fn is_no(text: &str) -> bool {
+    is_among(text, "n no false ✗ ✘ ❌ ☐ nein non não nee nej falsch faux")
 }
 
 /// Whether a cell says so under any header.

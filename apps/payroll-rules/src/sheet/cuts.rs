@@ -8,9 +8,10 @@ use std::collections::HashMap;
 use super::{
     Field,
     amount::{Notation, without_dollars},
+    role::Role,
     rows::Reader,
     table::{Record, clipped},
-    unused::{Objection, Role, Watch},
+    unused::{Objection, Watch},
     words::{has_digit, has_letter},
 };
 

@@ -1,12 +1,16 @@
 //! Finds a file's header, and in it the column of each field.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::{
     Field, Layout, Problem,
     field::Form,
+    role::{Role, names_others},
     table::{Record, begins_as_address, clipped, quoted},
-    words::{has_digit, has_letter, is_among},
+    words::{has_any, has_digit, has_letter, is_among},
 };
 
 /// A header is looked for in so many rows, and so many rows show what a column holds.
@@ -90,6 +94,29 @@ impl<'a> Header<'a> {
         whole.into_iter().take(3).map(|column| vec![column]).chain(parts).collect()
     }
 
+    /// If no column is known to hold names, those that have other words for nearly every worker, as names would.
+    pub fn maybe_name_columns(&self, body: &[Record], roles: &[Role]) -> Vec<usize> {
+        let workers = Vec::from_iter(body.iter().take(ROWS_SEARCHED).filter(|it| it.has_address()));
+        let tells_apart = |&column: &usize| {
+            let cells = workers.iter().map(|it| before_domain(it.text(column)));
+            let names =
+                BTreeSet::from_iter(cells.filter(|it| it.len() < 100 && has_letter(it) && !has_digit(it)));
+            names.len() > 1 && 4 * names.len() > 3 * workers.len()
+        };
+        let may_be = |column: usize| {
+            let header = self.record.text(column);
+            (roles[column] == Role::Unknown || has_any(header, "email mail"))
+                && !names_others(header)
+                && !Field::Note.is_called(&self.simplified[column])
+        };
+        if self.layout.columns.contains_key(&Field::Name)
+            || self.matching(|it| roles[it] == Role::Name).iter().any(tells_apart)
+        {
+            return Vec::new();
+        }
+        self.matching(may_be).into_iter().filter(tells_apart).take(4).collect()
+    }
+
     /// Where each field is.
     pub fn columns(&self, body: &[Record], form: Form) -> Result<BTreeMap<Field, usize>, Problem> {
         let problem = |reason| Problem { line: self.record.line, reason };
@@ -119,6 +146,11 @@ impl<'a> Header<'a> {
         }
         Ok(columns)
     }
+}
+
+/// The `ann.oak` of an email address, or all of any other text.
+pub(super) fn before_domain(text: &str) -> &str {
+    text.split_once('@').map_or(text, |(name, _)| name)
 }
 
 fn preferring(all: Vec<usize>, is_better: impl Fn(&usize) -> bool) -> Vec<usize> {

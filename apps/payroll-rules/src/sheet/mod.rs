@@ -15,12 +15,17 @@ mod kinds;
 mod peers;
 mod prose;
 mod remarks;
+mod role;
 mod rows;
+mod statements;
 mod table;
 mod text;
 mod times;
 mod totals;
+mod units;
 mod unused;
+mod used;
+mod vocabulary;
 mod words;
 mod workbook;
 
@@ -33,7 +38,7 @@ use self::{
     amount::Notation,
     field::Form,
     header::Header,
-    table::{MAX_CELLS, MAX_ROWS, Record, Table},
+    table::{Aside, MAX_CELLS, MAX_ROWS, Record, Stands, Tab, Table},
 };
 pub use self::{
     export::guarded,
@@ -42,16 +47,18 @@ pub use self::{
     unused::Column,
 };
 pub(crate) use self::{
-    prose::{SUBJECTS, without_likely_names},
+    role::Dated,
     table::quoted,
     times::Time,
-    unused::Dated,
+    vocabulary::{is_subject, without_names},
     words::has_any,
 };
 use crate::{Cents, Period};
 
 /// The largest file that is read.
 pub const MAX_BYTES: usize = 32 << 20;
+/// So many sheets without workers are searched for the currency.
+const MAX_COVERS: usize = 30;
 
 /// A file that was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +75,8 @@ pub struct Sheet<T> {
     pub(crate) remarks: Vec<(u64, String)>,
     /// Whatever suggests that the file does not mean what was read of it.
     pub(crate) doubts: Vec<Problem>,
+    /// The words that nothing was made of, for a clerk to read.
+    pub(crate) unread: Vec<Problem>,
     pub(crate) timing: Timing,
 }
 
@@ -103,6 +112,8 @@ impl Timing {
 pub(crate) struct About {
     /// One for each way in which the file names its workers.
     pub names: Box<[String]>,
+    /// If no header announces names, the cells of each column that may hold them.
+    pub maybe_names: Box<[Box<str>]>,
     pub dates: Box<[(Dated, Box<str>)]>,
     pub has_checksum: bool,
 }
@@ -122,6 +133,7 @@ impl<T> Sheet<T> {
             lines: self.lines.clone(),
             remarks: self.remarks.clone(),
             doubts: self.doubts.clone(),
+            unread: self.unread.clone(),
             timing: self.timing.clone(),
         }
     }
@@ -155,7 +167,7 @@ impl<T> Sheet<T> {
 
     /// Whether it gives names, which a review holds against the firm's.
     pub fn states_names(&self) -> bool {
-        self.lines.iter().any(|line| !line.value.names.is_empty())
+        self.lines.iter().any(|line| !line.value.names.is_empty() || !line.value.maybe_names.is_empty())
     }
 }
 
@@ -261,7 +273,7 @@ impl Layout {
         form: Form,
         value: impl Fn(&rows::Cells) -> Result<T, String>,
     ) -> Result<Sheet<T>, SheetError> {
-        let Sheet { rows: cells, unused, skipped, lines, remarks, doubts, timing } =
+        let Sheet { rows: cells, unused, skipped, lines, remarks, doubts, unread, timing } =
             rows::read(table, form, self)?;
         let (mut rows, mut problems) = (Vec::new(), Vec::new());
         for Row { line, worker, value: cells } in cells {
@@ -273,19 +285,19 @@ impl Layout {
         if !problems.is_empty() {
             return Err(SheetError(problems));
         }
-        Ok(Sheet { rows, unused, skipped, lines, remarks, doubts, timing })
+        Ok(Sheet { rows, unused, skipped, lines, remarks, doubts, unread, timing })
     }
 
     fn table(&self, file: &[u8], sheets: &mut Vec<String>) -> Result<Table, String> {
-        let mut tab = None;
+        let (mut tab, mut asides) = (None, Vec::new());
         let (records, separator) = match file {
             _ if file.len() > MAX_BYTES => {
                 return Err(format!("the file is larger than {} MiB", MAX_BYTES >> 20));
             }
             [b'P', b'K', 3, 4, ..] => {
-                let (name, records) = self.chosen_sheet(file, sheets)?;
-                tab = Some(name);
-                (records, None)
+                let sheet = self.chosen_sheet(file, sheets)?;
+                (tab, asides) = (Some(sheet.name), sheet.asides);
+                (sheet.records, None)
             }
             [0xd0, 0xcf, 0x11, 0xe0, ..] => {
                 return Err(
@@ -317,16 +329,27 @@ impl Layout {
         };
         let (header, _) = header::find(&records, self)
             .ok_or("there is no header. The first line must have one column named \"address\"")?;
-        Ok(Table { records, header, separator, tab })
+        Ok(Table { records, header, separator, tab, asides })
     }
 
-    fn chosen_sheet(&self, file: &[u8], names: &mut Vec<String>) -> Result<(String, Vec<Record>), String> {
-        let mut sheets = workbook::sheets(file).map_err(|error| error.to_string())?;
-        sheets.retain(|(_, records)| records.iter().any(Record::has_address));
-        names.extend(sheets.iter().map(|(name, _)| name.clone()));
-        sheets.retain(|(name, _)| self.sheet.as_ref().is_none_or(|chosen| chosen.eq_ignore_ascii_case(name)));
+    fn chosen_sheet(&self, file: &[u8], names: &mut Vec<String>) -> Result<Tab, String> {
+        let sheets = workbook::sheets(file).map_err(|error| error.to_string())?;
+        let (mut sheets, covers): (Vec<_>, Vec<_>) =
+            sheets.into_iter().partition(|it| it.records.iter().any(Record::has_address));
+        names.extend(sheets.iter().map(|it| it.name.clone()));
+        sheets.retain(|it| self.sheet.as_ref().is_none_or(|chosen| chosen.eq_ignore_ascii_case(&it.name)));
+        let aside = |record| Aside { line: 1, text: remarks::sentence(record), stands: Stands::OnOtherSheet };
         match <[_; 1]>::try_from(sheets) {
-            Ok([sheet]) => Ok(sheet),
+            Ok([mut sheet]) => {
+                sheet.asides.extend(
+                    covers
+                        .iter()
+                        .take(MAX_COVERS)
+                        .flat_map(|it| it.records.iter().take(header::ROWS_SEARCHED))
+                        .map(aside),
+                );
+                Ok(sheet)
+            }
             Err(_) if names.is_empty() => Err("no sheet of the workbook has a worker's address".into()),
             Err(_) => {
                 let names: Vec<_> = names.iter().take(30).map(|name| quoted(name)).collect();

@@ -1,20 +1,26 @@
 //! A cell is judged by the others in its column, so a word need not be known to be noticed.
 //!
 //! A column in which one line says `USD`, `Monthly` or `yes` answers that question for every line. Whatever else it
-//! holds is then another answer.
+//! holds is then another answer. A column that only some lines fill in singles those out.
 
 use super::{
     Problem,
     table::{clipped, quoted},
 };
 
+/// So many different texts of a column are shown.
+const LABELS_SHOWN: usize = 8;
+const REMARKS_SHOWN: usize = 200;
+
 /// What one cell is, beside its peers.
 #[derive(Clone, Copy)]
 pub(super) enum Answer {
     /// It confirms how its line is read.
     Agrees,
-    /// Three capitals that are a currency, or somebody's initials.
-    Code,
+    /// A currency, or somebody's initials. One that is not sure may be any word, such as `Real`.
+    Unit {
+        is_sure: bool,
+    },
     Unknown,
 }
 
@@ -22,24 +28,30 @@ pub(super) enum Answer {
 #[derive(Default)]
 pub(super) struct Peers {
     agreeing: Option<String>,
-    code: Option<(u64, String)>,
+    unit: Option<(u64, String)>,
+    has_sure_unit: bool,
     unknown: Option<(u64, String)>,
     has_initials: bool,
     names_people: bool,
-    first: Option<(u64, String)>,
-    /// How many lines have the first one's text.
-    alike: usize,
+    samples: Vec<(u64, String)>,
+    most_samples: usize,
+    has_more: bool,
+    filled: usize,
 }
 
 impl Peers {
-    pub fn new(names_people: bool) -> Self {
-        Self { has_initials: names_people, names_people, ..Self::default() }
+    pub fn new(names_people: bool, has_remarks: bool) -> Self {
+        let most_samples = if has_remarks { REMARKS_SHOWN } else { LABELS_SHOWN };
+        Self { has_initials: names_people, names_people, most_samples, ..Self::default() }
     }
 
     pub fn see(&mut self, line: u64, text: &str, answer: Answer) {
         match answer {
             Answer::Agrees => _ = self.agreeing.get_or_insert_with(|| quoted(text)),
-            Answer::Code => _ = self.code.get_or_insert_with(|| (line, quoted(text))),
+            Answer::Unit { is_sure } => {
+                self.has_sure_unit |= is_sure;
+                self.unit.get_or_insert_with(|| (line, quoted(text)));
+            }
             Answer::Unknown if !text.contains(char::is_alphabetic) => {}
             Answer::Unknown => {
                 self.has_initials |= text.len() <= 4 && text.bytes().all(|it| it.is_ascii_uppercase());
@@ -49,19 +61,41 @@ impl Peers {
     }
 
     pub fn compare(&mut self, line: u64, text: &str) {
-        let (_, first) = self.first.get_or_insert_with(|| (line, clipped(text, 60).into()));
-        self.alike += usize::from(first == text);
+        self.filled += 1;
+        if self.has_more || self.samples.iter().any(|(_, it)| it == clipped(text, 80)) {
+            return;
+        }
+        self.has_more = self.samples.len() == self.most_samples;
+        self.samples.extend((!self.has_more).then(|| (line, clipped(text, 80).into())));
+    }
+
+    /// A cell that another is merged over says the same as that.
+    pub fn count_covered(&mut self) {
+        self.filled += 1;
+    }
+
+    pub fn is_sparse(&self, lines: usize) -> bool {
+        self.filled < lines
     }
 
     /// What all of several lines say is said of the file, like a title.
     pub fn title(&self, lines: usize) -> Option<(u64, String)> {
-        self.first.clone().filter(|_| lines > 1 && self.alike == lines)
+        self.samples.first().filter(|_| lines > 1 && self.samples.len() == 1 && self.filled == lines).cloned()
+    }
+
+    /// What the column says, for a clerk to read.
+    pub fn digest(&self, header: &str) -> Option<Problem> {
+        let texts = Vec::from_iter(self.samples.iter().map(|(_, text)| quoted(text))).join(", ");
+        let reason =
+            format!("{} has {texts}{}", quoted(header), if self.has_more { " and more" } else { "" });
+        Some(Problem { line: self.samples.first()?.0, reason })
     }
 
     pub fn doubt(&self, header: &str) -> Option<Problem> {
         let header = quoted(header);
-        if let (Some((line, code)), false) = (&self.code, self.has_initials && self.agreeing.is_none()) {
-            let reason = format!("{code} under {header} changes nothing: the amounts count as dollars");
+        let is_among_words = self.has_initials || (self.unknown.is_some() && !self.has_sure_unit);
+        if let (Some((line, unit)), false) = (&self.unit, is_among_words && self.agreeing.is_none()) {
+            let reason = format!("{unit} under {header} changes nothing: the amounts count as dollars");
             return Some(Problem { line: *line, reason });
         }
         let ((line, odd), usual) =

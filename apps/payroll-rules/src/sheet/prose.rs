@@ -1,14 +1,13 @@
-//! What is found in a sentence by its shape, in any language. The lists here can only spare a clerk a question.
+//! Finds an amount in a sentence by its shape, in any language. The lists here can only spare a clerk a question.
 
 use super::{
     amount::Notation,
     table::clipped,
-    words::{has_any, has_other_currency, is_among, is_year, says_dollars, words},
+    units::{has_other_currency, says_dollars},
+    words::{is_among, is_year, words},
 };
 use crate::{Cents, dates::is_month};
 
-/// Stands between the cells of a row, since no name goes on in the next.
-pub(super) const CELL_BREAK: &str = "|";
 /// Below this, a number is a level, a count or a rank far more often than it is money.
 const LEAST_AMOUNT: Cents = Cents(2_000);
 /// A number after one of these is a name.
@@ -19,13 +18,6 @@ const NUMBERED: &str = "no nr number id code ref ticket invoice order project ro
 /// A number before one of these counts something else than dollars.
 const COUNTED: &str = "days weeks months year years yr yrs percent employees workers people staff records rows lines k street st road rd \
     avenue ave lane ln drive dr boulevard blvd way";
-const LEGAL_FORMS: &str = "llc llp inc ltd limited corp corporation co company plc gmbh ag sa sarl bv pty";
-/// What a title is about, as opposed to whose it is.
-pub(crate) const SUBJECTS: &str = "salary salaries wage wages pay payroll payment payments bonus bonuses commission \
-    commissions compensation remuneration earnings rate rates amount amounts figures list report hires terms gehälter gehalt \
-    lohn löhne salaires paie nómina salarios stipendi";
-/// A phrase with one of these is a statement, even if each word has a capital.
-const STATEMENT: &str = "in per all to for every paid month period employee employees worker workers staff";
 /// After one of these, a small number is money too.
 const SUMS: &str = "plus add extra less minus deduct";
 
@@ -80,46 +72,6 @@ fn amount(word: &str) -> Option<Cents> {
 /// Whether a header announces such as `Downtown 104`.
 pub(super) fn is_numbered(header: &str) -> bool {
     words(header).next_back().is_some_and(|it| is_among(it, NUMBERED))
-}
-
-/// A text without the names of firms and people in it, such as `The Daily Planet` or `by SAR`.
-pub(super) fn without_names(text: &str) -> String {
-    without(text, false)
-}
-
-/// The same, and without whatever only looks like a name, such as `October Films`. `Annual Gross` looks so too, so this
-/// is no way to find a unit.
-pub(crate) fn without_likely_names(text: &str) -> String {
-    without(text, !has_any(text, SUBJECTS) && !has_any(text, STATEMENT))
-}
-
-fn without(text: &str, drops_likely: bool) -> String {
-    let mut parts = Vec::from_iter(text.split_whitespace());
-    // The comma of `Acme, Inc.` has made two cells of it.
-    if let Some(place) = parts.windows(2).position(|it| it[0] == CELL_BREAK && has_any(it[1], LEGAL_FORMS)) {
-        parts.remove(place);
-    }
-    let is_of_name = |part: &&str| is_capitalized(part) && !has_any(part, SUBJECTS) && !part.ends_with(':');
-    let (mut kept, mut before) = (Vec::new(), "");
-    let mut runs = parts
-        .chunk_by(|one, next| is_of_name(one) && is_of_name(next) && !has_any(one, LEGAL_FORMS))
-        .peekable();
-    while let Some(run) = runs.next() {
-        let leads_to_subject = runs.peek().is_some_and(|next| has_any(next[0], SUBJECTS));
-        let is_firm = has_any(run[run.len() - 1], LEGAL_FORMS)
-            || (run[0].eq_ignore_ascii_case("the") && run.len() > 2 && !leads_to_subject);
-        // As in `Salaries EUR Acme GmbH`.
-        let goes_on = has_any(before, SUBJECTS)
-            || run.iter().any(|it| has_any(it, STATEMENT) || (it.len() == 3 && has_other_currency(it)));
-        let is_surely_name =
-            (is_firm && !goes_on) || (has_any(before, "by initials signed") && run.len() == 1);
-        let is_one_word = run.iter().filter(|it| it.contains(char::is_alphabetic)).count() == 1;
-        // A code such as `EUR` counts beside a name too.
-        let counts = |it: &&&str| !drops_likely || is_one_word || !it.contains(char::is_lowercase);
-        kept.extend(run.iter().filter(|it| !is_surely_name && counts(it)).copied());
-        before = if run == [CELL_BREAK] { before } else { run[run.len() - 1] };
-    }
-    kept.join(" ")
 }
 
 fn is_capitalized(word: &str) -> bool {

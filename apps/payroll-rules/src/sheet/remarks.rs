@@ -1,16 +1,21 @@
-//! The rows above the header and below the last worker. Each is harmless, or it is named.
+//! The rows above the header and below the last worker, and the words outside the cells. Each is harmless, or it is named.
 
 use super::{
     Field, Time,
     answers::says_to_wait,
-    prose::{CELL_BREAK, has_stray_number, without_names},
+    header::ROWS_SEARCHED,
+    prose::has_stray_number,
+    role::Role,
     rows::Reader,
-    table::{Record, clipped, quoted},
+    statements::{is_foreign_title, is_harmless_remark, is_title_against},
+    table::{Aside, Flaw, Record, Stands, clipped, quoted},
     totals::{Sums, says_total},
-    unused::{Objection, Role},
+    units::{CURRENCY, has_other_currency, title_says_other_unit},
+    unused::{COUNTS_ANYWAY, Objection},
+    vocabulary::without_names,
     words::{
-        has_any, has_digit, has_letter, has_only, has_other_currency, is_among, is_date, is_written_as_money,
-        is_year, says_other_time, says_running_sum, title_says_other_unit, words,
+        has_any, has_digit, has_letter, has_only, is_among, is_date, is_written_as_money, is_year,
+        says_other_time, says_running_sum, words,
     },
 };
 
@@ -95,16 +100,19 @@ impl Reader<'_> {
             let reason = "has an amount, but is no worker's line, so it counts for nothing";
             return Some(Objection::Doubt(format!("{} {reason}", quoted(&text))));
         }
-        self.judge_words(&joined(record, &format!(" {CELL_BREAK} ")), quoted(&text))
+        let unread =
+            || Objection::Doubt(format!("{} is not understood, so it changes nothing", quoted(&text)));
+        self.judge_words(&joined(record, " | "), quoted(&text))
+            .or_else(|| is_foreign_title(&text).then(unread))
     }
 
     /// What the words of a title say against the amounts. `place` names it in a message.
     pub fn judge_words(&self, title: &str, place: String) -> Option<Objection> {
         let text = self.form.has_amounts().then(|| without_names(title))?;
         let doubt = |what| Some(Objection::Doubt(format!("{place} changes nothing: {what}")));
-        if title_says_other_unit(&text) {
+        if title_says_other_unit(title) {
             doubt("the amounts count as dollars")
-        } else if says_to_wait(&text) {
+        } else if says_to_wait(title) || is_title_against(title) {
             doubt("every line counts")
         } else if says_running_sum(&text) {
             doubt("each amount counts in full for one period")
@@ -112,6 +120,35 @@ impl Reader<'_> {
             let time = Time::in_title(&text).filter(|_| self.columns.contains_key(&Field::Salary))?;
             Some(Objection::Claim(place, time))
         }
+    }
+
+    /// A comment on a worker's line is a remark, and anything else counts like a title. Another sheet may be about anything,
+    /// so there only the currency of the amounts counts.
+    pub fn judge_aside(&self, aside: &Aside, is_on_worker: bool) -> Option<Objection> {
+        let (text, place) = (&*aside.text, aside.place());
+        let states_unit =
+            || (has_any(text, CURRENCY) || has_any(text, "amounts figures")) && title_says_other_unit(text);
+        let has_amount = || has_money(text) || has_stray_number(text, "", |_| false);
+        match aside.stands {
+            _ if !self.form.has_amounts() => None,
+            Stands::OnOtherSheet => states_unit().then(|| self.judge_words(text, place))?,
+            Stands::InComment if is_on_worker && (!is_harmless_remark(text) || has_amount()) => {
+                Some(Objection::Doubt(format!("{place} {COUNTS_ANYWAY}")))
+            }
+            Stands::InComment | Stands::InBox | Stands::InMargin => self.judge_words(text, place),
+        }
+    }
+
+    /// A header counts as a title if it was chosen for an amount, or if nothing stands under it.
+    pub fn judge_header(&self, column: usize, body: &[Record]) -> Option<Objection> {
+        let text = self.header.text(column);
+        let is_chosen =
+            self.amount_columns().any(|(field, it)| it == column && self.layout.columns.contains_key(&field));
+        let is_title = || {
+            has_any(text, "amounts figures salaries bonuses")
+                && body.iter().take(ROWS_SEARCHED).all(|it| it.text(column).is_empty())
+        };
+        (is_chosen || is_title()).then(|| self.judge_words(text, format!("the header {}", quoted(text))))?
     }
 
     /// A row right above the header may be its upper half, such as `Annual` above `Salary`.
@@ -127,7 +164,9 @@ impl Reader<'_> {
         let judge = |(field, column): (Field, usize)| {
             // A heading over several columns stands in the first of them.
             let heading = record.filled().take_while(|&(it, _)| it <= column).last();
-            let heading = heading.filter(|&(it, text)| !(it == place && is_at_margin) && says_not_due(text));
+            let is_merged = record.cell(column).is_some_and(|it| it.flaw == Some(Flaw::Covered));
+            let heading = heading
+                .filter(|&(it, text)| !(it == place && is_at_margin) && (is_merged || says_not_due(text)));
             let upper = heading.map_or(record.text(column), |(_, text)| text);
             let lower = self.header.text(column);
             let is_days = is_date(upper) || crate::dates::names_days(upper);

@@ -1,6 +1,6 @@
 //! Accounts for each row of a table: it is a worker's, or a true total, or a harmless remark, or it is named.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use alloy_primitives::Address;
 
@@ -9,12 +9,14 @@ use super::{
     amount::Notation,
     cuts::Seam,
     export::unguarded,
-    field::{Form, NAMES},
-    header::Header,
+    field::Form,
+    header::{Header, before_domain},
     remarks::sentence,
-    table::{Flaw, Record, Table, clipped, is_control, quoted},
+    role::Role,
+    table::{Flaw, Record, Stands, Table, clipped, quoted},
     totals::{Sum, Sums, Total},
-    unused::{Line, Objection, Role, Watch},
+    unused::{Line, MAX_DATE_COLUMNS, Objection, Watch},
+    used::is_mixed_case,
     words::has_letter,
 };
 use crate::{AMOUNT_LIMBS, Cents};
@@ -62,7 +64,8 @@ pub(super) struct Reader<'a> {
     pub columns: BTreeMap<Field, usize>,
     /// Of each column, also of those that are used.
     pub roles: Vec<Role>,
-    names: Vec<Vec<usize>>,
+    pub names: Vec<Vec<usize>>,
+    maybe_names: Vec<usize>,
     pub notation: Notation,
     /// In text, an unquoted `1,500.00` shows only by its extra cell. A workbook's rows end at their last value.
     pub is_text: bool,
@@ -142,6 +145,11 @@ pub(super) fn read<'a>(
         let objection = is_stacked.then(|| reader.judge_upper_header(record)).flatten();
         tally.object(record.line, objection.or_else(|| reader.judge_remark(record, &tally.sums)));
     }
+    (0..header.width()).for_each(|it| tally.object(header.line, reader.judge_header(it, body)));
+    for aside in &table.asides {
+        let is_on_worker = tally.lines.binary_search_by_key(&aside.line, |it| it.line).is_ok();
+        tally.object(aside.line, reader.judge_aside(aside, is_on_worker));
+    }
     let tab = table.tab.as_deref().map(|it| clipped(it, 100));
     tally.object(1, tab.and_then(|it| reader.judge_words(it, format!("the sheet's name {}", quoted(it)))));
     let Tally { rows, lines, watches, mut problems, mut doubts, claims, .. } = tally;
@@ -154,14 +162,35 @@ pub(super) fn read<'a>(
     }
     doubts.extend(watches.iter().flatten().filter_map(|it| it.unanswered(lines.iter().map(|row| row.line))));
     doubts.extend(watches.iter().flatten().filter_map(|it| it.peers.doubt(&it.column.name)));
-    let refrains = watches.iter().flatten().filter_map(|it| it.peers.title(lines.len())).collect();
+    let apart = Vec::from_iter(watches.iter().flatten().filter_map(|it| it.set_apart(lines.len())));
+    let doubted = BTreeSet::from_iter(doubts.iter().map(|it| it.line));
+    doubts.extend(apart.into_iter().filter(|it| !doubted.contains(&it.line)));
+    let refrains = watches.iter().flatten().filter_map(|it| it.refrain(lines.len())).collect();
+    let mut unread = Vec::from_iter(watches.iter().flatten().filter_map(Watch::unread));
     let watches = watches.into_iter().flatten().filter(|it| it.has_header || !it.column.numbers.is_empty());
     let remarks: Vec<_> = above.iter().chain(below).map(|it| (it.line, sentence(it))).collect();
     skipped.extend(remarks.iter().map(|(line, _)| line));
     skipped.sort_unstable();
+    unread.extend(
+        remarks
+            .iter()
+            .map(|(line, text)| Problem { line: *line, reason: format!("{:?}", clipped(text, 200)) }),
+    );
+    let asides = table.asides.iter().filter(|it| it.stands != Stands::OnOtherSheet);
+    unread.extend(asides.map(|it| Problem { line: it.line, reason: it.place() }));
+    unread.sort_by_key(|it| it.line);
     doubts.sort_by_key(|it| it.line);
     let timing = Timing { tab: tab.map(String::from), refrains, claims, period: None };
-    Ok(Sheet { rows, unused: watches.map(|it| it.column).collect(), skipped, lines, remarks, doubts, timing })
+    Ok(Sheet {
+        rows,
+        unused: watches.map(|it| it.column).collect(),
+        skipped,
+        lines,
+        remarks,
+        doubts,
+        unread,
+        timing,
+    })
 }
 
 impl<'a> Reader<'a> {
@@ -175,7 +204,18 @@ impl<'a> Reader<'a> {
         let width = body.iter().chain([header]).map(Record::width).max().unwrap_or(0);
         let mut roles: Vec<_> = (0..width).map(|column| Role::of(header.text(column))).collect();
         names.iter().flatten().for_each(|&column| roles[column] = Role::Name);
-        Ok(Self { header, form, layout, columns, roles, names, notation, is_text: table.separator.is_some() })
+        let maybe_names = named.maybe_name_columns(body, &roles);
+        Ok(Self {
+            header,
+            form,
+            layout,
+            columns,
+            roles,
+            names,
+            maybe_names,
+            notation,
+            is_text: table.separator.is_some(),
+        })
     }
 
     /// Gives the lines that are no worker's.
@@ -198,6 +238,10 @@ impl<'a> Reader<'a> {
             let taken = match self.total(record, last_worker, &tally.sums, tally.problems.is_empty()) {
                 Ok(Some(total)) => {
                     skipped.push(line);
+                    if tally.sums.section.workers > 0 {
+                        let label = record.filled().map(|it| it.1).find(|it| has_letter(it));
+                        tally.object(line, label.and_then(|it| self.judge_words(it, quoted(it))));
+                    }
                     tally.sums.section = Sum::default();
                     bare_total = (total == Total::Bare).then_some(record);
                     tally.unless_wrong(
@@ -268,10 +312,15 @@ impl<'a> Reader<'a> {
             notation: self.notation,
             wants_doubts: tally.doubts.len() < MAX_PROBLEMS,
         };
-        for (column, cell) in record.cells.iter().flatten().enumerate().filter(|(_, it)| !it.text.is_empty())
-        {
+        for (column, cell) in record.cells.iter().flatten().enumerate() {
             let Some(watch) = &mut tally.watches[column] else { continue };
-            if let Role::Date(dated) = watch.role {
+            if cell.flaw == Some(Flaw::Covered) {
+                watch.peers.count_covered();
+            }
+            if cell.text.is_empty() {
+                continue;
+            }
+            if let Some(dated) = watch.dated(&cell.text).filter(|_| dates.len() < MAX_DATE_COLUMNS) {
                 dates.push((dated, clipped(&cell.text, 80).into()));
             }
             let is_prose = matches!(watch.role, Role::Unknown | Role::Quantity) && has_letter(&cell.text);
@@ -286,14 +335,7 @@ impl<'a> Reader<'a> {
             };
             tally.unless_wrong(line, objection)?;
         }
-        if let Some((field, _)) =
-            self.columns.iter().find(|&(_, &at)| record.cell(at).is_some_and(|it| it.may_look_otherwise))
-        {
-            let reason = format!(
-                "a conditional format may strike the {field} through or show it otherwise, but it counts"
-            );
-            tally.object(line, Some(Objection::Doubt(reason)));
-        }
+        tally.object(line, self.doubt_fields(record).map(Objection::Doubt));
         let name = |parts: &Vec<usize>| {
             let parts = parts.iter().map(|&column| record.cell(column).filter(|it| it.has_value()));
             unguarded(Vec::from_iter(parts.flatten().map(|it| clipped(&it.text, 200))).join(" ").trim())
@@ -301,91 +343,13 @@ impl<'a> Reader<'a> {
         let address = record.text(self.columns[&Field::Address]);
         Ok(About {
             names: self.names.iter().map(name).filter(|it| !it.is_empty()).collect(),
+            maybe_names: self
+                .maybe_names
+                .iter()
+                .map(|&it| clipped(before_domain(record.text(it)), 60).into())
+                .collect(),
             dates: dates.into(),
             has_checksum: is_mixed_case(address) || Address::parse_checksummed(address, None).is_ok(),
         })
     }
-
-    fn worker(&self, record: &Record) -> Result<Address, String> {
-        let (cells, width) = (record.cells.as_ref().map_err(|&reason| reason)?.len(), self.header.width());
-        if record.is_hidden {
-            return Err(
-                "the row is hidden or filtered out. Show all rows, and delete those that are not meant"
-                    .into(),
-            );
-        }
-        if self.is_text && cells != width {
-            return Err(format!("it has {cells} cells, and the header has {width}"));
-        }
-        if self
-            .names
-            .iter()
-            .flatten()
-            .any(|&it| record.cell(it).is_some_and(|it| it.flaw == Some(Flaw::Struck)))
-        {
-            return Err(format!("the name {}", Flaw::Struck.reason()));
-        }
-        for (&field, &column) in &self.columns {
-            // Clerks hide the long addresses, and columns of zeros.
-            let is_needless = field == Field::Address
-                || NAMES.contains(&field)
-                || (!self.form.is_amount(Field::Salary)
-                    && !record.text(column).contains(|it: char| it.is_alphanumeric() && it != '0'));
-            match record.cell(column).and_then(|cell| cell.flaw) {
-                Some(Flaw::InHiddenColumn) if is_needless => {}
-                Some(flaw) => return Err(format!("the {field} {}", flaw.reason())),
-                None => {}
-            }
-        }
-        let text = record.text(self.columns[&Field::Address]);
-        if text.is_empty() {
-            return Err("the address is missing".into());
-        }
-        let address = text.parse::<Address>().ok().filter(|_| text.starts_with("0x"));
-        let address = address.ok_or_else(|| format!("{} is not an address", quoted(text)))?;
-        if is_mixed_case(text) && address.to_checksum(None) != text {
-            return Err(format!("{text} fails its checksum, so it was probably mistyped"));
-        }
-        Ok(address)
-    }
-
-    pub fn amount_columns(&self) -> impl Iterator<Item = (Field, usize)> {
-        self.columns
-            .iter()
-            .map(|(&field, &column)| (field, column))
-            .filter(|(field, _)| self.form.is_amount(*field))
-    }
-
-    fn texts(&self, record: &'a Record) -> Result<Vec<(Field, &'a str)>, String> {
-        let text = |&field: &Field| {
-            let cell = record.cell(*self.columns.get(&field)?).filter(|it| !it.text.is_empty())?;
-            let why = match &*cell.text {
-                text if text.contains(char::REPLACEMENT_CHARACTER) => {
-                    "has lost letters. Save the file as .xlsx or as CSV in UTF-8, or say which encoding it has"
-                }
-                text if text.contains(is_control) => "holds a control character",
-                _ if field == Field::Bonus && !self.notation.shows_what_it_holds(cell) => {
-                    "is not the number that its cell holds. Give the cell a plain format"
-                }
-                text => return Some(Ok((field, text))),
-            };
-            Some(Err(format!("the {field} {} {why}", quoted(&cell.text))))
-        };
-        self.form.texts.iter().filter_map(text).collect()
-    }
-
-    fn amounts(&self, record: &Record) -> Result<Amounts, String> {
-        let read = |(field, cell)| {
-            let cents = self.notation.read_cell(cell).map_err(|why| format!("the {field} {why}"))?;
-            Ok((field, cents.within(AMOUNT_LIMBS).map_err(|error| format!("the {field} {error}"))?))
-        };
-        let cells = self.amount_columns().filter_map(|(field, column)| Some((field, record.cell(column)?)));
-        cells.filter(|(_, cell)| !cell.text.is_empty()).map(read).collect()
-    }
-}
-
-/// Only then do the letters of an address carry a checksum (EIP-55).
-fn is_mixed_case(address: &str) -> bool {
-    let digits = &address.as_bytes()[2..];
-    digits.iter().any(u8::is_ascii_lowercase) && digits.iter().any(u8::is_ascii_uppercase)
 }

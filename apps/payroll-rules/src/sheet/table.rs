@@ -17,6 +17,42 @@ pub(super) struct Table {
     pub separator: Option<char>,
     /// The name of a workbook's sheet.
     pub tab: Option<String>,
+    pub asides: Vec<Aside>,
+}
+
+/// One sheet of a workbook.
+pub(super) struct Tab {
+    pub name: String,
+    pub records: Vec<Record>,
+    pub asides: Vec<Aside>,
+}
+
+/// Words of a workbook that are in no cell of the table.
+pub(super) struct Aside {
+    pub line: u64,
+    pub text: String,
+    pub stands: Stands,
+}
+
+impl Aside {
+    /// Names it in a message.
+    pub fn place(&self) -> String {
+        match self.stands {
+            Stands::InComment => format!("the comment {}", quoted(&self.text)),
+            Stands::InBox => format!("the text box {}", quoted(&self.text)),
+            Stands::InMargin => format!("{} in the margin of its pages", quoted(&self.text)),
+            Stands::OnOtherSheet => format!("{} on another sheet", quoted(&self.text)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stands {
+    InComment,
+    InBox,
+    InMargin,
+    /// Of a sheet that lists no worker, such as a cover.
+    OnOtherSheet,
 }
 
 impl Table {
@@ -44,6 +80,8 @@ pub(super) struct Cell {
     pub flaw: Option<Flaw>,
     /// A conditional format may strike it through, or show another number.
     pub may_look_otherwise: bool,
+    /// Its format has the `$` of another country.
+    pub has_other_dollar: bool,
     /// Whether the text touches a comma before it, and so may be the end of a number that was cut there.
     pub follows_comma: bool,
     pub precedes_comma: bool,

@@ -1,8 +1,8 @@
 //! The time that a text says a salary is for.
 
 use super::{
-    prose::without_names,
     table::clipped,
+    vocabulary::without_names,
     words::{has_any, is_among, words},
 };
 
@@ -27,11 +27,16 @@ const TIMES: [(Time, &str, &str); 7] = [
     ),
     (Time(91), "quarter qtr quartal trimestre", "quarterly vierteljährlich trimestriel trimestral"),
     (
-        Time(365),
+        Time::YEAR,
         "year yr y a annum jahr an année año ano anno jaar",
-        "annual annually annualized annualised yearly jährlich annuel annuelle anual annuo annuale jaarlijks \
-        jahresgehalt jahresgehälter",
+        "annual annually annualized annualised yearly jährlich annuel annuelle anual annuo annuale jaarlijks annuels anuales anuais annui",
     ),
+];
+/// Some languages join these to what follows, as in `Jahreslohn`.
+const PREFIXES: [(Time, &[&str]); 3] = [
+    (Time(0), &["stunden", "uurl", "時給"]),
+    (Time(7), &["wochenl", "wochengeh", "weekloon"]),
+    (Time::YEAR, &["jahres", "jaarsal", "jaarl", "årsl", "年薪", "年収", "年俸", "연봉"]),
 ];
 /// `p` is that of `p.a.` and `p/h`.
 const PER: &str = "per p every each pro par por al";
@@ -40,12 +45,15 @@ const PAY: &str = "salary salaries wage wages pay paid rate amount figure gross"
 
 impl Time {
     pub const MONTH: Self = Self(30);
+    pub const YEAR: Self = Self(365);
 
     /// Such as `Weekly wages`, `p.a.` or `every two weeks`.
     pub fn in_title(text: &str) -> Option<Self> {
         let (mut before, mut earlier, is_alone) = ("", "", words(text).nth(1).is_none());
-        for word in words(text) {
+        for (word, next) in words(text).zip(words(text).skip(1).chain([""])) {
             let follows_per = is_among(before, PER)
+                || (is_among(before, PAY) && text.contains(&format!("/{word}")))
+                || (word.len() > 2 && is_among(next, "rate rates"))
                 || (is_among(before, "two 2 other") && is_among(earlier, PER))
                 || (is_among(before, "a an") && (earlier.is_empty() || is_among(earlier, "once twice")));
             let is_noun = follows_per || (is_alone && (word.len() > 2 || text.starts_with('/')));
@@ -60,6 +68,19 @@ impl Time {
                     _ if is_among(before, "semi half twice") || is_among(earlier, "twice") => days / 2,
                     _ => days,
                 }));
+            }
+            if (is_among(word, "year") && is_among(before, "full whole the"))
+                || (is_among(word, "months") && before == "12")
+            {
+                return Some(Self::YEAR);
+            }
+            if word.len() > 5 {
+                let word = word.to_lowercase();
+                if let Some(&(time, _)) =
+                    PREFIXES.iter().find(|(_, all)| all.iter().any(|it| word.starts_with(it)))
+                {
+                    return Some(time);
+                }
             }
             (earlier, before) = (before, word);
         }

@@ -2,9 +2,9 @@
 
 use super::{
     Field,
+    role::Role,
     rows::{Amounts, Reader, add},
     table::{Record, quoted},
-    unused::Role,
     words::{has_any, has_letter, is_among, is_written_as_money, words},
 };
 

@@ -1,36 +1,28 @@
 //! The columns of a file that nothing is paid from. Each of their cells is harmless, or the review is told of it.
 
 use super::{
-    Field, Problem, Time,
+    Problem, Time,
     amount::Notation,
-    answers::{Question, is_yes, says_to_wait},
+    answers::{Question, is_no, is_yes, says_to_wait},
     header::simplified,
     peers::{Answer, Peers},
     prose::{has_stray_number, is_numbered},
+    role::{Dated, OTHER_TIMES, Role, Speech, names_others},
     rows::Amounts,
+    statements::{is_harmless_remark, is_harmless_status, is_label_against},
     table::{Cell, Flaw, Record, begins_as_address, clipped, quoted},
+    units::{is_sure_code, is_unit, names_dollars, says_dollars, says_other_unit},
+    vocabulary::sense,
     words::{
-        has_any, has_digit, has_only, is_among, is_date, is_number, is_wordlike_code, is_written_as_money,
-        is_year, names_dollars, says_dollars, says_other_unit, words,
+        has_any, has_digit, has_letter, has_only, is_among, is_date, is_number, is_written_as_money, is_year,
+        words,
     },
 };
 
-/// A header that ends in one of these words announces numbers that are no money.
-const IDENTIFIERS: &str = "id no nr num number code ref reference";
-/// These do so unless the header also has a quantity, as `Commission Call Center` does.
-const LABELS: &str = "zip postcode ssn tin ein iban dept department center centre grade badge initials";
-/// Under these, a phone number or `1 Mill Lane` is in its place, but a lone 50 may be an allowance or a tax.
-const PLACES: &str =
-    "phone mobile tel telephone fax address street city email team division location office title position";
-/// These do so only as the whole header, since `Hours this month` is none.
-const WHOLE_LABELS: &str = "employee worker run batch page";
-const QUANTITIES: [&str; 9] =
-    ["salary", "limit", "bonus", "hours", "commission", "overtime", "amount", "total", "allowance"];
-/// Dates under these are not those of the pay.
-const OTHER_TIMES: &str = "birth hire hired joined joining probation notice review anniversary vesting leave";
+pub(super) const COUNTS_ANYWAY: &str = "changes nothing: the line counts in full";
 /// Longer cells are remarks.
 const MAX_ANSWER_BYTES: usize = 24;
-const MAX_DATE_COLUMNS: usize = 8;
+pub(super) const MAX_DATE_COLUMNS: usize = 8;
 
 /// A column that is not used.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,97 +39,6 @@ impl Column {
     pub(crate) fn on(&self, line: u64) -> Option<&str> {
         let index = self.numbers.binary_search_by_key(&line, |(line, _)| *line).ok()?;
         Some(&self.numbers[index].1)
-    }
-}
-
-/// What a date in a worker's line is the date of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Dated {
-    /// The days that are paid for, or one end of them.
-    Period,
-    /// Of the period, or of the employment.
-    Start,
-    End,
-    Payday,
-    /// A column `Date`, which is the payday if all lines have the same.
-    Unnamed,
-    /// A month, which may be given by its number.
-    Month,
-    Year,
-}
-
-/// What a header announces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Role {
-    Salary,
-    Quantity,
-    /// Such as `Employee ID` or `File #`.
-    Label,
-    /// Such as `Phone` or `Home address`.
-    Place,
-    Name,
-    Date(Dated),
-    Currency,
-    /// A yes or a no, such as `Approved`.
-    Approval,
-    /// Addresses that are not meant to be paid, such as `Old wallet`.
-    OtherParty,
-    Unknown,
-}
-
-impl Role {
-    pub fn of(header: &str) -> Self {
-        let (header, lower) = (clipped(header, 100), simplified(header));
-        let last = words(header).next_back().unwrap_or_default();
-        let is_quantity = QUANTITIES.iter().any(|it| lower.contains(it)) || has_any(header, "rate");
-        let has_days = ["period", "month", "week"].iter().any(|it| lower.contains(it));
-        match &*lower {
-            _ if Field::Salary.is_called(&lower) => Self::Salary,
-            "ccy" | "cur" | "curr" | "währung" | "devise" | "moneda" => Self::Currency,
-            _ if is_among(
-                &lower,
-                "currency currencycode paycurrency paymentcurrency payoutcurrency salarycurrency bonuscurrency",
-            ) =>
-            {
-                Self::Currency
-            }
-            _ if is_among(last, IDENTIFIERS) || ["#", "Id", "eID"].iter().any(|it| header.ends_with(it)) => {
-                Self::Label
-            }
-            "paydate" | "paymentdate" | "payrolldate" | "checkdate" | "chequedate" | "payday" | "paidon"
-            | "datepaid" => Self::Date(Dated::Payday),
-            "date" => Self::Date(Dated::Unnamed),
-            "month" | "paymonth" | "payrollmonth" => Self::Date(Dated::Month),
-            "year" | "taxyear" | "payyear" => Self::Date(Dated::Year),
-            "start" | "startdate" | "begindate" | "from" | "fromdate" | "datefrom" => {
-                Self::Date(Dated::Start)
-            }
-            "end" | "enddate" | "to" | "todate" | "dateto" | "through" | "until" => Self::Date(Dated::End),
-            _ if has_days
-                && !has_any(header, OTHER_TIMES)
-                && (!is_quantity || is_among(last, "period month week")) =>
-            {
-                Self::Date(Dated::Period)
-            }
-            _ if is_quantity => Self::Quantity,
-            _ if has_any(
-                header,
-                "token contract manager approver old previous recovery backup sender employer firm",
-            ) && has_any(header, "address wallet") =>
-            {
-                Self::OtherParty
-            }
-            _ if is_among(last, LABELS) || is_among(&lower, WHOLE_LABELS) => Self::Label,
-            _ if is_among(last, PLACES) || lower.starts_with("address") => Self::Place,
-            _ if is_among(
-                lower.trim_end_matches('?'),
-                "approved approve approval pay topay payable include included eligible active",
-            ) =>
-            {
-                Self::Approval
-            }
-            _ => Self::Unknown,
-        }
     }
 }
 
@@ -180,6 +81,14 @@ pub(super) struct Watch {
     /// The lines on which a column of approvals is filled in.
     answered: Vec<u64>,
     has_yes: bool,
+    speech: Speech,
+    /// No word of its header is known, or looks English.
+    is_foreign: bool,
+    /// Such as `ISO code`, under which a currency is no label.
+    names_code: bool,
+    /// Under an unknown header, the first cell that is no harmless remark, and the first `No`.
+    odd: Option<(u64, String)>,
+    no: Option<(u64, String)>,
 }
 
 impl Watch {
@@ -188,7 +97,7 @@ impl Watch {
         let mut dates = 0;
         let mut watch = |position: usize| {
             let text = clipped(header.text(position), 100);
-            let mut role = roles[position];
+            let (mut role, speech) = (roles[position], Speech::of(text));
             dates += usize::from(matches!(role, Role::Date(_)));
             if dates > MAX_DATE_COLUMNS && matches!(role, Role::Date(_)) {
                 role = Role::Unknown;
@@ -207,13 +116,18 @@ impl Watch {
                     || has_any(text, OTHER_TIMES)
                     || has_any(text, "bonus commission"),
                 is_numbered: is_numbered(text),
-                names_time: has_any(text, "frequency freq per")
-                    && has_only(text, "pay payment salary frequency freq per"),
-                peers: Peers::new(
-                    words(text).next_back().is_some_and(|it| is_among(it, "by manager approver")),
-                ),
+                names_time: (has_any(text, "frequency freq per") || simplified(text) == "salaryperiod")
+                    && has_only(text, "pay payment salary frequency freq per period"),
+                peers: Peers::new(names_others(text), speech == Speech::Remarks),
                 answered: Vec::new(),
                 has_yes: false,
+                speech,
+                is_foreign: role == Role::Unknown
+                    && words(text).all(|it| sense(it).is_none() && !it.ends_with("ed"))
+                    && !has_any(text, OTHER_TIMES),
+                names_code: role == Role::Label && has_any(text, "code") && speech == Speech::Unknown,
+                odd: None,
+                no: None,
             }
         };
         (0..roles.len()).map(|position| (!is_used(position)).then(|| watch(position))).collect()
@@ -240,8 +154,12 @@ impl Watch {
         }
         let time = self.time_in(text, on);
         let answer = self.answer(text, on, time);
-        if self.role == Role::Unknown && !self.is_of_other_times {
+        let has_words = matches!(self.role, Role::Unknown | Role::Quantity) && !is_kept;
+        if has_words {
             self.peers.compare(line, text);
+        }
+        if has_words && on.has_amounts && self.speech == Speech::Unknown && self.question.is_none() {
+            self.note_if_odd(line, text);
         }
         answer.into_iter().for_each(|answer| self.peers.see(line, text, answer));
         let place = || format!("{} under {}", quoted(text), quoted(&self.column.name));
@@ -266,18 +184,71 @@ impl Watch {
                 doubt("changes nothing: the amounts count as dollars")
             }
             _ if time.is_some() => time.map(|time| Objection::Claim(place(), time)),
-            _ if self.names_time && on.has_salary => {
+            _ if self.names_time && on.has_salary && !crate::dates::names_days(text) => {
                 doubt("changes nothing: the whole salary is paid in each period")
             }
-            _ if matches!(answer, Some(Answer::Code)) => None,
-            Role::Unknown | Role::Quantity if text.starts_with(|it: char| it.is_ascii_digit()) => None,
-            Role::Unknown | Role::Quantity if on.has_amounts && says_other_unit(text) => {
+            _ if matches!(answer, Some(Answer::Unit { .. })) && self.speech != Speech::Remarks => None,
+            _ if has_words && on.has_amounts && says_other_unit(text) => {
                 doubt("changes nothing: the amounts count as dollars")
             }
-            Role::Unknown | Role::Quantity if says_to_wait(text) => {
-                doubt("does not keep the line from counting")
-            }
+            _ if has_words && says_to_wait(text) => doubt("does not keep the line from counting"),
+            _ if has_words && on.has_amounts && self.speaks_against(text, on) => doubt(COUNTS_ANYWAY),
+            Role::Name if on.has_amounts && has_aside_against(text) => doubt(COUNTS_ANYWAY),
             _ => None,
+        }
+    }
+
+    fn speaks_against(&self, text: &str, on: &Line) -> bool {
+        let explains_zero =
+            || on.amounts.values().all(|it| it.0 == 0) && has_any(text, "bonus commission eligible");
+        match (self.speech, self.question) {
+            (_, Some(Question::Go | Question::Stop)) => false,
+            (_, Some(Question::Status)) if on.has_salary => is_label_against(text),
+            (Speech::Remarks, _) => !is_harmless_remark(text) && !explains_zero(),
+            (Speech::Statuses, _) => !is_harmless_status(text),
+            (Speech::Labels | Speech::Unknown, _) => is_label_against(text),
+        }
+    }
+
+    fn note_if_odd(&mut self, line: u64, text: &str) {
+        self.has_yes |= is_yes(text);
+        if self.no.is_none() && is_no(text) {
+            self.no = Some((line, quoted(text)));
+        }
+        // A date, a code or a link is no remark.
+        let is_worded =
+            || has_letter(text) && (text.contains(' ') || !(has_digit(text) || text.contains(['@', '/'])));
+        if self.odd.is_none() && (is_yes(text) || is_no(text) || (is_worded() && !is_harmless_remark(text))) {
+            self.odd = Some((line, quoted(text)));
+        }
+    }
+
+    /// A header that is not known may ask anything, so a line that it sets apart from the other `lines` is doubted.
+    pub fn set_apart(&self, lines: usize) -> Option<Problem> {
+        let odd = self.odd.as_ref().filter(|_| self.peers.is_sparse(lines));
+        let (line, text) = self.no.as_ref().filter(|_| self.has_yes).or(odd)?;
+        let reason = format!(
+            "{text} under {} sets this line apart, but every line counts in full",
+            quoted(&self.column.name)
+        );
+        Some(Problem { line: *line, reason })
+    }
+
+    /// What all of several `lines` say is said of the file.
+    pub fn refrain(&self, lines: usize) -> Option<(u64, String)> {
+        self.peers.title(lines).filter(|_| self.role == Role::Unknown && !self.is_of_other_times)
+    }
+
+    /// Its words, unless the header shows that they only describe the workers.
+    pub fn unread(&self) -> Option<Problem> {
+        self.peers.digest(&self.column.name).filter(|_| self.speech != Speech::Labels)
+    }
+
+    /// What a cell's date is that of. Under a header of which no word is known, it is taken like a bare `Date`.
+    pub fn dated(&self, text: &str) -> Option<Dated> {
+        match self.role {
+            Role::Date(dated) => Some(dated),
+            _ => (self.is_foreign && is_date(text)).then_some(Dated::Unnamed),
         }
     }
 
@@ -298,15 +269,15 @@ impl Watch {
             );
         }
         let is_short = text.len() <= MAX_ANSWER_BYTES;
-        (is_short && on.has_amounts && matches!(self.role, Role::Unknown | Role::Quantity)).then_some(())?;
+        (is_short
+            && on.has_amounts
+            && (self.names_code || matches!(self.role, Role::Unknown | Role::Quantity)))
+        .then_some(())?;
         Some(match () {
             _ if is_among(text, "salary salaried") => return None,
             _ if names_dollars(text) || (time.is_some() && words(text).nth(1).is_none()) => Answer::Agrees,
-            _ if text.len() == 3
-                && text.bytes().all(|it| it.is_ascii_alphabetic())
-                && (says_other_unit(text) || is_wordlike_code(text)) =>
-            {
-                Answer::Code
+            _ if is_unit(text) => {
+                Answer::Unit { is_sure: is_sure_code(text) || !has_letter(text) || text.contains([' ', '$']) }
             }
             _ => Answer::Unknown,
         })
@@ -314,11 +285,19 @@ impl Watch {
 
     /// The first of the workers' `lines` that lacks the approval which others have.
     pub fn unanswered(&self, mut lines: impl Iterator<Item = u64>) -> Option<Problem> {
-        self.has_yes.then_some(())?;
+        (self.has_yes && self.question == Some(Question::Go)).then_some(())?;
         let line = lines.find(|line| self.answered.binary_search(line).is_err())?;
         let reason =
             format!("an empty cell under {} does not keep a line from counting", quoted(&self.column.name));
         Some(Problem { line, reason })
+    }
+
+    /// Such as `5 year anniversary`, which begins like a number.
+    fn is_sentence(&self, text: &str) -> bool {
+        self.speech == Speech::Remarks
+            && has_any(text, "year years month")
+            && !is_written_as_money(text)
+            && is_harmless_remark(text)
     }
 
     fn may_be_money(&self, cell: &Cell, on: &Line) -> bool {
@@ -342,10 +321,16 @@ impl Watch {
                 is_written_as_money(text) || Notation::Point.cents(text).is_some_and(|it| it.0 < 100_000_000)
             }
             Role::Quantity => !is_date(text),
-            Role::Unknown if !self.is_numbered && !is_number(text) => {
+            Role::Unknown if !self.is_numbered && (!is_number(text) || self.is_sentence(text)) => {
                 has_stray_number(text, &self.column.name, |cents| on.amounts.values().any(|&it| it == cents))
             }
             _ => is_number(text),
         }
     }
+}
+
+/// Such as `Ann Oak (do not pay)`.
+fn has_aside_against(name: &str) -> bool {
+    let aside = name.split_once(['(', '[', '*']).or_else(|| name.split_once(" - "));
+    aside.is_some_and(|(_, it)| is_label_against(it) || has_any(it, "left leaving paid"))
 }

@@ -16,7 +16,7 @@ fn book(header: &[&str], fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksh
     book.save_to_buffer().unwrap()
 }
 
-fn bonuses(fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>) -> Outcome {
+pub fn bonuses(fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>) -> Outcome {
     pay_bytes(&book(&["bonus"], |it| fill(it.write(1, 1, 500)?)))
 }
 
@@ -25,7 +25,7 @@ fn coded(code: &str) -> Format {
     Format::new().set_num_format(code)
 }
 
-fn bonus(number: f64, code: &str) -> Outcome {
+pub fn bonus(number: f64, code: &str) -> Outcome {
     bonuses(|it| it.write_with_format(1, 1, number, &coded(code)))
 }
 

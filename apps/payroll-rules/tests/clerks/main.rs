@@ -1,8 +1,10 @@
 //! Files as clerks save and spoil them. Each cell is used, or is harmless, or stops the command and is named.
 
+mod asides;
 mod formats;
 mod people;
 mod spoiled;
+mod statements;
 mod tables;
 mod units;
 mod wordings;

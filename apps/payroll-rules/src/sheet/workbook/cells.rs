@@ -7,7 +7,7 @@ use super::{
     package::{Error, Node, Package, Tag, damaged},
     strings::{Runs, unescaped},
 };
-use crate::sheet::table::{Cell, Flaw, Held, MAX_CELLS, MAX_COLUMNS, MAX_ROWS, Record};
+use crate::sheet::table::{Cell, Flaw, Held, MAX_CELLS, MAX_COLUMNS, MAX_ROWS, Record, clipped};
 
 /// Of all texts and number formats, counted for each cell, since many cells can share a long one.
 const MAX_SHOWN_BYTES: usize = 96 << 20;
@@ -70,16 +70,18 @@ struct Grid<'a> {
     value: Runs,
 }
 
+/// With the header and the footer of its printed pages.
 pub(super) fn records(
     package: &mut Package,
     path: &str,
     book: &Book,
     room: &mut Room,
-) -> Result<Vec<Record>, Error> {
+) -> Result<(Vec<Record>, String), Error> {
     let (rows, hidden_columns, open, value) = Default::default();
     let mut grid =
         Grid { book, room, rows, hidden_columns, line: 0, is_row_hidden: false, next_column: 0, open, value };
     let (mut merged, mut conditional, mut ranges_of_rule) = (Vec::new(), Vec::new(), String::new());
+    let (mut margins, mut is_in_margin) = (String::new(), false);
     package.walk(path, |node| {
         match node {
             Node::Open("c", tag) => grid.open_cell(tag)?,
@@ -87,6 +89,9 @@ pub(super) fn records(
             Node::Open("v" | "is", _) => grid.open.has_value = true,
             Node::Open("f", _) => grid.open.has_formula = true,
             Node::Open("row", tag) => grid.open_row(tag)?,
+            Node::Open("headerFooter", _) => is_in_margin = true,
+            Node::Close("headerFooter") => is_in_margin = false,
+            Node::Text(text) if is_in_margin && margins.len() < 1000 => margins.push_str(clipped(text, 300)),
             Node::Open("col", tag) => grid.note_columns(tag)?,
             Node::Open("mergeCell", tag) => merged.push(grid.range(&tag.get("ref")?.unwrap_or_default())?),
             Node::Open("conditionalFormatting", tag) => {
@@ -106,7 +111,7 @@ pub(super) fn records(
     merged.into_iter().try_for_each(|range| grid.merge(range))?;
     conditional.into_iter().try_for_each(|range| grid.put_under_condition(range))?;
     let record = |(line, (cells, is_hidden))| Record { line: u64::from(line), cells: Ok(cells), is_hidden };
-    Ok(grid.rows.into_iter().map(record).filter(|record| !record.is_blank()).collect())
+    Ok((grid.rows.into_iter().map(record).filter(|record| !record.is_blank()).collect(), margins))
 }
 
 /// A row or a column that was dragged shut is as hidden as one that says so.
@@ -117,7 +122,7 @@ fn is_hidden(tag: Tag, size: &str, least: f64) -> Result<bool, Error> {
 }
 
 /// The line and the column of `B7`. A range of whole rows or columns leaves one of them out.
-fn place(text: &str) -> Result<(Option<u32>, Option<u16>), Error> {
+pub(super) fn place(text: &str) -> Result<(Option<u32>, Option<u16>), Error> {
     let text = text.trim_start_matches('$');
     let (letters, digits) = text.split_at(text.bytes().take_while(u8::is_ascii_alphabetic).count());
     let add = |sum: usize, letter: u8| sum * 26 + usize::from(letter.to_ascii_uppercase() - b'A') + 1;
@@ -200,7 +205,12 @@ impl Grid<'_> {
                     Some(shown) => (shown, None),
                 };
                 let held = if format.is_of_time() { Held::Time } else { Held::Number(number) };
-                return Ok(Cell { held, flaw, ..Cell::showing(shown.trim()) });
+                return Ok(Cell {
+                    held,
+                    flaw,
+                    has_other_dollar: format.has_other_dollar(),
+                    ..Cell::showing(shown.trim())
+                });
             }
             (Kind::Shared, _) => self.book.strings.get(value)?,
             (Kind::Truth, _) => {

@@ -10,6 +10,9 @@ use jiff::{SignedDuration, civil::date};
 /// Excel's own limit.
 const MAX_LETTERS: usize = 255;
 const SIGNS: [char; 3] = ['<', '=', '>'];
+/// Those of the United States, Puerto Rico, Ecuador and El Salvador.
+const US_DOLLAR_LOCALES: [&str; 10] =
+    ["409", "540a", "45c", "475", "500a", "300a", "440a", "es-pr", "es-ec", "es-sv"];
 const COLORS: [&str; 9] = ["black", "blue", "cyan", "green", "magenta", "red", "white", "yellow", "color"];
 
 #[derive(Clone, Default)]
@@ -36,6 +39,8 @@ pub(super) enum Part {
     /// The whole time in units of so many seconds, as in `[h]`.
     Elapsed(u16),
     HalfOfDay,
+    /// Shows nothing. The `$` after it is not that of the United States.
+    OtherDollar,
     /// Whether the section is for numbers below a bound, at it and above it, as in `[>=100]`.
     When([bool; 3], f64),
 }
@@ -87,6 +92,10 @@ impl Format {
     /// What applying it takes.
     pub fn cost(&self) -> usize {
         self.sections().iter().map(Vec::len).max().unwrap_or(0)
+    }
+
+    pub fn has_other_dollar(&self) -> bool {
+        self.sections().first().is_some_and(|parts| parts.contains(&Part::OtherDollar))
     }
 
     pub fn is_of_time(&self) -> bool {
@@ -184,8 +193,16 @@ fn sections(mut code: &str) -> Option<Vec<Vec<Part>>> {
                         let bound = test.trim_start_matches(SIGNS).trim().parse().ok()?;
                         parts.push(Part::When(SIGNS.map(|it| test.contains(it)), bound));
                     }
+                    // Whether that shows depends on the fill.
+                    "white" | "color2" | "color 2" if sections.is_empty() => return None,
                     name if COLORS.iter().any(|color| name.starts_with(color)) => {}
-                    _ => literal = inner.strip_prefix('$')?.split('-').next()?,
+                    tag => {
+                        literal = inner.strip_prefix('$')?.split('-').next()?;
+                        let locale = tag.strip_prefix("$$-").map(|it| it.trim_start_matches('0'));
+                        let is_other =
+                            locale.is_some_and(|it| !it.ends_with("-us") && !US_DOLLAR_LOCALES.contains(&it));
+                        parts.extend(is_other.then_some(Part::OtherDollar));
+                    }
                 }
             }
             '0' | '#' | '?' => parts.push(Part::Digit(first == '0')),

@@ -1,5 +1,6 @@
 //! Reads the sheets of an `.xlsx` workbook as a spreadsheet program shows them.
 
+mod asides;
 mod cells;
 mod format;
 mod package;
@@ -14,7 +15,7 @@ use self::{
     strings::Strings,
     styles::Styles,
 };
-use super::table::Record;
+use super::table::Tab;
 
 /// Of tabs, and of the parts that one part refers to.
 const MAX_LINKS: usize = 10_000;
@@ -34,8 +35,8 @@ struct Link {
     path: String,
 }
 
-/// The name and the rows of each sheet that is not hidden.
-pub(super) fn sheets(file: &[u8]) -> Result<Vec<(String, Vec<Record>)>, Error> {
+/// Each sheet that is not hidden.
+pub(super) fn sheets(file: &[u8]) -> Result<Vec<Tab>, Error> {
     let (mut package, mut book, mut tabs) = (Package::open(file)?, Book::default(), Vec::new());
     let main = links(&mut package, "")?.into_values().find(|link| link.kind == "officeDocument");
     let main = main.map_or("xl/workbook.xml".into(), |link| link.path);
@@ -65,11 +66,15 @@ pub(super) fn sheets(file: &[u8]) -> Result<Vec<(String, Vec<Record>)>, Error> {
     if let Some(path) = styles {
         book.styles = Styles::read(&mut package, &path)?;
     }
-    let (mut room, mut sheets) = (Room::default(), Vec::new());
+    let (mut room, mut asides_left, mut sheets) = (Room::default(), asides::MAX_ASIDES, Vec::new());
     for (name, id) in tabs {
         let link = links.get(&id).ok_or_else(|| damaged("a sheet is missing"))?;
         if link.kind == "worksheet" {
-            sheets.push((name, cells::records(&mut package, &link.path, &book, &mut room)?));
+            let (records, margins) = cells::records(&mut package, &link.path, &book, &mut room)?;
+            let mut asides = asides::read(&mut package, &link.path, asides_left)?;
+            asides_left -= asides.len();
+            asides.extend(asides::of_margins(&margins));
+            sheets.push(Tab { name, records, asides });
         }
     }
     Ok(sheets)
@@ -86,7 +91,11 @@ fn links(package: &mut Package, path: &str) -> Result<BTreeMap<String, Link>, Er
             if let Node::Open("Relationship", tag) = node {
                 let [id, kind, to] = tag.get_each(["Id", "Type", "Target"])?.map(Option::unwrap_or_default);
                 let is_whole = to.starts_with('/') || to.starts_with("xl/");
-                let path = if is_whole { to.into_owned() } else { format!("{folder}/{to}") };
+                let path = match to.strip_prefix("../") {
+                    _ if is_whole => to.into_owned(),
+                    Some(to) => format!("{}/{to}", folder.rsplit_once('/').map_or("", |it| it.0)),
+                    None => format!("{folder}/{to}"),
+                };
                 links.insert(id.into(), Link { kind: kind.rsplit('/').next().unwrap_or("").into(), path });
             }
             at_most(links.len(), MAX_LINKS)
