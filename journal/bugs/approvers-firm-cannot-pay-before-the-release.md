@@ -1,15 +1,17 @@
-# approvers-firm-cannot-pay-before-the-release: a dry run promised a pay that the old code cannot take
+# approvers-firm-cannot-pay-before-the-release: a firm with an approver could not pay during an upgrade
 
-**State:** partly fixed
+**State:** fixed
 
-**Found by.** An independent attack on the fixes.
+**Found by.** An independent test of an upgrade.
 
-**How it showed.** Before the new code was released, a firm with an approver passed `--dry-run`, and its pay exited 4. The manual did not say so.
+**How it showed.** On a network that still ran the code of 0.2.0, every proposal exited 4.
 
-**Cause.** Only the new code can keep [the key of proposals](proposal-shows-amounts.md).
+**Cause.** [A proposal is sealed](proposal-shows-amounts.md) under a key that only the new code can keep.
 
-**Fix.** The dry run refuses too, and the manual tells such a firm to keep the old program until the release. The refusal itself is meant, since the only proposal that the old code allows shows its amounts.
+**Fix.** Until the release, a small application of its own keeps that key: `ProposalKeeper.sol`. Its address follows from the firm and its officers, and only the employer or its reader may have created it, so a changed file cannot name a stranger's key.
 
-**Cost.** That upgrade step.
+**Not chosen.** Encrypting to the approver's public key needs the old transaction with its consent, and fails for a wallet. A key that follows from the file can be guessed. An account cannot use the executor directly, since an input must be granted in its own transaction.
 
-**Test.** None, since the tests have no network that stays on the old code.
+**Cost.** The first such proposal takes three transactions. The officers cannot change until the release.
+
+**Test.** `apps/payroll-client/tests/firms/upgrading.rs`, with keys and with contract wallets.

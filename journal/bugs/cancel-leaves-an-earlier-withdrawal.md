@@ -8,8 +8,8 @@
 
 **Cause.** The code of 0.2.0 does not note which approval made a withdrawal.
 
-**Fix.** Since [proposals are sealed](proposal-shows-amounts.md), none can be made under that code, and `cancel` refuses a file of 0.2.0. So every withdrawal that `cancel` can name has that note.
+**Fix.** `cancel` refuses a file of the old program. For a proposal that this program sent under the old code, it exits 4 while a withdrawal waits, and names it.
 
-**Cost.** A firm with an approver uses the program of 0.2.0 until its network has released the new code.
+**Cost.** That withdrawal takes a `withdraw 0`, which needs the new code.
 
-**Test.** None of its own, since it can no longer be set up.
+**Test.** `cancelling_never_says_that_a_withdrawal_is_called_off_while_it_waits`, in `apps/payroll-client/tests/firms/upgrading.rs`.

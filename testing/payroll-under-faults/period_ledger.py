@@ -18,6 +18,7 @@ EVENTS = {
     "Reversed(uint24,address,uint16,uint40,bytes32[],bytes)": ["part", "worker"],
     "Deposited(bytes32,bool)": [],
     "Funded(uint24,bytes32)": [],
+    "RunsHeld(uint24[])": [],
     "RatesChanged((uint16,uint16,uint16,uint16))": [],
     "YearStarted(uint16)": [],
     "AuditorGranted(address,uint24,uint32,bytes32[])": ["reader", "part"],
@@ -70,6 +71,8 @@ def final_events(url: str, firm: str, last: int, timeout: int = 120) -> list[Eve
             event["kind"] = "TreasuryRestarted" if int(words[1], 16) else "Funded"
         elif kind == "Funded":
             event["kind"] = "Released"
+        elif kind == "RunsHeld":
+            event["part"] = int(words[-1], 16)
         elif kind in ("Paid", "Reversed"):
             event["index"] = int(words[0], 16)
         elif kind == "OfficersChanged":

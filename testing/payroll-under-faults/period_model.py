@@ -48,6 +48,7 @@ class Part:
 class PeriodBooks(Books):
     parts: dict[int, Part] = field(default_factory=dict)
     released: int = 0
+    stopped: int = 0  # The last part that a repeated `--hold` found due. Only `release` pays it.
     payments: dict[tuple[int, str], Payment] = field(default_factory=dict)  # By run and worker.
     reversed: set[tuple[int, str]] = field(default_factory=set)
     without_credit: set[str] = field(default_factory=set)
@@ -105,7 +106,7 @@ class PeriodBooks(Books):
     def may_refuse(self, errand: Json) -> bool:
         """Only the client keeps a pay from ending another run's hold."""
         is_release = errand["verb"] == "release" or (errand["verb"] == "pay" and not errand["args"].get("hold"))
-        ends_a_hold = errand["verb"] == "pay" and bool(self.due_runs() - {errand["args"]["run"]})
+        ends_a_hold = errand["verb"] == "pay" and bool(self.stopped > self.released or self.due_runs() - {errand["args"]["run"]})
         return bool(self.forbids(errand)) or (is_release and (self.free() < 0 or ends_a_hold))
 
     def shows_done(self, errand: Json) -> bool:
@@ -133,7 +134,11 @@ class PeriodBooks(Books):
                 yield from self.post(event, errand["args"])
             case "Reversed":
                 self.reverse(event)
+            case "RunsHeld":
+                self.stopped = event["part"]
             case "Released":
+                if errand["verb"] == "pay" and self.stopped > self.released and self.parts[self.stopped].paid:
+                    yield "the run was held after it was sent"
                 self.released = len(self.parts)
                 if self.free() < 0:
                     yield "the treasury does not cover what was due"

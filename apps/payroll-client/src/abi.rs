@@ -30,6 +30,8 @@ pub(crate) mod network {
 
         function appThatGranted(address reader, bytes32[] list) returns (address);
         function checkSignatures(bytes32 handle, int256 value, bytes signatures);
+        function sponsorOf(address app) returns (address);
+        function setSponsorship(address app, bool isAgreed);
         function originOf(address app) returns (address creator, bytes32 codeHash);
         function create(bytes code, bytes arguments, bytes32 salt) returns (address);
     }

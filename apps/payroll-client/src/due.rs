@@ -17,6 +17,8 @@ pub struct Due {
     pub runs: Vec<DueRun>,
     /// It has left the treasury, and can still be called off.
     pub withdrawal: Option<Waiting>,
+    /// That of the dues, from no later a block. A hold raises it too.
+    pub(crate) version: u64,
 }
 
 /// A run that is not funded yet.
@@ -40,6 +42,11 @@ pub struct Waiting {
 }
 
 impl Due {
+    /// Whether the two pay out the same.
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        (&self.runs, self.withdrawal) == (&other.runs, other.withdrawal)
+    }
+
     /// Each once.
     pub fn periods(&self) -> Vec<PayPeriod> {
         let mut periods = Vec::<PayPeriod>::new();
@@ -55,10 +62,11 @@ impl Due {
 impl<H: Host> Firm<H> {
     /// What is due now.
     pub async fn due(&self) -> Result<Due, Error> {
-        Ok(self.due_and_summary().await?.0)
+        let version = self.dues().await?.map_or(0, |it| it.version);
+        Ok(Due { version, ..self.due_and_summary().await?.0 })
     }
 
-    /// Both of one block.
+    /// Both of one block, without the version.
     pub(crate) async fn due_and_summary(&self) -> Result<(Due, Summary), Error> {
         let mut summary = self.summary().await?;
         loop {
@@ -74,7 +82,7 @@ impl<H: Host> Firm<H> {
             }
             let it = decode::<Contract::pendingWithdrawalCall>(&outputs[1])?;
             let waiting = Waiting { to: it.to, key: it.idempotencyKey, amount: it.amount };
-            let mut due = Due { runs: Vec::new(), withdrawal: (!it.to.is_zero()).then_some(waiting) };
+            let mut due = Due { withdrawal: (!it.to.is_zero()).then_some(waiting), ..Due::default() };
             for (run, output) in numbers.zip(&outputs[2..]) {
                 let it = decode::<Contract::runOfCall>(output)?;
                 let run =

@@ -79,6 +79,11 @@ pub enum Error {
     MayBeDrawn(Micros),
     #[error("a run is held, since an officer cancelled or held it after it was sent. Only a release pays it")]
     RunStopped,
+    #[error(
+        "nothing more of that proposal can be sent, but the withdrawal to {0} still waits. If that is the proposal's, \
+         call it off by itself"
+    )]
+    WithdrawalLeft(Address),
     #[error("that proposal would last over four days, so it is not as the employer's program wrote it")]
     ProposalTooLong,
     #[error("that proposal asks for something that cannot be put into words, so nobody should approve it")]
@@ -145,6 +150,17 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the firm's state stands in the way, which somebody else may just have changed.
+    pub(crate) fn is_refusal(&self) -> bool {
+        use Error::*;
+        match self {
+            Stopped { cause, .. } => cause.is_refusal(),
+            Refused(_) | ChangedSinceReview | NeedsApprover(_) | NoProofOfFunds => true,
+            TreasuryShort(_) | OverTreasury { .. } | OverLimit { .. } => true,
+            _ => false,
+        }
+    }
+
     /// The same, once all of a job's steps are done.
     pub(crate) fn after(self, steps: usize) -> Self {
         match steps {

@@ -68,9 +68,21 @@ impl Founding {
         let own = Bytes::from([own.abi_encode_params(), backing.unwrap_or_default()].concat());
         let name = B256::right_padding_from(b"payroll");
         let arguments = (network.decryption, network.releases, name, own).abi_encode_params();
-        let salt = keccak256(&self.reference);
-        let own_salt = keccak256((employer, keccak256(&code), salt).abi_encode());
-        let address = network.app_registry.create2_from_code(own_salt, [&code[..], &arguments].concat());
+        network.creation(employer, code, arguments, keccak256(&self.reference))
+    }
+}
+
+impl Network {
+    /// An application's address, and the call to the app registry with which `creator` creates it.
+    pub(crate) fn creation(
+        &self,
+        creator: Address,
+        code: Vec<u8>,
+        arguments: Vec<u8>,
+        salt: B256,
+    ) -> (Address, Bytes) {
+        let own_salt = keccak256((creator, keccak256(&code), salt).abi_encode());
+        let address = self.app_registry.create2_from_code(own_salt, [&code[..], &arguments].concat());
         (
             address,
             network::createCall { code: code.into(), arguments: arguments.into(), salt }.abi_encode().into(),

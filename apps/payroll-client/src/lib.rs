@@ -25,6 +25,7 @@ mod lineage;
 mod message;
 mod moving;
 mod outsider;
+mod overtaken;
 mod progress;
 mod secret;
 mod statement;

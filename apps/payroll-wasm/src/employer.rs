@@ -123,7 +123,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Release(seen) => employer.release(&seen).await.map(json)?,
         Request::ShowWithdrawal(()) => employer.show_withdrawal().await.map(json)?,
         Request::CallOff(seen) => employer.call_off(seen).await.map(json)?,
-        Request::Cancel(file) => employer.cancel(&file.outline()).await.map(json)?,
+        Request::Cancel(file) => employer.cancel_file(&file).await.map(json)?,
         Request::DepositReference(cents, reference) => {
             employer.deposit_reference(cents, &reference).await.map(json)?
         }
@@ -156,8 +156,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         }
         Request::Finish(file) => {
             let (proposal, order) = open(&employer, &file, None).await?;
-            let job = order.job()?;
-            let sent = employer.send(&job, &employer.resume(&job, proposal).await?, report).await?;
+            let sent = employer.finish(&order.job()?, proposal, report).await?;
             json(json!({ "steps": sent.steps }))
         }
         Request::Consent(next, approver, reader) => {

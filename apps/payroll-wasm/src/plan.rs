@@ -2,8 +2,8 @@
 
 use serde::Deserialize;
 use serde_json::{Value, from_str, json};
-use veilpay_payroll_client::{Employer, Error, Firm, Host, Job, PayPeriod, Payday};
-use veilpay_payroll_rules::{Review, is_contract, sheet::Layout};
+use veilpay_payroll_client::{Employer, Error, Firm, Job, PayPeriod, Payday};
+use veilpay_payroll_rules::{Review, sheet::Layout};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
@@ -20,11 +20,11 @@ enum Purpose {
 /// Makes a job of a file, with its review. A file with bad lines gives those as `Err`.
 #[wasm_bindgen]
 pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layout: String) -> Json {
-    let employer = Employer::new(Firm::open(page.clone(), firm.parse()?).await?);
+    let employer = Employer::new(Firm::open(page, firm.parse()?).await?);
     let (layout, version): (Layout, _) = (from_str(&layout)?, employer.firm().summary().await?.termsVersion);
     let planned = match from_str(&purpose)? {
         Purpose::Terms(()) => terms(&employer, &layout, &file).await,
-        Purpose::Hire { takes_back } => hire(&page, &employer, takes_back, &layout, &file).await,
+        Purpose::Hire { takes_back } => hire(&employer, takes_back, &layout, &file).await,
         Purpose::Dismiss(()) => dismiss(&employer, &layout, &file).await,
         Purpose::Pay { period, off_cycle } => {
             let off_cycle = (!off_cycle.is_empty()).then(|| off_cycle.parse()).transpose().map_err(|_| {
@@ -47,21 +47,11 @@ async fn pay(employer: &Employer<Page>, period: PayPeriod, layout: &Layout, file
     planned(employer, Job::Pay(Payday { period, label: 0, is_held: true, rows: sheet.rows }), review).await
 }
 
-async fn hire(
-    page: &Page,
-    employer: &Employer<Page>,
-    takes_back: bool,
-    layout: &Layout,
-    file: &[u8],
-) -> Planned {
+async fn hire(employer: &Employer<Page>, takes_back: bool, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = layout.newcomers(file)?;
     let job = Job::Hire { rows: sheet.rows.clone(), takes_back };
     employer.check(&job).await?;
-    let mut review = employer.review_hire(&sheet).await?;
-    let codes = page.codes(&Vec::from_iter(sheet.rows.iter().map(|row| row.worker))).await?;
-    let contracts =
-        sheet.rows.iter().zip(codes).filter(|(_, code)| is_contract(code)).map(|(row, _)| row.worker);
-    review.doubt_contracts(&sheet.rows, &Vec::from_iter(contracts));
+    let review = employer.review_hire(&sheet).await?;
     planned(employer, job, review).await
 }
 

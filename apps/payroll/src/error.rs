@@ -143,6 +143,12 @@ pub enum Error {
     NoGas,
     #[error("this account cannot pay for gas, and the network's relayer cannot be reached")]
     NoRelayer,
+    #[error(
+        "nothing was sent, and so this could not be checked: what it has to read takes a transaction first. The \
+         command itself sends that, and still checks all before it signs. After a handover, `veilpay payroll staff` \
+         opens the salaries"
+    )]
+    OnlyReads,
     #[error("{}", if .0.data.is_empty() { NO_REASON.into() } else { format!("the contract refused: {}", explain(.0)) })]
     Refused(Revert),
     #[error(

@@ -77,6 +77,7 @@ struct Shared {
     relayer: OnceLock<Fallback>,
     pool: Semaphore,
     has_changed: AtomicBool,
+    only_reads: AtomicBool,
     snapshot: Mutex<Option<Snapshot>>,
 }
 
@@ -120,6 +121,7 @@ impl Native {
             relayer: OnceLock::new(),
             pool,
             has_changed: false.into(),
+            only_reads: false.into(),
             snapshot: Mutex::default(),
         }))
     }
@@ -143,6 +145,16 @@ impl Native {
     /// or the ledger has dropped that state. That suits a reader who waits for nobody else.
     pub fn read_one_block(&self) {
         *self.0.snapshot.lock() = Some(Snapshot::default());
+    }
+
+    /// From now on it sends and signs nothing. That is what keeps a dry run dry, whatever it calls.
+    pub fn forbid_changes(&self) {
+        self.0.only_reads.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether changes are [forbidden](Self::forbid_changes).
+    pub fn only_reads(&self) -> bool {
+        self.0.only_reads.load(Ordering::Relaxed)
     }
 
     /// From now on the network's relayer, if there is one, sends each of a worker's calls that this key cannot pay for.
@@ -203,9 +215,8 @@ impl Native {
         self.transact(self.client().quotas().sponsor(firm)).await.map(drop)
     }
 
-    /// Those of a file's workers whose code is a contract's.
-    pub async fn contracts_among<T>(&self, rows: &[Row<T>]) -> Result<Vec<Address>, Error> {
-        contracts_among(self.client().rpc(), rows).await
+    fn may_change(&self) -> Result<(), Error> {
+        if self.only_reads() { Err(Error::OnlyReads) } else { Ok(()) }
     }
 
     fn sending_key(&self) -> &Arc<Identity> {
@@ -220,6 +231,7 @@ impl Native {
     }
 
     async fn transact(&self, tx: Tx) -> Result<Vec<Log>, Error> {
+        self.may_change()?;
         let (sender, timeout) = (self.ledger_sender().await?, self.0.timeout);
         let place = self.0.pool.acquire().await.expect("it is never closed");
         let send = || sender.send(tx.clone()).err_into();
@@ -240,6 +252,7 @@ impl Native {
         data: Bytes,
         worker: Option<Employee>,
     ) -> Result<Vec<Log>, Error> {
+        self.may_change()?;
         if relayer.has_gas {
             match self.transact(call_to(to, data.clone())).await {
                 Err(Error::NoGas) => {}
@@ -420,6 +433,7 @@ impl Host for Native {
     }
 
     async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {
+        self.may_change().map_err(failure)?;
         let signer = if Some(signer) == self.0.keys.wallet { self.0.keys.own.address() } else { signer };
         Ok(self.key_of(signer).map_err(failure)?.sign(message.digest).0.into())
     }

@@ -2,10 +2,7 @@
 
 use anyhow::Result;
 use veilpay_payroll::{Cents, When, contract::Rates};
-use veilpay_payroll_client::{
-    Error, Job,
-    abi::Contract::{self, ContractErrors as Refusal},
-};
+use veilpay_payroll_client::{Job, abi::Contract};
 use veilpay_protocol::Address;
 
 use super::{founding::new_rates, office::Office, results::Done};
@@ -22,19 +19,9 @@ impl Office<'_> {
             }
             return self.deposit_tokens(cents, reference).await;
         }
-        let when = match self.apply(&Job::Deposit { cents, reference: reference.into(), is_whole }).await {
-            Ok(None) => return Ok(()),
-            Ok(Some(sent)) if sent.steps != 0 => When::Now,
-            Ok(Some(_)) => When::Before,
-            Err(error) => match error.downcast_ref() {
-                // Another process has made the same deposit meanwhile.
-                Some(Error::Refused(Refusal::AlreadyDone(_))) if !reference.is_empty() => When::Before,
-                Some(Error::Refused(Refusal::AlreadyDone(it))) => {
-                    return Err(Error::NeedsReference { block: it.blockNumber }.into());
-                }
-                _ => return Err(error),
-            },
-        };
+        let job = Job::Deposit { cents, reference: reference.into(), is_whole };
+        let Some(sent) = self.apply(&job).await? else { return Ok(()) };
+        let when = if sent.steps == 0 { When::Before } else { When::Now };
         self.output.result(&Done::of_deposit(cents, is_whole, when))
     }
 
@@ -54,11 +41,6 @@ impl Office<'_> {
     }
 
     pub async fn start_year(&self, next: u16) -> Result<()> {
-        self.host.wait_for_earlier().await?;
-        let done = format!("The year is now {next}.");
-        if self.firm().summary().await?.year == next {
-            return self.output.result(&Done::new(done));
-        }
-        self.change(&Job::call(Contract::startYearCall { next }), done).await
+        self.change(&Job::call(Contract::startYearCall { next }), format!("The year is now {next}.")).await
     }
 }

@@ -34,7 +34,7 @@ fn exit_of_firm(error: &FirmError) -> Exit {
         ProposalSpent | ReferenceOfBooks => Exit::BadInput,
         ProposalCancelled | ChangedSinceReview | OthersDue(_) | NoProofOfFunds => Exit::Refused,
         KeepsChanging => Exit::Delayed,
-        DebtsBeforeToken(_) | RunStopped | MayBeDrawn(_) => Exit::Refused,
+        DebtsBeforeToken(_) | RunStopped | MayBeDrawn(_) | WithdrawalLeft(_) => Exit::Refused,
         DeadEnd(_) | DebtsBeforeMove(_) | ChangedDuringMove => Exit::Refused,
         NeedsApprover(_) | OtherProposal | NeedsReference { .. } => Exit::BadInput,
         Host(HostError::Reverted(_)) | Refused(_) | Unnamed | TreasuryShort(_) | NotAsInFile(_) => {
@@ -75,6 +75,7 @@ fn exit_of(error: &Error) -> Exit {
         Error::Ledger(_) => Exit::Down,
         Error::NoRelayer => Exit::Delayed,
         Error::NoGas => Exit::Refused,
+        Error::OnlyReads => Exit::BadInput,
         Error::Send(SendError::Halted(_)) => Exit::Alarm,
         Error::Send(SendError::TooDear { .. }) => Exit::Delayed,
         Error::Send(_) => Exit::Refused,

@@ -81,6 +81,9 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
              worker once for a day. Giving a period again pays its rest, and --off-cycle pays beside it"
         )));
     }
+    if command.only_checks() {
+        at.party.host().await?.forbid_changes();
+    }
     let office = async || Office::open(firm.clone(), at, output).await;
     match command {
         Command::Create { .. } | Command::Move { .. } => {
@@ -155,6 +158,18 @@ async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
 }
 
 impl Command {
+    fn only_checks(&self) -> bool {
+        match self {
+            Self::Hire { review, quota, .. } | Self::Pay { review, quota, .. } => {
+                review.dry_run || quota.check_quota
+            }
+            Self::New(NewCommand::Terms { review, .. } | NewCommand::DismissFile { review, .. }) => {
+                review.dry_run
+            }
+            _ => false,
+        }
+    }
+
     fn flag_of_first_release(&self) -> Option<&'static str> {
         match self {
             Self::Hire { batch, .. } | Self::Pay { batch, .. } if batch.batch.is_some() => Some("--batch"),

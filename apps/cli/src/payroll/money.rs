@@ -51,14 +51,12 @@ impl Office<'_> {
     }
 
     /// Fails if a firm with a token cannot pay `total` even with them.
-    pub async fn take_deposits_for(&self, total: Option<Cents>) -> Result<()> {
-        if self.summary.token.is_zero() || self.is_approver() {
+    pub async fn require_funds(&self, total: Cents) -> Result<()> {
+        if self.summary.token.is_zero() {
             return Ok(());
         }
         self.earlier_proposal()?;
-        self.employer.take_deposits().await?;
-        let Some(asked) = total else { return Ok(()) };
-        self.employer.check_funds(asked).await.map_err(|error| match error {
+        self.employer.check_funds(total.into()).await.map_err(|error| match error {
             Error::OverTreasury { .. } => Exit::Refused
                 .because(format!("no payment was sent: {error}. Deposit more with `veilpay payroll fund`")),
             other => other.into(),
@@ -157,7 +155,8 @@ impl Office<'_> {
             }
             if self.employer.has_deposits().await? && self.employer.funds().await?.free() < withdrawal.amount
             {
-                self.take_deposits_for(None).await?;
+                self.earlier_proposal()?;
+                self.employer.take_deposits().await?;
             }
         }
         let sent = self.apply(&Job::Withdraw(withdrawal.clone())).await?;

@@ -9,8 +9,7 @@ use veilpay_client::Work;
 use veilpay_node::whole_file;
 use veilpay_payroll::{Error as HostError, Native};
 use veilpay_payroll_client::{
-    Employer, Firm, Job, Progress, Proposal, ProposalFile, Sent, Submitted,
-    abi::{Contract, Views::Summary},
+    Employer, Firm, Job, Progress, Proposal, ProposalFile, Sent, Submitted, abi::Views::Summary,
 };
 
 use super::{
@@ -67,6 +66,7 @@ impl<'a> Office<'a> {
     }
 
     /// Gives what was sent, once it is final. For the second approver it only signs, says so, and gives `None`.
+    /// A dry run ends here too, at the point where the command would sign.
     pub async fn apply(&self, job: &Job) -> Result<Option<Sent>> {
         if self.summary.isMoving {
             return Err(Exit::BadInput.because(format!(
@@ -79,6 +79,13 @@ impl<'a> Office<'a> {
         }
         self.host.wait_for_earlier().await?;
         let earlier = self.earlier_proposal()?;
+        if self.host.only_reads() {
+            self.employer.draft(job, earlier, self.reviewed.take()).await?;
+            return Ok(None);
+        }
+        if matches!(job, Job::Pay(_)) {
+            self.employer.take_deposits().await?;
+        }
         let first_final = Cell::new(None);
         let report = |Progress { done, total }| {
             if done == 0 {
@@ -107,25 +114,8 @@ impl<'a> Office<'a> {
         Ok(Some(sent))
     }
 
-    /// Ends a dry run. It fails if [`apply`](Self::apply) could not begin with the proposal that was given, or with none.
-    pub async fn rehearse(&self, job: &Job) -> Result<()> {
-        match (self.summary.officers.approver.is_zero(), &self.at.proposal) {
-            (true, None) => {}
-            (true, Some(_)) => return Err(no_approver()),
-            _ if self.is_approver() => {
-                _ = self.employer.resume(job, self.open_proposal(&self.read_proposal()?).await?).await?
-            }
-            _ => {
-                read(self.proposal_file()?)?;
-                // Code that lacks this view cannot keep the key of a proposal either.
-                self.firm().view(Contract::duesCall {}).await?;
-            }
-        }
-        Ok(())
-    }
-
     pub async fn cancel(&self, file: &Path) -> Result<()> {
-        self.employer.cancel(&read(file)?.ok_or_else(|| no_proposal(file))?.outline()).await?;
+        self.employer.cancel_file(&read(file)?.ok_or_else(|| no_proposal(file))?).await?;
         self.warn_of_withdrawal().await?;
         self.output.result(&Done::new(
             "Nothing more of that proposal can be sent, and any withdrawal of it that was not paid out is called off.".into(),
@@ -174,6 +164,9 @@ impl<'a> Office<'a> {
     async fn countersign(&self, job: &Job) -> Result<()> {
         let mut file = self.read_proposal()?;
         let mut proposal = self.open_proposal(&file).await?;
+        if self.host.only_reads() {
+            return Ok(self.employer.resume(job, proposal).await.map(drop)?);
+        }
         self.employer.countersign(job, &mut proposal).await?;
         file.countersignature = proposal.countersignature;
         write(self.proposal_file()?, &file)?;

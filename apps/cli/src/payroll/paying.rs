@@ -20,6 +20,7 @@ use super::{
 };
 use crate::exit::Exit;
 
+const NOT_PAID: &str = "the payments are due, but not paid";
 const PROVING: &str = "Proving that the treasury covers the payments";
 
 impl Office<'_> {
@@ -43,11 +44,11 @@ impl Office<'_> {
             if self.forecast(work, quota).await? {
                 return Ok(());
             }
-            if !hold && work.is_some() {
-                self.employer
-                    .check_release(&payday)
-                    .await
-                    .map_err(|it| advise(it, "nothing was sent", Exit::BadInput))?;
+            if !hold {
+                self.employer.check_release(&payday, work.is_some()).await.map_err(|it| match work {
+                    Some(_) => advise(it, "nothing was sent", Exit::BadInput),
+                    None => advise(it, NOT_PAID, Exit::Refused),
+                })?;
             }
             if review.dry_run || work.is_some() || sheet.states_salaries() {
                 let mut found = self.employer.review_pay(period, &sheet).await?;
@@ -63,11 +64,10 @@ impl Office<'_> {
         if quota.check_quota {
             return Ok(());
         }
-        if review.dry_run {
-            return self.rehearse(&Job::Pay(payday)).await;
-        }
         self.warn_of_withdrawal().await?;
-        self.take_deposits_for(to_cover).await?;
+        if let Some(total) = to_cover {
+            self.require_funds(total).await?;
+        }
         let Some(sent) = self.apply(&Job::Pay(payday.clone())).await? else { return Ok(()) };
         if !hold {
             self.output.progress(PROVING);
@@ -154,9 +154,7 @@ fn unreleased(error: Error) -> anyhow::Error {
     match error {
         Error::TreasuryShort(_) => Exit::Refused
             .because(format!("{error}. Deposit that with `veilpay payroll fund`, and run this again")),
-        Error::OthersDue(_) | Error::RunStopped => {
-            advise(error, "the payments are due, but not paid", Exit::Refused)
-        }
+        Error::OthersDue(_) | Error::RunStopped => advise(error, NOT_PAID, Exit::Refused),
         Error::Lines(_) | Error::NotAsInFile(_) => error.into(),
         _ => anyhow::Error::from(error).context("the payments are due, but not paid as far as is known"),
     }

@@ -32,8 +32,7 @@ impl Office<'_> {
         if !self.is_approver() {
             self.begin_review().await?;
             self.employer.check(&job).await.map_err(advise_on_hire)?;
-            let mut found = self.employer.review_hire(&sheet).await?;
-            found.doubt_contracts(&sheet.rows, &self.host.contracts_among(&sheet.rows).await?);
+            let found = self.employer.review_hire(&sheet).await?;
             if self.forecast(self.employer.work(&job).await?, quota).await? {
                 return Ok(());
             }
@@ -41,9 +40,6 @@ impl Office<'_> {
         }
         if quota.check_quota {
             return Ok(());
-        }
-        if review.dry_run {
-            return self.rehearse(&job).await;
         }
         let sent = self.apply(&job).await?;
         let Some(now) = sent.map(|sent| sent.hires) else { return Ok(()) };
@@ -57,9 +53,6 @@ impl Office<'_> {
         if !self.is_approver() {
             self.begin_review().await?;
             review.settle(&self.employer.review_terms(&sheet).await?, self.output)?;
-        }
-        if review.dry_run {
-            return self.rehearse(&job).await;
         }
         self.change(&job, format!("The {} workers of the file now have its terms.", sheet.rows.len())).await
     }
@@ -100,9 +93,6 @@ impl Office<'_> {
             self.begin_review().await?;
             review.settle(&self.employer.review_dismissals(&sheet).await?, self.output)?;
         }
-        if review.dry_run {
-            return self.rehearse(&Job::Dismiss(workers)).await;
-        }
         if self.apply(&Job::Dismiss(workers)).await?.is_none() {
             return Ok(());
         }
@@ -114,17 +104,8 @@ impl Office<'_> {
 
     pub async fn close_debt(&self, worker: Address) -> Result<()> {
         self.refuse_former_staff(worker).await?;
-        self.host.wait_for_earlier().await?;
-        let (record, done) =
-            (self.firm().worker(worker).await?, format!("{worker} no longer owes anything."));
-        if !record.isEmployed && record.advances == 0 {
-            return self.output.result(&Done::new(done));
-        }
-        self.change(
-            &Job::call(Contract::closeDebtCall { account: self.firm().account_of(worker).await? }),
-            done,
-        )
-        .await
+        let call = Contract::closeDebtCall { account: self.firm().account_of(worker).await? };
+        self.change(&Job::call(call), format!("{worker} no longer owes anything.")).await
     }
 
     /// Its errors speak of no line, since there is no file.

@@ -47,9 +47,19 @@ impl<H: Host> Employer<H> {
         Ok(())
     }
 
-    /// Fails unless so much can be paid or withdrawn.
-    pub async fn check_funds(&self, asked: Cents) -> Result<(), Error> {
-        let (asked, funds) = (Micros::from(asked), self.funds().await?);
+    /// Fails unless so much can be paid or withdrawn, with the tokens that were sent to the firm. Nobody can read the
+    /// secret ones until they are taken in, so it does that if the others are not enough.
+    pub async fn check_funds(&self, asked: Micros) -> Result<(), Error> {
+        let (deposited, secret_credits) = match self.firm.summary().await?.token {
+            Address::ZERO => Default::default(),
+            token => self.firm.credits_of(token, self.firm.address()).await?,
+        };
+        let mut funds = self.funds().await?;
+        funds.treasury.0 += deposited.0;
+        if asked > funds.free() && secret_credits != 0 {
+            self.take_deposits().await?;
+            funds = self.funds().await?;
+        }
         if asked <= funds.free() { Ok(()) } else { Err(Error::OverTreasury { asked, funds }) }
     }
 

@@ -10,7 +10,8 @@ use crate::{
     Due, Error, Host, Opening,
     abi::{Contract, Contract::ContractErrors as Refusal, Fundings::Witness, Run, Views::Summary},
     bindings,
-    firm::{decode, events},
+    firm::{TRIES_UNDER_CHANGE, decode, events},
+    overtaken::unless_done,
     witness::{Sum, Unit},
 };
 
@@ -29,11 +30,17 @@ impl<H: Host> Employer<H> {
 
     /// Funds a backed firm's new credit limits. Gives `false` instead if that would also pay what is due.
     pub async fn fund_limits(&self) -> Result<bool, Error> {
-        let (due, summary) = self.firm.due_and_summary().await?;
-        if due != Due::default() {
-            return Ok(!summary.awaitsFunding);
+        for _ in 0..TRIES_UNDER_CHANGE {
+            let (due, summary) = self.firm.due_and_summary().await?;
+            if !due.is_same(&Due::default()) {
+                return Ok(!summary.awaitsFunding);
+            }
+            match self.fund_as_of(&summary).await {
+                Err(Error::Refused(Refusal::StaleTreasury(_))) => {}
+                funded => return funded.map(|()| true),
+            }
         }
-        self.fund_as_of(&summary).await.map(|()| true)
+        Err(Error::KeepsChanging)
     }
 
     async fn fund_as_of(&self, summary: &Summary) -> Result<(), Error> {
@@ -42,13 +49,9 @@ impl<H: Host> Employer<H> {
         if is_done(summary) {
             return Ok(());
         }
-        match async { self.finalize_funding(self.request_funding(summary, Remittance::ByCount).await?).await }
-            .await
-        {
-            // Another clerk has funded the same runs. Any other change is not for this call to make final.
-            Err(Error::Refused(Refusal::StaleTreasury(_))) if is_done(&self.firm.summary().await?) => Ok(()),
-            outcome => outcome,
-        }
+        let attempt =
+            async { self.finalize_funding(self.request_funding(summary, Remittance::ByCount).await?).await };
+        unless_done(attempt.await, async { Ok(is_done(&self.firm.summary().await?).then_some(())) }).await
     }
 
     /// Gives the checks, which are zero if the treasury covers all that is due.

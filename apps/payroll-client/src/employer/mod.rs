@@ -11,6 +11,7 @@ mod books;
 mod checks;
 mod covers;
 mod funding;
+mod keeper;
 mod keyring;
 mod money;
 mod outsiders;
@@ -190,7 +191,9 @@ impl<H: Host> Employer<H> {
     ) -> Result<Sent, Error> {
         report(Progress { done: 0, total: prepared.steps() });
         let is_held = match job {
-            Job::Pay(payday) if payday.is_held => self.hold(payday).await.map(|()| true)?,
+            Job::Pay(payday) if payday.is_held => {
+                self.hold(payday, prepared.steps() == 0).await.map(|()| true)?
+            }
             _ => false,
         };
         let mut sent = match prepared.steps() {
@@ -203,7 +206,7 @@ impl<H: Host> Employer<H> {
                     self.confirm(payday, self.digests_in(payday, prepared)?, prepared.steps()).await?;
                 // Another clerk may have made some of the payments meanwhile, with no hold.
                 if payday.is_held && prepared.steps() != 0 && sent.payments != payday.rows.len() {
-                    self.hold(payday).await.map_err(|it| it.after(prepared.steps()))?;
+                    self.hold(payday, false).await.map_err(|it| it.after(prepared.steps()))?;
                 }
             }
             Job::SetTerms(_) => self.trim_reserves().await.map_err(|it| it.after(prepared.steps()))?,

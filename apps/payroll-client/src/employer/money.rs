@@ -12,6 +12,7 @@ use crate::{
     abi::{Contract, Contract::ContractErrors as Refusal},
     bindings,
     lineage::Lineage,
+    overtaken::unless_done,
     secret::Secret,
 };
 
@@ -89,7 +90,8 @@ impl<H: Host> Employer<H> {
 
     /// Returns the withdrawal that was seen waiting to the treasury. Either officer may, whatever else is due.
     pub async fn call_off(&self, seen: Waiting) -> Result<(), Error> {
-        self.send_as_officer(Contract::callOffWithdrawalCall { idempotencyKey: seen.key }).await?;
+        let sent = self.send_as_officer(Contract::callOffWithdrawalCall { idempotencyKey: seen.key }).await;
+        unless_done(sent, async { Ok((!self.is_requested(seen.key).await?).then_some(())) }).await?;
         let _ = self.leave_proof().await;
         Ok(())
     }

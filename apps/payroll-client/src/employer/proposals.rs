@@ -23,6 +23,9 @@ pub struct ProposalFile {
     /// The second approver's. It is empty until then.
     pub countersignature: Bytes,
     sealed: Bytes,
+    /// Who created the keeper of its key, if it was made under the code of 0.2.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kept_by: Option<Address>,
 }
 
 impl ProposalFile {
@@ -48,16 +51,28 @@ impl<H: Host> Employer<H> {
     /// `order` goes with it, for an approver who has no copy of the job. The officers' first takes a transaction.
     pub async fn seal_proposal(&self, proposal: &Proposal, order: &Value) -> Result<ProposalFile, Error> {
         let (host, reader) = (&self.firm.host, self.reader().await?);
-        if self.handles_of_key().await?[0].is_zero() {
+        let kept_by = self.firm.dues().await?.is_none().then(|| host.sender());
+        if kept_by.is_some() {
+            self.fill_keeper().await?;
+        } else if self.handles_of_key().await?[0].is_zero() {
             let halves = Secret::derive(host.random().as_slice()).halves();
             let mut inputs = self.firm.encrypt(bindings::worker(self.firm.address()), halves).await?;
             self.firm
                 .send(Contract::keepProposalKeyCall { halves: [inputs.remove(0), inputs.remove(0)] })
                 .await?;
         }
-        let sealed = self.proposal_key(reader).await?.seal_padded(host.random(), &(proposal, order), BLOCK);
+        let sealed =
+            self.proposal_key(kept_by, reader).await?.seal_padded(host.random(), &(proposal, order), BLOCK);
         let Proposal { firm, root, terms_version, expires_at, .. } = *proposal;
-        Ok(ProposalFile { firm, root, terms_version, expires_at, countersignature: Bytes::new(), sealed })
+        Ok(ProposalFile {
+            firm,
+            root,
+            terms_version,
+            expires_at,
+            countersignature: Bytes::new(),
+            sealed,
+            kept_by,
+        })
     }
 
     /// Gives the proposal and its order. A second approver reads with its own `key`. If that is not its address, as
@@ -68,12 +83,28 @@ impl<H: Host> Employer<H> {
         key: Option<Address>,
     ) -> Result<(Proposal, Value), Error> {
         self.vet_firm(&file.outline())?;
-        let key = self.proposal_key(key.unwrap_or(self.reader().await?)).await?;
+        let key = self.proposal_key(file.kept_by, key.unwrap_or(self.reader().await?)).await?;
         let (sealed, order) = key.unseal(&file.sealed).ok_or(Error::OtherProposal)?;
         Ok((file.around(sealed), order))
     }
 
-    async fn proposal_key(&self, reader: Address) -> Result<Secret, Error> {
+    /// As [`cancel`](Self::cancel). The code of 0.2.0 does not note whose a withdrawal is, and so leaves it waiting.
+    pub async fn cancel_file(&self, file: &ProposalFile) -> Result<(), Error> {
+        let first_step = Contract::isDoneCall { id: self.message(&file.outline()).digest, index: 0 };
+        self.cancel(&file.outline()).await?;
+        if file.kept_by.is_some()
+            && self.firm.view(first_step).await?
+            && let Some(waiting) = self.firm.due().await?.withdrawal
+        {
+            return Err(Error::WithdrawalLeft(waiting.to));
+        }
+        Ok(())
+    }
+
+    async fn proposal_key(&self, kept_by: Option<Address>, reader: Address) -> Result<Secret, Error> {
+        if let Some(creator) = kept_by {
+            return self.keepers_key(creator, reader).await;
+        }
         let handles = self.handles_of_key().await?;
         if handles[0].is_zero() {
             return Err(Error::OtherProposal);

@@ -8,44 +8,46 @@ use crate::{
     Due, Error, Host, Payday,
     abi::{Contract, Contract::ContractErrors as Refusal, Holds::Dues},
     firm::events,
+    overtaken::unless_done,
 };
 
 /// Where a file's payments stand.
 struct Position {
     due: Due,
-    /// Some of them are due.
-    is_due: bool,
+    /// The runs in which some of them are due.
+    runs: Vec<U24>,
     /// Those of their runs that the next funding would pay.
     unheld: Vec<U24>,
     /// Why paying them would also pay what must wait.
     obstacle: Option<Error>,
 }
 
+impl Position {
+    fn is_due(&self) -> bool {
+        !self.runs.is_empty()
+    }
+}
+
 impl<H: Host> Employer<H> {
     /// Pays just what was `seen` to be due, for good, and funds any new credit limits. Either officer may.
     pub async fn release(&self, seen: &Due) -> Result<(), Error> {
-        match self.try_release(seen, true).await {
-            // Another release came first.
-            Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_)))
-                if self.is_paid(seen).await? =>
-            {
-                Ok(())
-            }
-            released => released,
-        }
+        let instead = async { Ok(self.is_paid(seen).await?.then_some(())) };
+        unless_done(self.try_release(seen, true).await, instead).await?;
+        self.after_release().await;
+        Ok(())
     }
 
-    /// Whether there was anything, and all of it was paid just as it was seen.
+    /// Whether all was paid just as it was seen.
     async fn is_paid(&self, seen: &Due) -> Result<bool, Error> {
-        let (firm, funded) = (&self.firm, self.firm.summary().await?.fundedRuns.to());
+        let (firm, (due, summary)) = (&self.firm, self.firm.due_and_summary().await?);
         for it in &seen.runs {
-            if it.run > funded || firm.run(it.run).await?.books[0] != it.gross {
+            if it.run > summary.fundedRuns.to() || firm.run(it.run).await?.books[0] != it.gross {
                 return Ok(false);
             }
         }
         match seen.withdrawal {
             Some(it) => self.is_done(it.key).await,
-            None => Ok(!seen.runs.is_empty()),
+            None => Ok(!seen.runs.is_empty() || due.is_same(seen) && !summary.awaitsFunding),
         }
     }
 
@@ -54,10 +56,9 @@ impl<H: Host> Employer<H> {
         let firm = &self.firm;
         let is_approver = firm.summary().await?.officers.approver == firm.host.actor();
         self.take_deposits().await?;
-        // Read first, so that the contract refuses this version after any change that the comparison misses.
         let dues = firm.dues().await?;
         let (due, summary) = firm.due_and_summary().await?;
-        if due != *seen {
+        if !due.is_same(seen) {
             return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
         }
         stop_in(dues.as_ref().filter(|_| !is_asked)).map_or(Ok(()), Err)?;
@@ -77,49 +78,55 @@ impl<H: Host> Employer<H> {
             }
         };
         // The proof that an approver was left may be days old, and a release renews it.
-        if let Some(dues) = dues.filter(|it| is_approver || !it.heldRuns.is_empty()) {
-            self.send_as_officer(Contract::releaseCall { version: dues.version }).await?;
+        if dues.is_some_and(|it| is_approver || !it.heldRuns.is_empty()) {
+            self.send_as_officer(Contract::releaseCall { version: seen.version }).await?;
         }
-        self.finalize_funding(checks).await?;
-        if !summary.reserved.is_zero() {
-            // All is paid whatever becomes of this, and the next release makes up for it.
-            let _ = self.free_reserves().await;
-        }
-        Ok(())
+        self.finalize_funding(checks).await
     }
 
-    /// Holds those of a file's payments that were made without a hold, and are still due.
-    pub(super) async fn hold(&self, payday: &Payday) -> Result<(), Error> {
-        let runs = self.position(payday).await?.unheld;
-        if runs.is_empty() {
+    /// All is paid whatever becomes of this, and the next release makes up for it.
+    async fn after_release(&self) {
+        let _ = self.free_reserves().await;
+    }
+
+    /// Holds a file's payments that are due. If that `is_all` that was asked, it also stops those that were sent with a
+    /// hold, since a pay or a release that would end it may be running.
+    pub(super) async fn hold(&self, payday: &Payday, is_all: bool) -> Result<(), Error> {
+        let position = self.position(payday).await?;
+        let runs = if is_all { position.runs } else { position.unheld };
+        if runs.is_empty() || self.firm.dues().await?.is_none() {
             return Ok(());
         }
         self.send_as_officer(Contract::holdCall { runs }).await
     }
 
-    /// Fails if a file that is not held could not be paid for good without paying something else.
-    pub async fn check_release(&self, payday: &Payday) -> Result<(), Error> {
-        self.position(payday).await?.obstacle.map_or(Ok(()), Err)
+    /// Fails if a file that is not held could not be paid for good without paying something else. Unless it `has_more`
+    /// payments to make, only those that are due count.
+    pub async fn check_release(&self, payday: &Payday, has_more: bool) -> Result<(), Error> {
+        let position = self.position(payday).await?;
+        let needs_release = has_more || position.is_due();
+        position.obstacle.filter(|_| needs_release).map_or(Ok(()), Err)
     }
 
     /// Pays a file that was sent for good, unless it is held. Says whether all of it is paid, and just as it says.
     pub async fn release_file(&self, payday: &Payday, sent: &Sent) -> Result<bool, Error> {
-        let Position { due, is_due, obstacle, .. } = self.position(payday).await?;
+        let position = self.position(payday).await?;
         // After that look, since a release names only what it saw.
         self.confirm(payday, sent.confirmed.clone(), sent.steps).await?;
-        if !is_due || payday.is_held {
-            return Ok(!is_due);
+        if !position.is_due() || payday.is_held {
+            return Ok(!position.is_due());
         }
-        obstacle.map_or(Ok(()), Err)?;
-        match self.try_release(&due, false).await {
-            // Another clerk has released them, and may have reversed some first.
-            Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_)))
-                if !self.position(payday).await?.is_due =>
-            {
-                self.confirm(payday, sent.confirmed.clone(), sent.steps).await.map(|_| true)
+        position.obstacle.map_or(Ok(()), Err)?;
+        let instead = async {
+            if self.position(payday).await?.is_due() {
+                return Ok(None);
             }
-            released => released.map(|()| true),
-        }
+            // Whoever released them may have reversed some first.
+            self.confirm(payday, sent.confirmed.clone(), sent.steps).await.map(|_| Some(()))
+        };
+        unless_done(self.try_release(&position.due, false).await, instead).await?;
+        self.after_release().await;
+        Ok(true)
     }
 
     /// A second approver can open no treasury. So that it can release a hold alone, the employer leaves it a proof.
@@ -139,23 +146,20 @@ impl<H: Host> Employer<H> {
     async fn position(&self, payday: &Payday) -> Result<Position, Error> {
         let due = self.firm.due().await?;
         if due.runs.is_empty() {
-            return Ok(Position { due, is_due: false, unheld: Vec::new(), obstacle: None });
+            return Ok(Position { due, runs: Vec::new(), unheld: Vec::new(), obstacle: None });
         }
         let dues = self.firm.dues().await?;
         let (stop, held) = (stop_in(dues.as_ref()), dues.map(|it| it.heldRuns));
         let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
         let own = |run: u32| standings.iter().filter(|it| it.entry.run.to::<u32>() == run).count();
         let is_held = |run: u32| held.as_ref().is_none_or(|held| held.contains(&U24::from(run)));
-        let unheld = due.runs.iter().filter(|it| own(it.run) != 0 && !is_held(it.run));
-        let unheld = unheld.map(|it| U24::from(it.run)).collect();
+        let runs = Vec::from_iter(due.runs.iter().filter(|it| own(it.run) != 0).map(|it| U24::from(it.run)));
+        let unheld = runs.iter().copied().filter(|it| !is_held(it.to())).collect();
         let obstacle = due.runs.iter().find(|it| {
             !it.period.is_same(&payday.period) || is_held(it.run) && own(it.run) < it.payments as usize
         });
-        let (obstacle, is_due) = (
-            obstacle.map(|it| Error::OthersDue(it.period)).or(stop),
-            due.runs.iter().any(|it| own(it.run) != 0),
-        );
-        Ok(Position { due, is_due, unheld, obstacle })
+        let obstacle = obstacle.map(|it| Error::OthersDue(it.period)).or(stop);
+        Ok(Position { due, runs, unheld, obstacle })
     }
 }
 

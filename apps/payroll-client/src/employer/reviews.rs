@@ -27,6 +27,7 @@ const STRANGERS_NAMED: usize = 1000;
 impl<H: Host> Employer<H> {
     /// What hiring from a file would do, and what may be wrong with that. A contract wallet can be hired.
     pub async fn review_hire(&self, sheet: &Sheet<Newcomer>) -> Result<Review, Error> {
+        let rows = &sheet.rows;
         let sheet = self.timed(sheet.clone()).await?.under(&self.accounts(&sheet.rows).await?);
         let employed = self.employed().await?;
         let new = sheet.rows.iter().filter(|row| !employed.contains_key(&row.worker));
@@ -40,7 +41,12 @@ impl<H: Host> Employer<H> {
             names: self.names().await?,
             salaries: self.some_salaries(&employed).await?,
         };
-        Ok(rules::review_hire(&sheet.with_values(sheet.rows.iter().map(|row| row.value.terms)), &facts))
+        let mut review =
+            rules::review_hire(&sheet.with_values(sheet.rows.iter().map(|row| row.value.terms)), &facts);
+        let codes = self.firm.host.codes(&Vec::from_iter(rows.iter().map(|row| row.worker))).await?;
+        let wallets = rows.iter().zip(codes).filter(|(_, code)| rules::is_contract(code));
+        review.doubt_contracts(rows, &Vec::from_iter(wallets.map(|(row, _)| row.worker)));
+        Ok(review)
     }
 
     /// What changing terms from a file would do, and what may be wrong with that.

@@ -118,6 +118,7 @@ impl<H: Host> Employer<H> {
                     vec![self.handover_step(Contract::setOfficersCall { next, consents }).await?]
                 })
             }
+            Job::Call(call) if self.is_done_for_good(call).await? => Ok(Vec::new()),
             Job::Call(call) => Ok(vec![Step { calls: vec![call.clone()], gas: None }]),
         }
     }

@@ -5,6 +5,7 @@ use crate::{
     Error, Host, HostError, Job, Prepared, Progress, Proposal, ProposalFile,
     abi::{Contract, Contract::ContractErrors as Refusal},
     firm::VALIDITY_S,
+    overtaken::unless_done,
 };
 
 /// What became of a job.
@@ -27,9 +28,47 @@ impl<H: Host> Employer<H> {
         reviewed: Option<u64>,
         report: impl Fn(Progress),
     ) -> Result<Submitted, Error> {
-        let is_alone = self.firm.summary().await?.officers.approver.is_zero();
-        let valid_s = if is_alone { VALIDITY_S } else { Proposal::VALID_S };
-        let mut prepared = match earlier {
+        let version = self.firm.summary().await?.termsVersion;
+        let attempt = async {
+            let mut prepared = self.draft(job, earlier, reviewed).await?;
+            if prepared.steps() == 0 && job.has_opposite() {
+                self.void_approvals().await?;
+                prepared = self.draft(job, None, reviewed).await?;
+            }
+            if prepared.steps() != 0
+                && prepared.proposal.countersignature.is_empty()
+                && self.has_approver().await?
+            {
+                return Ok(Submitted::Proposed(prepared.into()));
+            }
+            self.send(job, &prepared, &report).await.map(Submitted::Sent)
+        };
+        let instead = async {
+            Ok(self.follow_twin(job, reviewed.unwrap_or(version), &report).await?.map(Submitted::Sent))
+        };
+        unless_done(attempt.await, instead).await
+    }
+
+    /// Sends a proposal that has its second approval.
+    pub async fn finish(
+        &self,
+        job: &Job,
+        proposal: Proposal,
+        report: impl Fn(Progress),
+    ) -> Result<Sent, Error> {
+        let (version, prepared) = (proposal.terms_version, self.resume(job, proposal).await?);
+        unless_done(self.send(job, &prepared, &report).await, self.follow_twin(job, version, &report)).await
+    }
+
+    /// All that [`submit`](Self::submit) does before it signs or changes anything, and so a dry run of it.
+    pub async fn draft(
+        &self,
+        job: &Job,
+        earlier: Option<ProposalFile>,
+        reviewed: Option<u64>,
+    ) -> Result<Prepared, Error> {
+        let valid_s = if self.has_approver().await? { Proposal::VALID_S } else { VALIDITY_S };
+        let prepared = match earlier {
             None => self.prepare(job, valid_s).await?,
             Some(file) => {
                 match async { self.resume(job, self.open_proposal(&file, None).await?.0).await }.await {
@@ -40,31 +79,17 @@ impl<H: Host> Employer<H> {
                 }
             }
         };
-        if prepared.steps() == 0 && job.has_opposite() {
-            self.void_approvals().await?;
-            prepared = self.prepare(job, valid_s).await?;
+        // Read afterwards, so that the approval is for no later version than this one.
+        if let Some(version) = reviewed.filter(|_| prepared.steps() != 0)
+            && version != self.firm.summary().await?.termsVersion
+        {
+            return Err(Error::ChangedSinceReview);
         }
-        if prepared.steps() != 0 {
-            // Read afterwards, so that the approval is for no later version than this one.
-            if let Some(version) = reviewed
-                && version != self.firm.summary().await?.termsVersion
-            {
-                return Err(Error::ChangedSinceReview);
-            }
-            if !is_alone && prepared.proposal.countersignature.is_empty() {
-                return Ok(Submitted::Proposed(prepared.into()));
-            }
-        }
-        match self.send(job, &prepared, &report).await {
-            // The change that came first may have been this very one, from another process.
-            Err(stale @ Error::Refused(Refusal::StaleTerms(_))) => match self.prepare(job, valid_s).await {
-                Ok(rest) if rest.steps() == 0 => self.send(job, &rest, report).await,
-                Ok(_) if self.is_in_force(job).await.unwrap_or(false) => Ok(Sent::default()),
-                _ => Err(stale),
-            },
-            sent => sent,
-        }
-        .map(Submitted::Sent)
+        Ok(prepared)
+    }
+
+    async fn has_approver(&self) -> Result<bool, Error> {
+        Ok(!self.firm.summary().await?.officers.approver.is_zero())
     }
 
     /// Cancels an approval that was refused, and gives what to report. Whoever has seen a step could otherwise send it
@@ -89,7 +114,7 @@ impl<H: Host> Employer<H> {
 
     /// Voids every approval that is held up on its way to the ledger, and every proposal. Either officer may.
     pub async fn void_approvals(&self) -> Result<(), Error> {
-        if self.firm.dues().await?.is_none() && self.firm.summary().await?.officers.approver.is_zero() {
+        if self.firm.dues().await?.is_none() && !self.has_approver().await? {
             // Until the network has released that call, a change that changes nothing does the same.
             return self.apply(&Job::Name(self.name().await?), |_| ()).await.map(drop);
         }

@@ -5,22 +5,55 @@ use std::collections::BTreeMap;
 use alloy_sol_types::SolInterface;
 use veilpay_payroll_rules::sheet::Row;
 
-use super::Employer;
+use super::{Employer, Sent};
 use crate::{
-    Error, Host, Job, NewTerms,
+    Error, Host, Job, NewTerms, Progress,
     abi::{Contract, Contract::ContractCalls as Call},
+    firm::VALIDITY_S,
 };
 
 impl<H: Host> Employer<H> {
+    /// If none of a job is left to do, does what comes after its steps. It was asked for under `version` of the terms.
+    pub(super) async fn follow_twin(
+        &self,
+        job: &Job,
+        version: u64,
+        report: impl Fn(Progress),
+    ) -> Result<Option<Sent>, Error> {
+        let mut rest = match self.prepare(job, VALIDITY_S).await {
+            Ok(rest) => rest,
+            Err(error @ (Error::Host(_) | Error::NeedsReference { .. })) => return Err(error),
+            Err(_) => return Ok(None),
+        };
+        if self.firm.summary().await?.termsVersion != version && self.is_in_force(job).await? {
+            rest.steps.clear();
+        }
+        match rest.steps() {
+            0 => self.send(job, &rest, report).await.map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// For the calls that nothing can undo.
+    pub(super) async fn is_done_for_good(&self, call: &[u8]) -> Result<bool, Error> {
+        Ok(match Call::abi_decode(call) {
+            Ok(Call::startYear(it)) => self.firm.summary().await?.year == it.next,
+            Ok(Call::closeDebt(it)) => {
+                let worker = self.firm.worker(it.account).await?;
+                !worker.isEmployed && worker.advances == 0
+            }
+            _ => false,
+        })
+    }
+
     /// Whether all that a job sets is so. That is enough only just after a change, which has voided every older approval.
-    pub(super) async fn is_in_force(&self, job: &Job) -> Result<bool, Error> {
+    async fn is_in_force(&self, job: &Job) -> Result<bool, Error> {
         let firm = &self.firm;
         firm.under_one_version(async || match job {
             Job::Name(name) => Ok(self.name().await? == *name),
             Job::SetTerms(rows) => self.are_in_force(rows).await,
             Job::Call(call) => match Call::abi_decode(call) {
                 Ok(Call::setRates(it)) => Ok(firm.summary().await?.rates == it.next),
-                Ok(Call::startYear(it)) => Ok(firm.summary().await?.year == it.next),
                 Ok(Call::setPayees(it)) => Ok(firm.view(Contract::payeesCall {}).await? == it.next),
                 _ => Ok(false),
             },

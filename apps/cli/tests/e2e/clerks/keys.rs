@@ -79,6 +79,16 @@ async fn a_second_approver_signs_only_what_its_own_file_says() {
     desk.net.fund(&[heir]).await.unwrap();
     desk.run("heir", &format!("payroll officers {officers} --proposal job.json")).await.succeeded();
     assert_eq!(desk.run("heir", "payroll totals").await.json()["amounts"]["gross"], "8100.00");
+    let count = async || {
+        desk.net
+            .rpc()
+            .request::<String>("eth_getTransactionCount", serde_json::json!([heir, "latest"]))
+            .await
+            .unwrap()
+    };
+    let (dry_run, before) = ("payroll pay pay.csv --period 2027-02 --dry-run", count().await);
+    desk.run("heir", dry_run).await.failed(3, "could not be checked");
+    assert_eq!(count().await, before);
     desk.run("heir", "payroll pay pay.csv --period 2027-02").await.succeeded();
     assert_shows(
         &desk.run("heir", "payroll statements").await.json(),

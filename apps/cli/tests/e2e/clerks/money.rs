@@ -112,7 +112,11 @@ async fn no_command_pays_or_lends_money_that_a_firm_does_not_hold() {
     desk.boss("fund 5000").await.succeeded();
     desk.boss("fund 5000").await.failed(3, "--reference");
     assert_eq!(desk.run("ann", "advance").await.json()["headroom"], "1000.00");
-    desk.boss("pay pay.csv --period 2027-01 --yes").await.failed(4, "no payment was sent");
+    for option in ["--dry-run", ""] {
+        desk.boss(&format!("pay pay.csv --period 2027-01 --yes {option}"))
+            .await
+            .failed(4, "no payment was sent");
+    }
     desk.boss("pay pay.csv --period 2027-01 --yes --hold").await.succeeded();
     desk.boss("release").await.failed(4, "lacks $4,100.00");
     assert_eq!(desk.run("bob", "payslip").await.json()["is_due"], true);

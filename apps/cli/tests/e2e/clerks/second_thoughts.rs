@@ -20,7 +20,9 @@ async fn a_late_hold_holds_and_nobody_can_send_a_refused_change_once_it_would_pa
     for line in ["pay ann.csv --period 2027-01 --yes --hold", "fund 900000"] {
         desk.boss(line).await.succeeded();
     }
-    desk.boss("pay ann.csv --period 2027-01 --yes").await.failed(4, "Only a release");
+    for option in ["--dry-run", ""] {
+        desk.boss(&format!("pay ann.csv --period 2027-01 --yes {option}")).await.failed(4, "Only a release");
+    }
     desk.boss("pay bob.csv --period 2027-01 --yes").await.failed(3, "other payments for");
 
     let (rpc, office, seen) = (desk.net.rpc().clone(), Office::from(desk), Arc::new(OnceLock::new()));

@@ -1,0 +1,180 @@
+//! A ledger on which each transaction is a block, and final at once.
+
+use std::rc::Rc;
+
+use alloy_primitives::{Address, B256, Bytes, Log, TxKind, U256, hex, keccak256};
+use alloy_sol_types::{SolCall, SolValue, sol};
+use revm::{
+    Context, DatabaseCommit, ExecuteEvm, MainBuilder, MainContext,
+    context::{BlockEnv, CfgEnv, TxEnv, result::ExecutionResult},
+    database::InMemoryDB,
+    state::EvmState,
+};
+use veilpay_protocol::{
+    Committee, Event, Handle, Identity, KeyNodeInfo, Network, OperatorInfo, Platform, Signature, Verifier,
+    abi::Create2Factory, code_name, plaintext_hash,
+};
+
+use super::plain::Values;
+
+pub const MOST_GAS: u64 = 1 << 24;
+/// 1 January 2027.
+const START_S: u64 = 1_798_761_600;
+const DEPLOYER: Address = Address::repeat_byte(0xde);
+const MEMBERS: usize = 4;
+const THRESHOLD: usize = 3;
+
+sol!(function release(bytes32 name, address code););
+
+/// What firms and tokens run.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Code {
+    #[default]
+    Present,
+    /// That of 0.2.0.
+    Released,
+}
+
+#[derive(Clone, Default)]
+pub struct Chain {
+    pub network: Network,
+    pub values: Values,
+    /// By the block's number.
+    pub logs: Vec<Rc<[Log]>>,
+    state: InMemoryDB,
+}
+
+pub fn key(name: &str) -> Identity {
+    Identity::from_secret(&keccak256(name).0).unwrap()
+}
+
+/// The creation code in a file under `contracts`.
+pub fn artifact(name: &str) -> Vec<u8> {
+    let file = format!("{}/../../contracts/{name}.bin", env!("CARGO_MANIFEST_DIR"));
+    hex::decode(std::fs::read_to_string(file).unwrap().trim()).unwrap()
+}
+
+fn key_nodes() -> impl Iterator<Item = Identity> {
+    (0..MEMBERS).map(|it| key(&format!("key node {it}")))
+}
+
+impl Chain {
+    pub fn found() -> Self {
+        let operator =
+            |it| OperatorInfo { address: key(&format!("operator {it}")).address(), url: String::new() };
+        let key_node = |it: Identity| KeyNodeInfo {
+            address: it.address(),
+            sealing_key: it.sealing_key(),
+            url: String::new(),
+        };
+        let network = Network {
+            chain_id: 31_337,
+            operators: Committee::new(THRESHOLD, (0..MEMBERS).map(operator).collect()),
+            key_nodes: Committee::new(THRESHOLD, key_nodes().map(key_node).collect()),
+            ..Network::default()
+        };
+        let mut chain = Self { network, logs: vec![Rc::default()], ..Self::default() };
+        let factory = chain.deploy([artifact("artifacts/Create2Factory"), DEPLOYER.abi_encode()].concat());
+        let platform = Platform::derive(&chain.network, factory);
+        chain.network.contracts = platform.contracts;
+        for creation in platform.creations {
+            chain.create(creation.init_code());
+        }
+        chain
+    }
+
+    /// Releases code, as the key nodes would.
+    pub fn release(&mut self, code: Code) {
+        let contracts = self.network.contracts;
+        let codes = match code {
+            Code::Present => {
+                let creations = Platform::derive(&self.network, contracts.factory).creations;
+                ["token's code", "payroll's code"]
+                    .map(|name| creations.iter().rfind(|it| it.name == name).unwrap().address)
+            }
+            Code::Released => {
+                let (mut entry, mut hash) = (Address::ZERO, B256::ZERO);
+                for module in ["Readers", "Staff", "Views", "Payments", "Office"] {
+                    let code = [artifact(&format!("released/4cd33282/Firm{module}")), hash.to_vec()].concat();
+                    (hash, entry) = (keccak256(&code), self.create(code));
+                }
+                [self.create(artifact("released/4cd33282/Token")), entry]
+            }
+        };
+        for (name, code) in ["token", "payroll"].map(code_name).into_iter().zip(codes) {
+            let call = releaseCall { name, code }.abi_encode();
+            self.send(contracts.committees, contracts.releases, call.into(), MOST_GAS).unwrap();
+        }
+    }
+
+    pub fn now(&self) -> u64 {
+        START_S + self.logs.len() as u64
+    }
+
+    pub fn code(&self, account: Address) -> Bytes {
+        let cache = &self.state.cache;
+        let code = cache.accounts.get(&account).and_then(|it| cache.contracts.get(&it.info.code_hash));
+        code.map(|it| it.original_bytes()).unwrap_or_default()
+    }
+
+    pub fn view(&self, to: Address, data: Bytes) -> Result<Bytes, Bytes> {
+        let (result, _) = self.run(Address::ZERO, to.into(), data, MOST_GAS)?;
+        Ok(result.into_output().unwrap_or_default())
+    }
+
+    /// One that fails gets into no block, as if its estimate had.
+    pub fn send(&mut self, from: Address, to: Address, data: Bytes, gas: u64) -> Result<Vec<Log>, Bytes> {
+        let (result, changes) = self.run(from, to.into(), data, gas)?;
+        self.state.commit(changes);
+        for log in result.logs() {
+            let event = Event::decode(&self.network.contracts, log.address, log.topics(), &log.data.data);
+            if let Some(Event::Program(program)) = event.unwrap() {
+                program.computations.into_iter().for_each(|it| self.values.compute(it));
+            }
+        }
+        self.logs.push(result.logs().into());
+        Ok(result.into_logs())
+    }
+
+    pub fn deploy(&mut self, code: Vec<u8>) -> Address {
+        let (result, changes) = self.run(DEPLOYER, TxKind::Create, code.into(), MOST_GAS).unwrap();
+        self.state.commit(changes);
+        result.created_address().unwrap()
+    }
+
+    /// The key nodes' word for a value.
+    pub fn attest(&self, handle: B256) -> (i128, Bytes) {
+        let value = self.values.open(handle).value;
+        let hash = plaintext_hash(&self.network, Verifier::Current, Handle(handle), value);
+        (value, Signature::concatenate(key_nodes().take(THRESHOLD).map(|it| (it.address(), it.sign(hash)))))
+    }
+
+    fn create(&mut self, code: Vec<u8>) -> Address {
+        let factory = self.network.contracts.factory;
+        let address = factory.create2_from_code(B256::ZERO, &code);
+        let call = Create2Factory::createCall { initCode: code.into() }.abi_encode();
+        self.send(DEPLOYER, factory, call.into(), MOST_GAS).unwrap();
+        address
+    }
+
+    fn run(
+        &self,
+        caller: Address,
+        kind: TxKind,
+        data: Bytes,
+        gas_limit: u64,
+    ) -> Result<(ExecutionResult, EvmState), Bytes> {
+        let mut cfg = CfgEnv::new().with_chain_id(self.network.chain_id);
+        (cfg.disable_nonce_check, cfg.disable_eip3607) = (true, true);
+        let (number, timestamp) = (U256::from(self.logs.len()), U256::from(self.now()));
+        let block = BlockEnv { number, timestamp, ..BlockEnv::default() };
+        let mut evm =
+            Context::mainnet().with_ref_db(&self.state).with_cfg(cfg).with_block(block).build_mainnet();
+        let ran = evm.transact(TxEnv { caller, kind, data, gas_limit, chain_id: None, ..TxEnv::default() });
+        let ran = ran.map_err(|_| Bytes::new())?;
+        match ran.result.is_success() {
+            true => Ok((ran.result, ran.state)),
+            false => Err(ran.result.into_output().unwrap_or_default()),
+        }
+    }
+}

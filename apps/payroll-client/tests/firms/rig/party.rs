@@ -1,0 +1,259 @@
+//! A host on that ledger, which can be killed or overtaken between any two of its calls.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use alloy_primitives::{Address, B256, Bytes, Log, U256, keccak256};
+use alloy_sol_types::{SolCall, SolValue, sol};
+use futures::future::LocalBoxFuture;
+use veilpay_payroll_client::{
+    Host, HostError, Message, Network, Opened, Opening, Plaintext, TxLog, reader_secret,
+};
+use veilpay_protocol::Identity;
+
+use super::{
+    chain::{Chain, Code, MOST_GAS, artifact, key},
+    plain,
+};
+
+sol! {
+    function appThatGranted(address reader, bytes32[] list) returns (address);
+    function canRead(bytes32 handle, address account) returns (bool);
+    function isPublic(bytes32 handle) returns (bool);
+}
+
+/// Clones share the ledger.
+#[derive(Clone)]
+pub struct World {
+    chain: Rc<RefCell<Chain>>,
+    draws: Rc<Cell<u64>>,
+}
+
+impl World {
+    pub fn new() -> Self {
+        Self { chain: Rc::new(Chain::found().into()), draws: Rc::default() }
+    }
+
+    /// A copy that goes its own way.
+    pub fn fork(&self) -> Self {
+        Self { chain: Rc::new((*self.chain).clone()), draws: Rc::new((*self.draws).clone()) }
+    }
+
+    pub fn release(&self, code: Code) {
+        self.chain.borrow_mut().release(code);
+    }
+
+    /// The same name always has the same key.
+    pub fn party(&self, name: &str) -> Party {
+        let own = key(name);
+        let reader = reader_secret(own.sign(Message::sign_in(&self.network()).digest).0.as_slice());
+        let keys = Rc::new([own, Identity::from_secret(&reader.0).unwrap()]);
+        Party { world: self.clone(), keys, wallet: None, fate: Rc::default() }
+    }
+
+    /// A contract wallet that takes the signatures of `signer`.
+    pub fn wallet(&self, signer: &str) -> Address {
+        let code = [artifact("artifacts/Wallet"), key(signer).address().abi_encode()].concat();
+        self.chain.borrow_mut().deploy(code)
+    }
+
+    pub fn view<C: SolCall>(&self, to: Address, call: C) -> C::Return {
+        C::abi_decode_returns(&self.chain.borrow().view(to, call.abi_encode().into()).unwrap()).unwrap()
+    }
+
+    /// Whoever may read it.
+    pub fn value(&self, handle: B256) -> i128 {
+        if handle.is_zero() { 0 } else { self.chain.borrow().values.open(handle).value }
+    }
+
+    fn network(&self) -> Network {
+        let network = &self.chain.borrow().network;
+        let veilpay_protocol::Contracts { executor, decryption, app_registry, releases, .. } =
+            network.contracts;
+        Network { chain_id: network.chain_id, executor, decryption, app_registry, releases }
+    }
+}
+
+/// One process with one person's keys, as on the command line.
+#[derive(Clone)]
+pub struct Party {
+    world: World,
+    /// Its own, and the reader that follows from it.
+    keys: Rc<[Identity; 2]>,
+    pub wallet: Option<Address>,
+    fate: Rc<Fate>,
+}
+
+#[derive(Default)]
+struct Fate {
+    /// Its reads of the ledger and its transactions so far.
+    calls: Cell<usize>,
+    /// How many of those came before each transaction.
+    sent_after: RefCell<Vec<usize>>,
+    dies_after: Cell<Option<usize>>,
+    was_overtaken: Cell<bool>,
+    rival: RefCell<Option<(usize, LocalBoxFuture<'static, ()>)>>,
+}
+
+impl Party {
+    pub fn reader(&self) -> Address {
+        self.keys[usize::from(self.wallet.is_none())].address()
+    }
+
+    pub fn calls(&self) -> usize {
+        self.fate.calls.get()
+    }
+
+    pub fn sent(&self) -> usize {
+        self.sent_after().len()
+    }
+
+    pub fn sent_after(&self) -> Vec<usize> {
+        self.fate.sent_after.borrow().clone()
+    }
+
+    /// It never learns that the last of so many transactions has landed.
+    pub fn kill_after(&self, sent: usize) {
+        self.fate.dies_after.set(Some(sent));
+    }
+
+    /// All of `rival` happens after so many of its calls.
+    pub fn overtake_after(&self, calls: usize, rival: impl Future<Output = ()> + 'static) {
+        self.fate.rival.replace(Some((calls, Box::pin(rival))));
+    }
+
+    /// Says so only once.
+    pub fn was_overtaken(&self) -> bool {
+        self.fate.was_overtaken.take()
+    }
+
+    async fn turn(&self) -> Result<(), HostError> {
+        let calls = self.fate.calls.replace(self.calls() + 1);
+        let rival = self.fate.rival.borrow_mut().take_if(|(at, _)| *at == calls);
+        if let Some((_, rival)) = rival {
+            rival.await;
+            self.fate.was_overtaken.set(true);
+        }
+        self.alive()
+    }
+
+    fn alive(&self) -> Result<(), HostError> {
+        match self.fate.dies_after.get() == Some(self.sent()) {
+            true => Err(HostError::Unknown("it was killed".into())),
+            false => Ok(()),
+        }
+    }
+
+    fn key_of(&self, address: Address) -> Result<&Identity, HostError> {
+        let key = self.keys.iter().find(|it| it.address() == address);
+        key.ok_or_else(|| HostError::Other(format!("this needs the key of {address}").into()))
+    }
+}
+
+impl Host for Party {
+    fn network(&self) -> Network {
+        self.world.network()
+    }
+
+    fn sender(&self) -> Address {
+        self.keys[0].address()
+    }
+
+    fn actor(&self) -> Address {
+        self.wallet.unwrap_or(self.sender())
+    }
+
+    fn contracts(&self) -> Vec<Address> {
+        self.world.chain.borrow().network.contracts.addresses().collect()
+    }
+
+    async fn now(&self) -> Result<u64, HostError> {
+        Ok(self.world.chain.borrow().now())
+    }
+
+    async fn most_gas(&self) -> Result<u64, HostError> {
+        Ok(MOST_GAS)
+    }
+
+    fn random(&self) -> B256 {
+        keccak256(self.world.draws.replace(self.world.draws.get() + 1).to_le_bytes())
+    }
+
+    fn carries(&self, limbs: &[i64], bound: u64) -> Option<Vec<u64>> {
+        veilpay_client::carry_inputs(limbs, bound)
+    }
+
+    async fn is_firm(&self, address: Address) -> Result<bool, HostError> {
+        Ok(!self.world.chain.borrow().code(address).is_empty())
+    }
+
+    async fn codes(&self, accounts: &[Address]) -> Result<Vec<Bytes>, HostError> {
+        Ok(accounts.iter().map(|&it| self.world.chain.borrow().code(it)).collect())
+    }
+
+    async fn view(&self, to: Address, calls: Vec<Bytes>) -> Result<Vec<Bytes>, HostError> {
+        self.turn().await?;
+        let chain = self.world.chain.borrow();
+        calls.into_iter().map(|call| chain.view(to, call).map_err(HostError::Reverted)).collect()
+    }
+
+    async fn logs(
+        &self,
+        block: u64,
+        address: Address,
+        topics: Vec<Option<B256>>,
+    ) -> Result<Vec<TxLog>, HostError> {
+        let transaction_hash = U256::from(block).into();
+        let mut logs = self.receipt(transaction_hash).await?;
+        logs.retain(|log| {
+            let fits = |(at, topic): (usize, &Option<B256>)| {
+                topic.is_none() || topic.as_ref() == log.topics().get(at)
+            };
+            log.address == address && topics.iter().enumerate().all(fits)
+        });
+        Ok(logs.into_iter().map(|log| TxLog { transaction_hash, log }).collect())
+    }
+
+    async fn receipt(&self, transaction: B256) -> Result<Vec<Log>, HostError> {
+        Ok(self.world.chain.borrow().logs[U256::from_be_bytes(transaction.0).to::<usize>()].to_vec())
+    }
+
+    async fn send(&self, to: Address, data: Bytes, gas: Option<u64>) -> Result<Vec<Log>, HostError> {
+        self.turn().await?;
+        let sent = self.world.chain.borrow_mut().send(self.sender(), to, data, gas.unwrap_or(MOST_GAS));
+        let logs = sent.map_err(HostError::Reverted)?;
+        self.fate.sent_after.borrow_mut().push(self.calls() - 1);
+        self.alive().map(|()| logs)
+    }
+
+    async fn sign(&self, signer: Address, message: &Message) -> Result<Bytes, HostError> {
+        let signer = if Some(signer) == self.wallet { self.sender() } else { signer };
+        Ok(self.key_of(signer)?.sign(message.digest).0.into())
+    }
+
+    async fn encrypt(&self, app: Address, values: Vec<Plaintext>) -> Result<Vec<Bytes>, HostError> {
+        Ok(values.into_iter().map(|it| plain::input(&self.network(), app, it)).collect())
+    }
+
+    async fn open(&self, reader: Address, handles: &[B256], _: Opening) -> Result<Vec<Opened>, HostError> {
+        self.key_of(reader)?;
+        let (world, executor) = (&self.world, self.network().executor);
+        let is_granted = |list: &[B256]| {
+            !world.view(executor, appThatGrantedCall { reader, list: list.to_vec() }).is_zero()
+        };
+        let may_read = |&handle: &B256| {
+            is_granted(&[handle]) || world.view(executor, canReadCall { handle, account: reader })
+        };
+        if !is_granted(handles) && !handles.iter().all(may_read) {
+            return Err(HostError::Other(format!("{reader} may not read that").into()));
+        }
+        Ok(handles.iter().map(|&it| world.chain.borrow().values.open(it)).collect())
+    }
+
+    async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError> {
+        assert!(self.world.view(self.network().executor, isPublicCall { handle }));
+        Ok(self.world.chain.borrow().attest(handle))
+    }
+}
