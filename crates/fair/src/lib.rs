@@ -4,7 +4,9 @@
 #![warn(missing_docs)]
 
 mod bucket;
+mod members;
 mod queue;
 
 pub use bucket::{TokenBucket, TokenBuckets};
+pub use members::MemberQueue;
 pub use queue::FairQueue;

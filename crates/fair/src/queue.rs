@@ -80,23 +80,24 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
     /// The same, for flows that share one turn with their `siblings`. A flow pays for its item once more for each
     /// sibling that waits.
     pub fn pop_sharing<const N: usize>(&mut self, siblings: impl Fn(F) -> [F; N]) -> Option<(K, u64)> {
-        self.pop_sharing_with(siblings, |_| false)
+        self.pop_instead(self.turns.first()?.1, siblings, |_| false)
     }
 
-    /// The same, where a sibling may be waiting in another queue.
-    pub fn pop_sharing_with<const N: usize>(
+    /// The same for any item of the flow whose turn it is.
+    pub(crate) fn pop_instead<const N: usize>(
         &mut self,
+        key: K,
         siblings: impl Fn(F) -> [F; N],
         waits_elsewhere: impl Fn(F) -> bool,
     ) -> Option<(K, u64)> {
-        let &(finish, key, flow) = self.turns.first()?;
+        let &(finish, first, flow) = self.turns.first()?;
         self.now = self.now.max(finish);
-        let cost = self.flows[&flow].costs[&key];
+        let [cost, paid] = [key, first].map(|key| self.flows[&flow].costs[&key]);
         let waiting = siblings(flow)
             .into_iter()
             .filter(|&it| self.flows.contains_key(&it) || waits_elsewhere(it))
             .count();
-        let start = self.now + cost * waiting as u64;
+        let start = self.now - paid + cost * (1 + waiting as u64);
         self.change(flow, |flow| {
             flow.costs.remove(&key);
             (flow.held, flow.start) = (flow.held - cost, start);

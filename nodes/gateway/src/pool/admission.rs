@@ -5,14 +5,14 @@ use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use veilpay_fair::{FairQueue, TokenBucket, TokenBuckets};
+use veilpay_fair::{TokenBucket, TokenBuckets};
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
 use veilpay_protocol::{ANYONE, Address, Class, Network, PerClass, RequestId, Requested, SignedRequest, Via};
 use veilpay_reads::{Allowed, Flow, GrantKeys};
 
 use super::seen::Seen;
 use super::unscreened::Waiting;
-use super::{Answers, Asked, Basis, Entry, Phase, RequestPool, Route, Serial, rate_limited};
+use super::{Answers, Asked, Basis, Entry, Phase, ReaderQueue, RequestPool, Route, Serial, rate_limited};
 use crate::Settings;
 
 /// An open call takes about as much memory as the answers for this many limbs.
@@ -68,16 +68,18 @@ pub enum Signature {
 pub struct Admission {
     open_limbs: u64,
     /// Every admitted request, by the memory that it takes, and in the order in which it stands.
-    held: PerClass<FairQueue<Flow, (u64, Serial)>>,
+    held: PerClass<ReaderQueue<(u64, Serial)>>,
     /// Those of `held` whose callers have long had a threshold of answers. Whoever has seen a request can hold it open
     /// in its tenant's name, so these give way before any other.
     lingering: PerClass<BTreeSet<Serial>>,
-    /// These keep one reader from using up its tenant's turns.
+    /// These bound the work that one reader can bring.
     readers: TokenBuckets<Address>,
     /// Whoever has seen a request can open it again, so it counts against an allowance once in [`BURST_S`].
     charged: TokenBuckets<RequestId>,
     /// A covered request does not count again even then, or a bad gateway could keep an allowance empty for an hour.
     seen: Seen,
+    /// Those that have had a turn as replays. A reader who lost its connection while it waited has had none.
+    replayed: Seen,
 }
 
 impl Admission {
@@ -90,12 +92,20 @@ impl Admission {
             readers: TokenBuckets::new(TokenBucket::new(per_s, BURST_S * per_s), REMEMBERED_ALLOWANCES),
             charged: TokenBuckets::new(TokenBucket::new(1, 1), REMEMBERED_ALLOWANCES),
             seen: Seen::default(),
+            replayed: Seen::default(),
         }
     }
 
     pub fn remove(&mut self, route: Route, serial: Serial) {
-        self.held[route.class].remove(route.flow, (route.stands_ms, serial));
+        self.held[route.class].remove(route.flow, route.reader, (route.stands_ms, serial));
         self.lingering[route.class].remove(&serial);
+    }
+
+    /// The request goes to the key nodes.
+    pub fn on_turn(&mut self, Entry { id, route, .. }: &Entry, now_ms: u64) {
+        if route.is_some_and(|route| route.is_replay) {
+            self.replayed.insert(*id, now_ms);
+        }
     }
 
     /// A request that has yet to go on the ledger costs gas each time, and one that has just come may be a hedge.
@@ -179,7 +189,7 @@ impl RequestPool {
         let (route, place) = (entry.route, entry.place_in_backlog(serial));
         entry.hedge = hedge;
         match entry.phase {
-            Phase::Subscribed if route.is_some_and(|it| self.backlogs[it.lane()].remove(it.flow, place)) => {
+            Phase::Subscribed if route.is_some_and(|it| self.backlogs[it.lane()].remove(it, place)) => {
                 self.join_backlog(serial);
             }
             Phase::Fetching
@@ -238,9 +248,9 @@ impl RequestPool {
             Basis::Ledger(None) => self.relay(serial, route),
             _ => self.on_allowed(serial, now_ms),
         }
-        self.admission.held[route.class].push(route.flow, (route.stands_ms, serial), size);
+        self.admission.held[route.class].push(route.flow, route.reader, (route.stands_ms, serial), size);
         let limit = route.class.part_of(self.admission.open_limbs);
-        while self.admission.held[route.class].total() > limit
+        while self.admission.held[route.class].by_key().total() > limit
             && let Some(&oldest) = self.admission.lingering[route.class].first()
         {
             self.refuse(oldest, rate_limited("this request has had its answers", LEAST_RETRY_AFTER_MS));
@@ -289,7 +299,7 @@ impl RequestPool {
         // Anyone can make up any number of these. The ledger charges nobody for them either, once it has them.
         if request.is_public && !signed.request.is_shared() {
             let (class, flow) = (Class::BestEffort, Flow::STRANGERS);
-            return Route { class, flow, basis, stands_ms: opened_ms, is_replay: false };
+            return Route { class, flow, reader: None, basis, stands_ms: opened_ms, is_replay: false };
         }
         let class = self.index.class_of(request);
         let is_replay = class == Class::Covered && self.admission.is_replay(request.id, basis, now_ms);
@@ -305,16 +315,18 @@ impl RequestPool {
             (None, _) => 0,
         };
         let stands_ms = opened_ms.saturating_add(age_ms.saturating_sub(now_ms - opened_ms));
-        Route { class, flow: Flow::of(request), basis, stands_ms, is_replay }
+        let is_nobodys = class == Class::Awaited || is_replay && self.admission.replayed.contains(request.id);
+        let reader = (!is_nobodys).then_some(request.reader);
+        Route { class, flow: Flow::of(request), reader, basis, stands_ms, is_replay }
     }
 
     fn objection(&mut self, request: &Requested, route: Route, size: u64, now_ms: u64) -> Option<Problem> {
         let over_allowance = if route.is_free() { None } else { self.over_allowance(request.reader, now_ms) };
         let (held, limit) =
             (&self.admission.held[route.class], route.class.part_of(self.admission.open_limbs));
-        let none_gives_way = self.admission.lingering[route.class].is_empty()
-            && held.keys(route.flow).next_back().is_none_or(|(last_ms, _)| last_ms <= route.stands_ms);
-        let is_crowded = none_gives_way && held.is_full_for(route.flow, size, limit);
+        let is_crowded = held.by_key().is_full_for(route.flow, size, limit)
+            && self.admission.lingering[route.class].is_empty()
+            && !held.would_displace(route.flow, route.reader, (route.stands_ms, Serial::MAX));
         over_allowance.or_else(|| is_crowded.then(|| self.full(route.class, now_ms)))
     }
 
@@ -323,19 +335,18 @@ impl RequestPool {
         (wait_ms > 0).then(|| rate_limited("this reader asks too often", wait_ms))
     }
 
-    /// The request that must give way, if any must: the last of the flow that holds most.
+    /// The request that must give way, if any must. It is of the flow that holds most.
     fn excess(&self, class: Class, limit: u64, now_ms: u64) -> Option<(Serial, Problem)> {
-        let queue = &self.admission.held[class];
-        let mut largest = queue.keys((queue.total() > limit).then(|| queue.largest())??);
-        let (_, newest) = largest.next_back()?;
+        let (held, queue) = (&self.admission.held[class], self.admission.held[class].by_key());
+        let (_, newest) = held.first_to_go((queue.total() > limit).then(|| queue.largest())??)?;
         // A bound too small for one request still lets one in at a time.
         (size_of(&self.entries[&newest].signed) < queue.total()).then(|| (newest, self.full(class, now_ms)))
     }
 
     fn full(&self, class: Class, now_ms: u64) -> Problem {
-        let queue = &self.admission.held[class];
+        let queue = self.admission.held[class].by_key();
         let oldest = queue.largest().and_then(|flow| queue.keys(flow).next());
-        too_many(oldest.map_or(0, |(_, serial)| now_ms - self.entries[&serial].opened_ms))
+        too_many(oldest.map_or(0, |((_, serial), _)| now_ms - self.entries[&serial].opened_ms))
     }
 }
 

@@ -6,10 +6,9 @@
 use std::cmp::Reverse;
 
 use foldhash::HashMap;
-use veilpay_fair::FairQueue;
 use veilpay_reads::Flow;
 
-use super::Serial;
+use super::{ReaderQueue, Route, Serial};
 use crate::departures::{Departures, FRESH_MS};
 
 /// The time by which a request stands in its flow.
@@ -27,8 +26,8 @@ pub struct Wait {
 
 #[derive(Debug, Default)]
 pub struct Backlog {
-    in_order: FairQueue<Flow, Place>,
-    passed_over: FairQueue<Flow, LaterPlace>,
+    in_order: ReaderQueue<Place>,
+    passed_over: ReaderQueue<LaterPlace>,
     later_places: HashMap<Serial, LaterPlace>,
     /// Since those that were passed over had one.
     turns: usize,
@@ -36,17 +35,20 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn push(&mut self, flow: Flow, place: Place, cost: u64) {
+    pub fn push(&mut self, Route { flow, reader, .. }: Route, place: Place, cost: u64) {
         if self.is_empty() {
             self.departures = Departures::default();
         }
-        self.in_order.push(flow, place, cost);
+        self.in_order.push(flow, reader, place, cost);
     }
 
     /// Returns whether the request was here.
-    pub fn remove(&mut self, flow: Flow, place @ (_, serial): Place) -> bool {
-        self.in_order.remove(flow, place)
-            || self.later_places.remove(&serial).is_some_and(|later| self.passed_over.remove(flow, later))
+    pub fn remove(&mut self, Route { flow, reader, .. }: Route, place @ (_, serial): Place) -> bool {
+        self.in_order.remove(flow, reader, place)
+            || self
+                .later_places
+                .remove(&serial)
+                .is_some_and(|later| self.passed_over.remove(flow, reader, later))
     }
 
     /// A tenant's turn is shared with what it has in the backlog `beside` this one, which the same workers serve.
@@ -56,21 +58,23 @@ impl Backlog {
         now_ms: u64,
         wait_of: impl Fn(Serial) -> Wait,
     ) -> Option<Serial> {
-        let is_beside =
-            |flow| beside.is_some_and(|it| it.in_order.held_by(flow) + it.passed_over.held_by(flow) > 0);
+        let is_beside = |flow| {
+            beside.is_some_and(|it| {
+                it.in_order.by_key().held_by(flow) + it.passed_over.by_key().held_by(flow) > 0
+            })
+        };
         if self.departures.are_readers_leaving() {
             self.pass_over(now_ms, wait_of);
         }
-        if self.turns >= self.in_order.flows()
-            && let Some((Reverse((_, serial)), _)) =
-                self.passed_over.pop_sharing_with(Flow::siblings, is_beside)
+        if self.turns >= self.in_order.by_key().flows()
+            && let Some(Reverse((_, serial))) = self.passed_over.pop_sharing(Flow::siblings, is_beside)
         {
             self.turns = 0;
             self.later_places.remove(&serial);
             return Some(serial);
         }
-        self.turns += usize::from(!self.passed_over.is_empty());
-        self.in_order.pop_sharing_with(Flow::siblings, is_beside).map(|((_, serial), _)| serial)
+        self.turns += usize::from(!self.later_places.is_empty());
+        self.in_order.pop_sharing(Flow::siblings, is_beside).map(|(_, serial)| serial)
     }
 
     pub fn are_readers_leaving(&self) -> bool {
@@ -78,12 +82,12 @@ impl Backlog {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.in_order.is_empty() && self.passed_over.is_empty()
+        self.in_order.by_key().is_empty() && self.later_places.is_empty()
     }
 
     /// In limbs.
     pub fn total(&self) -> u64 {
-        self.in_order.total() + self.passed_over.total()
+        self.in_order.by_key().total() + self.passed_over.by_key().total()
     }
 
     pub fn passed_over(&self) -> usize {
@@ -92,16 +96,19 @@ impl Backlog {
 
     /// Until the next in order has just come. A replay or a hedged call gains nothing on its own flow by that.
     fn pass_over(&mut self, now_ms: u64, wait_of: impl Fn(Serial) -> Wait) {
-        while let Some((flow, cost)) = self.in_order.next_turn() {
-            let place @ (_, serial) = self.in_order.keys(flow).next().expect("it is that flow's turn");
+        while let Some((flow, cost)) = self.in_order.by_key().next_turn() {
+            let (place @ (_, serial), reader) =
+                self.in_order.by_key().keys(flow).next().expect("it is that flow's turn");
             let Wait { since_ms, setback_ms } = wait_of(serial);
             let since_ms = since_ms.unwrap_or(now_ms);
-            if now_ms <= since_ms + FRESH_MS && (setback_ms == 0 || self.passed_over.held_by(flow) == 0) {
+            if now_ms <= since_ms + FRESH_MS
+                && (setback_ms == 0 || self.passed_over.by_key().held_by(flow) == 0)
+            {
                 return;
             }
             let later = Reverse(((since_ms as i64).saturating_sub_unsigned(setback_ms), serial));
-            self.in_order.remove(flow, place);
-            self.passed_over.push(flow, later, cost);
+            self.in_order.remove(flow, reader, place);
+            self.passed_over.push(flow, reader, later, cost);
             self.later_places.insert(serial, later);
         }
     }

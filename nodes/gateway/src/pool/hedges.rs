@@ -6,11 +6,10 @@
 
 use std::collections::BTreeSet;
 
-use veilpay_fair::FairQueue;
 use veilpay_protocol::gateway::HEDGE_STEP_MS;
 use veilpay_reads::Flow;
 
-use super::{Entry, Lane, PerLane, Phase, RequestPool, Route, Serial, Timer, queued_ms};
+use super::{Entry, Lane, PerLane, Phase, ReaderQueue, RequestPool, Route, Serial, Timer, queued_ms};
 
 /// So many tenants can have backlogs of their own, which say nothing about anyone else's reads.
 const FEW_FLOWS: usize = 12;
@@ -32,7 +31,7 @@ pub enum Age {
 pub struct Hedges {
     /// By [`Age`].
     late: PerLane<[LateCalls; 2]>,
-    pub overdue: PerLane<FairQueue<Flow, Serial>>,
+    pub overdue: PerLane<ReaderQueue<Serial>>,
     /// The reads for which no overdue one has gone yet.
     pub served: PerLane<usize>,
 }
@@ -69,7 +68,7 @@ impl Hedges {
             self.late[route.lane()][age as usize].set((route.flow, entry.since_ms, serial), false);
         }
         if entry.phase == Phase::Hedging {
-            self.overdue[route.lane()].remove(route.flow, serial);
+            self.overdue[route.lane()].remove(route.flow, route.reader, serial);
         }
     }
 
@@ -130,7 +129,7 @@ impl RequestPool {
         if now_ms < overdue_ms {
             next_ms = next_ms.min(overdue_ms);
         } else {
-            self.hedges.overdue[route.lane()].push(route.flow, serial, entry.cost);
+            self.hedges.overdue[route.lane()].push(route.flow, route.reader, serial, entry.cost);
         }
         self.timers.insert((next_ms, serial, Timer::MayBeItsTurn));
     }
@@ -146,7 +145,7 @@ impl RequestPool {
     pub(super) fn poll_overdue(&mut self) {
         for lane in Lane::ALL.into_iter().flat_map(|lane| [lane; OVERDUE_PER_POLL]) {
             if (self.hedges.served[lane] >= SERVED_PER_OVERDUE || !self.needs_slow_answers(lane))
-                && let Some((serial, _)) = self.hedges.overdue[lane].pop()
+                && let Some(serial) = self.hedges.overdue[lane].pop()
             {
                 self.hedges.served[lane] =
                     self.hedges.served[lane].saturating_sub(SERVED_PER_OVERDUE).min(SERVED_PER_OVERDUE);

@@ -34,9 +34,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use veilpay_fair::MemberQueue;
 use veilpay_protocol::checkpoint::ProvedValue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
-use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
+use veilpay_protocol::{Address, ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
 use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 
 use admission::Admission;
@@ -75,6 +76,9 @@ const PAYSLIP_AGE_STEP_MS: u64 = 60_000;
 /// A gateway forgets a mark well before key nodes do. Otherwise it would send them old payslips whose marks they must
 /// first read from the ledger again, and new payslips would wait behind those.
 const MARKS_DIVISOR: u64 = 4;
+
+/// Tenants take turns, and no [reader](Route::reader) can take all of its tenant's.
+type ReaderQueue<K> = MemberQueue<Flow, Option<Address>, K>;
 
 /// The time by which a call stands in a queue.
 pub fn queued_ms(arrived_ms: u64, hedge: u8) -> u64 {
@@ -145,6 +149,9 @@ enum Phase {
 struct Route {
     class: Class,
     flow: Flow,
+    /// Whom it counts against within its flow. Payslips count against nobody, and so keep their order. So do requests
+    /// that have had a turn as replays before, which makes them all one reader.
+    reader: Option<Address>,
     basis: Basis,
     /// The time by which it stands in its flow: that of its arrival, or for a payslip as much later as it was old by
     /// then. Whoever has seen a request can bring it again, and that must not hold up a new payslip.

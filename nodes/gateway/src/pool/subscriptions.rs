@@ -192,7 +192,7 @@ impl RequestPool {
         if entry.answers.len() < self.threshold && !entry.values.is_empty() {
             self.old_values[route.class].insert(serial);
         }
-        self.backlogs[route.lane()].push(route.flow, entry.place_in_backlog(serial), entry.cost);
+        self.backlogs[route.lane()].push(route, entry.place_in_backlog(serial), entry.cost);
         // Whoever has asked for a payslip four times comes here next.
         if route.lane() == Lane::Narrow && self.backlogs[Lane::Awaited].are_readers_leaving() {
             self.backlogs[Lane::Narrow].departures.expect_readers_to_leave();
@@ -204,7 +204,7 @@ impl RequestPool {
         self.hedges.forget(entry, serial);
         let place = entry.place_in_backlog(serial);
         if self.fetcher.queues[route.class].remove(route.flow, place)
-            || self.backlogs[route.lane()].remove(route.flow, place)
+            || self.backlogs[route.lane()].remove(route, place)
         {
             return;
         }
@@ -255,6 +255,7 @@ impl RequestPool {
             let wait_of = |serial| self.entries[&serial].wait(self.stats.finalized);
             let (backlog, beside) = self.backlogs.with_other_of_class(lane);
             let serial = backlog.pop(beside, self.polled_ms, wait_of)?;
+            self.admission.on_turn(&self.entries[&serial], self.polled_ms);
             self.ask_first(key_nodes, serial, lane);
         }
         self.links[lane][key_node].queue.pop_sharing(Flow::siblings)

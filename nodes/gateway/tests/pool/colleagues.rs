@@ -20,9 +20,7 @@ fn ahead_of_a_colleague(mut world: World, flood: &[DecryptCall]) -> usize {
     world.asked_of(4).iter().position(|&id| id == new).unwrap()
 }
 
-// Known issue: firm-share-flood
 #[test]
-#[should_panic(expected = "stood ahead")]
 fn a_worker_who_floods_its_firms_turns_neither_stands_ahead_of_a_colleague_nor_keeps_it_out() {
     for open_limbs in [Settings::default().open_limbs, 20_000] {
         let (mut world, worker) = (World::with(Settings { open_limbs, ..Settings::default() }), reader());
@@ -42,9 +40,7 @@ fn earlier_requests(world: &mut World) -> Vec<DecryptCall> {
     calls
 }
 
-// Known issue: firm-share-flood
 #[test]
-#[should_panic(expected = "replays stood ahead")]
 fn nor_do_replays_of_all_that_the_firms_workers_have_read() {
     let mut world = World::new();
     let flood = earlier_requests(&mut world);
