@@ -20,6 +20,8 @@ pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(5);
 pub(crate) const PROGRAMS: Table<ProgramId, Program> = Table::new(6);
 /// Those of them that covered work of a final block has paid for, and its sponsor.
 pub(crate) const PAID_FOR: Table<ProgramId, Address> = Table::new(7);
+/// By page, the covered tasks for which memory had no room. Only the process that wrote one reads it.
+pub(crate) const SHELF: Table<u64, Bytes> = Table::new(9);
 
 /// A handle's ciphertext. It is the same whichever job, worker or peer it came from.
 #[derive(Clone, Debug, Serialize, Deserialize)]

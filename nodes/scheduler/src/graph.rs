@@ -4,6 +4,7 @@
 //! concerns only some of its steps, such as a repeat or a copy from a peer, first [splits](Graph::split) it.
 
 use alloy_primitives::map::HashMap;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use veilpay_protocol::{Address, Computation, Handle, Operation, ProgramId};
 
@@ -15,7 +16,7 @@ use crate::{
 
 /// Why an operation is wanted, from the least urgent reason to the most. It only ever rises, and what an
 /// operation needs has at least its priority, unless that is [`Self::Unread`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
     BestEffort,
     /// A quota paid for it, and nobody waits.
@@ -71,7 +72,7 @@ pub struct NodeId(u64);
 
 pub type Edges = SmallVec<[NodeId; 2]>;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Node {
     pub steps: Steps,
     pub shape: Shape,
@@ -99,10 +100,15 @@ pub struct Node {
     pub requested: bool,
     /// It is put off as a [straggler's](crate::Engine::demand_for_stragglers) work.
     pub is_for_stragglers: bool,
+    /// It was emitted more than once, so its place in a manifest may be later than that of what needs it.
+    pub is_repeated: bool,
+    #[serde(skip)]
     pub entries: SmallVec<[Entry; 1]>,
     /// All that it still waits for.
+    #[serde(skip)]
     pub needs: Edges,
     /// May still name nodes that are gone, or no longer depend on this one.
+    #[serde(skip)]
     pub dependents: Edges,
     pub job: Option<JobId>,
 }
@@ -127,6 +133,7 @@ impl Node {
             if_mark_requested: None,
             requested: false,
             is_for_stragglers: false,
+            is_repeated: false,
             entries: SmallVec::new(),
             needs: Edges::new(),
             dependents: Edges::new(),
@@ -136,6 +143,16 @@ impl Node {
 
     pub fn last(&self) -> Handle {
         self.steps[self.steps.len() - 1].result
+    }
+
+    pub fn results(&self) -> impl Iterator<Item = Handle> {
+        self.steps.iter().map(|step| step.result)
+    }
+
+    /// What its steps use and do not make.
+    pub fn operands(&self) -> impl Iterator<Item = Handle> {
+        let used = self.steps.iter().flat_map(|step| step.operation.operands());
+        used.filter(|&operand| self.results().all(|result| result != operand))
     }
 
     /// Idle slots cannot do work that waits behind a long chain. So no quota bounds how much of it gets ready at once.
@@ -234,10 +251,10 @@ impl Graph {
         })
     }
 
-    /// The nodes that were waiting for this one's last result when they were added.
+    /// The nodes that were waiting for this one's results when they were added.
     pub fn dependents(&self, id: NodeId) -> impl Iterator<Item = &Node> {
-        let of_expected =
-            self.get(id).and_then(|node| self.expected.get(&node.last())).map(|it| &it.dependents);
+        let results = self.get(id).into_iter().flat_map(Node::results);
+        let of_expected = results.filter_map(|it| self.expected.get(&it)).map(|it| &it.dependents);
         self.get(id)
             .map(|node| &node.dependents)
             .into_iter()
@@ -284,6 +301,20 @@ impl Graph {
         self.take(id).inspect(|node| self.release(id, &node.dependents))
     }
 
+    /// Takes a node out. What was waiting for it expects its results instead.
+    pub fn replace_by_expectations(&mut self, id: NodeId) -> Option<Box<Node>> {
+        let node = self.take(id)?;
+        for &dependent in &node.dependents {
+            let Some(user) = self.get(dependent).filter(|it| it.needs.contains(&id)) else { continue };
+            let used: Vec<_> =
+                user.operands().filter(|&it| node.results().any(|result| result == it)).collect();
+            used.iter().for_each(|&handle| self.expect(handle, node.home, CostClass::Add));
+            let edges = used.into_iter().filter_map(|handle| self.expectation(handle)).collect();
+            self.redirect(dependent, id, edges);
+        }
+        Some(node)
+    }
+
     /// Replaces a node by pieces that begin at its first step and at each of `cuts`. Each needs only what it uses, and is
     /// needed only by what uses it.
     pub fn split(&mut self, id: NodeId, cuts: impl Iterator<Item = usize>, costs: &Costs) -> Vec<NodeId> {
@@ -310,10 +341,7 @@ impl Graph {
         let pieces = edges[outside..].to_vec();
         for dependent in dependents {
             let Some(node) = self.get(dependent).filter(|node| node.needs.contains(&id)) else { continue };
-            let mut used = self.needed_by(&node.steps, &pieces);
-            self.link(dependent, &mut used);
-            self.release(id, &[dependent]);
-            self.nodes.entry(dependent).and_modify(|node| node.needs.extend(used));
+            self.redirect(dependent, id, self.needed_by(&node.steps, &pieces));
         }
         pieces
     }
@@ -342,6 +370,20 @@ impl Graph {
         if self.expected.get(&handle).is_some_and(|expected| expected.dependents.is_empty()) {
             self.take_expected(handle);
         }
+    }
+
+    /// The same once all that waited for it has left the graph.
+    pub fn unexpect_if_abandoned(&mut self, handle: Handle) {
+        if let Some(Expected { dependents, .. }) = self.expected.get_mut(&handle) {
+            dependents.truncate(
+                dependents.iter().rposition(|it| self.nodes.contains_key(it)).map_or(0, |at| at + 1),
+            );
+        }
+        self.unexpect_if_unused(handle);
+    }
+
+    pub fn home_of_expected(&self, handle: Handle) -> Option<Home> {
+        self.expected.get(&handle).map(|expected| expected.home)
     }
 
     pub fn take_expected(&mut self, handle: Handle) -> Option<Expected> {
@@ -398,6 +440,12 @@ impl Graph {
                 }
             }
         }
+    }
+
+    fn redirect(&mut self, dependent: NodeId, from: NodeId, mut to: Edges) {
+        self.link(dependent, &mut to);
+        self.release(from, &[dependent]);
+        self.nodes.entry(dependent).and_modify(|node| node.needs.extend(to));
     }
 
     fn release(&mut self, id: NodeId, dependents: &[NodeId]) {

@@ -23,6 +23,7 @@ mod plan;
 mod policy;
 mod queue;
 mod recording;
+mod shelf;
 mod shortcut;
 mod subscriptions;
 

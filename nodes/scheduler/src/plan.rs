@@ -9,6 +9,7 @@
 use std::{io, sync::Arc};
 
 use alloy_primitives::map::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
 use veilpay_protocol::{Address, Block, Computation, Handle, Operation, Program, ProgramId, Tier};
 
 use crate::{Archive, Costs, Place, Policy};
@@ -20,7 +21,7 @@ pub const MAX_TASK_STEPS: usize = 64;
 /// Each comes after those that it uses.
 pub type Steps = Arc<[Computation]>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Shape {
     /// Each step uses the one before, and only the last is expected to be of use elsewhere.
     Chain,

@@ -98,9 +98,12 @@ pub struct Policy {
     pub best_effort_percent: u64,
     /// The memory for best-effort programs that are being computed. The rest wait on disk.
     pub best_effort_window_bytes: u64,
-    /// Once the undone operations take this much memory, further blocks are left on the ledger.
+    /// Once the undone operations take this much memory, further blocks are left on the ledger. Before that, those that
+    /// nobody waits for go to disk.
     pub max_backlog_bytes: u64,
-    /// The same for an operator that catches up, while it has recorded work to copy.
+    /// So many of a block's go there and come back together.
+    pub operations_per_page: usize,
+    /// An operator that catches up leaves blocks on the ledger from this much memory on, while it has recorded work to copy.
     pub max_copying_bytes: u64,
     /// An awaited chain that would take longer than this is worth summing in parallel, and what waits for it is parked.
     pub long_chain_ms: u64,
@@ -126,6 +129,7 @@ impl Default for Policy {
             best_effort_percent: 2,
             best_effort_window_bytes: 32 << 20,
             max_backlog_bytes: 3_600_000_000,
+            operations_per_page: 256,
             max_copying_bytes: 256 << 20,
             long_chain_ms: 3000,
             long_total_ms: 30_000,

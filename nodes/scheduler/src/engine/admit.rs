@@ -29,6 +29,7 @@ pub struct Origin {
 impl<A: Archive> Engine<A> {
     /// Returns how many of its steps are still to be done. If they all seem new, the disk is not asked about them.
     pub(super) fn admit_task(&mut self, task: Task, origin: Origin) -> io::Result<usize> {
+        task.steps.iter().try_for_each(|step| self.recall_maker(step.result))?;
         let is_known = |it| {
             self.graph.is_pending(it) || self.orphans.contains_key(&it) || self.archive.home(it).is_some()
         };
@@ -49,6 +50,7 @@ impl<A: Archive> Engine<A> {
         };
         let node = self.graph.get_mut(id).expect("it was just isolated");
         node.entries.extend(origin.entry);
+        node.is_repeated = true;
         let is_promoted = origin.tier == Tier::Covered && node.priority == Priority::BestEffort;
         if origin.home.number < node.home.number {
             // The node now outlives the block that brought it, and so any shortcut made for that block.
@@ -70,6 +72,7 @@ impl<A: Archive> Engine<A> {
 
     /// Whether the handle is computed. If so, its value will live at least as long as `home`.
     pub(super) fn claim(&mut self, step: &Computation, home: Home) -> io::Result<bool> {
+        self.recall_maker(step.result)?;
         let (handle, own) = (step.result, self.archive.home(step.result));
         if own.is_some_and(|own| own == home || own.number <= home.number && self.is_live(own)) {
             return Ok(true);
@@ -172,6 +175,7 @@ impl<A: Archive> Engine<A> {
         // A newer block may repeat an old operation, and would take it away again if it were reverted.
         let is_in_doubt = |&operand: &Handle| match self.graph.maker(operand) {
             Some((_, maker)) => maker.home.number > origin.home.number,
+            None if let Some(page) = self.shelf.page_of(operand) => page.block() > origin.home.number,
             None => self.history.is_some() && self.archive.home(operand).is_none(),
         };
         let may_doubt = self.history.is_some() || origin.home.number < self.head;
@@ -193,9 +197,8 @@ impl<A: Archive> Engine<A> {
             }
             // Exposing one operand may have split the maker of another.
             if needs.iter().all(|&(id, _)| self.graph.get(id).is_some()) {
-                needs.extend(
-                    task.operands.iter().filter_map(|&(it, step)| Some((self.graph.expectation(it)?, step))),
-                );
+                let lacking = task.operands.iter().filter(|it| !at_hand.contains(&it.0));
+                needs.extend(lacking.filter_map(|&(it, step)| Some((self.expectation(it)?, step))));
                 return Ok(needs);
             }
         }

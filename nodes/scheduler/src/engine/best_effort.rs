@@ -102,7 +102,7 @@ impl<A: Archive> Engine<A> {
                     }
                 }
             }
-            self.take_marks(&program.awaited);
+            self.take_marks(&program.awaited)?;
         }
         Ok(())
     }

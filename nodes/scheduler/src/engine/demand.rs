@@ -1,5 +1,7 @@
 //! What people wait for, and the priority that each covered operation has because of it.
 
+use std::io;
+
 use alloy_primitives::map::{HashMap, HashSet};
 use veilpay_protocol::{Address, Block, Handle};
 
@@ -34,8 +36,9 @@ impl<A: Archive> Engine<A> {
         self.demand_of(Askers::Stragglers, handles);
     }
 
-    fn demand_of(&mut self, askers: Askers, handles: &[Handle]) {
+    pub(super) fn demand_of(&mut self, askers: Askers, handles: &[Handle]) {
         for &handle in handles {
+            self.shelf.want(handle, Some(askers));
             if let Some(early) = &mut self.early_demand
                 && self.graph.maker(handle).is_some_and(|(_, node)| node.home.number == self.head)
             {
@@ -64,8 +67,9 @@ impl<A: Archive> Engine<A> {
     }
 
     /// What is parked behind a long chain is no payslip, marked or not, and ranks with other long sums.
-    pub(super) fn take_marks(&mut self, marks: &[Handle]) {
+    pub(super) fn take_marks(&mut self, marks: &[Handle]) -> io::Result<()> {
         for &handle in marks {
+            self.recall_maker(handle)?;
             let ending_in_it =
                 self.graph.maker(handle).filter(|(_, node)| node.last() == handle).map(|(id, _)| id);
             let Some(id) = ending_in_it.or_else(|| self.isolate(handle)) else { continue };
@@ -80,6 +84,7 @@ impl<A: Archive> Engine<A> {
                 self.raise(id, priority, Askers::Readers);
             }
         }
+        Ok(())
     }
 
     /// The [`Node::path_us`] of a new node. The figures of what it needs include links that have been finished since, so
@@ -135,6 +140,9 @@ impl<A: Archive> Engine<A> {
         for &raised in &all {
             self.counters.raised += self.graph.get(raised).map_or(0, |node| node.steps.len() as u64);
             self.queue.charge(&mut self.graph, raised, askers);
+            if let Some(node) = self.graph.get(raised).filter(|_| self.shelf.operations() > 0) {
+                node.operands().for_each(|operand| self.shelf.want(operand, None));
+            }
         }
         all.into_iter().for_each(|raised| self.queue.offer(&self.graph, raised));
     }

@@ -3,9 +3,9 @@
 use std::{io, sync::Arc};
 
 use alloy_primitives::map::{HashMap, HashSet};
-use veilpay_protocol::{Address, BatchId, Block, ChainUpdate, Event, Tier};
+use veilpay_protocol::{Address, BatchId, Block, ChainUpdate, Computation, Event, Tier};
 
-use super::{Engine, admit::Origin, demand::walk_shares};
+use super::{Engine, admit::Origin, demand::walk_shares, paging::PAGES_PER_BLOCK};
 use crate::{
     Archive, Home, Plan, Record,
     blocks::OpenBatch,
@@ -32,10 +32,7 @@ impl<A: Archive> Engine<A> {
                 let all = self.commit(block, self.plan(block)?)?;
                 self.admit_slice(all, usize::MAX).map(drop)
             }
-            ChainUpdate::Revert(block) => {
-                self.revert(block);
-                Ok(())
-            }
+            ChainUpdate::Revert(block) => self.revert(block),
             ChainUpdate::Finalize(block) => self.finalize(block.number),
         }
     }
@@ -86,9 +83,10 @@ impl<A: Archive> Engine<A> {
             return Ok(Some(Admission { walk_shares: std::mem::take(&mut self.walk_shares), ..rest }));
         }
         let early_demand = self.early_demand.take().unwrap_or_default();
-        covered(rest.block).for_each(|program| self.take_marks(&program.awaited));
+        covered(rest.block).try_for_each(|program| self.take_marks(&program.awaited))?;
         self.take_demand(rest.block);
         self.demand(&early_demand);
+        self.turn_pages(PAGES_PER_BLOCK)?;
         Ok(None)
     }
 
@@ -146,7 +144,8 @@ impl<A: Archive> Engine<A> {
 
     /// Whatever depends on a block's handles is in that block or a newer one, so nothing is left dangling.
     /// Finished ciphertexts stay for a while: the same transactions usually come back, and then cost nothing.
-    fn revert(&mut self, block: &Block) {
+    fn revert(&mut self, block: &Block) -> io::Result<()> {
+        self.recall_block(block.number)?;
         records(block, Tier::BestEffort)
             .for_each(|(recorded, _)| self.backlog.on_record_reverted(recorded, block.number));
         // Without its checkpoint a batch cannot be copied, so what was left to be adopted is computed after all.
@@ -172,6 +171,11 @@ impl<A: Archive> Engine<A> {
                 self.cancel(id);
             }
         }
+        for Computation { result, .. } in block.computations() {
+            if self.graph.home_of_expected(*result) == Some(block.id().into()) {
+                self.graph.take_expected(*result);
+            }
+        }
         self.last_job_before_revert = self.next_job;
         // The block may have held a checkpoint, without which work that was to be copied is paid for instead.
         self.promoted.clear();
@@ -179,6 +183,7 @@ impl<A: Archive> Engine<A> {
         if let Some(open) = self.blocks.revert(block.number) {
             self.discard(&open.partial_sums);
         }
+        Ok(())
     }
 
     fn finalize(&mut self, number: u64) -> io::Result<()> {

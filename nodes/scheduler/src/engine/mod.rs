@@ -1,12 +1,13 @@
 //! Joins the graph, the queue, the open blocks and the backlog. [`follow`] takes in the chain, [`admit`] builds the graph, [`demand`] decides
 //! what is urgent, [`best_effort`] brings deferred work into memory, [`history`] takes in the blocks that were skipped,
-//! and [`work`] hands out jobs.
+//! [`paging`] makes room in memory, and [`work`] hands out jobs.
 
 mod admit;
 mod best_effort;
 mod demand;
 mod follow;
 mod history;
+mod paging;
 mod work;
 
 use std::{
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use veilpay_protocol::{Address, B256, BatchId, Digest, Handle, ProgramId, Tier, wire::HandleState};
 
 pub use self::follow::Admission;
+use self::paging::{PAGES_PER_CALL, Pager};
 use crate::{
     Archive, Capacity, CompleteBatch, Computed, Gap, Home, JobId, Listing, Place, Policy,
     backlog::Backlog,
@@ -29,6 +31,7 @@ use crate::{
     paid::PaidPrograms,
     plan::Steps,
     queue::Queue,
+    shelf::Shelf,
 };
 
 const GAPS_AT_ONCE: usize = 8;
@@ -62,6 +65,8 @@ pub struct Engine<A> {
     queue: Queue,
     blocks: Blocks,
     backlog: Backlog,
+    shelf: Shelf,
+    pager: Pager,
     /// Until all work of the skipped blocks is done.
     history: Option<History>,
     /// Operands of skipped blocks that nobody has been asked for yet, each with the tier of what uses it.
@@ -99,6 +104,8 @@ impl<A: Archive> Engine<A> {
             blocks: Blocks::new(settled),
             backlog: Backlog::new(&archive, settled, policy.best_effort_window_bytes)?,
             paid: PaidPrograms::new(&archive, settled)?,
+            shelf: Shelf::new(&archive)?,
+            pager: Pager::default(),
             history: None,
             lacking: Vec::new(),
             archive,
@@ -153,6 +160,7 @@ impl<A: Archive> Engine<A> {
 
     /// The batches that were completed and packed since the last call.
     pub fn take_complete(&mut self) -> io::Result<Vec<CompleteBatch>> {
+        self.turn_pages(PAGES_PER_CALL)?;
         self.backlog.pack_one(&mut self.archive)?;
         let mut complete = self.archive.take_packed();
         for batch in &mut complete {
@@ -182,7 +190,7 @@ impl<A: Archive> Engine<A> {
     /// Operations of this tier that are not computed yet. Best-effort ones count once their block is final.
     pub fn backlog(&self, tier: Tier) -> usize {
         match tier {
-            Tier::Covered => self.graph.covered_len(),
+            Tier::Covered => self.graph.covered_len() + self.shelf.operations(),
             Tier::BestEffort => self.backlog.operations() as usize,
         }
     }
@@ -200,15 +208,15 @@ impl<A: Archive> Engine<A> {
     }
 
     /// Roughly what the undone operations take in memory.
-    pub fn graph_bytes(&self) -> u64 {
-        self.graph.bytes()
+    pub fn backlog_bytes(&self) -> u64 {
+        self.graph.bytes() + self.shelf.bytes()
     }
 
     /// While this holds, further blocks should be left on the ledger. Only covered work can bring it about.
     pub fn is_full(&self) -> bool {
         let mut recent = self.blocks.open.range(self.skipped_through() + 1..);
         let is_copying = self.is_catching_up && recent.next().is_some_and(|(_, oldest)| oldest.was_recorded);
-        self.graph.bytes()
+        self.backlog_bytes()
             >= if is_copying { self.policy.max_copying_bytes } else { self.policy.max_backlog_bytes }
     }
 
@@ -246,6 +254,7 @@ impl<A: Archive> Engine<A> {
             Some((block, row)) => {
                 HandleState::Computed { block, digest: Digest::of(&row.ciphertext), rejected: row.rejected }
             }
+            _ if let Some(page) = self.shelf.page_of(handle) => HandleState::Waiting { block: page.block() },
             _ if self.backlog.operations() > 0 || self.blocks.holds_best_effort() => {
                 HandleState::Undetermined
             }

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, io};
 
 use veilpay_protocol::Handle;
 
-use super::Engine;
+use super::{Engine, paging::PAGES_PER_CALL};
 use crate::{
     Archive, Assignment, Computed, Home, JobId,
     archive::lost,
@@ -53,18 +53,16 @@ enum Source {
 impl<A: Archive> Engine<A> {
     /// The most urgent work, for a slot that is free. Every job must end in [`Self::finish`] or [`Self::cannot_load`].
     pub fn next_job(&mut self) -> io::Result<Option<Assignment>> {
+        self.turn_pages(PAGES_PER_CALL)?;
         let mut draft = Draft { id: self.next_job + 1, ..Draft::default() };
         if self.queue.is_best_efforts_turn() {
             self.draw(&mut draft, Turn::BEST_EFFORT)?;
         }
-        // While it catches up, a turn may hold nothing but work that is left to be adopted.
-        while draft.tasks.is_empty()
-            && let Some(turn) = self.queue.covered_turn(&self.graph)
-        {
-            self.draw(&mut draft, turn)?;
-        }
+        self.draw_covered(&mut draft)?;
         if draft.tasks.is_empty() && !self.queue.is_best_efforts_turn() {
             self.draw(&mut draft, Turn::BEST_EFFORT)?;
+            // A best-effort program that repeats shelved work brings that back.
+            self.draw_covered(&mut draft)?;
         }
         if draft.tasks.is_empty() {
             return Ok(None);
@@ -77,6 +75,16 @@ impl<A: Archive> Engine<A> {
         self.next_job = id;
         self.jobs.insert(id, tasks.clone());
         Ok(Some(Assignment { id, tasks, partial_sums, costs: self.capacity.costs }))
+    }
+
+    fn draw_covered(&mut self, draft: &mut Draft) -> io::Result<()> {
+        // While it catches up, a turn may hold nothing but work that is left to be adopted.
+        while draft.tasks.is_empty()
+            && let Some(turn) = self.queue.covered_turn(&self.graph)
+        {
+            self.draw(draft, turn)?;
+        }
+        Ok(())
     }
 
     fn draw(&mut self, draft: &mut Draft, turn: Turn) -> io::Result<()> {
@@ -185,7 +193,11 @@ impl<A: Archive> Engine<A> {
             let Some(node) = whole.or_else(|| self.isolate(handle)).and_then(|id| self.graph.remove(id))
             else {
                 match results.next() {
-                    Some(result) if self.graph.is_expected(handle) => self.keep(result, None, source),
+                    Some(result)
+                        if self.graph.is_expected(handle) && self.shelf.page_of(handle).is_none() =>
+                    {
+                        self.keep(result, None, source)
+                    }
                     result => unused.extend(result),
                 }
                 continue;

@@ -36,7 +36,7 @@ const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
 const MAX_TAKEN_OVER: usize = 64;
 
 /// Who is known to wait for some work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Askers {
     Readers,
     /// Only so few key nodes that all may be bad.

@@ -80,7 +80,7 @@ fn junk_waits_on_disk_and_resolves_after_a_restart() {
         junk.extend(junk_chain(&mut rig, sponsor % 2, 2000));
         commit_final(&mut rig);
         rig.work_until(|rig| {
-            assert!(rig.engine.graph_bytes() <= window_bytes);
+            assert!(rig.engine.backlog_bytes() <= window_bytes);
             rig.has(junk[100 * usize::from(sponsor)])
         });
     }

@@ -133,7 +133,7 @@ fn junk_that_every_old_block_uses_holds_up_no_salary_and_fills_no_memory_and_eve
         if rig.catch_up.stage() == Stage::Complete {
             break;
         }
-        most_bytes = most_bytes.max(rig.engine.graph_bytes());
+        most_bytes = most_bytes.max(rig.engine.backlog_bytes());
         held.extend(std::iter::from_fn(|| rig.next_job()));
         let is_free = rig.has(payslip);
         let may_end = |job: &mut Job| is_free || job.steps.iter().all(|step| step.result != junk);

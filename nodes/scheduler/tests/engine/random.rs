@@ -67,6 +67,21 @@ fn the_same_when_jobs_and_demand_come_between_the_slices_of_a_block() {
     });
 }
 
+#[test]
+fn the_same_when_covered_work_goes_to_disk_for_want_of_memory() {
+    play_each(|seed| {
+        let forgets = seed % 5 == 0;
+        let policy = Policy {
+            max_backlog_bytes: 1_000 << (seed % 6),
+            operations_per_page: 1 + seed as usize % 11,
+            look_ups_per_block: if forgets { 0 } else { 256 },
+            ..Policy::default()
+        };
+        let history = History::new(seed, seed % 7 == 0, policy);
+        History { slices: seed % 13 < 4, forgets, marks: seed % 17 < 9, ..history }
+    });
+}
+
 fn play_all(skips: bool, hurries: bool, policy: Policy) {
     play_each(|seed| History { hurries, ..History::new(seed, skips, policy) });
 }

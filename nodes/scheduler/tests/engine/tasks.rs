@@ -37,7 +37,7 @@ fn a_statement_takes_only_its_own_payment_along() {
     let (sums, _) =
         (0..500).fold(([stored; 2], stored), |(_, total), worker| pay(&mut rig, 1, stored, total, worker));
     rig.commit();
-    assert!(rig.engine.graph_bytes() < 2500 * 310, "it holds each operation apart");
+    assert!(rig.engine.backlog_bytes() < 2500 * 310, "it holds each operation apart");
     rig.engine.demand(&sums);
     let took_s = rig.work_until(|rig| sums.iter().all(|&sum| rig.has(sum)));
     assert!(took_s < 0.041, "it took {took_s} s");
