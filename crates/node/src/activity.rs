@@ -26,7 +26,11 @@ impl Activity {
     }
 
     pub fn is_busy(self: &Arc<Self>) -> bool {
-        Arc::strong_count(self) > 1
+        self.open_requests() > 0
+    }
+
+    pub fn open_requests(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self) - 1
     }
 
     /// Returns after a whole `period` in which no request was being answered.

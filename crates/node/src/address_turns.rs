@@ -4,6 +4,8 @@
 //! would put all their calls ahead of everyone else's. Here a connection is read only in one of its address's few
 //! turns, and the turn lasts until each call that was read in it has run up to its first wait. The address's other
 //! connections are asleep meanwhile. Nobody is refused, and an address that is alone may use every thread.
+//!
+//! An address may be a whole office, so its connections wait in separate [`Line`]s, by what they have done so far.
 
 use std::{
     future::poll_fn,
@@ -11,6 +13,7 @@ use std::{
     pin::pin,
     sync::{Arc, Weak},
     task::{Context, Poll, Wake, Waker},
+    time::Instant,
 };
 
 use axum::{
@@ -23,13 +26,30 @@ use hyper::rt::Executor;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 
-use crate::{KeyedSemaphore, caller_at};
+use crate::{KeyedSemaphore, Meter, caller_at};
 
-pub struct AddressTurns(KeyedSemaphore<IpAddr>);
+/// A person's connection makes no more calls than these, and one for each second since it was opened.
+const FIRST_CALLS: u64 = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Line {
+    /// A handler has found one of its open calls urgent, which no flood can bring about.
+    Urgent,
+    Light,
+    Heavy,
+}
+
+pub struct AddressTurns(KeyedSemaphore<(IpAddr, Line)>);
 
 /// Starts the tasks of one connection's calls, each with a part in the turn in which it was read.
 #[derive(Clone, Default)]
-pub struct Spawner(Arc<Mutex<Weak<OwnedSemaphorePermit>>>);
+pub struct Spawner(Arc<Mutex<Calls>>);
+
+#[derive(Default)]
+struct Calls {
+    turn: Weak<OwnedSemaphorePermit>,
+    started: u64,
+}
 
 #[derive(Default)]
 struct Woken(Notify);
@@ -40,13 +60,25 @@ impl AddressTurns {
     }
 
     /// Drives `connection`, whose calls are started by `spawner`.
-    pub async fn run<F: Future>(&self, address: IpAddr, spawner: &Spawner, connection: F) -> F::Output {
-        let queue = self.0.of(caller_at(address));
+    pub async fn run<F: Future>(
+        &self,
+        address: IpAddr,
+        meter: &Meter,
+        spawner: &Spawner,
+        connection: F,
+    ) -> F::Output {
+        let (opened, mut queues) = (Instant::now(), [const { None }; 3]);
         let (mut connection, woken) = (pin!(connection), Arc::new(Woken::default()));
         let waker = Waker::from(woken.clone());
         loop {
+            let line = match spawner.started() {
+                _ if meter.has_priority() => Line::Urgent,
+                calls if calls <= FIRST_CALLS + opened.elapsed().as_secs() => Line::Light,
+                _ => Line::Heavy,
+            };
+            let queue = queues[line as usize].get_or_insert_with(|| self.0.of((caller_at(address), line)));
             let turn = Arc::new(queue.clone().acquire_owned().await.expect("it is never closed"));
-            *spawner.0.lock() = Arc::downgrade(&turn);
+            spawner.0.lock().turn = Arc::downgrade(&turn);
             if let Poll::Ready(outcome) = connection.as_mut().poll(&mut Context::from_waker(&waker)) {
                 return outcome;
             }
@@ -59,6 +91,10 @@ impl AddressTurns {
 }
 
 impl Spawner {
+    fn started(&self) -> u64 {
+        self.0.lock().started
+    }
+
     /// Gives an HTTP/1 call a task of its own, as each HTTP/2 call has. Inside its connection it would wait for the
     /// address's turn whenever it woke, perhaps while it held something that other addresses need.
     pub fn detach<F>(&self, call: F) -> impl Future<Output = Response> + use<F>
@@ -91,7 +127,8 @@ impl Spawner {
 
 impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Spawner {
     fn execute(&self, call: F) {
-        let (mut turn, mut call) = (self.0.lock().upgrade(), Box::pin(call));
+        self.0.lock().started += 1;
+        let (mut turn, mut call) = (self.0.lock().turn.upgrade(), Box::pin(call));
         tokio::spawn(poll_fn(move |context| {
             let _turn = turn.take();
             call.as_mut().poll(context)

@@ -188,12 +188,23 @@ impl Meter {
         }
     }
 
-    /// Completes when the caller should move to a new connection, since only closing this one frees what it costs.
+    /// Completes when the caller should move to a new connection.
     pub(crate) fn worn_out(&self) -> WaitForCancellationFutureOwned {
         self.0.lock().worn_out.clone().cancelled_owned()
     }
 
-    /// Says that a request found no room. A member keeps its connection, since a new one would be a stranger's.
+    /// Has the caller make its further calls on a new connection.
+    pub(crate) fn wear_out(&self) {
+        self.0.lock().worn_out.cancel();
+    }
+
+    /// Whether a handler holds a [`Priority`](crate::Priority) for this connection.
+    pub(crate) fn has_priority(&self) -> bool {
+        self.0.lock().place.has_priority()
+    }
+
+    /// Says that a request found no room. Only closing a worn connection frees what it costs, but a member keeps
+    /// its connection, since a new one would be a stranger's.
     pub(crate) fn refused(&self) {
         let state = self.0.lock();
         let is_worn = matches!(state.protocol, Protocol::Http2 { .. }) && state.read_bytes > HTTP2_WORN_BYTES;

@@ -108,7 +108,8 @@ impl Server {
     }
 
     /// Makes addresses take turns at being read, for a server whose routes do their work on the runtime's threads.
-    /// Each address may have as many turns at once as there are threads.
+    /// Each address may have as many turns at once as there are threads. A caller that has used up a connection's
+    /// streams is told to open another.
     pub fn with_address_turns(self) -> Self {
         Self { turns: Some(AddressTurns::new(Handle::current().metrics().num_workers())), ..self }
     }
@@ -251,6 +252,10 @@ impl Service {
             if !activity.is_busy() {
                 meter.rest();
             }
+            // Its next call may be a payslip, and would wait at the caller's end for one of these to be answered.
+            if self.turns.is_some() && activity.open_requests() + 1 >= self.max_streams as usize {
+                meter.wear_out();
+            }
             let is_detached = self.turns.is_some() && request.version() < Version::HTTP_2;
             let call = exchange::answer(router, request.map(Body::new), &meter, activity.begin(), self.idle);
             let call = if is_detached { spawner.detach(call).left_future() } else { call.right_future() };
@@ -275,7 +280,7 @@ impl Service {
         loop {
             let driven = async {
                 match &self.turns {
-                    Some(turns) => turns.run(caller.ip(), &spawner, &mut connection).await,
+                    Some(turns) => turns.run(caller.ip(), &meter, &spawner, &mut connection).await,
                     None => (&mut connection).await,
                 }
             };

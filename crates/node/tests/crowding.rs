@@ -317,17 +317,19 @@ async fn a_caller_that_holds_every_connection_is_cut_off_for_another() {
 }
 
 /// How many of a hog's calls are answered before one from either of `hosts`, if all are sent at once.
-async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], connections: usize, hosts: [u8; 2]) -> usize {
+async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], hosts: [u8; 2], first_path: &str) -> usize {
     let answered = Arc::new(AtomicUsize::new(0));
     let (counted, seen) = (answered.clone(), answered.clone());
+    let urgent = async |Extension(meter): Extension<Meter>| std::mem::forget(meter.hold().priority());
     let router = Router::new()
+        .route("/urgent", get(urgent))
         .route("/", get(async move || _ = counted.fetch_add(1, Ordering::Relaxed)))
         .route("/ahead", get(async move || seen.load(Ordering::Relaxed).to_string()));
     let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_address_turns();
     let address = server.address();
     tokio::spawn(server.run(router, CancellationToken::new()));
     let mut hogs = Vec::new();
-    for _ in 0..connections {
+    for _ in 0..CONNECTIONS {
         hogs.push(hog_connection(address).await);
         hogs.last_mut().unwrap().write_all(opening).await.unwrap();
     }
@@ -335,8 +337,13 @@ async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], connections: usize
     let mut others = Vec::new();
     for host in hosts {
         let client = http::builder().local_address(Some([127, 0, 0, host].into())).http2_prior_knowledge();
-        others.push(client.build().unwrap().get(format!("http://{address}/ahead")));
-        others.last().unwrap().try_clone().unwrap().send().await.unwrap();
+        let client = client.build().unwrap();
+        client.get(format!("http://{address}{first_path}")).send().await.unwrap();
+        others.push(client.get(format!("http://{address}/ahead")));
+    }
+    let opening_calls = CONNECTIONS * opening.windows(GET.len()).filter(|it| *it == GET).count();
+    while answered.compare_exchange(opening_calls, 0, Ordering::Relaxed, Ordering::Relaxed).is_err() {
+        sleep(Duration::from_millis(1)).await;
     }
 
     // The test has one thread, so the server reads none of this before the next wait.
@@ -349,27 +356,41 @@ async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], connections: usize
 const CONNECTIONS: usize = 200;
 const CALLS: usize = 10;
 
-/// How a connection begins, and its calls.
-fn http2_flood() -> (&'static [u8], Vec<u8>) {
-    let get = |call| [&[0, 0, 6, 1, 5, 0, 0, 0, 2 * call as u8 + 1][..], b"\x82\x86\x84\x01\x01x"].concat();
-    (b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0", (0..CALLS).flat_map(get).collect())
+const GET: &[u8] = b"\x82\x86\x84\x01\x01x";
+
+/// How a connection begins, with so many earlier calls, and its next ones.
+fn http2_flood(earlier: usize) -> (Vec<u8>, Vec<u8>) {
+    let get = |call| [&[0, 0, 6, 1, 5, 0, 0, 0, 2 * call as u8 + 1][..], GET].concat();
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".iter().copied();
+    (preface.chain((0..earlier).flat_map(get)).collect(), (earlier..earlier + CALLS).flat_map(get).collect())
 }
 
-async fn assert_few_stand_ahead((opening, calls): (&[u8], Vec<u8>), hosts: [u8; 2]) {
-    let ahead = calls_ahead_of_another(opening, &calls, CONNECTIONS, hosts).await;
+async fn assert_few_stand_ahead((opening, calls): (Vec<u8>, Vec<u8>), hosts: [u8; 2], first_path: &str) {
+    let ahead = calls_ahead_of_another(&opening, &calls, hosts, first_path).await;
     assert!(ahead <= 20 * CALLS, "it waited for {ahead} of the hog's {} calls", CONNECTIONS * CALLS);
 }
 
 #[tokio::test]
 async fn a_flood_from_one_address_stands_ahead_of_another_by_only_a_few_connections() {
-    assert_few_stand_ahead(http2_flood(), [3, 4]).await;
-    assert_few_stand_ahead((b"", b"GET / HTTP/1.1\r\nhost: x\r\n\r\n".repeat(CALLS)), [3, 4]).await;
+    assert_few_stand_ahead(http2_flood(0), [3, 4], "/ahead").await;
+    let http1_flood = (Vec::new(), b"GET / HTTP/1.1\r\nhost: x\r\n\r\n".repeat(CALLS));
+    assert_few_stand_ahead(http1_flood, [3, 4], "/ahead").await;
+}
+
+#[tokio::test]
+async fn busy_connections_do_not_stand_ahead_of_a_quiet_one_at_their_own_address() {
+    assert_few_stand_ahead(http2_flood(100), [HOG[3]; 2], "/ahead").await;
+}
+
+#[tokio::test]
+async fn nor_does_a_flood_of_new_connections_stand_ahead_of_one_whose_call_was_found_urgent() {
+    assert_few_stand_ahead(http2_flood(0), [HOG[3]; 2], "/urgent").await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "it waited for")] // Known issue: same-address-flood
 async fn a_flood_does_not_stand_ahead_of_a_caller_at_its_own_address() {
-    assert_few_stand_ahead(http2_flood(), [HOG[3]; 2]).await;
+    assert_few_stand_ahead(http2_flood(0), [HOG[3]; 2], "/ahead").await;
 }
 
 /// Work that keeps its thread until the test lets it go, or else ends at once.

@@ -237,14 +237,16 @@ async fn a_full_gate_that_may_have_missed_a_mark_has_its_caller_back_by_finality
     }
 }
 
-// Known issue: overload-sheds-payslips
 #[tokio::test]
-#[should_panic(expected = "the payslip waits for a stream")]
 async fn a_payslip_gets_a_stream_on_a_connection_that_other_reads_have_filled() {
     const STREAMS: usize = 8;
     let (gateway, _folder) = idle_gateway();
     let (call, _tasks) = (payslip(&gateway), gateway.spawn_tasks());
-    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_max_streams(STREAMS as u32);
+    let server = Server::bind(([127, 0, 0, 1], 0).into())
+        .await
+        .unwrap()
+        .with_address_turns()
+        .with_max_streams(STREAMS as u32);
     let url = format!("http://{}{DECRYPT_PATH}", server.address());
     tokio::spawn(server.run(api::router(gateway.clone()), CancellationToken::new()));
     let (proxy, mut old_value) = (http::builder().http2_prior_knowledge().build().unwrap(), call.clone());
@@ -257,7 +259,7 @@ async fn a_payslip_gets_a_stream_on_a_connection_that_other_reads_have_filled() 
     let on_a_connection_of_its_own =
         async || http::client().post(&url).json(&call).send().await.unwrap().status();
     assert!(on_a_connection_of_its_own().await.is_success());
-    let shared = tokio::spawn(proxy.post(&url).json(&call).send());
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(shared.is_finished(), "the payslip waits for a stream");
+    let shared = tokio::time::timeout(Duration::from_secs(2), proxy.post(&url).json(&call).send()).await;
+    assert!(shared.expect("the payslip waits for a stream").unwrap().status().is_success());
+    assert_eq!(gateway.gate.waiting(), STREAMS, "the other reads have lost their places");
 }

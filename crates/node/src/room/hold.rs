@@ -68,6 +68,10 @@ impl Hold {
         })
     }
 
+    pub(crate) fn has_priority(&self) -> bool {
+        self.room.0.lock().priorities.contains_key(&self.connection)
+    }
+
     /// How much of its limit on requests or on bytes the whole server is using, whichever is more.
     pub fn server_use_percent(&self) -> usize {
         let Books { used, limits, .. } = &*self.room.0.lock();
