@@ -238,6 +238,7 @@ fn note_work(
     [before, after]: [Vec<Option<Reading>>; 2],
     for_attackers: Vec<Operations>,
 ) {
+    let restarted: Vec<_> = after.iter().flatten().map(Reading::since_restart).collect();
     for ((Probe { index, .. }, (start, end)), for_attackers) in
         probes.iter().zip(before.into_iter().zip(after)).zip(for_attackers)
     {
@@ -254,6 +255,12 @@ fn note_work(
             _ => {}
         }
         measured.operators.extend(work.map(|work| OperatorWork { for_attackers, ..work }));
+    }
+    if measured.operators.is_empty() && !restarted.is_empty() {
+        measured
+            .notes
+            .push("the pad is measured since each operator's restart, against its own count".into());
+        measured.operators = restarted;
     }
 }
 

@@ -25,6 +25,7 @@ pub struct Reading {
     adopted: u64,
     adopted_pad_s: f64,
     pad_s: f64,
+    owed_pad_s: f64,
     cpu_s: f64,
     peak_rss_mb: f64,
 }
@@ -41,6 +42,9 @@ pub struct OperatorWork {
     pub peak_rss_mb: f64,
     /// The attackers' operations that it evaluated or adopted.
     pub for_attackers: Operations,
+    /// After a restart all totals count from then, and only the operator can say what that work owes.
+    #[serde(default)]
+    pub owed_since_restart_s: Option<f64>,
 }
 
 impl Reading {
@@ -64,8 +68,23 @@ impl Reading {
             pad_s: self.pad_s - start.pad_s,
             cpu_s: self.cpu_s - start.cpu_s,
             peak_rss_mb: self.peak_rss_mb,
-            for_attackers: Operations::default(),
+            ..OperatorWork::default()
         })
+    }
+
+    pub fn since_restart(&self) -> OperatorWork {
+        let Self { evaluated, extra_adds, adopted, adopted_pad_s, pad_s, peak_rss_mb, .. } = *self;
+        let (owed_since_restart_s, rest) = (Some(self.owed_pad_s), OperatorWork::default());
+        OperatorWork {
+            evaluated,
+            extra_adds,
+            adopted,
+            adopted_pad_s,
+            pad_s,
+            peak_rss_mb,
+            owed_since_restart_s,
+            ..rest
+        }
     }
 }
 

@@ -108,7 +108,7 @@ struct Operator {
     count: usize,
     owed_pad_s: f64,
     pad_s: f64,
-    /// None if nothing was owed, or if every honest operator restarted and so lost its totals.
+    /// None if nothing was owed, or if no honest operator answered.
     pad_over_owed: Option<f64>,
     adopted: f64,
     extra_adds: f64,
@@ -359,11 +359,14 @@ impl Operator {
             rounded(all.iter().map(of).fold(0.0, |sum, each| sum + each) / all.len().max(1) as f64)
         };
         let ledger_pad_s = measured.operations.pad_s(&pad);
-        let burned_s = |work: &OperatorWork| if pad.mode == PadMode::Cpu { work.pad_s } else { 0.0 };
+        let burned_s = |work: &OperatorWork| {
+            if pad.mode == PadMode::Cpu && work.owed_since_restart_s.is_none() { work.pad_s } else { 0.0 }
+        };
         let operations = measured.operations.total().max(1) as f64;
         let owed_pad_s = mean(&|work| {
-            ledger_pad_s + work.for_attackers.pad_s(&pad) - work.adopted_pad_s
-                + work.extra_adds as f64 * pad.add_ms / 1e3
+            let for_the_run_s = ledger_pad_s + work.for_attackers.pad_s(&pad) - work.adopted_pad_s
+                + work.extra_adds as f64 * pad.add_ms / 1e3;
+            work.owed_since_restart_s.unwrap_or(for_the_run_s)
         });
         let pad_s = mean(&|work| work.pad_s);
         Self {

@@ -112,6 +112,17 @@ fn paying_less_pad_than_is_owed_is_an_error() {
 }
 
 #[test]
+fn operators_that_restarted_owe_the_pad_of_what_they_have_evaluated_since() {
+    let mut measured = measured();
+    measured.operators =
+        vec![OperatorWork { pad_s: 0.5, owed_since_restart_s: Some(1.0), ..OperatorWork::default() }];
+    assert_eq!(report(&measured).errors, ["operators paid 0.5 s of pad on average, but owed 1 s"]);
+    measured.operators[0].pad_s = 1.02;
+    let report = report(&measured);
+    assert_eq!((report.errors.len(), report.operator.pad_over_owed), (0, Some(1.02)));
+}
+
+#[test]
 fn no_pad_is_said_to_be_paid_if_no_operator_was_measured() {
     let mut measured = measured();
     measured.operators.clear();
