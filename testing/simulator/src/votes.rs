@@ -25,7 +25,7 @@ impl World {
             if is_reachable {
                 let ((near, end), operator_node) = (wire.connect(), &mut operators[operator]);
                 let id = operator_node.subscriptions[class].open(Some(index)).expect("a key node has a slot");
-                operator_node.streams.push(VoteStream { class, id, end });
+                operator_node.streams.push(VoteStream { class, id, end, replied_behind: 0 });
                 machine.on_stream(operator, class, true, *now_ms);
                 *link = Some(near);
             }
@@ -92,18 +92,20 @@ impl World {
         has_listed
     }
 
-    /// `None` if the stream must be closed. As in the real operator, lists and replies take turns at a stream's room.
+    /// `None` if the stream must be closed. As in the real operator, lists and replies take turns at a stream's room,
+    /// and no message is read until both replies to the last have found room.
     fn take_wants(
         &mut self,
         index: usize,
-        VoteStream { class, id, end }: &mut VoteStream,
+        VoteStream { class, id, end, replied_behind }: &mut VoteStream,
         mut has_a_turn: bool,
     ) -> Option<()> {
-        while (std::mem::take(&mut has_a_turn) || end.has_room())
+        while (std::mem::take(&mut has_a_turn) && end.has_room_behind(*replied_behind) || end.has_room())
             && let Some(wants) = end.recv(&mut self.wire)
         {
             let unknown = self.operators[index].subscriptions[*class].change(*id, &wants).ok()?;
             let WantResults { fetch, .. } = wants;
+            *replied_behind = end.sent();
             let vote = |handle| Some(Vote { handle, digest: Digest::of(&self.stored(index, handle)?) });
             let computed: Vec<_> = unknown.into_iter().filter_map(vote).collect();
             self.operators[index].subscriptions[*class].on_computed(&computed);
@@ -114,6 +116,7 @@ impl World {
                 |handle| if lies { Some(FORGERY) } else { self.stored(index, handle).filter(|_| is_ready) };
             let found = fetch.into_iter().filter_map(|handle| Some((handle, bytes(handle)?))).collect();
             end.send(&mut self.wire, Results::Ciphertexts(found));
+            *replied_behind = end.sent();
         }
         Some(())
     }

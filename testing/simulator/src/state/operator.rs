@@ -36,6 +36,8 @@ pub enum Conduct {
 pub struct VoteStream {
     pub class: Class,
     pub id: SubscriptionId,
+    /// How many messages were ahead of its last reply.
+    pub replied_behind: usize,
     pub end: End<Results, WantResults>,
 }
 
