@@ -140,6 +140,7 @@ impl Worker {
             .firm
             .client
             .decrypt_public(&[check])
+            .paid_by(std::future::ready(Some(sender.clone())))
             .for_app(self.firm.address())
             .timeout(timeout)
             .await

@@ -33,6 +33,7 @@ mod public;
 mod quota;
 mod session;
 mod sitting;
+mod submission;
 mod threads;
 
 pub use app::AppCode;
