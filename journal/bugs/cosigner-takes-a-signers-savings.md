@@ -8,8 +8,7 @@
 
 **Cause.** That of [spare-empties-a-key-in-use](spare-empties-a-key-in-use.md). Nor could a key that had left take its declaration back.
 
-**Fix.** The same, and a former key may call `declareKey` to take it back. No command sends that call. The option's help names later signers.
+**Fix.** The same, and a former key may call `declareKey` to take it back.
 
 **Test.** `test_aSignerThatReturns…` in `Recovery.t.sol`.
 
-**Left open:** `late-cosigner-takes-savings`, in [`testing/open-bugs`](../../testing/open-bugs).

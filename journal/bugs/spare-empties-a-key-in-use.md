@@ -12,4 +12,3 @@
 
 **Test.** `test_aKeyThatWasRecoveredUnderEarlierCode…` in `Release.t.sol`.
 
-**Left open:** `upgrade-opens-a-key-in-use` and `deposit-leaves-a-key-idle`, in [`testing/open-bugs`](../../testing/open-bugs).

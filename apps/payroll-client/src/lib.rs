@@ -57,4 +57,4 @@ pub use veilpay_payroll_rules::{
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay},
 };
 pub use witness::{Sum, Unit};
-pub use worker::{WholeYear, Worker};
+pub use worker::{Holder, WholeYear, Worker};

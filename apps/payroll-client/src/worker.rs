@@ -1,28 +1,26 @@
 //! A worker's pay, credit and keys.
 
 mod before_move;
+mod keys;
 mod payslips;
 mod references;
 
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::{Address, B256};
 use veilpay_payroll_rules::{Cents, Micros, Rate};
 
-pub use self::before_move::WholeYear;
+pub use self::{before_move::WholeYear, keys::Holder};
 use crate::{
-    Error, Firm, Host, HostError, Message, Posting,
+    Error, Firm, Host, HostError, Posting,
     abi::{self, Contract, Contract::ContractErrors as Refusal, Credit::AdvanceRequest},
     bindings,
     cover::Claim,
     firm::{TRIES_UNDER_CHANGE, events},
     job::amount,
-    message::PayrollReader,
 };
 
 /// As in `Sums.sol` and `Collecting.sol`.
 const MOST_UNSUMMED: u16 = 32;
 const SUMMED_PER_CALL: u16 = 48;
-/// As `Holder.Worker`.
-const HOLDER_IS_WORKER: u8 = 1;
 
 /// One worker of a firm. If the host sends from another account than the worker's, the worker needs no gas.
 #[derive(Clone)]
@@ -200,117 +198,6 @@ impl<H: Host> Worker<H> {
             }
             settled => settled.map(|()| true),
         }
-    }
-
-    /// Whether the tokens of the key that gets this worker's pay follow the worker to its next key. `None` until that
-    /// key has said so, unless it is the one that was hired.
-    pub async fn tokens_follow(&self) -> Result<Option<bool>, Error> {
-        let call = Contract::holderOfCall { account: self.account, key: self.keys().await?.recipient };
-        Ok(match self.firm.view(call).await? {
-            0 => None,
-            holder => Some(holder == HOLDER_IS_WORKER),
-        })
-    }
-
-    /// Says so, with that key.
-    pub async fn declare_key(&self, tokens_follow: bool) -> Result<(), Error> {
-        let call = Contract::declareKeyCall { account: self.account, isWorkers: tokens_follow };
-        self.firm.send_as(self.keys().await?.recipient, call).await.map(drop)
-    }
-
-    /// Names the address that may take over if this worker's key is lost. Either guess about the tokens could lose them.
-    pub async fn name_spare(&self, spare: Option<Address>, tokens_follow: Option<bool>) -> Result<(), Error> {
-        let now = self.record().await?;
-        if let Some(spare) = spare.filter(|it| *it != now.recovery) {
-            if spare == now.owner {
-                return Err(Error::OwnSpare);
-            }
-            self.firm.refuse_dead_ends(&[spare]).await?;
-        }
-        if spare.is_some() && tokens_follow.is_none() && self.tokens_follow().await?.is_none() {
-            return Err(Error::UndeclaredKey);
-        }
-        // In this order, an address never has a right to tokens that was meant for another.
-        if tokens_follow == Some(false) {
-            self.declare_key(false).await?;
-        }
-        self.set_keys(now.reader, spare).await?;
-        if tokens_follow == Some(true) {
-            self.declare_key(true).await?;
-        }
-        Ok(())
-    }
-
-    /// Names the key that reads for this worker, and the address that may take over if its own key is lost.
-    pub async fn set_keys(&self, reader: Address, recovery: Option<Address>) -> Result<(), Error> {
-        let now = self.record().await?;
-        if recovery.is_some_and(|it| !it.is_zero())
-            && !now.drawnUnder.is_zero()
-            && self.kept_secret().await?.is_none()
-        {
-            self.keep_secret(&now, self.derived_secret(&now).await?).await?;
-        }
-        if recovery.is_some_and(|it| !it.is_zero()) {
-            self.carry(&now).await?;
-        }
-        let (owner, recovery) = (now.owner, recovery.unwrap_or_default());
-        let consent = self.consent_of(reader, owner).await?;
-        self.firm
-            .send_as(owner, Contract::setKeysCall { account: self.account, reader, recovery, consent })
-            .await
-            .map(drop)
-    }
-
-    /// Moves this worker and its tokens to `spare`, which it named for that. `reader` is the same, unless that is a
-    /// contract wallet. A repeat fetches whatever tokens the worker's former keys have got since.
-    pub async fn recover(&self, spare: Address, reader: Address) -> Result<(), Error> {
-        let (account, now) = (self.account, self.record().await?);
-        if now.owner != spare {
-            let consent = self.consent_of(reader, spare).await?;
-            match self.firm.send_as(spare, Contract::recoverCall { account, reader, consent }).await {
-                // An earlier try was still on its way.
-                Err(Error::Refused(Refusal::NotTheWorker(_))) if self.record().await?.owner == spare => {}
-                sent => drop(sent?),
-            }
-        } else if now.reader != reader {
-            self.set_keys(reader, Some(now.recovery)).await?;
-        }
-        let keys = self.keys().await?;
-        let to = if keys.recipient == spare { spare } else { reader };
-        for former in [account].into_iter().chain(keys.declared) {
-            self.recover_tokens(former, spare, to).await?;
-        }
-        Ok(())
-    }
-
-    async fn keys(&self) -> Result<Contract::keysOfReturn, Error> {
-        self.firm.view(Contract::keysOfCall { account: self.account }).await
-    }
-
-    async fn recover_tokens(&self, former: Address, owner: Address, to: Address) -> Result<(), Error> {
-        let (firm, account, token) = (&self.firm, self.account, self.firm.summary().await?.token);
-        if token.is_zero() || !firm.view(Contract::canRecoverTokensCall { account, former }).await? {
-            return Ok(());
-        }
-        let mut rounds = Vec::from_iter(firm.handover_rounds(token, former).await?);
-        let known = firm.view_at(token, &[abi::token::formersOfCall { account: to }]).await?.remove(0);
-        // Even an empty key hands over the references that it has used.
-        if rounds.is_empty() && known.iter().all(|it| it.key != former) {
-            rounds.push(alloy_primitives::U256::ZERO);
-        }
-        for end in rounds {
-            firm.send_as(owner, Contract::recoverTokensCall { account, former, to, end }).await?;
-        }
-        Ok(())
-    }
-
-    /// A new reader agrees by its signature, unless it is the owner itself.
-    async fn consent_of(&self, reader: Address, owner: Address) -> Result<Bytes, Error> {
-        if [owner, self.record().await?.reader].contains(&reader) {
-            return Ok(Bytes::new());
-        }
-        let (host, consent) = (&self.firm.host, PayrollReader { account: self.account, owner });
-        Ok(host.sign(reader, &Message::new(&host.network(), self.firm.address(), &consent)).await?)
     }
 
     /// The address that it was hired as.

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256};
 use futures::future::try_join_all;
 use serde::Deserialize;
 use serde_json::{from_str, json};
-use veilpay_payroll_client::{Error, Firm, PayPeriod, Worker, abi::Contract};
+use veilpay_payroll_client::{Error, Firm, Holder, PayPeriod, Worker, abi::Contract};
 use veilpay_payroll_rules::Cents;
 use wasm_bindgen::prelude::*;
 
@@ -32,12 +32,13 @@ enum Request {
         spare: Option<Address>,
         tokens_follow: Option<bool>,
     },
-    DeclareKey(bool),
-    TokensFollow(()),
+    /// Says that the key which the page has derived holds only its wallet's tokens, unless it has said anything.
+    DeclareReader(()),
     /// Takes over from the worker whose key is lost.
     Recover {
         lost: Address,
         reader: Address,
+        are_lost: bool,
     },
 }
 
@@ -113,10 +114,22 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
         Request::Collect(reader) => json(worker.collect(reader).await?),
         Request::Advance(cents, reference) => json(worker.advance(cents, &reference).await?),
         Request::NameSpare { spare, tokens_follow } => {
-            worker.name_spare(spare, tokens_follow).await.map(json)?
+            let record = worker.record().await?;
+            let is_derived = worker.recipient().await? != record.owner;
+            let is_undeclared = record.owner == worker.account() && worker.holder().await?.is_none();
+            let holder = tokens_follow.or(is_undeclared.then_some(true)).map(|follow| match follow {
+                true if is_derived => Holder::Wallet,
+                true => Holder::Worker,
+                false => Holder::Helper,
+            });
+            worker.name_spare(spare, holder).await.map(json)?
         }
-        Request::TokensFollow(()) => json(worker.tokens_follow().await?),
-        Request::DeclareKey(tokens_follow) => worker.declare_key(tokens_follow).await.map(json)?,
-        Request::Recover { reader, .. } => worker.recover(visitor, reader).await.map(json)?,
+        Request::DeclareReader(()) => match worker.holder().await {
+            Ok(None) => worker.declare_key(Holder::Wallet).await.map(json)?,
+            // The code of 0.2.0 cannot be asked, and must not keep anybody from reading.
+            Ok(Some(_)) | Err(Error::Refused(Contract::ContractErrors::UnknownFunction(_))) => json(()),
+            Err(error) => Err(error.into()),
+        },
+        Request::Recover { reader, are_lost, .. } => json(worker.recover(visitor, reader, are_lost).await?),
     }
 }

@@ -191,6 +191,13 @@ test('a spare that is lost in turn hands its tokens on once it has said so, with
   await card(later, 'Pay to collect').waitFor()
   await press(later, 'Show balance')
   expect(await move(later, 'Withdraw', '3')).toBe('$3.00 withdrawn.')
+
+  await sdkOf(next).moveTokens({ ...rent, kind: 'transfer', to: spare.address, reference: 'late' })
+  expect(await act(later, LOST, 'Take over')).toContain('may still hold tokens')
+  expect(await sdkOf(spare).getTokenBalance({ token })).toBe(rent.amount)
+  await later.getByLabel('Fetch those tokens too').check()
+  expect(await act(later, LOST, 'Take over')).not.toContain('may still hold')
+  expect(await sdkOf(spare).getTokenBalance({ token })).toBe(0n)
 })
 
 test("a contract wallet's firm pays its employer where the employer can spend", async () => {

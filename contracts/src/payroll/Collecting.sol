@@ -26,6 +26,7 @@ abstract contract Collecting is Sums {
         if (_isSame(funded, collected)) return;
 
         _checkRecipient(account, to);
+        _token.noteActive(to);
         holding.collected = funded;
         eint amount = collected.isInitialized() ? funded.sub(collected) : funded;
         _payOut(to, amount);

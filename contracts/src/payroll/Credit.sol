@@ -52,6 +52,7 @@ abstract contract Credit is Coverage, Idempotency {
             StaleHeadroom(version)
         );
         checkCredit(request.account);
+        if (_isBacked()) _token.noteActive(_recipientOf(request.account));
 
         Advance memory advance;
         (advance.account, advance.creditVersion) = (request.account, version);

@@ -183,6 +183,8 @@ abstract contract State {
     mapping(address account => eint) internal _endedLimits;
     mapping(address account => mapping(address key => Holder)) internal _holders;
     mapping(address account => address[]) internal _declared;
+    /// @dev The only address that a wallet's signer has agreed to hand its tokens to.
+    mapping(address account => mapping(address key => address)) internal _heirs;
     /// @dev When a key last stopped getting the money of a worker, or of the firm's employer.
     mapping(address party => mapping(address key => uint256)) internal _leftAt;
     /// @dev The halves of a secret that the firm's reader is never granted. Under the firm's own

@@ -133,9 +133,13 @@ struct Worker {
 /// @notice Whose tokens a key holds, which gets a worker's pay.
 enum Holder {
     Unknown,
+    /// @dev They go to the recovery address when that takes over. If the key is a wallet's signer,
+    /// only to the one that was named when it said so: it may leave the wallet unseen.
     Worker,
     /// @dev It stands in for the worker, and may hold its own or others' too.
-    Helper
+    Helper,
+    /// @dev It is nobody's own key, and was made to hold a contract wallet's. They follow that wallet.
+    Wallet
 }
 
 /// @notice What a backed firm holds for one worker.

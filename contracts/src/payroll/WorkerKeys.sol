@@ -35,18 +35,26 @@ abstract contract WorkerKeys is Backing {
         // An earlier choice may be held up at a relayer, and must not land after this one.
         if (msg.sender != address(this)) ++_nonces[msg.sender];
         // A wallet that had no reader could not spend what it was credited meanwhile.
-        if (!_hasKey(_sender())) _declare(account, Holder.Worker);
+        if (!_hasKey(_sender())) _declare(account, Holder.Wallet);
         if (reader != _readerOf(account)) _leftAt[account][_recipientOf(account)] = block.number;
         _setReader(account, reader, consent);
     }
 
     /// @notice Says whether all that the caller holds is the worker's, and so follows it to its next key.
     /// Nothing else can tell a worker's spare from a helper who stands in, and has tokens of its own.
-    function declareKey(address account, bool isWorkers) external {
-        bool retracts = !isWorkers && _isFormerKey(account, _sender());
-        require(retracts || _sender() == _recipientOf(account), NotTheWorker(_sender()));
-        _declare(account, isWorkers ? Holder.Worker : Holder.Helper);
-        if (isWorkers && _isBacked()) _token.dedicate(_sender(), account);
+    function declareKey(address account, Holder holder) external {
+        (address key, address owner) = (_sender(), _ownerOf(account));
+        bool retracts = holder == Holder.Helper && holderOf(account, key) != Holder.Unknown;
+        require(retracts || key == _recipientOf(account), NotTheWorker(key));
+        require(
+            holder != Holder.Unknown && (holder != Holder.Wallet || key != owner), InvalidKey(key)
+        );
+        _declare(account, holder);
+        if (holder == Holder.Worker && key != owner) {
+            address named = _workers[account].recovery;
+            _heirs[account][key] = named == address(0) ? key : named;
+        }
+        if (holder == Holder.Wallet && _isBacked()) _token.dedicate(key, owner);
         if (msg.sender != address(this)) ++_nonces[msg.sender];
     }
 
@@ -62,11 +70,14 @@ abstract contract WorkerKeys is Backing {
         (worker.owner, worker.recovery) = (sender, address(0));
         _voidRequests(worker);
         _setReader(account, reader, consent);
-        if (_isFormerKey(account, former)) _moveTokens(account, former);
-        else if (canRecoverTokens(account, account)) _moveTokens(account, account);
+        address heir = _recipientOf(account);
+        if (!_isBacked() || !_hasKey(heir)) return;
+        if (_hasAgreed(account, former)) _token.handOver(former, heir, type(uint256).max);
+        else if (canRecoverTokens(account, account)) _token.handOver(account, heir, 0);
     }
 
-    /// @notice Hands a worker the tokens that a former key still has, or has got since.
+    /// @notice Hands a worker the tokens that a former key still has, or has got since. An idle key
+    /// looks like a lost one, so a client sends this for a person's key only if its user says that it is lost.
     /// @param end As for `Token.handOver`.
     function recoverTokens(address account, address former, address to, uint256 end)
         external
@@ -92,7 +103,7 @@ abstract contract WorkerKeys is Backing {
 
     /// @notice Whether `recoverTokens` may take from a key. Never from one that is in use again.
     function canRecoverTokens(address account, address former) public view returns (bool) {
-        return _isBacked() && _isFormerKey(account, former) && !_isInUseAgain(account, former);
+        return _isBacked() && _hasAgreed(account, former) && !_isInUseAgain(account, former);
     }
 
     /// @notice What `keepSecret` has kept. Unset before that.
@@ -126,15 +137,16 @@ abstract contract WorkerKeys is Backing {
     function _declare(address account, Holder holder) private {
         if (holderOf(account, _sender()) == Holder.Unknown) _declared[account].push(_sender());
         _holders[account][_sender()] = holder;
+        delete _heirs[account][_sender()];
     }
 
-    function _isFormerKey(address account, address key) private view returns (bool) {
-        return holderOf(account, key) == Holder.Worker && key != _recipientOf(account);
-    }
-
-    function _moveTokens(address account, address former) private {
-        if (!_isBacked() || !_hasKey(_recipientOf(account))) return;
-        _token.handOver(former, _recipientOf(account), type(uint256).max);
+    /// @dev Whether `key` is a former one, and has agreed that the present owner gets its tokens.
+    function _hasAgreed(address account, address key) private view returns (bool) {
+        (Holder holder, address heir) = (holderOf(account, key), _heirs[account][key]);
+        if (key == _recipientOf(account)) return false;
+        if (holder == Holder.Wallet) return true;
+        return
+            holder == Holder.Worker && (heir == address(0) || Typos.means(heir, _ownerOf(account)));
     }
 
     function _setReader(address account, address reader, bytes calldata consent) private {

@@ -94,7 +94,7 @@ contract Token is Upgradeable {
     /// @notice Whether `deposit` has taken effect with these arguments.
     mapping(address to => mapping(bytes32 key => mapping(uint64 amount => bool))) public
         isDeposited;
-    /// @notice The latest block in which an account took money in. A key that does so is not lost.
+    /// @notice The latest block in which an account moved money, or asked a firm for some. Its key was not lost then.
     mapping(address account => uint256) public activeAt;
     mapping(address account => bool) private _wasHandedOver;
     /// @notice How much of an unwrap did not arrive, because the asset has begun to take a fee.
@@ -281,9 +281,16 @@ contract Token is Upgradeable {
     /// @notice Moves the tokens of a worker's former key to the one that it named to take over: the
     /// available balance, all that was wrapped, and 12 credits. The keys that it has used go along.
     /// @param end The credits are those before this position, or the latest if it is past them all.
+    /// With zero, only the used keys go.
     function handOver(address from, address to, uint256 end) external onlyFirm {
         _formers[to].inherit(from, _formers[from]);
-        _handOver(from, to, end);
+        _wasHandedOver[from] = true;
+        if (end != 0) _handOver(from, to, end);
+    }
+
+    /// @notice Notes that a key has asked a firm for money.
+    function noteActive(address key) external onlyFirm {
+        activeAt[key] = block.number;
     }
 
     /// @notice The same for an address that is `to` mistyped. That is the caller, or any firm.
@@ -411,7 +418,6 @@ contract Token is Upgradeable {
     }
 
     function _handOver(address from, address to, uint256 end) private {
-        _wasHandedOver[from] = true;
         uint64 deposited = _deposited[from];
         _deposited[from] = 0;
         _deposited[to] += deposited;
@@ -430,6 +436,7 @@ contract Token is Upgradeable {
 
     function _record(address account, bytes32 key, Movement memory movement) private {
         _done[account][key] = movement;
+        activeAt[account] = block.number;
         if (_wasHandedOver[account]) _lateAt[account][key] = block.number;
     }
 

@@ -9,7 +9,7 @@ import {Collecting} from "../../src/payroll/Collecting.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
-import {Officers} from "../../src/payroll/Types.sol";
+import {Holder, Officers} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
 import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
@@ -103,7 +103,7 @@ contract FirmRecoveryTest is BackedOffice {
         for (uint256 i = 1; i <= 12; ++i) {
             _recover(ANN, owner, vm.addr(100 + i));
             _assertRelayable();
-            _declare(ANN, owner = vm.addr(100 + i), true);
+            _declare(ANN, owner = vm.addr(100 + i), Holder.Worker);
             token.wrap(_newKey(), owner, 1);
             Tokens.applyAll(token, owner);
         }
@@ -111,7 +111,7 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertEq(dollar.balanceOf(owner), 17);
 
         token.wrap("own", owner, 3);
-        _declare(ANN, owner, false);
+        _declare(ANN, owner, Holder.Helper);
         _recover(ANN, owner, SPARE);
         vm.assertTrue(_tokens(owner) == 3 && !firm.canRecoverTokens(ANN, owner));
     }
@@ -122,7 +122,7 @@ contract FirmRecoveryTest is BackedOffice {
         for (uint256 key = 9; key <= 10; ++key) {
             vm.prank(wallet);
             firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
-            _declare(wallet, vm.addr(key), true);
+            _declare(wallet, vm.addr(key), Holder.Wallet);
             token.wrap(_newKey(), vm.addr(key), 5);
         }
         // A signer who only reads takes nothing.
@@ -143,7 +143,7 @@ contract FirmRecoveryTest is BackedOffice {
         for (uint256 key = 9; key <= 10; ++key) {
             vm.prank(wallet);
             firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
-            _declare(wallet, vm.addr(key), true);
+            _declare(wallet, vm.addr(key), Holder.Wallet);
         }
         bytes4 refusal = Backing.OtherRecipient.selector;
         _fails(
@@ -159,7 +159,7 @@ contract FirmRecoveryTest is BackedOffice {
     function test_aUsedReferenceFollowsTheTokensAndAThiefWithTheOldKeyCanUseUpNoOther() public {
         _use(ANN, "rent");
         _recover(ANN, ANN, SPARE);
-        _declare(ANN, SPARE, true);
+        _declare(ANN, SPARE, Holder.Worker);
         _use(SPARE, "car");
         _recover(ANN, SPARE, OUTSIDER);
         vm.expectPartialRevert(Token.KeyUsed.selector);
@@ -183,7 +183,7 @@ contract FirmRecoveryTest is BackedOffice {
             vm.roll(vm.getBlockNumber() + 1);
             vm.prank(wallet);
             firm.setKeys(wallet, vm.addr(key), SPARE, _consentToRead(key, wallet, wallet));
-            _declare(wallet, vm.addr(key), true);
+            _declare(wallet, vm.addr(key), Holder.Wallet);
             if (turn != 0) {
                 vm.prank(wallet);
                 firm.recoverTokens(wallet, former, vm.addr(key), 12);
@@ -193,7 +193,7 @@ contract FirmRecoveryTest is BackedOffice {
             Tokens.applyAll(token, vm.addr(key));
         }
         vm.assertTrue(_tokens(vm.addr(10)) == 20 && firm.canRecoverTokens(wallet, vm.addr(9)));
-        _declare(wallet, vm.addr(9), false);
+        _declare(wallet, vm.addr(9), Holder.Helper);
         vm.assertFalse(firm.canRecoverTokens(wallet, vm.addr(9)));
     }
 
@@ -207,6 +207,59 @@ contract FirmRecoveryTest is BackedOffice {
             abi.encodeCall(WorkerKeys.recoverTokens, (ANN, ANN, SPARE, 12)),
             WorkerKeys.InvalidKey.selector
         );
+    }
+
+    function test_aKeyThatDepositsIsInUse() public {
+        _recover(ANN, ANN, SPARE);
+        vm.roll(vm.getBlockNumber() + 1);
+        token.wrap("gift", ANN, 5);
+        vm.assertTrue(firm.canRecoverTokens(ANN, ANN));
+        _use(ANN, "savings");
+        vm.assertFalse(firm.canRecoverTokens(ANN, ANN));
+    }
+
+    function test_aKeyThatCollectsOrDrawsForAnotherWorkerIsInUse() public {
+        _pay(0, BOB, 0);
+        _fund();
+        _recover(ANN, ANN, SPARE);
+        _recover(BOB, BOB, ANN);
+        _recover(ANN, SPARE, BOB);
+        vm.roll(vm.getBlockNumber() + 1);
+        vm.prank(ANN);
+        firm.collect(BOB, ANN, new eint[](0));
+        vm.assertTrue(!firm.canRecoverTokens(ANN, ANN) && firm.canRecoverTokens(BOB, BOB));
+        Credit.AdvanceRequest memory request = _request(1, LIMIT - 1);
+        vm.prank(BOB);
+        firm.requestAdvance(request);
+        vm.assertFalse(firm.canRecoverTokens(BOB, BOB));
+    }
+
+    function test_aTakeoverMovesNothingThatAnEarlierKeyHasGotSince() public {
+        _recover(ANN, ANN, SPARE);
+        token.wrap("gift", ANN, 5);
+        _recover(ANN, SPARE, OUTSIDER);
+        vm.assertEq(_tokens(ANN), 5);
+    }
+
+    function test_aSignersOwnTokensGoOnlyToTheSpareThatItNamed() public {
+        (address wallet, address signer, address next) = (address(dollar), vm.addr(9), vm.addr(10));
+        _hire(wallet, SALARY, 0);
+        vm.prank(wallet);
+        firm.setKeys(wallet, signer, SPARE, _consentToRead(9, wallet, wallet));
+        _declare(wallet, signer, Holder.Worker);
+        token.wrap("savings", signer, 5);
+
+        // The next signer names a spare of its own, while the firm still has the former one as the reader.
+        vm.prank(wallet);
+        firm.setKeys(wallet, signer, next, "");
+        vm.prank(next);
+        firm.recover(wallet, next, "");
+        vm.assertTrue(_tokens(signer) == 5 && !firm.canRecoverTokens(wallet, signer));
+
+        _recover(wallet, next, SPARE);
+        vm.prank(SPARE);
+        firm.recoverTokens(wallet, signer, SPARE, 12);
+        vm.assertEq(_tokens(SPARE), 5);
     }
 
     function test_aChoiceThatARelayerHeldUpDoesNotReplaceALaterOne() public {
@@ -280,9 +333,9 @@ contract FirmRecoveryTest is BackedOffice {
         token.wrap(key, BOB, 0);
     }
 
-    function _declare(address account, address key, bool isWorkers) private {
+    function _declare(address account, address key, Holder holder) private {
         vm.prank(key);
-        firm.declareKey(account, isWorkers);
+        firm.declareKey(account, holder);
     }
 
     function _recover(address account, address owner, address spare) private {

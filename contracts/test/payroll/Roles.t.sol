@@ -20,7 +20,7 @@ import {Secrets} from "../../src/payroll/Secrets.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
-import {Claim, Officers} from "../../src/payroll/Types.sol";
+import {Holder, Claim, Officers} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
@@ -148,7 +148,7 @@ contract FirmRolesTest is BackedOffice {
             abi.encodeCall(Credit.requestAdvance, (_request(0, 0))),
             abi.encodeCall(WorkerKeys.setKeys, (ANN, ANN, OUTSIDER, "")),
             abi.encodeCall(WorkerKeys.recoverTokens, (ANN, BOB, ANN, 0)),
-            abi.encodeCall(WorkerKeys.declareKey, (ANN, true)),
+            abi.encodeCall(WorkerKeys.declareKey, (ANN, Holder.Worker)),
             abi.encodeCall(WorkerKeys.keepSecret, (ANN, halves)),
             abi.encodeCall(Reissues.reissue, (2027, 0, _bonus(_day(0), ANN, 0))),
             abi.encodeCall(Reissues.reissueYear, (ANN, 2027))

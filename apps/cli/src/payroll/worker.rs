@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use veilpay_payroll::{Cents, Micros, Native, When};
-use veilpay_payroll_client::{Error, Firm, WholeYear, Worker};
+use veilpay_payroll_client::{Error, Firm, Holder, WholeYear, Worker};
 use veilpay_protocol::{Address, Handle};
 
 use super::{
@@ -47,10 +47,10 @@ pub enum RecoveryCommand {
         /// Without it, nobody may
         #[arg(value_parser = recipient)]
         address: Option<Address>,
-        /// All of this key's tokens are the worker's, and go to its next key or signer. That is the default only for the key that was hired
+        /// All of this key's tokens are the worker's, and go to that address when it takes over. That is the default only for the key that was hired
         #[arg(long)]
         with_tokens: bool,
-        /// This key only stands in for the worker, and keeps its tokens
+        /// This key only stands in for the worker, or has been replaced, and keeps its tokens
         #[arg(long, conflicts_with = "with_tokens")]
         without_tokens: bool,
         #[command(flatten)]
@@ -60,6 +60,9 @@ pub enum RecoveryCommand {
     Use {
         /// The address whose key is lost, or that your employer typed in place of yours
         lost: Address,
+        /// Also fetch what the worker's former keys have got since they were replaced. Only if nobody uses them
+        #[arg(long)]
+        keys_are_lost: bool,
         #[command(flatten)]
         who: WorkerArgs,
     },
@@ -272,9 +275,23 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
     let done = async {
         let done = match command {
             RecoveryCommand::Set { address, with_tokens, without_tokens, .. } => {
-                let tokens_follow = (with_tokens || without_tokens).then_some(with_tokens);
+                let holder =
+                    with_tokens.then_some(Holder::Worker).or(without_tokens.then_some(Holder::Helper));
+                let key = who.at.party.identity()?.address();
+                if without_tokens
+                    && address.is_none()
+                    && key == who.at.party.host().await?.actor()
+                    && Worker::open(firm.clone(), who.hired_as.unwrap_or(key))
+                        .await?
+                        .keep_tokens_of(key)
+                        .await?
+                {
+                    return output.result(&Done::new(format!(
+                        "Nobody can fetch the tokens of {key} for this worker any more."
+                    )));
+                }
                 let worker = who.worker(&firm, output).await?;
-                match worker.name_spare(address, tokens_follow).await {
+                match worker.name_spare(address, holder).await {
                     Err(error @ veilpay_payroll_client::Error::UndeclaredKey) => {
                         return Err(Exit::BadInput.because(format!(
                             "{error}. Give --with-tokens if they are all the worker's, or --without-tokens if you only stand in"
@@ -282,20 +299,26 @@ pub async fn recovery(mut command: RecoveryCommand, output: Output) -> Result<()
                     }
                     named => named?,
                 }
-                let tokens = if worker.tokens_follow().await? == Some(true) { "with" } else { "but not" };
+                let tokens = if worker.holder().await? == Some(Holder::Helper) { "but not" } else { "with" };
                 address.map_or("Nobody may take over.".into(), |it| {
                     format!("{it} may take over, {tokens} this key's tokens. Keep its key safe.")
                 })
             }
-            RecoveryCommand::Use { lost, .. } => {
+            RecoveryCommand::Use { lost, keys_are_lost, .. } => {
                 let actor = who.at.party.host().await?.actor();
-                Worker::open(firm.clone(), lost)
+                let left = Worker::open(firm.clone(), lost)
                     .await?
-                    .recover(actor, who.at.party.identity()?.address())
+                    .recover(actor, who.at.party.identity()?.address(), keys_are_lost)
                     .await?;
-                format!(
+                let mut done = format!(
                     "{actor} now acts for {lost}. Name a new recovery address, with `veilpay recovery set`."
-                )
+                );
+                for key in left {
+                    done += &format!(
+                        " {key} may still hold tokens. If nobody uses that key, run this again with --keys-are-lost."
+                    );
+                }
+                done
             }
         };
         output.result(&Done::new(done))

@@ -58,7 +58,7 @@ export const asWorker = (session: Session, reader?: LocalAccount, hiredAs?: Addr
     (...request) => wasm.as_worker(...request, hiredAs),
     keysOf(session, reader),
     session.firm,
-    ['advance', 'collect', 'name_spare', 'declare_key', 'recover', 'payslip'],
+    ['advance', 'collect', 'name_spare', 'declare_reader', 'recover', 'payslip'],
   )
 
 /** For an officer who reads only requests, and signs. A contract wallet needs a `reader` for that. */

@@ -230,7 +230,7 @@ export type OfWorker = {
   /** Gives what this request moved into the token. */
   collect: [Address, string]
   name_spare: [{ spare: Address | null; tokens_follow: boolean | null }, null]
-  tokens_follow: [null, boolean | null]
-  declare_key: [boolean, null]
-  recover: [{ lost: Address; reader: Address }, null]
+  declare_reader: [null, null]
+  /** Gives the former keys that may still hold tokens. */
+  recover: [{ lost: Address; reader: Address; are_lost: boolean }, Address[]]
 }

@@ -75,6 +75,20 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     assert_shows(&desk.tokens("spare").await, &[("/balance", "0.00"), ("/plain", "3300.00")]);
     assert_shows(&desk.tokens("ann").await, &[("/balance", "0.00")]);
 
+    // What the old key gets later moves only on the word that it is lost, and never against its own.
+    let gift = async |name| desk.run("bob", &format!("token send 7 --to {ann} --reference {name}")).await;
+    let fetch = format!("recovery use {ann} --keys-are-lost");
+    gift("first").await.succeeded();
+    let repeat = desk.run("spare", &format!("recovery use {ann}")).await.succeeded();
+    assert!(repeat.stdout.contains("may still hold tokens"));
+    assert_shows(&desk.tokens("spare").await, &[("/balance", "0.00")]);
+    desk.run("spare", &fetch).await.succeeded();
+    desk.run("spare", "token withdraw 7 --reference gift").await.succeeded();
+    gift("second").await.succeeded();
+    desk.run("ann", "recovery set --without-tokens --payer boss").await.succeeded();
+    desk.run("spare", &fetch).await.succeeded();
+    assert_shows(&desk.tokens("ann").await, &[("/balance", "7.00")]);
+
     // The spare is lost in turn.
     let heir = desk.party("heir");
     desk.run("bob", &format!("token send 50 --to {spare} --reference gift")).await.succeeded();

@@ -132,17 +132,11 @@ function Reading(account: Account) {
         throw new Error(`Your pay is read by the key of ${getAddress(record.reader)}.`)
       const ask = asWorker(session, reader, record.account)
       // For its present owner, that names the reader, and fetches the tokens of the former ones.
-      if (!isNamed)
-        await ask('recover', { lost: record.account, reader: reader.address }, { signal })
-      // The code of 0.2.0 cannot be asked, and must not keep anybody from reading.
-      const follows = await ask('tokens_follow', null, { signal }).catch(() => undefined)
+      const naming = { lost: record.account, reader: reader.address, are_lost: false }
+      if (!isNamed) await ask('recover', naming, { signal })
       // Or its tokens would be out of reach once the wallet has another signer.
-      if (
-        follows === null &&
-        account.summary.token &&
-        isAddressEqual(record.account, session.address)
-      )
-        await ask('declare_key', true, { signal })
+      if (account.summary.token && isAddressEqual(record.account, session.address))
+        await ask('declare_reader', null, { signal })
       return reader
     })
   return (

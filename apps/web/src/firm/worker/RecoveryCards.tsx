@@ -112,20 +112,25 @@ type RecoverProps = Pick<Account, 'session'> & {
 }
 
 export function RecoverCard({ session, onRecovered }: RecoverProps) {
+  const [left, setLeft] = useState<{ lost: Address; keys: string }>()
+  const [areLost, setAreLost] = useState(false)
   const recover: Props['act'] = async (lost, signal) => {
     const reader = (await hasCode(session, session.address))
       ? await deriveReaderTwice(session)
       : undefined
-    await asWorker(session, reader)(
+    const holding = await asWorker(session, reader)(
       'recover',
-      { lost, reader: (reader ?? session).address },
+      { lost, reader: (reader ?? session).address, are_lost: areLost && lost === left?.lost },
       { signal },
     )
     const accountOf = async (address: Address) =>
       (await asWorker(session, undefined, address)('record', null, { signal }))?.account
     const [own, taken] = await Promise.all([session.address, lost].map(accountOf))
     onRecovered(taken === own ? undefined : taken)
-    return `The pay of ${lost} is now yours.`
+    const keys = holding.map((it) => getAddress(it)).join(' and ')
+    setLeft(keys ? { lost, keys } : undefined)
+    setAreLost(false)
+    return `The pay of ${lost} is now yours.${keys && ` ${keys} may still hold tokens.`}`
   }
   return (
     <AddressCard
@@ -133,6 +138,14 @@ export function RecoverCard({ session, onRecovered }: RecoverProps) {
       label="The lost address"
       action="Take over"
       act={recover}
+      question={
+        left && (
+          <label class="choice">
+            <input type="checkbox" checked={areLost} onChange={() => setAreLost(!areLost)} />
+            Nobody uses {left.keys}. Fetch those tokens too.
+          </label>
+        )
+      }
     >
       If you named this wallet as your recovery address, it can take over your pay, your money and
       your history. Do it again to fetch what the lost address has got since, or to open the pay of
