@@ -42,7 +42,7 @@ pub(crate) mod token {
         function confidentialBalanceOf(address account) returns (bytes32);
         function creditsOf(address account, uint256 first, uint256 count)
             returns (uint64 deposited, uint256 total, bytes32[] page);
-        function dedicatedTo(address key) external view returns (address);
+        function dedicatedTo(address key) returns (address);
         function formersOf(address account) returns (Former[]);
         struct Former {
             address key;

@@ -1,7 +1,7 @@
 /** Who can act for a new firm and for its workers, and with which wallets. The tests tell one story. */
 
 import type { Page } from 'playwright-core'
-import { type Address, getAddress } from 'viem'
+import { type Address, getAddress, toFunctionSelector } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
@@ -17,6 +17,7 @@ import {
   deposit,
   enter,
   expectOffice,
+  firmAbi,
   giveGas,
   openOffice,
   outcomeOf,
@@ -100,8 +101,26 @@ test('a worker whose wallet is a contract opens its payslip', async () => {
   const { page } = await pageOf(bob, { contract: bobsWallet })
   await enter(page, firm, 'worker')
   await see(page, 'Your wallet is a contract')
+  // Its first visit ends between the two transactions.
+  await page.evaluate((selector) => {
+    const { ethereum } = window as unknown as { ethereum: { request(call: unknown): unknown } }
+    const { request } = ethereum
+    ethereum.request = async (call) => {
+      if (JSON.stringify(call).includes(selector)) throw { code: 4001, message: 'User rejected' }
+      return request(call)
+    }
+  }, toFunctionSelector('declareKey(address,uint8)').slice(2))
+  await act(page, 'Open your pay', 'Sign')
+  const declared = async () => {
+    const call = { address: firm, abi: firmAbi, functionName: 'keysOf', args: [bobsWallet] }
+    const [reader, keys] = (await net.walletOf(bob.key).readContract(call)) as [Address, Address[]]
+    return [reader !== bobsWallet, keys.includes(reader)]
+  }
+  expect(await declared()).toEqual([true, false])
+  await page.reload()
   await press(card(page, 'Open your pay'), 'Sign')
   await press(page, 'Open payslip')
+  expect(await declared()).toEqual([true, true])
   await see(page, '$1,884.00')
   await see(page, 'Crumb & Co · Bob')
 })

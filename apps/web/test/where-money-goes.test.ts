@@ -14,6 +14,7 @@ import {
   createFirm,
   deposit,
   enter,
+  giveGas,
   openOffice,
   pageOf,
   pay,
@@ -192,6 +193,7 @@ test('a spare that is lost in turn hands its tokens on once it has said so, with
   await press(later, 'Show balance')
   expect(await move(later, 'Withdraw', '3')).toBe('$3.00 withdrawn.')
 
+  await giveGas(next)
   await sdkOf(next).moveTokens({ ...rent, kind: 'transfer', to: spare.address, reference: 'late' })
   expect(await act(later, LOST, 'Take over')).toContain('may still hold tokens')
   expect(await sdkOf(spare).getTokenBalance({ token })).toBe(rent.amount)

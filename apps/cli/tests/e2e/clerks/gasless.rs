@@ -80,7 +80,7 @@ async fn spends_take_turns_with_any_clock_and_a_spare_key_gets_what_is_left() {
     let fetch = format!("recovery use {ann} --keys-are-lost");
     gift("first").await.succeeded();
     let repeat = desk.run("spare", &format!("recovery use {ann}")).await.succeeded();
-    assert!(repeat.stdout.contains("may still hold tokens"));
+    assert!(repeat.contains("may still hold tokens"));
     assert_shows(&desk.tokens("spare").await, &[("/balance", "0.00")]);
     desk.run("spare", &fetch).await.succeeded();
     desk.run("spare", "token withdraw 7 --reference gift").await.succeeded();
