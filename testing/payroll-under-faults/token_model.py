@@ -143,12 +143,12 @@ class TokenBooks(PeriodBooks):
 
     def pay_out(self) -> None:
         due = {number: it for number, it in self.parts.items() if number > self.released and it.paid}
-        taxed = Counter(it.part for it in self.payments.values() if it.part in due and any(it.amounts[1:5]))
         batches = [it for it in due.values() if it.paid > 1]
-        is_summed = max(taxed.values(), default=0) > 1 if batches else sum(it.is_employed for it in self.workers.values()) < 2
         takes_along = not batches or any(it.run not in self.off_cycle for it in batches)
         for place, payee in enumerate(self.payees if due else []):
             share = sum(it.totals[1 + place] for it in due.values())
+            payers = {worker for (_, worker), it in self.payments.items() if it.part in due and it.amounts[1 + place]}
+            is_summed = len(payers) > 1 if batches else sum(it.is_employed for it in self.workers.values()) < 2
             if place >= 4 or payee == self.employer or (is_summed and takes_along):
                 self.tokens[payee] += share + self.waiting.pop(place, 0)
             elif is_summed:

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Message, Network,
     abi::{Approvals, Contract},
-    employer::Keyring,
+    employer::{Exposure, Keyring},
     message::PayrollApproval,
     secret::Secret,
 };
@@ -58,7 +58,13 @@ pub struct Proposal {
     /// The parts of the calls that only their preparer can make, and that the contract checks: carries and consents.
     pub(crate) evidence: Vec<Bytes>,
     /// Whose secrets it renews. Were that found anew each time, a worker could void it by changing its keys.
-    pub(crate) exposed: BTreeMap<Address, u32>,
+    pub(crate) exposed: BTreeMap<Address, Exposure>,
+    /// What no former officer knows: the key of proposals, or a lone employer's chance.
+    #[serde(skip)]
+    pub(crate) salt: Secret,
+    /// The due runs in which earlier approvals have paid a part of its file.
+    #[serde(skip)]
+    pub(crate) continues: Vec<u32>,
     /// It follows from the rest, and from the ledger.
     #[serde(skip)]
     pub(crate) keyring: Keyring,
@@ -72,6 +78,11 @@ impl Proposal {
     pub fn is_same(&self, other: &Self) -> bool {
         let id = |it: &Self| (it.firm, it.root, it.terms_version, it.expires_at);
         id(self) == id(other)
+    }
+
+    /// The firm's, if this renews it. It is the same in all proposals of the same officers.
+    pub(crate) fn next_secret(&self) -> Secret {
+        Secret::derive(&[self.secret.0, self.salt.0].concat())
     }
 
     pub(crate) fn approval(&self) -> PayrollApproval {

@@ -272,6 +272,9 @@ fn explain(refusal: &Refusal) -> String {
             "that share waits for a run of several workers, until {} at the latest",
             jiff::Timestamp::from_second(it.opensAt.to()).unwrap_or(jiff::Timestamp::MAX)
         ),
+        Refusal::TextTooLong(_) => {
+            "a profile has no room left, since its secret was renewed a thousand times".into()
+        }
         Refusal::NotMoved(_) => "this firm has not taken over from another".into(),
         Refusal::UnknownFunction(_) => {
             "this network still runs the contracts of 0.2.0. Its key nodes must first release \

@@ -19,6 +19,16 @@ pub trait Host: Clone {
         self.sender()
     }
 
+    /// The key with which the host reads for the actor. After a wallet's change of signer, it is not the firm's reader.
+    fn reader(&self) -> Address {
+        self.sender()
+    }
+
+    /// It serves a dry run, and so refuses to send or sign.
+    fn only_reads(&self) -> bool {
+        false
+    }
+
     /// Every contract that the network's file names.
     fn contracts(&self) -> Vec<Address>;
 

@@ -348,6 +348,14 @@ impl Host for Native {
         if self.0.relayer.get().is_some() { Address::ZERO } else { self.sending_key().address() }
     }
 
+    fn reader(&self) -> Address {
+        Native::reader(self)
+    }
+
+    fn only_reads(&self) -> bool {
+        Native::only_reads(self)
+    }
+
     fn contracts(&self) -> Vec<Address> {
         let network = self.client().network();
         network.contracts.addresses().chain(network.token).collect()

@@ -12,8 +12,8 @@ use veilpay_protocol::{Handle, Identity};
 use crate::abi::TestDollar::{allowanceCall, approveCall, balanceOfCall};
 use crate::abi::Token::{
     AssetRefused, Proof, SpendRequested, SupplyTooLarge, WrongAmountArrived, claimCall,
-    confidentialTransferCall, depositCall, feeOfCall, finalizeCall, formerUserOfCall, isDepositedCall,
-    movementOfCall, unwrapCall, wrapCall,
+    confidentialTransferCall, depositCall, depositorOfCall, feeOfCall, finalizeCall, formerUserOfCall,
+    isDepositedCall, movementOfCall, unwrapCall, wrapCall,
 };
 use crate::{Error, Relayer, Token, relayed};
 
@@ -227,7 +227,12 @@ impl Attempt<'_> {
         if account.token.holdings(account.owner.address(), block).await?.needs_release {
             return Err(Error::NeedsRelease);
         }
-        account.token.read(&isDepositedCall { to, key, amount }, block).await
+        if account.token.read(&isDepositedCall { to, key, amount }, block).await? {
+            return Ok(true);
+        }
+        // It may have become a colleague only after this attempt began.
+        let officer = account.token.read(&depositorOfCall { firm: to, key }, block).await?;
+        Ok(!officer.is_zero() && self.is_done_by(officer, block).await?)
     }
 
     async fn is_done_by(&mut self, sender: Address, block: Tag) -> Result<bool, Error> {

@@ -205,14 +205,8 @@ async function outlasts(first: string, note: string) {
 }
 
 const PAY = 'pay rows.csv --period 2027-01 --yes'
-let outlastsNotes: boolean | undefined
 
-test('a job that writes no text voids no other proposal', async () => {
+test('a pay voids no other proposal, with notes or without', async () => {
   expect(await outlasts(PAY, '')).toBe(true)
-  outlastsNotes = await outlasts(PAY, 'thanks')
-})
-
-// Known issue: renewal-voids-other-proposals.
-test.fails('nor does a pay with notes', () => {
-  expect(outlastsNotes).not.toBe(false)
+  expect(await outlasts(PAY, 'thanks')).toBe(true)
 })

@@ -29,7 +29,6 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
     event Funded(uint24 runs, eint treasury);
 
     error StaleTreasury();
-    error WithdrawalVoid(address to);
 
     /// @notice Has it checked that the treasury covers all that is due.
     /// @param basis The treasury that was opened. A proof that met another would publish a difference.
@@ -49,7 +48,7 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
     /// @param waiting For the regular gross and each itemised withholding that has a witness, the part
     /// that the witness leaves out, in the same form. It is set aside as a lone worker's share is.
     /// Nobody else can tell whether these are zero. It may be empty.
-    /// @param linesApart A bit for each withholding whose earlier shares go on waiting.
+    /// @param linesApart If it is, a bit for each withholding that waits as a whole.
     function requestFundingInParts(
         eint basis,
         Witness[] calldata witnesses,
@@ -115,7 +114,7 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
         for (uint256 i; i < checks.length; ++i) {
             checks[i].makePubliclyDecryptable();
         }
-        (_fundings[_idOf(checks)], _requestedAt) = (funding, uint64(block.number));
+        (_fundings[_idOf(checks)], _requestedAt) = (funding, uint40(block.number));
         (_wantedAt, _requestedOn) = (uint40(block.timestamp), basis);
         _requestMark = uint56(Restores.mark());
         emit FundingRequested(checks);
@@ -195,8 +194,6 @@ abstract contract Fundings is Sums, Treasury, Holds, Payees {
     function _payWithdrawal() private {
         Withdrawal memory withdrawal = _withdrawal;
         if (withdrawal.to == address(0)) return;
-        // A block that a restore has lost may have called it off.
-        require(_withdrawalMark == Restores.mark(), WithdrawalVoid(withdrawal.to));
         delete _withdrawal;
         _markDone(address(this), withdrawal.idempotencyKey);
         _payOut(withdrawal.to, withdrawal.amount);

@@ -6,9 +6,10 @@ import {State} from "./State.sol";
 
 /// @title Keeping payments reversible until an officer has checked them
 /// @notice A funding covers all that is due, so none is finalized while any run is held.
-/// @dev A run is held while its `Hold` has the present count of releases. So one write lifts every hold,
-/// and a run that no code has marked counts as held, which is the side that loses nothing. So does
-/// one from before a restore of the ledger, since a lost block may have held or reversed it.
+/// A release lifts every hold, but only for what its officer saw: it lapses after an hour, and at any
+/// change that would make its funding stale.
+/// @dev A run that no code has marked counts as held, which is the side that loses nothing. One from
+/// before a restore of the ledger counts as stopped, since a lost block may have stopped it.
 abstract contract Holds is State {
     struct Dues {
         /// @dev What `release` names.
@@ -16,7 +17,7 @@ abstract contract Holds is State {
         uint24[] heldRuns;
         /// @dev The block of the latest `FundingRequested`, or 0 if that is stale.
         uint64 requestedAt;
-        /// @dev A held run that `hold` or `cancel` has stopped, or 0. No client releases it unasked.
+        /// @dev A held run that `hold`, `cancel` or a restore has stopped, or 0. No client releases it unasked.
         uint24 stoppedRun;
     }
 
@@ -26,6 +27,7 @@ abstract contract Holds is State {
     error RunHeld(uint24 run);
     error StaleDues();
     error FundingExpired();
+    error WithdrawalVoid(address to);
 
     /// @notice Holds runs that are due already, and voids any release that is on its way.
     function hold(uint24[] calldata runs) external only(OFFICERS) {
@@ -39,8 +41,9 @@ abstract contract Holds is State {
     /// @notice Lets a funding pay all that is due, unless that has changed since it was seen.
     function release(uint64 version) external only(OFFICERS) {
         require(version == _duesVersion, StaleDues());
-        (_releases, _wantedAt) = (_releases + 1, uint40(block.timestamp));
-        _releaseMark = Restores.mark();
+        _checkWithdrawal();
+        (_wantedAt, _releaseMark) = (uint40(block.timestamp), Restores.mark());
+        _releasedUntil = uint40(block.timestamp + REQUEST_LIFETIME);
         emit HoldsReleased(version);
     }
 
@@ -48,22 +51,33 @@ abstract contract Holds is State {
         (found.version, found.heldRuns) = (_duesVersion, _heldRuns());
         if (_requestMark == Restores.mark()) found.requestedAt = _requestedAt;
         for (uint256 i; i < found.heldRuns.length; ++i) {
-            if (_holds[found.heldRuns[i]].isStopped) found.stoppedRun = found.heldRuns[i];
+            Hold storage it = _holds[found.heldRuns[i]];
+            if (it.isStopped || it.mark != Restores.mark()) found.stoppedRun = found.heldRuns[i];
         }
+    }
+
+    /// @notice Whether a withdrawal waits from before a restore. A lost block may have called it off.
+    function isWithdrawalVoid() public view returns (bool) {
+        return _withdrawal.to != address(0) && _withdrawalMark != Restores.mark();
     }
 
     function _checkReleased() internal view {
         uint24[] memory held = _heldRuns();
         if (held.length != 0) revert RunHeld(held[0]);
         require(block.timestamp <= _wantedAt + REQUEST_LIFETIME, FundingExpired());
+        _checkWithdrawal();
+    }
+
+    function _checkWithdrawal() private view {
+        require(!isWithdrawalVoid(), WithdrawalVoid(_withdrawal.to));
     }
 
     function _heldRuns() private view returns (uint24[] memory held) {
-        held = new uint24[](_runCount - _fundedRuns);
         (uint256 count, uint64 mark) = (0, Restores.mark());
+        if (block.timestamp <= _releasedUntil && _releaseMark == mark) return held;
+        held = new uint24[](_runCount - _fundedRuns);
         for (uint24 run = _fundedRuns + 1; run <= _runCount; ++run) {
-            bool isHeld = _holds[run].releases == _releases || _holds[run].mark != mark
-                && _releaseMark != mark;
+            bool isHeld = !_holds[run].isFree || _holds[run].mark != mark;
             if (isHeld && _runs[run].payments != 0) held[count++] = run;
         }
         assembly ("memory-safe") {

@@ -58,12 +58,13 @@ abstract contract Payees is Backing {
         for (uint256 i; i < PAYEES; ++i) {
             (eint share, eint rest, address payee) = (shares[i], waiting[i], _payees[i]);
             if (!share.isInitialized()) continue;
+            bool isLone = !rest.isInitialized() && funding.linesApart >> i & 1 == 1;
             if (rest.isInitialized()) rest = _plus(_pools[payee].lines[i], rest);
-            else if (funding.linesApart >> i & 1 == 1) rest = _pools[payee].lines[i];
+            else if (isLone) rest = _pools[payee].lines[i];
             // A garnishment or another deduction is no share of the gross, and so shows nothing of it.
             if (i >= WITHHOLDINGS || payee == purse) {
                 (share, rest) = (_plus(rest, share), eint.wrap(0));
-            } else if (!isSummed) {
+            } else if (isLone || !isSummed) {
                 (share, rest) = (eint.wrap(0), _plus(rest, share));
             }
             if (share.isInitialized()) _payOut(payee, share);

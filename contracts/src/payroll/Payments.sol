@@ -31,8 +31,6 @@ abstract contract Payments is Posting, Debts {
     uint256 private constant MAX_DAYS = 366;
     /// @dev A backed firm's funding adds them all up, in one transaction.
     uint256 private constant MAX_DUE_RUNS = 32;
-    /// @dev No count of releases reaches it. See `Holds`.
-    uint32 private constant NOT_HELD = type(uint32).max;
 
     /// @param index Among the worker's entries of the run's year.
     /// @param previousPaidAt The block of the worker's `Paid` or `Reversed` before this one, or 0.
@@ -72,7 +70,7 @@ abstract contract Payments is Posting, Debts {
         Payment[] calldata payments
     ) external approved {
         uint24 run = _payAll(period, isItemised, label, payments);
-        if (run != 0) _holds[run].releases = _releases;
+        if (run != 0) _holds[run].isFree = false;
     }
 
     /// @dev Gives the run, or 0 if everybody was skipped.
@@ -142,7 +140,7 @@ abstract contract Payments is Posting, Debts {
             if (_isBacked()) _checkPayees();
             Run storage run = _runs[batch.run = latest[batch.isItemised] = ++_runCount];
             run.rates = _rates;
-            _holds[batch.run] = Hold(NOT_HELD, Restores.mark(), false);
+            _holds[batch.run] = Hold(true, Restores.mark(), false);
             if (label == 0 && _move.predecessor != address(0)) {
                 // A firm's numbers go on from those that it had before it moved.
                 label = uint32(uint256(IFirstPayroll(_move.predecessor).latestRun()) + batch.run);

@@ -73,7 +73,7 @@ abstract contract Posting is Sums {
         bool storesSums
     ) internal returns (eint[] memory slip) {
         address account = payment.account;
-        require(payment.note.length <= MAX_TEXT_SIZE, TextTooLong());
+        require(payment.note.length <= MAX_NOTE_SIZE, TextTooLong());
         if (batch.isItemised) sums = _join(sums, _recallExtras(account, _year));
         slip = _compute(batch, payment, terms, sums, true);
         Veil.allowReadForever(slip, _readerOf(account));

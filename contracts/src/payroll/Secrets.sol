@@ -11,8 +11,10 @@ abstract contract Secrets is State {
     /// @notice Keeps the key that the officers seal proposals under, unless they have one. `secretOf`
     /// the firm gives it, until the officers change.
     /// @dev An approver may not, or it could bring back the key of earlier officers, and so read it.
+    /// Nor may a step, which officers who leave could send along with their handover.
     /// @param halves Encrypted for `Bindings.worker` of the firm.
     function keepProposalKey(bytes[2] calldata halves) external only(EMPLOYER | READER) {
+        require(_sender() != address(this), NotAnOfficer(address(this)));
         eint[2] storage key = _workerSecrets[address(this)];
         if (key[0].isInitialized()) return;
         for (uint256 i; i < 2; ++i) {

@@ -50,7 +50,6 @@ abstract contract Staffing is Debts {
             require(worker.advances == 0, StillOwes(account));
             if (worker.salaries == 0) _enrol(account, paidUntil);
             worker.isEmployed = true;
-            if (_runCount != 0) _hiredAfter[account] = _runCount;
             _setSalary(account, hires[i].salary);
             if (hires[i].limit.length != 0) {
                 reserved = _setLimit(account, hires[i].limit, reserved);
@@ -121,21 +120,24 @@ abstract contract Staffing is Debts {
     function setProfiles(NewProfile[] calldata profiles) external approved {
         _beginChange(profiles.length);
         for (uint256 i; i < profiles.length; ++i) {
-            NewProfile calldata next = profiles[i];
-            bool isFirms = next.account == address(this);
-            require(isFirms || _workers[next.account].salaries != 0, NotEmployed(next.account));
-            address reader = isFirms ? _officers.reader : _readerOf(next.account);
-            Profile storage profile = _profiles[next.account];
-            if (profile.secret[0].isInitialized() && next.secret[0].length != 0) {
-                _hasRenewed = true;
-            }
-            for (uint256 half; half < 2 && next.secret[0].length != 0; ++half) {
-                eint secret =
-                    _input(next.secret[half], SECRET_LIMBS, Bindings.profile(next.account));
-                profile.secret[half] = _keep(secret, reader);
-            }
-            profile.text = next.text;
-            emit ProfileChanged(next.account);
+            _setProfile(profiles[i]);
+        }
+    }
+
+    /// @notice The same, for new secrets that follow a change of keys. All proposals of the same
+    /// officers renew alike, so the first one does it, and voids no other.
+    /// @param replaced The hash of each profile's text. One that has another is left as it is.
+    function renewProfiles(NewProfile[] calldata profiles, bytes32[] calldata replaced)
+        external
+        approved
+    {
+        _checkBatch(profiles.length);
+        require(replaced.length == profiles.length, LengthMismatch());
+        // Each command of a lone employer picks a secret of its own.
+        if (_officers.approver == address(0)) ++_termsVersion;
+        for (uint256 i; i < profiles.length; ++i) {
+            bytes32 present = keccak256(_profiles[profiles[i].account].text);
+            if (present == replaced[i]) _setProfile(profiles[i]);
         }
     }
 
@@ -155,10 +157,26 @@ abstract contract Staffing is Debts {
         ++_termsVersion;
     }
 
+    function _setProfile(NewProfile calldata next) private {
+        bool isFirms = next.account == address(this);
+        require(isFirms || _workers[next.account].salaries != 0, NotEmployed(next.account));
+        require(next.text.length <= MAX_PROFILE_SIZE, TextTooLong());
+        address reader = isFirms ? _officers.reader : _readerOf(next.account);
+        Profile storage profile = _profiles[next.account];
+        if (profile.secret[0].isInitialized() && next.secret[0].length != 0) _hasRenewed = true;
+        for (uint256 half; half < 2 && next.secret[0].length != 0; ++half) {
+            eint secret = _input(next.secret[half], SECRET_LIMBS, Bindings.profile(next.account));
+            profile.secret[half] = _keep(secret, reader);
+        }
+        profile.text = next.text;
+        emit ProfileChanged(next.account);
+    }
+
     function _enrol(address account, uint16 paidUntil) private {
         bool isFree = account != address(0) && account != address(this);
         require(isFree && _recovered[account] == address(0), NotHireable(account));
         _members.push(account);
+        if (_runCount != 0) _hiredAfter[account] = _runCount;
         _workers[account].paidUntil = paidUntil;
     }
 

@@ -51,7 +51,7 @@ abstract contract State {
         /// @dev The parts that wait for a funding of several workers, and that those two leave out.
         eint waitingRegular;
         eint[] waitingItemised;
-        /// @dev A bit for each line whose share may be zero, so that what has waited must not go with it.
+        /// @dev A bit for each line that is not known to be a sum over several workers.
         uint8 linesApart;
     }
 
@@ -66,7 +66,8 @@ abstract contract State {
 
     /// @dev See `Holds`.
     struct Hold {
-        uint32 releases;
+        /// @dev It was paid without a hold, and has got none since.
+        bool isFree;
         /// @dev `Restores.mark` when its run began.
         uint64 mark;
         /// @dev An officer held it after its payments were made.
@@ -83,8 +84,9 @@ abstract contract State {
     uint256 internal constant MAX_BATCH = 200;
     /// @dev Anyone can finish a request, so one that its sender gave up on must not last.
     uint256 internal constant REQUEST_LIFETIME = 1 hours;
-    /// @dev Of a note. A profile has no limit, since it grows with each renewal of its secret.
-    uint256 internal constant MAX_TEXT_SIZE = 1_024;
+    uint256 internal constant MAX_NOTE_SIZE = 1_024;
+    /// @dev Room for a thousand renewals of its secret. Reading it takes about two million gas.
+    uint256 internal constant MAX_PROFILE_SIZE = 32_768;
 
     // The roles, as bits. An officer decides, and a reader does not. Only whoever may read a value may
     // give a witness for it, since a false witness publishes the value.
@@ -166,9 +168,10 @@ abstract contract State {
 
     /// @dev Raised by every change of what the next funding would pay out.
     uint64 internal _duesVersion;
-    uint32 internal _releases;
+    /// @dev When the latest release lapses, in Unix seconds, or 0 if a change has ended it.
+    uint40 internal _releasedUntil;
     /// @dev The block of the latest `FundingRequested`, or 0 if more than deposits has changed the treasury since.
-    uint64 internal _requestedAt;
+    uint40 internal _requestedAt;
     /// @dev When a funding was last requested or released, in Unix seconds.
     uint40 internal _wantedAt;
     /// @dev `Restores.mark` as of the latest request, release and withdrawal.
@@ -196,7 +199,7 @@ abstract contract State {
     mapping(address account => uint32) internal _keyChanges;
     /// @dev The treasury of the latest `FundingRequested`.
     eint internal _requestedOn;
-    /// @dev How many runs the firm had when it last hired a worker.
+    /// @dev How many runs the firm had when it first hired a worker.
     mapping(address account => uint24 runs) internal _hiredAfter;
     address[] internal _depositors;
     /// @dev See `Carried`.
@@ -264,7 +267,7 @@ abstract contract State {
     }
 
     function _stop(uint24 run) internal {
-        (_holds[run].releases, _holds[run].isStopped) = (_releases, true);
+        (_holds[run].isFree, _holds[run].isStopped, _releasedUntil) = (false, true, 0);
         ++_duesVersion;
     }
 
@@ -313,7 +316,7 @@ abstract contract State {
     }
 
     function _setTreasury(eint next) internal {
-        (_treasury, _requestedAt) = (_keep(next, _officers.reader), 0);
+        (_treasury, _requestedAt, _releasedUntil) = (_keep(next, _officers.reader), 0, 0);
     }
 
     /// @dev Readies a value for storage: the firm may use it later, and `reader` may read it for ever.

@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Program, Veil, eint} from "../Veil.sol";
 import {Backing} from "./Backing.sol";
+import {Hints} from "./Hints.sol";
 import {Recipe, Recipes} from "./Recipe.sol";
 import {Replay} from "./Replay.sol";
 import {
@@ -64,6 +65,7 @@ abstract contract Sums is Backing {
         returns (eint[] memory sums)
     {
         bytes32 name = _listName("sums", account, year);
+        if (hint.length == 0) hint = Hints.load(account);
         if (hint.length != 0) {
             try Veil._executor().recall(name, hint) {
                 return hint;

@@ -107,7 +107,7 @@ abstract contract Views is Sums {
         }
     }
 
-    /// @notice How many runs the firm had when it last hired each of these. Zero if 0.2.0 hired it.
+    /// @notice How many runs the firm had when it first hired each of these. Zero if 0.2.0 hired it.
     function hiredAfter(address[] calldata accounts) external view returns (uint24[] memory runs) {
         runs = new uint24[](accounts.length);
         for (uint256 i; i < accounts.length; ++i) {
@@ -131,6 +131,14 @@ abstract contract Views is Sums {
         return _depositors;
     }
 
+    /// @notice Whether a deposit of this key uses its reference up for the whole firm.
+    function isDepositor(address key) external view returns (bool found) {
+        found = _rolesOf(key) & OFFICERS != 0;
+        for (uint256 i = _depositors.length; i != 0 && !found; --i) {
+            found = _depositors[i - 1] == key;
+        }
+    }
+
     function ownProfile() external view returns (Profile memory) {
         return _profiles[address(this)];
     }
@@ -141,7 +149,10 @@ abstract contract Views is Sums {
         page = new Profile[](accounts.length);
         for (uint256 i; i < accounts.length; ++i) {
             require(accounts[i] != address(this) || !_hasRenewed, ProgramOutdated());
-            page[i] = _profiles[accounts[i]];
+            Profile storage profile = _profiles[accounts[i]];
+            page[i].secret = profile.secret;
+            // The code of 0.2.0 stored any size. No client wrote such a text, and it must stop no payslip.
+            if (profile.text.length <= MAX_PROFILE_SIZE) page[i].text = profile.text;
         }
     }
 

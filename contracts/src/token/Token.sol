@@ -15,6 +15,11 @@ import {QuotaReserve} from "./QuotaReserve.sol";
 /// @dev The largest bound of one credit. It always fits into a balance that was just spent from.
 uint256 constant MAX_CREDIT_BOUND = 2 ** 36;
 
+/// @notice A firm, as a deposit sees it.
+interface IDepositors {
+    function isDepositor(address key) external view returns (bool);
+}
+
 /// @title An ERC-20 with encrypted balances and transfers
 /// @notice It runs behind a `Proxy` for the name "token". An account has an available balance, which
 /// only its owner changes, and pending credits, to which anyone adds. So nobody can make another's
@@ -94,6 +99,8 @@ contract Token is Upgradeable {
     /// @notice Whether `deposit` has taken effect with these arguments.
     mapping(address to => mapping(bytes32 key => mapping(uint64 amount => bool))) public
         isDeposited;
+    /// @notice Which of a firm's officers, or of their signers, has made a `deposit` under a key.
+    mapping(address firm => mapping(bytes32 key => address)) public depositorOf;
     /// @notice The latest block in which an account moved money, or asked a firm for some. Its key was not lost then.
     mapping(address account => uint256) public activeAt;
     mapping(address account => bool) private _wasHandedOver;
@@ -159,10 +166,13 @@ contract Token is Upgradeable {
     }
 
     /// @notice The same, and once for all callers, so that any of a firm's officers can repeat it.
-    /// @dev Only the same amount is a repeat. So a stranger who gets in first has made that deposit.
+    /// @dev An officer uses the key up. A stranger who gets in first has only made that very deposit.
     function deposit(bytes32 key, address to, uint64 amount) external {
-        require(!isDeposited[to][key][amount], KeyUsed());
+        require(!isDeposited[to][key][amount] && depositorOf[to][key] == address(0), KeyUsed());
         isDeposited[to][key][amount] = true;
+        if (_isFirm(to) && IDepositors(to).isDepositor(msg.sender)) {
+            depositorOf[to][key] = msg.sender;
+        }
         wrap(key, to, amount);
     }
 

@@ -2,9 +2,11 @@
 pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
+import {Approvals} from "../../src/payroll/Approvals.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Coverage} from "../../src/payroll/Coverage.sol";
 import {Credit} from "../../src/payroll/Credit.sol";
+import {Hints} from "../../src/payroll/Hints.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
@@ -41,6 +43,41 @@ contract FirmBatchesTest is BackedOffice {
         _assertEachTakesAtMost(_payingAll(true), 1_300_000);
     }
 
+    function test_aProposalsPayLateInTheYearWhoseSumsComeBesideIt() public {
+        (Posting.Payment[] memory payments, Hints.Hint[] memory hints) =
+            (new Posting.Payment[](STAFF), new Hints.Hint[](STAFF));
+        for (uint256 day = 400; day < 412; ++day) {
+            for (uint256 i; i < STAFF; ++i) {
+                payments[i] = _bonus(_day(day), _worker(i), 0);
+                bytes memory sums = abi.encodePacked(firm.sumsOf(_worker(i), 0));
+                hints[i] = Hints.Hint(_worker(i), abi.decode(sums, (eint[8])));
+            }
+            bytes memory step =
+                _approved(abi.encodeCall(Payments.pay, (_day(day), false, 0, payments)));
+            _send(this.withSums(step, hints));
+            vm.assertLe(vm.lastCallGas().used / STAFF, day < 402 ? 600_000 : 400_000);
+        }
+    }
+
+    function test_hiresWithLimitsAndTheLongestNames() public {
+        Staffing.Terms[] memory hires = new Staffing.Terms[](STAFF);
+        Staffing.NewProfile[] memory profiles = new Staffing.NewProfile[](STAFF);
+        for (uint256 i; i < STAFF; ++i) {
+            address account = _worker(STAFF + i);
+            hires[i] = Staffing.Terms(account, _term(account, SALARY), _term(account, LIMIT));
+            address sender = Bindings.profile(account);
+            bytes memory text = new bytes(392);
+            for (uint256 j; j < text.length; ++j) {
+                text[j] = 0xff;
+            }
+            profiles[i] =
+                Staffing.NewProfile(account, [_seal(1, 8, sender), _seal(2, 8, sender)], text);
+        }
+        _do(abi.encodeCall(Staffing.hire, (hires, 0)));
+        uint256 left = 1_250_000 - vm.lastCallGas().used / STAFF;
+        _assertEachTakesAtMost(abi.encodeCall(Staffing.setProfiles, (profiles)), left);
+    }
+
     function test_newSalariesAndLimitsUnderDebts() public {
         Staffing.Terms[] memory terms = new Staffing.Terms[](STAFF);
         for (uint256 i; i < STAFF; ++i) {
@@ -65,6 +102,19 @@ contract FirmBatchesTest is BackedOffice {
         firm.checkCovers(_only(ANN), net.listOf());
         bytes memory check = abi.encodeCall(Coverage.checkCovers, (_only(_worker(0)), net.listOf()));
         _fails(OUTSIDER, check, Coverage.CoverMissing.selector);
+    }
+
+    function withSums(bytes calldata data, Hints.Hint[] calldata hints)
+        external
+        pure
+        returns (bytes memory)
+    {
+        (
+            Approvals.Approval memory approval,
+            bytes[2] memory signatures,
+            Approvals.Step memory step
+        ) = abi.decode(data[4:], (Approvals.Approval, bytes[2], Approvals.Step));
+        return abi.encodeCall(Approvals.executeWithSums, (approval, signatures, step, hints));
     }
 
     /// @dev A call of its own, so that its memory is freed.

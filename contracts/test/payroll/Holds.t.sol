@@ -58,6 +58,19 @@ contract FirmHoldsTest is BackedOffice {
         _fails(BOSS, _finalizing(_requestFunding()), Holds.RunHeld.selector);
     }
 
+    function test_aReleaseThatPaidNothingLeavesTheHoldsAsTheyWere() public {
+        _hold(0, BOB);
+        _releaseHolds();
+        _pay(0, ANN, 0);
+        _fails(OUTSIDER, _finalizing(_requestFunding()), Holds.RunHeld.selector);
+        _releaseHolds();
+        _do(_newLimit(1));
+        _fails(OUTSIDER, _finalizing(_requestFunding()), Holds.RunHeld.selector);
+        _releaseHolds();
+        vm.warp(block.timestamp + 1 hours + 1);
+        _fails(OUTSIDER, _finalizing(_requestFunding()), Holds.RunHeld.selector);
+    }
+
     function test_aRunWhosePaymentsAreAllReversedHoldsNothingUp() public {
         _hold(0, BOB);
         _reverse(0, _last());

@@ -10,6 +10,7 @@ import {Posting} from "../../src/payroll/Posting.sol";
 import {Staffing} from "../../src/payroll/Staffing.sol";
 import {State} from "../../src/payroll/State.sol";
 import {Officers} from "../../src/payroll/Types.sol";
+import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
@@ -88,10 +89,26 @@ contract FirmInFlightTest is BackedOffice {
         _refuse(_paying(_day(0), payment), State.TextTooLong.selector);
     }
 
-    function test_aProfileHasRoomForHundredsOfRenewedSecrets() public {
+    function test_aProfileHasRoomForAThousandRenewedSecretsAndNoMore() public {
         Staffing.NewProfile[] memory profiles = new Staffing.NewProfile[](1);
-        (profiles[0].account, profiles[0].text) = (ANN, new bytes(392 + 200 * 32));
+        profiles[0].account = ANN;
+        profiles[0].text = abi.encode(uint32(0), new bytes16[](1_000), new bytes(392));
         _do(abi.encodeCall(Staffing.setProfiles, (profiles)));
         vm.assertEq(firm.profilesOf(_only(ANN))[0].text.length, profiles[0].text.length);
+        profiles[0].text = new bytes(32_769);
+        _refuse(abi.encodeCall(Staffing.setProfiles, (profiles)), State.TextTooLong.selector);
+    }
+
+    function test_anOfficerOrItsSignerUsesADepositsReferenceUpAndAStrangerDoesNot() public {
+        token.deposit("first", address(firm), 1);
+        vm.startPrank(BOSS);
+        token.deposit("first", address(firm), 0);
+        firm.addDepositor(address(this));
+        vm.stopPrank();
+        token.deposit("second", address(firm), 5);
+        vm.expectPartialRevert(Token.KeyUsed.selector);
+        vm.prank(BOSS);
+        token.deposit("second", address(firm), 0);
+        vm.assertEq(token.depositorOf(address(firm), "first"), BOSS);
     }
 }

@@ -3,7 +3,6 @@ pragma solidity ^0.8.28;
 
 import {Wallet} from "../../lab/Wallet.sol";
 import {Purses} from "../../src/payroll/Purses.sol";
-import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Officers} from "../../src/payroll/Types.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
@@ -17,13 +16,6 @@ contract FirmKnownIssuesTest is BackedOffice {
         vm.warp(block.timestamp + 59 minutes);
         vm.prank(OUTSIDER);
         _expectToFail(!_try(step));
-    }
-
-    // Known issue: text-without-a-limit
-    function test_expectedToFail_aHugeProfileIsRefused() public {
-        Staffing.NewProfile[] memory profiles = new Staffing.NewProfile[](1);
-        (profiles[0].account, profiles[0].text) = (ANN, new bytes(200_000));
-        _expectToFail(!_try(_approved(abi.encodeCall(Staffing.setProfiles, (profiles)))));
     }
 
     // Known issue: new-signer-loses-the-employers-money

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
+import {eint} from "../../src/Veil.sol";
 import {Backing} from "../../src/payroll/Backing.sol";
 import {Bindings} from "../../src/payroll/Bindings.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
@@ -37,6 +38,21 @@ contract FirmPayeesTest is BackedOffice {
         _fund();
         vm.assertEq(_tokens(_payee(0)), 123_700 * 2_200 + 2 * FEDERAL);
         vm.assertEq(uint256(firm.remittableAt(_payee(0))), 0);
+    }
+
+    function test_aLineThatIsKeptApartWaitsAloneAndGoesWithTheNextSum() public {
+        _deposit(100_000e6);
+        for (uint256 day; day < 3; ++day) {
+            _pay(day, ANN, 0);
+            _pay(day, BOB, 0);
+            (eint basis, uint8 apart) = (firm.summary().treasury, day < 2 ? 1 : 0);
+            _send(
+                _finalizing(firm.requestFundingInParts(basis, _witnesses(), new bytes[](0), apart))
+            );
+            vm.assertEq(Tokens.credits(token, _payee(0)).length, uint256(1 - apart));
+            vm.assertEq(Tokens.credits(token, _payee(1)).length, day + 1);
+        }
+        vm.assertEq(_tokens(_payee(0)), 6 * FEDERAL);
     }
 
     function test_aShareWaitsItsOwnTimeWhateverHasWaitedBeforeIt() public {

@@ -8,6 +8,7 @@ import {Firm} from "../../src/payroll/Firm.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
 import {Idempotency} from "../../src/payroll/Idempotency.sol";
 import {Worker} from "../../src/payroll/Types.sol";
+import {Staffing} from "../../src/payroll/Staffing.sol";
 import {Token} from "../../src/token/Token.sol";
 import {vm} from "../support/Test.sol";
 import {Tokens} from "../support/Tokens.sol";
@@ -109,6 +110,14 @@ contract FirmReleaseTest is BackedOffice {
         vm.assertEq(int256(dollar.balanceOf(ANN)), NET_PAY + 305 * CENT + 9);
         vm.assertEq(int256(dollar.balanceOf(SPARE)), 2 * NET_PAY);
         vm.assertEq(int256(dollar.balanceOf(OUTSIDER)), 700 * CENT);
+    }
+
+    function test_aHugeProfileThatEarlierCodeStoredStopsNoPayslip() public {
+        Staffing.NewProfile[] memory profiles = new Staffing.NewProfile[](1);
+        (profiles[0].account, profiles[0].text) = (ANN, new bytes(300_000));
+        _do(abi.encodeCall(Staffing.setProfiles, (profiles)));
+        _releaseThisCode();
+        vm.assertEq(firm.profilesOf{gas: 100_000}(_only(ANN))[0].text.length, 0);
     }
 
     function test_aWaitingWithdrawalCanBeReadAndCalledOff() public {

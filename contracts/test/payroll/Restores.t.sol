@@ -52,13 +52,28 @@ contract FirmRestoresTest is BackedOffice {
         bytes memory funding = _finalizing(_requestFunding());
         vm.assertEq(firm.dues().requestedAt, block.number);
         _fails(OUTSIDER, funding, Holds.RunHeld.selector);
-        _releaseHolds();
-        _fails(OUTSIDER, funding, Fundings.WithdrawalVoid.selector);
+        bytes memory release = abi.encodeCall(Holds.release, (firm.dues().version));
+        _fails(BOSS, release, Holds.WithdrawalVoid.selector);
         vm.prank(BOSS);
         firm.callOffWithdrawal("out");
         _do(_withdrawing("out", OUTSIDER, 700));
         _pay(1, BOB, 0);
+        _releaseHolds();
         _fund();
         vm.assertEq(_tokens(OUTSIDER), 700 * CENT);
+    }
+
+    function test_noFundingPaysAWithdrawalFromBeforeARestore() public {
+        _deposit(100_000e6);
+        _do(_withdrawing("out", OUTSIDER, 700));
+        _markRestored();
+        _fails(OUTSIDER, _finalizing(_requestFunding()), Holds.WithdrawalVoid.selector);
+    }
+
+    function test_aRunFromBeforeARestoreCountsAsStoppedSinceItsCancellationMayBeLost() public {
+        _pay(0, BOB, 0);
+        _releaseHolds();
+        _markRestored();
+        vm.assertEq(uint256(firm.dues().stoppedRun), 1);
     }
 }

@@ -1,6 +1,6 @@
 /** A wrap that any of several accounts may make, and that happens once for them all. */
 
-import { type Address, type Client, type Hash, type Hex, isAddressEqual } from 'viem'
+import { type Address, type Client, type Hash, type Hex, isAddressEqual, zeroAddress } from 'viem'
 import { readContract } from 'viem/actions'
 import { tokenAbi } from '../artifacts.ts'
 import { untilFound } from '../blocks.ts'
@@ -25,9 +25,10 @@ export async function depositByAnother(
 ): Promise<'same' | 'other' | undefined> {
   if (kind !== 'wrap' || !colleagues) return undefined
   const token = { address, abi: tokenAbi, blockHash }
-  const [isDeposited, ...movements] = await untilFound(() =>
+  const [isDeposited, officer, ...movements] = await untilFound(() =>
     Promise.all([
       readContract(ledger, { ...token, functionName: 'isDeposited', args: [to, key, amount] }),
+      readContract(ledger, { ...token, functionName: 'depositorOf', args: [to, key] }),
       ...colleagues.map((it) =>
         readContract(ledger, { ...token, functionName: 'movementOf', args: [it, key] }),
       ),
@@ -39,5 +40,5 @@ export async function depositByAnother(
     made.some((it) => it.kind === WRAP && isAddressEqual(it.to, to) && it.shown === amount)
   )
     return 'same'
-  return made.length > 0 ? 'other' : undefined
+  return made.length > 0 || officer !== zeroAddress ? 'other' : undefined
 }

@@ -78,13 +78,9 @@ impl Office<'_> {
             Token::open(client, self.summary.token).await.map_err(of_token)?.with_timeout(party.timeout());
         let watcher = Watcher::start(client.rpc().clone()).await.map_err(HostError::from)?;
         let account = Account::new(token, &watcher, party.identity()?);
+        self.employer.note_depositor(party.identity()?.address()).await?;
         let outcome = account.deposit(firm, amount, &once, &colleagues).await.map_err(of_token)?;
-        let key = party.identity()?.address();
-        let take = async {
-            self.employer.note_depositor(key).await?;
-            self.employer.take_deposits().await
-        };
-        take.await.map_err(|error| {
+        self.employer.take_deposits().await.map_err(|error| {
             Exit::Unknown.because(format!(
                 "the firm has the money, but perhaps not in its treasury yet ({error}). Run the same command again"
             ))

@@ -82,12 +82,15 @@ impl<H: Host> Employer<H> {
 impl Prepared {
     /// Those of each payment that it makes.
     pub(super) fn inputs(&self) -> BTreeMap<Address, Vec<Bytes>> {
-        let payments =
-            self.steps.iter().flat_map(|step| &step.calls).flat_map(|it| match Call::abi_decode(it) {
-                Ok(Call::pay(call)) => call.payments,
-                Ok(Call::payHeld(call)) => call.payments,
-                _ => Vec::new(),
-            });
+        let payments = self.steps.iter().flat_map(|step| &step.calls).flat_map(payments_in);
         payments.map(|payment| (payment.account, payment.inputs)).collect()
+    }
+}
+
+pub(super) fn payments_in(call: &Bytes) -> Vec<Payment> {
+    match Call::abi_decode(call) {
+        Ok(Call::pay(call)) => call.payments,
+        Ok(Call::payHeld(call)) => call.payments,
+        _ => Vec::new(),
     }
 }

@@ -5,7 +5,10 @@ use alloy_sol_types::SolCall;
 use futures::future::try_join_all;
 use veilpay_payroll_rules::Micros;
 
-use super::{Employer, payees::Remittance};
+use super::{
+    Employer,
+    payees::{OpenedRun, Remittance},
+};
 use crate::{
     Due, Error, Host, Opening,
     abi::{Contract, Contract::ContractErrors as Refusal, Fundings::Witness, Run, Views::Summary},
@@ -18,8 +21,6 @@ use crate::{
 const GROSS: usize = 0;
 /// Where an itemised run's books have each payee's line.
 const PAYEE_LINES: [usize; 6] = [1, 2, 3, 4, 7, 8];
-/// The last lines are garnishments and other deductions, which never wait.
-const NEVER_WAITING: usize = 2;
 
 impl<H: Host> Employer<H> {
     /// Proves that the treasury covers all that is due, which is then paid and can no longer be reversed. No prompt.
@@ -49,25 +50,24 @@ impl<H: Host> Employer<H> {
         if is_done(summary) {
             return Ok(());
         }
-        let attempt =
-            async { self.finalize_funding(self.request_funding(summary, Remittance::ByCount).await?).await };
+        let attempt = async { self.finalize_funding(self.request(summary, false).await?).await };
         unless_done(attempt.await, async { Ok(is_done(&self.firm.summary().await?).then_some(())) }).await
     }
 
     /// Gives the checks, which are zero if the treasury covers all that is due.
-    pub(super) async fn request_funding(
-        &self,
-        summary: &Summary,
-        remittance: Remittance,
-    ) -> Result<Vec<B256>, Error> {
+    pub(super) async fn request_funding(&self, summary: &Summary) -> Result<Vec<B256>, Error> {
+        self.request(summary, true).await
+    }
+
+    async fn request(&self, summary: &Summary, looks_for_zeros: bool) -> Result<Vec<B256>, Error> {
         let (firm, basis) = (&self.firm, summary.treasury);
         let open = async |handle: B256| match handle.is_zero() {
             true => Ok(Sum::new(handle, &[])),
             false => self.open_sums(summary, &[handle]).await.map(|sums| sums[0]),
         };
-        let (treasury, reserved, due) =
-            futures::try_join!(open(basis), open(summary.reserved), self.withheld(summary))?;
-        let free = treasury - reserved;
+        let (treasury, reserved, runs) =
+            futures::try_join!(open(basis), open(summary.reserved), self.open_due_runs(summary))?;
+        let (free, due) = (treasury - reserved, withheld(&runs));
         if free.value() < 0 {
             return Err(Error::TreasuryShort(Micros(-free.value())));
         }
@@ -75,30 +75,32 @@ impl<H: Host> Employer<H> {
         let shown = [(free, Unit::Micros)].into_iter().chain(due.clone()).chain(reserved);
         let mut witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
 
-        let logs = if remittance == Remittance::ByCount {
-            firm.send(Contract::requestFundingCall { basis, witnesses }).await?
-        } else if let Remittance::Apart(lines) = remittance {
-            firm.send(Contract::requestFundingInPartsCall {
-                basis,
-                witnesses,
-                waiting: Vec::new(),
-                linesApart: lines,
-            })
-            .await?
-        } else {
-            // Of each sum's two parts, one is zero. So the carries are the same either way.
-            let parts = if due.len() < PAYEE_LINES.len() { &due } else { &due[..due.len() - NEVER_WAITING] };
-            let mut waiting = firm
-                .encrypt(bindings::firm(), Vec::from_iter(parts.iter().map(|(_, unit)| (0, unit.limbs()))))
-                .await?;
-            if remittance == Remittance::Later {
-                waiting
-                    .iter_mut()
-                    .zip(&mut witnesses[1..])
-                    .for_each(|(zero, it)| std::mem::swap(zero, &mut it.value));
-            }
-            firm.send(Contract::requestFundingInPartsCall { basis, witnesses, waiting, linesApart: 0 })
+        let remittance = if looks_for_zeros { self.remittance(&runs).await? } else { Remittance::ByCount };
+        let logs = match remittance {
+            Remittance::ByCount => firm.send(Contract::requestFundingCall { basis, witnesses }).await?,
+            Remittance::Apart(lines) => {
+                let waiting = Vec::new();
+                firm.send(Contract::requestFundingInPartsCall {
+                    basis,
+                    witnesses,
+                    waiting,
+                    linesApart: lines,
+                })
                 .await?
+            }
+            Remittance::InSecret { regular, itemised } => {
+                let has_regular = runs.iter().any(|it| !it.run.isItemised);
+                let parts =
+                    Vec::from_iter(has_regular.then_some(regular).into_iter().chain(itemised).zip(&due));
+                let zeros = Vec::from_iter(parts.iter().map(|(_, (_, unit))| (0, unit.limbs())));
+                let mut waiting = firm.encrypt(bindings::firm(), zeros).await?;
+                // Of each sum's two parts, one is zero. So the carries are the same either way.
+                for index in (0..parts.len()).filter(|&it| parts[it].0) {
+                    std::mem::swap(&mut waiting[index], &mut witnesses[1 + index].value);
+                }
+                firm.send(Contract::requestFundingInPartsCall { basis, witnesses, waiting, linesApart: 0 })
+                    .await?
+            }
         };
         let requested = events::<Contract::FundingRequested>(firm.address(), &logs).next();
         Ok(requested.ok_or(Error::NotAFirm(firm.address()))?.checks)
@@ -116,21 +118,19 @@ impl<H: Host> Employer<H> {
         Ok(Witness { value: carries.pop().unwrap_or_default(), carries })
     }
 
-    /// The sums from which a backed firm's payees are credited, in the contract's order.
-    async fn withheld(&self, summary: &Summary) -> Result<Vec<(Sum, Unit)>, Error> {
+    /// None in a firm without a token, which credits no payee.
+    async fn open_due_runs(&self, summary: &Summary) -> Result<Vec<OpenedRun>, Error> {
         if summary.token.is_zero() {
             return Ok(Vec::new());
         }
-        let mut runs = self.due_books(summary).await?;
-        runs.retain(|(run, _)| run.payments != 0);
-        let opened = try_join_all(runs.iter().map(|(_, books)| self.open_sums(summary, books))).await?;
-        let total = |is_itemised, line: usize, unit| {
-            let of_kind = runs.iter().zip(&opened).filter(|((run, _), _)| run.isItemised == is_itemised);
-            let parts = of_kind.map(|(_, books)| books[line]);
-            parts.reduce(|sum, part| sum + part).map(|sum| (sum, unit))
-        };
-        let itemised = PAYEE_LINES.into_iter().filter_map(|line| total(true, line, Unit::Micros));
-        Ok(total(false, GROSS, Unit::Cents).into_iter().chain(itemised).collect())
+        let runs = (summary.fundedRuns.to::<u32>() + 1..).zip(self.due_books(summary).await?);
+        let runs = Vec::from_iter(runs.filter(|(_, (run, _))| run.payments != 0));
+        let opened = try_join_all(runs.iter().map(|(_, (_, books))| self.open_sums(summary, books))).await?;
+        Ok(runs
+            .into_iter()
+            .zip(opened)
+            .map(|((number, (run, _)), books)| OpenedRun { number, run, books })
+            .collect())
     }
 
     /// The contract checks only the treasury's handle. So one block must show these books beside it, or a replica that
@@ -152,4 +152,14 @@ impl<H: Host> Employer<H> {
         let opened = self.firm.host.open(summary.officers.reader, list, Opening::Limbs).await?;
         Ok(list.iter().zip(opened).map(|(&handle, it)| Sum::new(handle, &it.limbs)).collect())
     }
+}
+
+/// The sums from which the payees are credited, in the contract's order.
+fn withheld(runs: &[OpenedRun]) -> Vec<(Sum, Unit)> {
+    let total = |is_itemised, line: usize, unit| {
+        let parts = runs.iter().filter(|it| it.run.isItemised == is_itemised).map(|it| it.books[line]);
+        parts.reduce(|sum, part| sum + part).map(|sum| (sum, unit))
+    };
+    let itemised = PAYEE_LINES.into_iter().filter_map(|line| total(true, line, Unit::Micros));
+    total(false, GROSS, Unit::Cents).into_iter().chain(itemised).collect()
 }

@@ -1,11 +1,13 @@
 //! The secrets that a job writes under, and renewing those that a former key knows.
 //!
 //! Nobody who leaves may choose the next secret. So a change of keys only leaves a count, and the next job that
-//! writes under a secret renews it first.
+//! writes under a secret renews it first. Proposals that stand side by side all renew alike, so they can be sent in
+//! any order.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256, keccak256};
+use serde::{Deserialize, Serialize};
 
 use super::Employer;
 use crate::{
@@ -20,13 +22,23 @@ use crate::{
 /// Each costs less than a hire with a name does. Their gas is estimated, since a profile grows with each renewal.
 const RENEWALS_PER_STEP: usize = 10;
 
+/// A profile whose secret a former key knows.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Exposure {
+    key_changes: u32,
+    text_hash: B256,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Keyring {
     pub firm: Lineage,
+    /// `None` unless that opens the firm's profile.
+    firm_name: Option<String>,
     /// Those that the job writes to, if they have a profile.
     workers: BTreeMap<Address, (Lineage, Names)>,
-    /// The job seals some name or note.
-    has_texts: bool,
+    /// Of the firm's profile and theirs, as the ledger has them.
+    text_hashes: BTreeMap<Address, B256>,
 }
 
 impl Keyring {
@@ -36,22 +48,29 @@ impl Keyring {
     }
 
     /// As it is after a proposal's renewals.
-    pub fn renewed(mut self, on: &Proposal) -> Self {
-        if let Some(&key_changes) = on.exposed.get(&on.firm) {
-            self.firm.renew(Secret::derive(on.seed.as_slice()), key_changes);
+    pub fn renewed(&self, on: &Proposal) -> Self {
+        let mut next = self.clone();
+        if let Some(key_changes) = self.renewal(on, on.firm) {
+            next.firm.renew(on.next_secret(), key_changes);
         }
-        for (account, (own, _)) in &mut self.workers {
-            if let Some(&key_changes) = on.exposed.get(account) {
-                own.renew(self.firm.present.of_worker(*account, own.earlier.len() + 1), key_changes);
+        for (&account, (own, _)) in &mut next.workers {
+            if let Some(key_changes) = self.renewal(on, account) {
+                own.renew(next.firm.present.of_worker(account, own.earlier.len() + 1), key_changes);
             }
         }
-        self
+        next
+    }
+
+    /// The count of key changes with which a proposal renews a secret, unless another one has come first.
+    fn renewal(&self, on: &Proposal, account: Address) -> Option<u32> {
+        let exposure = on.exposed.get(&account)?;
+        (self.text_hashes.get(&account) == Some(&exposure.text_hash)).then_some(exposure.key_changes)
     }
 }
 
 impl<H: Host> Employer<H> {
-    /// As the ledger has it, given the firm's present secret.
-    pub(super) async fn keyring(&self, job: &Job, secret: Secret) -> Result<Keyring, Error> {
+    /// As the ledger has it, given the firm's present secret among `secrets`.
+    pub(super) async fn keyring(&self, job: &Job, secrets: &[Secret]) -> Result<Keyring, Error> {
         if !job.needs_secret() {
             return Ok(Keyring::default());
         }
@@ -59,12 +78,14 @@ impl<H: Host> Employer<H> {
         let profiles =
             self.firm.view_list(&accounts, |accounts| Contract::profilesOfCall { accounts }).await?;
         let own = self.firm.stored_profile(self.firm.address()).await?;
-        let firm = Lineage::open(secret, &own.text).map_or(Lineage::first(secret), |(it, _)| it);
-        let has_texts = !accounts.is_empty() || matches!(job, Job::Name(_));
+        let (firm, names) = secrets.iter().find_map(|&it| Lineage::open(it, &own.text)).unzip();
+        let (firm, firm_name) = (firm.unwrap_or(Lineage::first(secrets[0])), names.map(|it| it.firm));
+        let stored = accounts.iter().copied().zip(&profiles).chain([(self.firm.address(), &own)]);
+        let text_hashes = stored.map(|(account, it)| (account, keccak256(&it.text))).collect();
         let workers = accounts.into_iter().zip(profiles);
         let workers =
             workers.filter_map(|(account, it)| Some((account, firm.open_worker(account, &it.text)?)));
-        Ok(Keyring { workers: workers.collect(), firm, has_texts })
+        Ok(Keyring { workers: workers.collect(), firm, firm_name, text_hashes })
     }
 
     /// The workers for whom a job seals a name or a note.
@@ -87,9 +108,9 @@ impl<H: Host> Employer<H> {
         }
     }
 
-    /// Whose secrets a former key knows, each with its count of key changes. The code of 0.2.0 kept no count, so a
+    /// Whose secrets a former key knows. The code of 0.2.0 kept no count of key changes, so a
     /// secret that was never renewed is also taken for known if the keys are not those of the beginning.
-    pub(super) async fn exposed(&self, keys: &Keyring) -> Result<BTreeMap<Address, u32>, Error> {
+    pub(super) async fn exposed(&self, keys: &Keyring) -> Result<BTreeMap<Address, Exposure>, Error> {
         let (firm, app) = (&self.firm, self.firm.address());
         let accounts = Vec::from_iter([app].into_iter().chain(keys.workers.keys().copied()));
         let counts = async {
@@ -100,9 +121,8 @@ impl<H: Host> Employer<H> {
         };
         let (counts, summary, founder, records) =
             futures::try_join!(counts, firm.summary(), self.founder(), firm.workers(&accounts[1..]))?;
-        // The old code would let an old program undo a renewal. And a renewal voids other proposals, so under an
-        // approver it waits for a text.
-        let Some(counts) = counts.filter(|_| keys.has_texts || summary.officers.approver.is_zero()) else {
+        // The old code would let an old program undo a renewal.
+        let Some(counts) = counts else {
             return Ok(BTreeMap::new());
         };
         let has_changed = |it: &Lineage, count, has_first_keys: bool| {
@@ -117,7 +137,24 @@ impl<H: Host> Employer<H> {
                 exposed.insert(account, count);
             }
         }
-        Ok(exposed)
+        let pin = |(account, key_changes)| {
+            (account, Exposure { key_changes, text_hash: keys.text_hashes[&account] })
+        };
+        Ok(exposed.into_iter().map(pin).collect())
+    }
+
+    /// The keyring as the ledger has it now, which is after the firm's renewal if another proposal has made that.
+    /// Under any other secret a reference would count anew, so the employer's word is not taken for it.
+    pub(super) async fn vet_keyring(&self, job: &Job, proposal: &Proposal) -> Result<Keyring, Error> {
+        if !job.needs_secret() {
+            return proposal.exposed.is_empty().then(Keyring::default).ok_or(Error::OtherProposal);
+        }
+        let keyring = self.keyring(job, &[proposal.secret, proposal.next_secret()]).await?;
+        let due = self.exposed(&keyring).await?.get(&proposal.firm).map(|it| it.key_changes);
+        let is_true = keyring.firm_name.as_ref() == Some(&proposal.firm_name)
+            && keyring.renewal(proposal, proposal.firm) == due
+            && (due.is_none() || keyring.firm.present == proposal.secret);
+        is_true.then_some(keyring).ok_or(Error::OtherProposal)
     }
 
     /// The first employer.
@@ -129,7 +166,8 @@ impl<H: Host> Employer<H> {
     /// The firm's renewal, and the workers'. Each must be final before anything is written under it.
     pub(super) async fn renewal_steps(&self, on: &Proposal) -> Result<[Vec<Step>; 2], Error> {
         let step = |profiles: &[NewProfile]| {
-            Step::of(Contract::setProfilesCall { profiles: profiles.to_vec() }, None)
+            let replaced = profiles.iter().map(|it| on.exposed[&it.account].text_hash).collect();
+            Step::of(Contract::renewProfilesCall { profiles: profiles.to_vec(), replaced }, None)
         };
         let mut of_firm = Vec::new();
         if on.exposed.contains_key(&on.firm) {

@@ -11,6 +11,7 @@ mod books;
 mod checks;
 mod covers;
 mod funding;
+mod hints;
 mod keeper;
 mod keyring;
 mod money;
@@ -33,11 +34,11 @@ mod years;
 
 use std::collections::BTreeSet;
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, aliases::U24};
 use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::sheet::{Row, SheetError};
 
-pub(crate) use self::keyring::Keyring;
+pub(crate) use self::keyring::{Exposure, Keyring};
 pub use self::{
     paying::Paid,
     proposals::ProposalFile,
@@ -116,7 +117,8 @@ impl<H: Host> Employer<H> {
         Ok(self.send(job, &prepared, report).await?.steps != 0)
     }
 
-    /// Checks a job, and encrypts what is left to do of it. Its approval will last `valid_s` seconds.
+    /// Checks a job, and encrypts what is left to do of it. Its approval will last `valid_s` seconds. The first of
+    /// two new officers takes a transaction, which keeps the key of their proposals.
     pub async fn prepare(&self, job: &Job, valid_s: u64) -> Result<Prepared, Error> {
         // The version is read first, so that any change during the checks voids the approval.
         let (host, summary) = (&self.firm.host, self.firm.summary().await?);
@@ -143,9 +145,15 @@ impl<H: Host> Employer<H> {
         self.check(job).await?;
         self.vet(job).await?;
         proposal.evidence = self.evidence(job).await?;
-        let keyring = self.keyring(job, secret).await?;
+        let keyring = self.keyring(job, &[secret]).await?;
         if profile.is_some() {
             proposal.exposed = self.exposed(&keyring).await?;
+        }
+        if proposal.exposed.contains_key(&proposal.firm) {
+            proposal.salt = match summary.officers.approver.is_zero() || host.only_reads() {
+                true => Secret::derive(proposal.seed.as_slice()),
+                false => self.keep_proposal_key().await?,
+            };
         }
         self.plan(job, proposal, keyring).await
     }
@@ -162,9 +170,9 @@ impl<H: Host> Employer<H> {
 
     /// Makes the steps of a proposal again. It fails unless they do just what `job` says, and can still be sent.
     pub async fn resume(&self, job: &Job, proposal: Proposal) -> Result<Prepared, Error> {
-        self.vet_proposal(job, &proposal).await?;
+        self.vet_proposal(&proposal).await?;
         self.vet(job).await?;
-        let (root, keyring) = (proposal.root, self.keyring(job, proposal.secret).await?);
+        let (root, keyring) = (proposal.root, self.vet_keyring(job, &proposal).await?);
         let prepared = self.plan(job, proposal, keyring).await?;
         if prepared.proposal.root != root {
             return Err(Error::OtherProposal);
@@ -243,18 +251,24 @@ impl<H: Host> Employer<H> {
         if let Job::Pay(payday) = job {
             self.cover_debts(payday, prepared, None).await?;
         }
-        let is_alone = countersignature.is_empty();
         match self.send_steps(job, prepared, [signature, countersignature], report).await {
-            // A proposal is meant to stand for days, and its officers have its file to cancel it with.
-            Err(error) if is_alone => Err(self.take_back(prepared, error).await),
+            Err(error) => Err(self.take_back(prepared, error).await),
             sent => sent,
         }
     }
 
-    /// Voids whatever of a proposal is not sent yet, and calls off its withdrawal if that is not paid out yet.
+    /// Voids whatever of a proposal is not sent yet. If they are not paid out yet, it also calls off its withdrawal,
+    /// and holds the payments of its file.
     pub async fn cancel(&self, proposal: &Proposal) -> Result<(), Error> {
         self.vet_firm(proposal)?;
         self.send_as_officer(Contract::cancelCall { id: self.message(proposal).digest }).await?;
+        let funded: u32 = self.firm.summary().await?.fundedRuns.to();
+        let runs = Vec::from_iter(
+            proposal.continues.iter().filter(|&&it| it > funded).map(|&it| U24::saturating_from(it)),
+        );
+        if !runs.is_empty() {
+            self.send_as_officer(Contract::holdCall { runs }).await.map_err(|it| it.after(1))?;
+        }
         let _ = self.leave_proof().await;
         Ok(())
     }

@@ -70,7 +70,7 @@ impl<H: Host> Employer<H> {
         Ok((text, self.depositors().await?))
     }
 
-    /// For after a deposit from a wallet's signer, so that the other officers and its successors know its references.
+    /// For before a deposit from a wallet's signer, so that its references count for the whole firm.
     pub async fn note_depositor(&self, key: Address) -> Result<(), Error> {
         match key == self.firm.host.actor() || self.depositors().await?.contains(&key) {
             true => Ok(()),

@@ -1,94 +1,198 @@
-//! Keeping one worker's pay from a payee (`Payees.sol`). The contract counts payments, and cannot see those of zero.
+//! Keeping one worker's pay from a payee (`Payees.sol`). The contract counts payments, and cannot see lines of zero.
 
-use std::collections::BTreeMap;
+use std::{array, collections::BTreeMap};
 
-use veilpay_payroll_rules::{Cents, Micros};
+use alloy_primitives::Address;
+use veilpay_payroll_rules::Cents;
 
 use super::Employer;
 use crate::{
     Error, Host, Lines, PayPeriod,
-    abi::{Contract, Run, Views::Summary},
-    firm::in_parallel,
+    abi::{Contract, Run},
+    witness::Sum,
 };
 
-/// Nearly every run shows among so many of its payments that two are not zero.
+/// Nearly every run shows among so many of its payments that several workers have each line.
 const SAMPLE: usize = 4;
+/// A run's books have them after the gross.
+pub(super) const WITHHOLDINGS: usize = 4;
+
+/// A run that has payments due, with its books as the reader has opened them.
+pub(super) struct OpenedRun {
+    pub number: u32,
+    pub run: Run,
+    pub books: Vec<Sum>,
+}
 
 /// When the payees get their shares of a funding.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Remittance {
     /// As the contract's count of the payments says.
     ByCount,
-    /// The same, but what has waited in these lines goes on waiting, since their shares may be zero. A bit for each.
+    /// The same, but these withholdings wait, which anyone can see. A bit for each.
     Apart(u8),
-    /// Now, in a funding that looks like the next kind.
-    Now,
-    /// With a later sum, since these are one worker's.
-    Later,
+    /// These sums wait, in a funding that looks the same whichever do.
+    InSecret { regular: bool, itemised: [bool; WITHHOLDINGS] },
+}
+
+/// From whom a line was withheld.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Payers {
+    #[default]
+    Nobody,
+    /// The ledger has pruned the payments, so it may be any one worker.
+    Unknown,
+    One(Address),
+    Several,
+}
+
+type PayersByLine = [Payers; WITHHOLDINGS];
+
+impl Payers {
+    fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Nobody, it) | (it, Self::Nobody) => it,
+            (Self::Unknown, it) | (it, Self::Unknown) => it,
+            _ if self == other => self,
+            _ => Self::Several,
+        }
+    }
+
+    fn may_be_one(self) -> bool {
+        matches!(self, Self::Unknown | Self::One(_))
+    }
+}
+
+impl Remittance {
+    /// What has waited, as `lines_waiting` says, can go only with a sum over several workers.
+    fn of_payday(payers: PayersByLine, lines_waiting: u8) -> Self {
+        let waits = |&line: &usize| match payers[line] {
+            Payers::Nobody => lines_waiting >> line & 1 == 1,
+            some => some.may_be_one(),
+        };
+        match (0..WITHHOLDINGS).filter(waits).map(|line| 1 << line).sum() {
+            0 => Self::ByCount,
+            lines => Self::Apart(lines),
+        }
+    }
+
+    /// Regular pay has one sum for all lines, so it waits in all of them or in none.
+    fn in_secret(regular: PayersByLine, itemised: PayersByLine) -> Self {
+        let all = join(regular, itemised);
+        let waits = (0..WITHHOLDINGS).any(|line| regular[line] != Payers::Nobody && all[line].may_be_one());
+        Self::InSecret {
+            regular: waits,
+            itemised: if waits { itemised } else { all }.map(Payers::may_be_one),
+        }
+    }
 }
 
 impl<H: Host> Employer<H> {
-    /// For all that is due.
-    pub(super) async fn remittance(&self, summary: &Summary) -> Result<Remittance, Error> {
-        if summary.token.is_zero() {
+    /// For all that is due in a firm with a token.
+    pub(super) async fn remittance(&self, due: &[OpenedRun]) -> Result<Remittance, Error> {
+        if due.iter().all(|it| it.run.payments < 2) {
             return Ok(Remittance::ByCount);
         }
-        let due = summary.fundedRuns.to::<u32>() + 1..=summary.runs.to();
-        let records = in_parallel(due.clone().map(|it| self.firm.run(it))).await?;
-        let runs = Vec::from_iter(due.zip(records).filter(|(_, run)| run.payments > 1));
         let (payees, purse) =
             futures::try_join!(self.firm.view(Contract::payeesCall {}), self.firm.employers_purse())?;
-        if runs.is_empty() || payees == [purse; 6] {
+        if payees[..WITHHOLDINGS] == [purse; WITHHOLDINGS] || self.firm.dues().await?.is_none() {
             return Ok(Remittance::ByCount);
+        }
+        // A line that goes to the employer has nothing to hide.
+        let own = array::from_fn(|line| if payees[line] == purse { Payers::Several } else { Payers::Nobody });
+        let (mut regular, mut itemised) = (own, own);
+        for it in due {
+            let of_kind = if it.run.isItemised { &mut itemised } else { &mut regular };
+            *of_kind = self.and_payers_of(it, *of_kind).await?;
         }
         // Zeros are common in off-cycle pay, so the ledger must not show whether it has any.
-        let has_payday = runs.iter().any(|(_, run)| run.offCycle.is_zero());
-        if self.firm.dues().await?.is_none() {
-            return Ok(Remittance::ByCount);
+        if !due.iter().any(|it| it.run.payments > 1 && it.run.offCycle.is_zero()) {
+            return Ok(Remittance::in_secret(regular, itemised));
         }
-        let (mut pays_several, mut apart) = (false, self.firm.view(Contract::linesWaitingCall {}).await?);
-        for (number, run) in runs {
-            let summed = self.summed_lines(number, &run, if run.isItemised { apart } else { 0 }).await?;
-            pays_several |= summed.is_some();
-            apart &= !summed.unwrap_or(0);
-        }
-        Ok(match (pays_several, has_payday, apart) {
-            (false, ..) => Remittance::Later,
-            (_, false, _) => Remittance::Now,
-            (.., 0) => Remittance::ByCount,
-            _ => Remittance::Apart(apart),
-        })
+        let lines_waiting = self.firm.view(Contract::linesWaitingCall {}).await?;
+        Ok(Remittance::of_payday(join(regular, itemised), lines_waiting))
     }
 
-    /// A bit for each withholding that two of a run's payments are known to have. It looks until it has found the
-    /// `wanted` ones. `None` unless anything at all is withheld from two.
-    async fn summed_lines(&self, number: u32, run: &Run, wanted: u8) -> Result<Option<u8>, Error> {
+    /// The first payment that has a line tells: it has either all of the run's total, or only a part.
+    async fn and_payers_of(&self, due: &OpenedRun, known: PayersByLine) -> Result<PayersByLine, Error> {
         let members = Vec::from_iter(self.firm.members().await?.iter().map(|it| it.account));
-        let standings = self.firm.standings(&PayPeriod::of(run), &members).await?;
+        let standings = self.firm.standings(&PayPeriod::of(&due.run), &members).await?;
         let payments =
-            members.into_iter().zip(&standings).filter(|(_, it)| it.entry.run.to::<u32>() == number);
+            members.into_iter().zip(&standings).filter(|(_, it)| it.entry.run.to::<u32>() == due.number);
         let payments = Vec::from_iter(payments);
         let (sample, rest) = payments.split_at(SAMPLE.min(payments.len()));
-        let (mut count, mut seen, mut summed) = (0, 0, 0);
+
+        let total = |line: usize| due.books[1 + line].value();
+        let mut found = array::from_fn(|line| match total(line) == 0 || known[line] == Payers::Several {
+            true => Payers::Nobody,
+            false => Payers::Unknown,
+        });
         for some in [sample, rest] {
-            // First, since it shows a new reader the salaries too.
-            let amounts = self.amounts_of(some.to_vec()).await?;
-            let known =
-                Vec::from_iter(some.iter().copied().filter(|(_, it)| amounts.contains_key(&it.entry.inputs)));
-            let salaries = BTreeMap::from_iter(self.salaries_in(known.clone()).await?);
-            let cents = self.open_terms(salaries.clone().into_iter()).await?;
-            for (account, it) in known {
-                let salary = salaries.get(&account).map_or(Cents(0), |it| cents[it]);
-                let it = Lines::of(&amounts[&it.entry.inputs], salary, &run.rates);
-                let lines = [it.federal, it.state, it.social, it.retirement];
-                let lines = lines.iter().rfold(0, |bits, it| bits << 1 | u8::from(*it != Micros(0)));
-                (count, summed, seen) =
-                    (count + usize::from(lines != 0), summed | seen & lines, seen | lines);
-            }
-            if count > 1 && wanted & !summed == 0 {
+            if !found.contains(&Payers::Unknown) {
                 break;
             }
+            // First, since it shows a new reader the salaries too.
+            let amounts = self.amounts_of(some.to_vec()).await?;
+            let opened =
+                Vec::from_iter(some.iter().copied().filter(|(_, it)| amounts.contains_key(&it.entry.inputs)));
+            let salaries = BTreeMap::from_iter(self.salaries_in(opened.clone()).await?);
+            let cents = self.open_terms(salaries.clone().into_iter()).await?;
+            for (account, it) in opened {
+                let salary = match salaries.get(&account) {
+                    Some(salary) => cents[salary],
+                    None if it.entry.salary == 0 => Cents(0),
+                    None => continue,
+                };
+                let it = Lines::of(&amounts[&it.entry.inputs], salary, &due.run.rates);
+                for (line, own) in [it.federal, it.state, it.social, it.retirement].into_iter().enumerate() {
+                    if own.0 != 0 {
+                        found[line] =
+                            if own.0 == total(line) { Payers::One(account) } else { Payers::Several };
+                    }
+                }
+            }
         }
-        Ok((count > 1).then_some(summed))
+        Ok(join(known, found))
+    }
+}
+
+fn join(some: PayersByLine, others: PayersByLine) -> PayersByLine {
+    array::from_fn(|line| some[line].and(others[line]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Payers::*, *};
+
+    const ANN: Payers = One(Address::repeat_byte(1));
+    const BOB: Payers = One(Address::repeat_byte(2));
+
+    #[test]
+    fn a_paydays_line_goes_only_if_two_different_workers_have_it() {
+        let payers = join([ANN, ANN, ANN, Nobody], [ANN, BOB, Unknown, Nobody]);
+        assert_eq!(Remittance::of_payday(payers, 0), Remittance::Apart(0b0101));
+        assert_eq!(Remittance::of_payday(payers, 0b1111), Remittance::Apart(0b1101));
+        assert_eq!(Remittance::of_payday([Several, Several, Nobody, Nobody], 0b0011), Remittance::ByCount);
+    }
+
+    #[test]
+    fn no_mix_of_off_cycle_pay_credits_one_workers_line() {
+        let kinds = [Nobody, Unknown, ANN, BOB, Several];
+        let lines =
+            |mix: usize| array::from_fn(|line| kinds[mix / kinds.len().pow(line as u32) % kinds.len()]);
+        for mix in 0..kinds.len().pow(8) {
+            let (of_regular, of_itemised) = (lines(mix), lines(mix / kinds.len().pow(4)));
+            let Remittance::InSecret { regular, itemised } = Remittance::in_secret(of_regular, of_itemised)
+            else {
+                panic!("the ledger shows which lines wait")
+            };
+            let unless = |waits, payers| if waits { Nobody } else { payers };
+            let credited = |line: usize| {
+                unless(regular, of_regular[line]).and(unless(itemised[line], of_itemised[line]))
+            };
+            assert!(!(0..WITHHOLDINGS).any(|line| credited(line).may_be_one()));
+            let has_lone_line = join(of_regular, of_itemised).into_iter().any(Payers::may_be_one);
+            assert_eq!(regular || itemised.contains(&true), has_lone_line);
+        }
     }
 }

@@ -22,6 +22,8 @@ pub struct ProposalFile {
     expires_at: u64,
     /// The second approver's. It is empty until then.
     pub countersignature: Bytes,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    continues: Vec<u32>,
     sealed: Bytes,
     /// Who created the keeper of its key, if it was made under the code of 0.2.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -42,6 +44,7 @@ impl ProposalFile {
             terms_version,
             expires_at,
             countersignature: self.countersignature.clone(),
+            continues: self.continues.clone(),
             ..sealed
         }
     }
@@ -50,29 +53,40 @@ impl ProposalFile {
 impl<H: Host> Employer<H> {
     /// `order` goes with it, for an approver who has no copy of the job. The officers' first takes a transaction.
     pub async fn seal_proposal(&self, proposal: &Proposal, order: &Value) -> Result<ProposalFile, Error> {
-        let (host, reader) = (&self.firm.host, self.reader().await?);
+        let host = &self.firm.host;
         let kept_by = self.firm.dues().await?.is_none().then(|| host.sender());
-        if kept_by.is_some() {
+        let key = if kept_by.is_some() {
             self.fill_keeper().await?;
-        } else if self.handles_of_key().await?[0].is_zero() {
-            let halves = Secret::derive(host.random().as_slice()).halves();
-            let mut inputs = self.firm.encrypt(bindings::worker(self.firm.address()), halves).await?;
-            self.firm
-                .send(Contract::keepProposalKeyCall { halves: [inputs.remove(0), inputs.remove(0)] })
-                .await?;
-        }
-        let sealed =
-            self.proposal_key(kept_by, reader).await?.seal_padded(host.random(), &(proposal, order), BLOCK);
+            self.proposal_key(kept_by, host.reader()).await?
+        } else {
+            self.keep_proposal_key().await?
+        };
+        let sealed = key.seal_padded(host.random(), &(proposal, order), BLOCK);
         let Proposal { firm, root, terms_version, expires_at, .. } = *proposal;
+        let (countersignature, continues) = (Bytes::new(), proposal.continues.clone());
         Ok(ProposalFile {
             firm,
             root,
             terms_version,
             expires_at,
-            countersignature: Bytes::new(),
+            countersignature,
+            continues,
             sealed,
             kept_by,
         })
+    }
+
+    /// Opens the present officers' key, and first makes it if they have none.
+    pub(super) async fn keep_proposal_key(&self) -> Result<Secret, Error> {
+        if self.handles_of_key().await?[0].is_zero() {
+            let halves = Secret::derive(self.firm.host.random().as_slice()).halves();
+            let mut inputs = self.firm.encrypt(bindings::worker(self.firm.address()), halves).await?;
+            self.send_as_insider(Contract::keepProposalKeyCall {
+                halves: [inputs.remove(0), inputs.remove(0)],
+            })
+            .await?;
+        }
+        self.proposal_key(None, self.firm.host.reader()).await
     }
 
     /// Gives the proposal and its order. A second approver reads with its own `key`. If that is not its address, as
@@ -83,9 +97,9 @@ impl<H: Host> Employer<H> {
         key: Option<Address>,
     ) -> Result<(Proposal, Value), Error> {
         self.vet_firm(&file.outline())?;
-        let key = self.proposal_key(file.kept_by, key.unwrap_or(self.reader().await?)).await?;
-        let (sealed, order) = key.unseal(&file.sealed).ok_or(Error::OtherProposal)?;
-        Ok((file.around(sealed), order))
+        let key = self.proposal_key(file.kept_by, key.unwrap_or(self.firm.host.reader())).await?;
+        let (sealed, order): (Proposal, _) = key.unseal(&file.sealed).ok_or(Error::OtherProposal)?;
+        Ok((file.around(Proposal { salt: key, ..sealed }), order))
     }
 
     /// As [`cancel`](Self::cancel). The code of 0.2.0 does not note whose a withdrawal is, and so leaves it waiting.

@@ -67,7 +67,7 @@ impl<H: Host> Employer<H> {
         }
         // The proof comes first, so that a treasury which is short leaves the holds as they are.
         let checks = match (is_approver, dues.as_ref().map_or(0, |it| it.requestedAt)) {
-            (false, _) => self.request_funding(&summary, self.remittance(&summary).await?).await?,
+            (false, _) => self.request_funding(&summary).await?,
             (true, 0) => return Err(Error::NoProofOfFunds),
             (true, block) => {
                 let topics = vec![Some(Contract::FundingRequested::SIGNATURE_HASH)];
@@ -137,7 +137,7 @@ impl<H: Host> Employer<H> {
         }
         match self.firm.dues().await? {
             Some(dues) if dues.requestedAt == 0 && !dues.heldRuns.is_empty() => {
-                self.request_funding(&summary, self.remittance(&summary).await?).await.map(drop)
+                self.request_funding(&summary).await.map(drop)
             }
             _ => Ok(()),
         }

@@ -67,6 +67,8 @@ impl<H: Host> Employer<H> {
         data: Bytes,
         mut gas: Option<u64>,
     ) -> Result<Vec<Log>, Error> {
+        let is_proposed = !prepared.proposal.countersignature.is_empty();
+        let data = if is_proposed { self.with_hints(data).await? } else { data };
         let mut covered = BTreeSet::new();
         loop {
             match (

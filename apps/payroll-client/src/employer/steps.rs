@@ -1,6 +1,6 @@
 //! Turning a job into the calls that do what is left of it. Nothing here decrypts, or draws on chance.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::SolCall;
@@ -11,7 +11,7 @@ use super::{
     batching::{ITEMISED, REGULAR, TERMS, TERMS_AND_PROFILE, WITH_CREDIT},
 };
 use crate::{
-    Error, Host, HostError, Job, Names, NewTerms, Payday, PaymentId, Proposal,
+    Error, Host, Job, Names, NewTerms, Payday, PaymentId, Proposal,
     abi::{Contract, Officers, Period, Posting::Payment, Staffing},
     approval::Step,
     bindings::{self, plaintexts},
@@ -235,7 +235,7 @@ impl<H: Host> Employer<H> {
         // If anybody has a note, everybody gets one, so that the ledger does not show who.
         let has_notes = payday.rows.iter().any(|row| !row.value.note.is_empty());
 
-        let due = pays.into_iter().zip(self.hints(&accounts).await?).zip(accounts);
+        let due = pays.into_iter().zip(self.signed_hints(&accounts).await?).zip(accounts);
         let payments = in_parallel(due.map(async |((pay, sums), account)| {
             let inputs = self.seal(on, bindings::pay(&period, account), pay.amounts.inputs()?).await?;
             let note = has_notes
@@ -278,34 +278,10 @@ impl<H: Host> Employer<H> {
         let payment = Payment {
             account,
             inputs: self.firm.inputs_of(account, id.run, id.index).await?,
-            sums: self.hints(&[account]).await?.remove(0),
+            sums: self.signed_hints(&[account]).await?.remove(0),
             note: on.keyring.of_worker(account).present.seal(on.seed, &note)?,
         };
         Ok(vec![Step::of(Contract::reverseCall { index: id.index, payment }, None)])
-    }
-
-    /// Each worker's sums. The contract can work them out, but at 28,000 gas for each payment of the year, so it is
-    /// asked only about those whose last posting the ledger has pruned.
-    async fn hints(&self, accounts: &[Address]) -> Result<Vec<Vec<B256>>, Error> {
-        let paid_at: Vec<u64> =
-            self.firm.workers(accounts).await?.iter().map(|it| it.worker.paidAt.to()).collect();
-        let blocks: BTreeSet<_> = paid_at.iter().copied().filter(|&block| block != 0).collect();
-        let postings =
-            in_parallel(blocks.into_iter().map(
-                async |block| match self.firm.postings_in(block, None).await {
-                    Err(Error::Host(HostError::Pruned)) => Ok(Vec::new()),
-                    found => Ok(found?.iter().map(|it| ((it.account, block), it.sums().to_vec())).collect()),
-                },
-            ));
-        let mut logged = BTreeMap::new();
-        logged.extend(postings.await?.into_iter().flatten());
-        in_parallel(accounts.iter().zip(paid_at).map(async |(&account, block)| {
-            match logged.get(&(account, block)) {
-                None if block != 0 => self.firm.view(Contract::sumsOfCall { account, year: 0 }).await,
-                sums => Ok(sums.cloned().unwrap_or_default()),
-            }
-        }))
-        .await
     }
 
     pub(super) async fn seal(

@@ -1,5 +1,7 @@
 //! Getting a job approved and sent, by the employer alone or with a second approver.
 
+use std::collections::BTreeSet;
+
 use super::{Employer, Sent};
 use crate::{
     Error, Host, HostError, Job, Prepared, Progress, Proposal, ProposalFile,
@@ -39,6 +41,7 @@ impl<H: Host> Employer<H> {
                 && prepared.proposal.countersignature.is_empty()
                 && self.has_approver().await?
             {
+                prepared.proposal.continues = self.runs_begun(job).await?;
                 return Ok(Submitted::Proposed(prepared.into()));
             }
             self.send(job, &prepared, &report).await.map(Submitted::Sent)
@@ -90,6 +93,15 @@ impl<H: Host> Employer<H> {
 
     async fn has_approver(&self) -> Result<bool, Error> {
         Ok(!self.firm.summary().await?.officers.approver.is_zero())
+    }
+
+    /// The due runs that have some of a pay file's payments.
+    async fn runs_begun(&self, job: &Job) -> Result<Vec<u32>, Error> {
+        let Job::Pay(payday) = job else { return Ok(Vec::new()) };
+        let funded = self.firm.summary().await?.fundedRuns;
+        let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
+        let runs = BTreeSet::from_iter(standings.iter().map(|it| it.entry.run).filter(|&it| it > funded));
+        Ok(runs.into_iter().map(|it| it.to()).collect())
     }
 
     /// Cancels an approval that was refused, and gives what to report. Whoever has seen a step could otherwise send it

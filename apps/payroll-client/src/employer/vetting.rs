@@ -3,7 +3,7 @@
 use alloy_sol_types::SolCall;
 
 use super::{Employer, refuse};
-use crate::{Error, Host, Job, PayPeriod, Proposal, abi::Contract, lineage::Lineage};
+use crate::{Error, Host, Job, PayPeriod, Proposal, abi::Contract};
 
 /// By so much the employer's endpoint may be ahead of the approver's.
 const LAG_S: u64 = 600;
@@ -69,7 +69,7 @@ impl<H: Host> Employer<H> {
     }
 
     /// All that a proposal says beside its steps. The employer wrote it, and is the one whom the approver checks.
-    pub(super) async fn vet_proposal(&self, job: &Job, proposal: &Proposal) -> Result<(), Error> {
+    pub(super) async fn vet_proposal(&self, proposal: &Proposal) -> Result<(), Error> {
         self.vet_firm(proposal)?;
         let (summary, now) = (self.firm.summary().await?, self.firm.host.now().await?);
         if summary.termsVersion != proposal.terms_version && self.firm.dues().await?.is_some() {
@@ -86,15 +86,6 @@ impl<H: Host> Employer<H> {
         }
         if proposal.expires_at > now + Proposal::VALID_S + LAG_S {
             return Err(Error::ProposalTooLong);
-        }
-        if job.needs_secret() {
-            // Under another secret a reference would count anew. Only the true one opens the firm's profile.
-            let profile = self.firm.stored_profile(self.firm.address()).await?;
-            if Lineage::open(proposal.secret, &profile.text)
-                .is_none_or(|(_, it)| it.firm != proposal.firm_name)
-            {
-                return Err(Error::OtherProposal);
-            }
         }
         Ok(())
     }

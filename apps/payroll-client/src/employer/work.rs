@@ -49,7 +49,7 @@ impl<H: Host> Employer<H> {
     /// For what is left to do of a hire or a payday, up to its funding. `None` for any other job, or if nothing is left.
     pub async fn work(&self, job: &Job) -> Result<Option<Work>, Error> {
         let Some(work) = self.own_work(job).await? else { return Ok(None) };
-        let keyring = self.keyring(job, self.own_profile().await?.0.present).await?;
+        let keyring = self.keyring(job, &[self.own_profile().await?.0.present]).await?;
         Ok(Some(work.and(INPUT, 2 * self.exposed(&keyring).await?.len())))
     }
 

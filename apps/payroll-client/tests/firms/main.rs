@@ -2,5 +2,6 @@
 
 mod holds;
 mod interruptions;
+mod renewals;
 mod rig;
 mod upgrading;

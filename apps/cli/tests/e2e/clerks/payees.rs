@@ -30,15 +30,28 @@ async fn no_payment_of_zero_shows_a_payee_anothers_pay_and_no_part_of_a_cent_sta
     assert_eq!(desk.treasury().await, "1000.00");
 }
 
-// Known issue: payee-learns-gross
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the payee has one worker's line")]
-async fn a_line_that_only_one_worker_of_an_itemised_run_has_waits() {
+async fn a_line_that_only_one_worker_has_waits_and_the_other_lines_do_not() {
     let (desk, _) = Desk::backed().await;
-    let [ann, bob] = ["ann", "bob"].map(|name| desk.party(name));
-    desk.write("pay.csv", format!("address,net,federal,state\n{ann},700,200,50\n{bob},500,0,30\n"));
-    for line in ["fund 5000", "hire staff.csv", "pay pay.csv --period 2027-01 --yes"] {
+    let [ann, bob, state] = ["ann", "bob", "state"].map(|name| desk.party(name));
+    for line in ["fund 19000", "hire staff.csv", &format!("payees --state-to {state}")] {
         desk.boss(line).await.succeeded();
     }
-    assert_ne!(desk.tokens("irs").await["balance"], "200.00", "the payee has one worker's line");
+    // A regular bonus of Ann's alone goes with the third.
+    desk.write("lone.csv", format!("address,bonus\n{ann},500\n"));
+    for (period, anns, bobs, federal, of_state) in [
+        ("2027-01", "200,50", "0,30", "0.00", "80.00"),
+        ("2027-01 --off-cycle a", "7,0", "3,4", "10.00", "80.00"),
+        ("2027-02 --hold", "0,1", "0,2", "10.00", "112.00"),
+        ("2027-03", "20,9", "30,0", "360.00", "112.00"),
+    ] {
+        desk.write("pay.csv", format!("address,net,federal,state\n{ann},700,{anns}\n{bob},500,{bobs}\n"));
+        desk.boss(&format!("pay pay.csv --period {period} --yes")).await.succeeded();
+        if period.ends_with("--hold") {
+            desk.boss("pay lone.csv --period 2027-02 --off-cycle b --hold --yes").await.succeeded();
+            desk.boss("release").await.succeeded();
+        }
+        assert_eq!(desk.tokens("irs").await["balance"], federal, "{period}");
+        assert_eq!(desk.tokens("state").await["balance"], of_state, "{period}");
+    }
 }

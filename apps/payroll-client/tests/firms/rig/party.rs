@@ -98,10 +98,6 @@ struct Fate {
 }
 
 impl Party {
-    pub fn reader(&self) -> Address {
-        self.keys[usize::from(self.wallet.is_none())].address()
-    }
-
     pub fn calls(&self) -> usize {
         self.fate.calls.get()
     }
@@ -163,6 +159,10 @@ impl Host for Party {
 
     fn actor(&self) -> Address {
         self.wallet.unwrap_or(self.sender())
+    }
+
+    fn reader(&self) -> Address {
+        self.keys[usize::from(self.wallet.is_none())].address()
     }
 
     fn contracts(&self) -> Vec<Address> {
