@@ -213,6 +213,22 @@ async fn a_key_node_gets_to_the_dealings_although_each_call_takes_five_blocks() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_key_node_gets_ready_although_the_head_moves_on_while_it_reads_any_block() {
+    let mut site = Site::new().await;
+    let nodes: Vec<Running> = (1..KEY_NODES).map(|index| site.start(index)).collect();
+    all_ready(&nodes).await;
+
+    let slow = proxy::start(site.watcher.rpc().clone(), |method, _| {
+        if method == "eth_getBlockByHash" {
+            tokio::task::block_in_place(|| std::thread::sleep(5 * BLOCK));
+        }
+        proxy::Handling::Forward
+    });
+    site.network.ledger = slow.await.url().to_string();
+    all_ready(&[site.start(0)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backend_that_is_still_before_the_dealings_raises_no_alarm_over_the_active_key() {
     let mut site = Site::new().await;
     site.deal_garbage().await;

@@ -1,6 +1,7 @@
 //! The ledger as one stream of updates.
 
 mod blocks;
+mod chase;
 mod follower;
 mod shell;
 mod tips;
@@ -11,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use veilpay_protocol::{Block, BlockId, ChainUpdate, Network};
 
 pub use blocks::{GasLimiter, LogBlock, Scope, TxLog};
+use chase::Chase;
 pub use follower::{FollowError, Follower, Linked, Tips, Want};
 pub(crate) use shell::follow_with;
 pub use shell::warn_of_a_shorter_chain;
@@ -75,6 +77,8 @@ pub struct Updates<B = Block> {
     position: Option<Position>,
     /// The height of the head by which another block should have become final.
     finality_due: u64,
+    /// `None` while it does not keep up.
+    chase: Option<Chase>,
 }
 
 #[derive(Debug)]
@@ -123,10 +127,16 @@ impl<B> Updates<B> {
 
     /// Whether the updates taken so far reach the ledger's head and its finalized block, give or take the one
     /// block that may be on its way. Ask after each update.
-    pub fn caught_up(&self) -> bool {
+    pub fn is_at_head(&self) -> bool {
         self.position.zip(self.ledger_tips()).is_some_and(|(ours, ledger)| {
             ours.head + 1 >= ledger.head.number && ours.finalized.abs_diff(ledger.finalized.number) <= 1
         })
+    }
+
+    /// Whether the consumer [is at the head](Self::is_at_head), or as near as a slow ledger lets it come. It then has
+    /// every block that there was when it began, and [keeps up](Self::keeps_up).
+    pub fn caught_up(&self) -> bool {
+        self.is_at_head() || (self.keeps_up() && self.chase.as_ref().is_some_and(|chase| chase.is_level))
     }
 
     /// Whether the last update left the consumer on the ledger's very head, with no reorganization half done.
@@ -140,6 +150,10 @@ impl<B> Updates<B> {
             && let Some(Tips { head, finalized }) = self.ledger_tips()
         {
             self.finality_due = head.number + head.number.saturating_sub(finalized.number) + MAX_LAG_BLOCKS;
+        }
+        match self.ledger_tips().filter(|_| self.keeps_up()) {
+            Some(ledger) => self.chase.get_or_insert(Chase::of(ledger)).observe(delivery.position, ledger),
+            None => self.chase = None,
         }
         delivery.update
     }

@@ -46,7 +46,7 @@ where
             }
         }
     });
-    Updates { deliveries, ledger, position: None, finality_due: 0 }
+    Updates { deliveries, ledger, position: None, finality_due: 0, chase: None }
 }
 
 async fn drive<B, F>(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use alloy_sol_types::SolCall;
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use tokio::sync::OnceCell;
 use veilpay_chain::{Rpc, RpcError, Sender, Tag, Tx, Watcher};
 use veilpay_node::Context;
@@ -61,8 +61,10 @@ impl<'a> Contract<'a> {
             anyhow::Ok(Sender::new(&Watcher::start(self.rpc.clone()).await?, self.ctx.identity.clone()))
         };
         let tx = Tx::call(self.ctx.network.contracts.committees, call).spare_gas(spare_gas);
-        let pending = self.sender.get_or_try_init(start).await?.send(tx.known_widths()).await?;
-        tokio::time::timeout(INCLUSION_TIMEOUT, pending.included()).await??;
-        Ok(())
+        let send = async {
+            self.sender.get_or_try_init(start).await?.send(tx.known_widths()).await?.included().await?;
+            Ok(())
+        };
+        tokio::time::timeout(INCLUSION_TIMEOUT, send).await.context("its transaction is in no block yet")?
     }
 }

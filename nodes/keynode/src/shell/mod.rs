@@ -103,12 +103,14 @@ async fn starting_point(rpc: &Rpc, last_seen: Option<BlockId>) -> Result<Header,
             Err(FollowError::FinalityViolated { ours, found })
         })
     };
+    let mut last_error = None;
     loop {
         match read().await {
             Ok(verdict) => return verdict,
-            Err(error) => {
-                tracing::debug!(%error, "waiting for the ledger to reach the last finalized block seen")
+            Err(error) if last_error.replace(error.clone()).as_ref() != Some(&error) => {
+                tracing::warn!(%error, "cannot read the final block to start from; trying again")
             }
+            Err(_) => {}
         }
         tokio::time::sleep(LEDGER_RETRY).await;
     }
