@@ -1,5 +1,5 @@
 # copy-from-before-a-restore-runs: after a restore of a backup, no node can halt the lone ledger's earlier folder
-**State:** open
+**State:** fixed
 
 **Found by.** An independent test of the fix of [old-folder-starts-silently](old-folder-starts-silently.md).
 
@@ -7,6 +7,10 @@
 
 **Cause.** A backup has a salt of its own, so the earlier folder cannot check the restored chain's certificates.
 
-**Fix.** None. Anyone can back up and restore a ledger, so a folder that believed such a chain could be halted by any stranger. It would take a secret that outlasts the lost disk, as the replicas' does, and a lone node has none.
+**Fix.** On another machine the folder now [waits to be vouched for](old-folder-starts-silently.md), and no node of the restored chain can do that. On any machine, key nodes sign which restore they have gone on with, and more of them than may be bad halt it for good ([the decision](../restores.md#an-old-folder)).
 
-**Test.** Expected to fail: `a_certificate_of_a_restored_backup_stops_the_folder_that_was_given_up`.
+**Limits.** It heeds only a network that the first account of `--fund` deployed, and only key nodes that sit in its own chain. On its own machine it runs until they call, which is what is left of `old-folder-starts-silently`.
+
+**Cost.** A key node signs one more call a second.
+
+**Test.** `key_nodes_stop_a_machine_that_comes_back_after_its_ledger_was_restored_elsewhere`, and `only_more_key_nodes_than_may_be_bad_can_say_that_a_ledger_was_given_up`.

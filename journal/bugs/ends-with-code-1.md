@@ -1,5 +1,5 @@
 # ends-with-code-1: a node could end by itself with code 1, where D1 allows only 3 and 7
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** Not recorded.
 
@@ -16,19 +16,16 @@ That covers both ways of restarting, and replaces the two repairs.
 
 Every node that `veilpay` runs now does the same, also while it reads its configuration. At a taken port it tries for 65 s, which outlasts a closed connection's hold, and then ends with 3. So does a ledger whose folder is a file, or is forbidden.
 
-What remains:
+A replica on a full disk starts again in the same way. A ledger whose log is damaged or has lost its end, which takes a person, ends with 3.
 
-- A replica ends on a full disk. L15 promises exactly that, so the two promises cannot both hold to the letter.
-- A node ends with 1 on an error that comes from no system call, which is a bug in it. Restarting after those was rejected, since the fault tests notice a node's bugs by its ending.
-
-The service manager of operating.md restarts a node in both cases.
+A node still ends with 1 on an error that comes from no system call, which is a bug in it. Restarting after those was rejected, since the fault tests notice a node's bugs by its ending.
 
 **Cost.** An operator whose disk stays bad no longer shows as a process that ends. It shows by its log, and by not being ready.
 The operator has one more dependency, `mio-signals`, since the project has no unsafe code with which to block a signal.
 
 **Test.** `an_operator_that_cannot_open_its_store_stays_and_resumes_when_it_can` in `e2e/unreadable_row.rs` is the first case, and fails without the fix. A store that is damaged twice takes the same way, and has no test of its own.
 In the same file, `a_signal_to_stop_outlasts_the_restart_after_an_error` and `a_signal_to_stop_outlasts_the_restart_on_finding_damage` send the signal from inside the call that restarts the process, so they meet that instant every time. Both failed with the two earlier repairs.
-In `e2e/local.rs`, `a_node_whose_port_is_taken_ends_only_with_code_3` and `a_ledger_node_that_cannot_open_its_folder_ends_only_with_code_3` were expected to fail, and pass. `e2e/disk_errors.rs` has disks that fail at the start, and a port that becomes free.
+In `e2e/local.rs`, `a_node_whose_port_is_taken_ends_only_with_code_3` and `a_ledger_node_that_cannot_open_its_folder_ends_only_with_code_3` were expected to fail, and pass. `e2e/disk_errors.rs` has disks that fail at the start, a port that becomes free, `a_lone_ledger_whose_log_was_cut_short_ends_with_code_3` and `replicas_on_a_full_disk_start_again_by_themselves`.
 
 **Attack.** An independent review ran an operator that restarts for ever. Its log gives the cause at the level of an error, and a SIGTERM in the pause ended it with code 0.
 But the restart forgot a SIGTERM that came just as the pause ended, and the operator went on: nine times out of nine, when the process was frozen across that moment.

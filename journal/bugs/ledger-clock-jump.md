@@ -12,7 +12,10 @@
 A second attempt closed two more cases. Replicas now tell each other the time, at every start and with every heartbeat, and one that is over a minute from the middle of the three goes by that. So one wrong clock
 never gets into a block, whether it is wrong from the start or for good. And every node notes its clock and its uptime in the file `clock`, so that it also sees a leap that happened while it was down.
 
-**Still open:** a lone node's clock that is wrong at its first start, when its machine restarts, or for over an hour; and the same on two replicas at once. Reads survive (see below). But contracts see that future date, standing still, until it comes.
+A third attempt gave a lone node a second source. Its key nodes sign their time each second, and it keeps to that if a threshold of them are over a minute behind it. After a gap it waits up to 5 s for them, which such a start costs if they are down.
+They can only hold the time back, since on one machine they would leap with it. The test is `key_nodes_keep_a_clock_that_is_wrong_after_a_reboot_out_of_blocks`.
+
+**Still open:** a lone node's clock that is wrong at its first start, or, while its key nodes are down or share that clock, when its machine restarts or for over an hour; and the same on two replicas at once. Reads survive (see below). But contracts see that future date, standing still, until it comes.
 
 No fix is possible there without a second source of time. All that such a node can read is the same, byte for byte, as when its clock is right and a day has really passed, or a slow clock has been corrected. So it must seal the same
 blocks in both cases, and either they are ahead in the first or behind in the second. Catching up gradually only chooses the second: after every real outage, expired requests and advances would be valid again, and pay runs would bear a past date.

@@ -18,6 +18,7 @@ mod restarts;
 mod sample;
 mod seat;
 mod status;
+mod testimony;
 mod token;
 mod upgrade;
 

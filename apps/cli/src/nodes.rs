@@ -13,6 +13,7 @@ use crate::{
     exit::Exit,
     restarts::{is_of_the_machine, keep_running},
     seat,
+    testimony::keep_testifying,
 };
 
 /// Many nodes may share a machine, and each role has threads of its own for heavy work.
@@ -78,6 +79,7 @@ fn run_member(
         let ended = tokio::select! {
             ended = seat::follow(context.clone(), role, run) => ended,
             never = certificates.keep_exchanging() => match never {},
+            never = keep_testifying(&context, rpc), if role == Role::Key => match never {},
         };
         if context.alarm().is_some() {
             certificates.show().await;

@@ -63,5 +63,6 @@ pub fn is_of_the_machine(error: &anyhow::Error) -> bool {
         Errno::INVAL,
     ];
     let errno = error.chain().find_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
-    errno.is_some_and(|errno| !of_a_wrong_setting.contains(&errno)) && !error.is::<Alarm>()
+    let may_pass = errno.is_some_and(|errno| !of_a_wrong_setting.contains(&errno));
+    (may_pass || veilpay_ledger::is_out_of_room(error.as_ref())) && !error.is::<Alarm>()
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,10 +28,13 @@ use crate::node::Node;
 use crate::parts::Parts;
 use crate::producer::{self, Fate, Reorg};
 use crate::replica::{self, Replica};
+use crate::testimony::Testimonies;
 use crate::{Args, genesis, lanes, mending, rpc, store};
 
 /// How long a stopping node waits for its last blocks to be written, and then for its files to close.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// If they run. A start must not depend on them.
+const KEY_NODES_CALL_WITHIN: Duration = Duration::from_secs(5);
 /// No call to the ledger waits for long, so no connection needs many at once.
 const MAX_STREAMS: u32 = 256;
 
@@ -90,8 +93,8 @@ fn check_options(args: &Args) -> anyhow::Result<(Block, Option<(u64, B256)>)> {
     Ok((genesis::block(args)?, replica::check_options(args)?))
 }
 
-/// Starts a node in this process. A lone node is ready when this returns; a replica or a mirror depends on
-/// others, so wait for [`Ledger::ready`].
+/// Starts a node in this process. A lone node is ready when this returns, which on a folder that has moved takes
+/// another node's word. A replica or a mirror always depends on others, so wait for [`Ledger::ready`].
 pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
     let (mut genesis, membership) = check_options(&args).context(BadConfig)?;
     let mirror = Mirror::of(&args).context(BadConfig)?;
@@ -117,15 +120,16 @@ pub(crate) async fn start_on(
             store::recover(&args, genesis, &stop)
         }
     };
-    let (view, disk, index) =
+    let (view, disk, index, has_moved) =
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
     let lineage = Arc::new(Lineage::in_folder(&args.data));
     let secret = membership.map_or(view.log().salt().into(), |(_, secret)| secret);
-    let certifier = Certifier::new(secret, lineage.clone(), &view);
+    let certifier = Certifier::new(secret, lineage.clone(), &view, has_moved);
+    let testimonies = args.fund.first().filter(|_| alone).copied().map(Testimonies::for_networks_of);
     let chain = Chain::new(view);
     let parts = Arc::new(Parts::new(chain.clone(), args.execution_thread_count()));
     let (read_index, restore_mark) = Default::default();
-    let mut node = Node { parts, replica: None, mirror, certifier, read_index, restore_mark };
+    let mut node = Node { parts, replica: None, mirror, certifier, testimonies, read_index, restore_mark };
     let mut tasks = JoinSet::new();
     tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if let Some((seat, secret)) = membership {
@@ -148,7 +152,7 @@ pub(crate) async fn start_on(
     tasks.spawn(store::keep_written(chain.clone(), disk, alone));
     tasks.spawn(store::keep_indexed(chain.clone(), index, args.clone()));
     tasks.spawn(store::check_index(chain.clone(), node.shutdown.clone()));
-    tasks.spawn(store::keep_witnessed(chain.clone(), lineage.clone(), args.clone()));
+    tasks.spawn(store::keep_witnessed(node.parts.clone(), lineage.clone(), args.clone()));
     tasks.spawn(mending::keep_whole(chain.clone(), Mirror::of_peers(&args), node.shutdown.clone()));
     tasks.spawn(node.clone().keep_confirming());
     let (shared, folder) = (node.clone(), args.data.clone());
@@ -164,7 +168,7 @@ pub(crate) async fn start_on(
     match (node.replica.clone(), node.mirror.clone()) {
         (Some(replica), _) => tasks.spawn(replica.run(node.parts.clone(), interval)),
         (_, Some(mirror)) => tasks.spawn(mirror.follow(node.parts.clone(), args.data.clone())),
-        _ => tasks.spawn(run_alone(node.clone(), interval)),
+        _ => tasks.spawn(run_alone(node.clone(), args.data.clone(), interval)),
     };
 
     let supervisor = tokio::spawn(supervise(node.clone(), tasks));
@@ -241,8 +245,12 @@ impl Ledger {
 }
 
 /// A lone node seals one block, and only then answers clients (see `finality`).
-async fn run_alone(node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
+async fn run_alone(node: Arc<Node>, folder: PathBuf, interval: Duration) -> anyhow::Result<()> {
     let restart_height = node.chain.view().head().number();
+    node.certifier.until_vouched_for(&folder, restart_height).await?;
+    if restart_height > 0 && node.testimonies.is_some() {
+        timeout(KEY_NODES_CALL_WITHIN, node.inbox.until_a_gap_is_confirmed()).await.ok();
+    }
     let shared = node.clone();
     let producer = spawn_blocking(move || {
         producer::produce(

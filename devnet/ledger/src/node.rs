@@ -11,6 +11,7 @@ use crate::read_index::ReadIndex;
 use crate::replica::Replica;
 use crate::state::State;
 use crate::store::StoreError;
+use crate::testimony::Testimonies;
 
 pub struct Node {
     pub parts: Arc<Parts>,
@@ -18,6 +19,8 @@ pub struct Node {
     pub replica: Option<Arc<Replica>>,
     pub mirror: Option<Arc<Mirror>>,
     pub certifier: Certifier,
+    /// Only a lone node takes any, and only if it has an owner.
+    pub testimonies: Option<Testimonies>,
     pub read_index: ReadIndex,
     pub restore_mark: OnceLock<u64>,
 }
@@ -31,6 +34,10 @@ impl Deref for Node {
 }
 
 impl Node {
+    pub fn is_alone(&self) -> bool {
+        self.replica.is_none() && self.mirror.is_none()
+    }
+
     pub fn out_of_touch_for(&self) -> Duration {
         let of_mirror = self.mirror.as_deref().map(Mirror::out_of_touch_for);
         self.replica.as_deref().map(Replica::out_of_touch_for).or(of_mirror).unwrap_or_default()
@@ -47,7 +54,7 @@ impl Node {
 
     /// Waits until it holds final all that any node does, and says whether it got there.
     pub async fn confirm_finality(&self) -> bool {
-        (self.replica.is_none() && self.mirror.is_none()) || self.read_index.reach(&self.chain).await
+        self.is_alone() || self.read_index.reach(&self.chain).await
     }
 
     pub async fn keep_confirming(self: Arc<Self>) -> anyhow::Result<()> {

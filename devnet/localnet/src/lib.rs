@@ -25,6 +25,7 @@ mod processes;
 pub mod release;
 mod roles;
 pub mod upgrade;
+mod vouching;
 
 pub use launch::rewrite_pad;
 pub use localnet::Localnet;

@@ -4,10 +4,10 @@ use std::{fs, net::TcpListener};
 
 use futures::future::join_all;
 use rustix::io::Errno;
-use veilpay_localnet::{NodeId, Options, ProcessGroup};
+use veilpay_localnet::{NodeId, Options, Ports, ProcessGroup};
 
 use crate::support::{
-    command::{build_library, command},
+    command::{build_library, command, veilpay},
     network::{TestNet, eventually},
 };
 
@@ -55,4 +55,46 @@ async fn a_node_whose_port_is_taken_for_a_while_starts_once_it_is_free() {
         net.wait_ready(id).await.unwrap();
     };
     join_all(nodes.map(outlast)).await;
+}
+
+#[tokio::test]
+async fn a_lone_ledger_whose_log_was_cut_short_ends_with_code_3() {
+    let (dir, group) = (tempfile::tempdir().unwrap(), ProcessGroup::new().unwrap());
+    let (line, log) = ("ledger --data data --state-dir . --listen 127.0.0.1:0", dir.path().join("log"));
+    let node = group.spawn(&mut command(dir.path(), line), &log).unwrap();
+    eventually("it is ready", async || fs::read_to_string(&log).ok()?.find("ledger ready")).await;
+    drop(node);
+    let blocks = fs::File::options().write(true).open(dir.path().join("data/blocks.log")).unwrap();
+    blocks.set_len(200).unwrap();
+    veilpay(dir.path(), line).await.failed(3, "final blocks may be lost");
+}
+
+#[tokio::test]
+async fn replicas_on_a_full_disk_start_again_by_themselves() {
+    let (dir, group) = (tempfile::tempdir().unwrap(), ProcessGroup::new().unwrap());
+    let (dir, mut ports) = (dir.path(), Ports::new(dir.path()));
+    veilpay(dir, "keygen secret").await.succeeded();
+    let [a, b, c] = [(); 3].map(|()| ports.take().unwrap());
+    let all = format!(
+        "--replicas http://{a},http://{b},http://{c} --secret-file secret --min-free-mb {}",
+        u32::MAX
+    );
+    let stays = async |(seat, listen)| {
+        let (line, log) = (
+            format!("ledger --data {seat} --seat {seat} --listen {listen} {all}"),
+            dir.join(format!("{seat}.log")),
+        );
+        let mut node = group.spawn(&mut command(dir, &line), &log).unwrap();
+        let tries_again = async || {
+            let logged = fs::read_to_string(&log).ok()?;
+            assert_eq!(node.exit_status(), None, "{logged}");
+            logged
+                .lines()
+                .any(|line| line.contains("starting again") && line.contains("the disk is full"))
+                .then_some(())
+        };
+        eventually("it tries again", tries_again).await;
+        node
+    };
+    join_all((0..3).zip([a, b, c]).map(stays)).await;
 }

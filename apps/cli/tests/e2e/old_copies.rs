@@ -5,7 +5,10 @@ use std::{fs, process::Command};
 use veilpay_chain::Tag;
 use veilpay_localnet::{NodeId, Options, Plan};
 
-use crate::support::network::{TestNet, eventually};
+use crate::support::{
+    command::veilpay,
+    network::{TestNet, eventually},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_one_node_stops_a_ledger_on_an_old_copy_of_its_folder_even_after_its_own_restart() {
@@ -46,4 +49,49 @@ async fn any_one_node_stops_a_ledger_on_an_old_copy_of_its_folder_even_after_its
     let again = Plan::new(net.plan().dir(), net.plan().options().clone()).unwrap();
     let refusal = again.start().await.err().expect("the network started");
     assert!(format!("{refusal:#}").contains("it is an old copy"), "{refusal:#}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_nodes_stop_a_machine_that_comes_back_after_its_ledger_was_restored_elsewhere() {
+    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let (dir, data) = (net.plan().dir(), net.plan().node(NodeId::LEDGER).data_dir());
+    veilpay(dir, &format!("ledger backup --from {} --to backup", net.rpc().url())).await.succeeded();
+    net.stop().await;
+    // The machine's note is in the folder here, and so comes back with it.
+    fs::rename(&data, dir.join("old")).unwrap();
+    net.plan().nodes().for_each(|node| net.wipe(node.id).unwrap());
+    let restore = format!("ledger restore --from backup --data {} --block-ms 1000", data.display());
+    veilpay(dir, &restore).await.succeeded();
+    let nodes = [NodeId::LEDGER, NodeId::key(0), NodeId::key(1)];
+    nodes.iter().for_each(|&id| net.start(id).unwrap());
+    for &id in &nodes[1..] {
+        let mark = net.plan().node(id).data_dir().join("restore-mark");
+        eventually("it serves", async || mark.exists().then_some(())).await;
+    }
+
+    net.stop().await;
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(dir.join("old"), &data)).unwrap();
+    nodes.iter().for_each(|&id| net.start(id).unwrap());
+    let status = eventually("the ledger ends", async || net.exit_status(NodeId::LEDGER)).await;
+    assert_eq!(status.code(), Some(7));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_that_has_moved_starts_only_if_its_nodes_or_its_owner_vouch_for_the_ledger() {
+    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let data = net.plan().node(NodeId::LEDGER).data_dir();
+    let held = || net.plan().nodes().map(|node| node.data_dir().join("certificates"));
+    eventually("a node has a certificate", async || held().find(|file| file.exists())).await;
+    net.stop().await;
+    let move_and_start = async || {
+        fs::write(data.join("blocks.place"), "1").unwrap();
+        Plan::new(net.plan().dir(), net.plan().options().clone()).unwrap().start().await
+    };
+    move_and_start().await.unwrap().stop().await;
+
+    held().for_each(|file| _ = fs::remove_file(file));
+    let refusal = move_and_start().await.err().expect("the network started");
+    assert!(format!("{refusal:#}").contains("blocks.newest"), "{refusal:#}");
+    fs::write(data.join("blocks.newest"), "").unwrap();
+    move_and_start().await.unwrap();
 }

@@ -102,7 +102,8 @@ pub struct Rejection {
 }
 
 impl Rejection {
-    pub(crate) fn is_unknown_method(&self) -> bool {
+    /// By the standard code. Some endpoints use another.
+    pub fn is_unknown_method(&self) -> bool {
         self.code == -32601
     }
 

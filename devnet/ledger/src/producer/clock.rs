@@ -5,7 +5,8 @@
 //! only holds timestamps still, so it is followed at once. But it is doubted too, or its correction would be a leap.
 //!
 //! A node notes what it believes, so that it also sees a leap across a restart. But uptime begins again when the
-//! machine does. Only the other replicas' clocks can show that a clock is wrong from then on, or for good.
+//! machine does. Only other clocks can show that one is wrong from then on, or for good: the other replicas', or for a
+//! lone node the key nodes'. Those may share its machine and its leaps, so they only ever hold the time back.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -42,7 +43,7 @@ impl Reading {
 
     /// What the clock would say then, if nobody set it.
     fn unix_at(self, uptime: Duration) -> Duration {
-        self.unix + uptime.saturating_sub(self.uptime)
+        self.unix.saturating_add(uptime.saturating_sub(self.uptime))
     }
 
     /// It differs for each start of each machine, since uptimes can be compared only within one.
@@ -63,6 +64,9 @@ pub struct Clock {
     /// What each other replica last said that the time was, by its seat.
     others: BTreeMap<u64, Reading>,
     is_outvoted: bool,
+    /// The latest that it can be, by the key nodes.
+    limit: Option<Reading>,
+    is_over_the_limit: bool,
 }
 
 impl Clock {
@@ -72,14 +76,30 @@ impl Clock {
     }
 
     fn believing(believed: Reading) -> Self {
-        Self { believed, doubted_since: None, others: BTreeMap::new(), is_outvoted: false }
+        Self {
+            believed,
+            doubted_since: None,
+            others: BTreeMap::new(),
+            is_outvoted: false,
+            limit: None,
+            is_over_the_limit: false,
+        }
     }
 
     /// Since the Unix epoch.
     pub fn now(&mut self) -> Duration {
         let reading = Reading::now();
         let unix = self.judge(reading);
-        self.put_to_the_vote(Reading { unix, ..reading })
+        let unix = self.put_to_the_vote(Reading { unix, ..reading });
+        self.keep_to_the_limit(Reading { unix, ..reading })
+    }
+
+    pub fn limit(&mut self, unix: Duration) {
+        self.limit = Some(Reading { unix, ..Reading::now() });
+    }
+
+    pub fn is_unchecked_since(&mut self, unix: Duration) -> bool {
+        self.limit.is_none() && self.own_time() > unix + SMALL_STEP
     }
 
     /// For [`Self::recall`] in the next process.
@@ -121,6 +141,19 @@ impl Clock {
             );
         }
         if self.is_outvoted { median } else { own.unix }
+    }
+
+    fn keep_to_the_limit(&mut self, own: Reading) -> Duration {
+        let limit = self.limit.map_or(own.unix, |limit| limit.unix_at(own.uptime));
+        let ahead_by = own.unix.saturating_sub(limit);
+        let was_over = std::mem::replace(&mut self.is_over_the_limit, ahead_by > SMALL_STEP);
+        if self.is_over_the_limit && !was_over {
+            tracing::error!(
+                "this machine's clock is {} s ahead of the key nodes', so blocks follow theirs. Put it right",
+                ahead_by.as_secs()
+            );
+        }
+        if self.is_over_the_limit { limit } else { own.unix }
     }
 
     fn judge(&mut self, reading: Reading) -> Duration {

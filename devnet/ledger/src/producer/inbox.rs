@@ -28,6 +28,7 @@ const MAX_LISTED_BYTES: usize = 4 << 20;
 const POOL_BYTES: usize = 512 << 20;
 const MAX_NOTE_BYTES: usize = 64;
 const NOTE_TIME_EVERY: Duration = Duration::from_secs(10);
+const CONFIRMATION_POLL: Duration = Duration::from_millis(50);
 
 pub(super) struct ReorgOrder {
     pub depth: u64,
@@ -84,6 +85,19 @@ impl Inbox {
 
     pub fn hear_time(&self, seat: u64, time: Duration) {
         self.clock.lock().hear(seat, time);
+    }
+
+    /// A threshold of key nodes say that it is no later than this.
+    pub fn limit_time(&self, latest: Duration) {
+        self.clock.lock().limit(latest);
+    }
+
+    /// Waits while only this machine's clock says that much time has passed since the last block.
+    pub async fn until_a_gap_is_confirmed(&self) {
+        let sealed_at = Duration::from_secs(self.chain.view().head().header.timestamp);
+        while self.clock.lock().is_unchecked_since(sealed_at) {
+            sleep(CONFIRMATION_POLL).await;
+        }
     }
 
     /// Takes up what the last process in `folder` believed the time to be. The future does the same for the next.

@@ -52,6 +52,8 @@ pub struct RestoreArgs {
 pub struct Restored {
     /// The newest final block of the copy.
     pub through: u64,
+    /// False if the copy cannot show that. The block is kept, since the ledger may just have called it final.
+    pub was_surely_final: bool,
     /// Its Unix time.
     pub timestamp: u64,
     /// Empty blocks will follow up to this one.
@@ -62,7 +64,13 @@ pub struct Restored {
 
 impl fmt::Display for Restored {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { through, timestamp, lost_through, committees_code } = self;
+        let Self { through, was_surely_final, timestamp, lost_through, committees_code } = self;
+        let doubt = match was_surely_final {
+            true => "",
+            false => {
+                "That last block may not have been final yet, which only a copy by `ledger backup` can show. "
+            }
+        };
         let contracts = match committees_code {
             CommitteesCode::HeedsRestores => {
                 "All that was signed before is void, and the key nodes bring back any change of key nodes that was lost."
@@ -82,7 +90,7 @@ impl fmt::Display for Restored {
         write!(
             f,
             "Copied and checked every final block through {through}, which was sealed at Unix time {timestamp}. \
-             Whatever was in blocks {} to {lost_through} is lost.\n\
+             {doubt}Whatever was in blocks {} to {lost_through} is lost.\n\
              1. Start the ledger on that folder, with its old genesis options: alone, or as the replica in seat 0.\n\
              2. Start all other nodes on empty data folders. Key nodes keep the files beside their identity keys.\n\
              3. Do again all else that was paid or changed since then.\n\
@@ -105,7 +113,7 @@ pub fn restore(RestoreArgs { from, data, block_ms, reached }: RestoreArgs) -> an
         let in_use = File::open(draft)?;
         in_use.try_lock().context("another process is making that folder")?;
         let mut releases = Releases::default();
-        let (last, kept) = copy_final_blocks(&from, draft, |block| releases.note(block))?;
+        let (last, kept, was_surely_final) = copy_final_blocks(&from, draft, |block| releases.note(block))?;
         let since_ms = UNIX_EPOCH.elapsed()?.as_secs().saturating_sub(last.header.timestamp) * 1_000;
         // A quarter more, so that a second restore of this copy passes the heights that the first one filled.
         let estimate = block_ms.map(|ms| last.number() + since_ms / ms * 5 / 4 + MARGIN_BLOCKS);
@@ -113,6 +121,7 @@ pub fn restore(RestoreArgs { from, data, block_ms, reached }: RestoreArgs) -> an
         let lost_through = lost_through.ok_or_else(|| refuse(&from, "has blocks beyond --reached"))?;
         restored = Some(Restored {
             through: kept.number(),
+            was_surely_final,
             timestamp: kept.header.timestamp,
             lost_through,
             committees_code: releases.code_at(kept.number()),
@@ -122,8 +131,12 @@ pub fn restore(RestoreArgs { from, data, block_ms, reached }: RestoreArgs) -> an
     restored.context("another process made the folder meanwhile")
 }
 
-/// Gives the last block that `from` has, and the last that is kept. A later one may have been replaced.
-fn copy_final_blocks(from: &Path, to: &Path, note: impl FnMut(&Block)) -> anyhow::Result<(Block, Block)> {
+/// Gives the last block that `from` has, the last that is kept, and whether that one is known to be final.
+fn copy_final_blocks(
+    from: &Path,
+    to: &Path,
+    note: impl FnMut(&Block),
+) -> anyhow::Result<(Block, Block, bool)> {
     let lacks_blocks = |witness: &Path| {
         format!(
             "{} is damaged, or shows that the block log has lost its end. Put back the whole files. Or, to give up \
@@ -162,7 +175,8 @@ fn copy_final_blocks(from: &Path, to: &Path, note: impl FnMut(&Block)) -> anyhow
     })?;
     // The blocks that showed these to be final are gone, and this folder may be restored in its turn.
     LogEndFile::of_backup(to).write(end)?;
-    Ok((last, kept))
+    let was_surely_final = final_end.is_some() || kept.number() <= last.stamp.floor;
+    Ok((last, kept, was_surely_final))
 }
 
 /// Appends blocks that set the mark of a restore and revoke grants, and enough empty ones to make those final.

@@ -25,6 +25,7 @@ use crate::producer::Inbox;
 use crate::replica::Replica;
 use crate::state::State;
 use crate::store::StoreError;
+use crate::testimony::Testimony;
 use crate::view::View;
 
 const MAX_FEE_HISTORY_BLOCKS: u64 = 1_024;
@@ -33,7 +34,8 @@ const MAX_FEE_PERCENTILES: usize = 100;
 pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> Answer {
     node.metrics.called();
     let lanes = &node.lanes;
-    let of_the_source = ["eth_getTransactionByHash", "txpool_contentFrom", certificates::METHOD];
+    let of_the_source =
+        ["eth_getTransactionByHash", "txpool_contentFrom", certificates::METHOD, Testimony::METHOD];
     if let Some(mirror) = &node.mirror
         && (needs_pool(&call) || of_the_source.contains(&&*call.method))
     {
@@ -53,7 +55,9 @@ pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> 
                 "eth_call" | "eth_estimateGas" | "eth_simulateV1" => {
                     return simulate(&node, caller, call).await;
                 }
-                "eth_getLogs" | "eth_getBlockReceipts" | "txpool_contentFrom" => &lanes.searches,
+                "eth_getLogs" | "eth_getBlockReceipts" | "txpool_contentFrom" | Testimony::METHOD => {
+                    &lanes.searches
+                }
                 "debug_getRawReceipts" => &lanes.raw_receipts,
                 _ => &lanes.reads,
             };
@@ -133,6 +137,10 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
         logs::search(&node.chain, &call.param(0)?, |log| found.push(log))?;
         return found.finish();
     }
+    if call.method == Testimony::METHOD {
+        let Some(testimonies) = &node.testimonies else { return answer(false) };
+        return answer(testimonies.hear(node, call.param(0)?, call.param(1)?)?);
+    }
     let view = &*node.chain.view();
     let account = || tags::sender(view, call.param(0)?, call.param(1)?);
     let named_block = || tags::reader(view, call.param(0)?);
@@ -204,7 +212,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
     }
 }
 
-fn locate(view: &View, transaction: B256) -> Result<Option<(BlockReader, usize)>, RpcError> {
+pub fn locate(view: &View, transaction: B256) -> Result<Option<(BlockReader, usize)>, RpcError> {
     let Some(number) = view.block_with_transaction(transaction)? else { return Ok(None) };
     Ok(view
         .reader(number)?

@@ -1,7 +1,7 @@
 //! Keeps the disk up with the chain, off the producer's thread.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,7 +58,10 @@ impl Disk {
 
 fn check_free_space(folder: &Path, min_free_bytes: u64) -> anyhow::Result<()> {
     let space = rustix::fs::statvfs(folder)?;
-    ensure!(space.f_bavail.saturating_mul(space.f_frsize) >= min_free_bytes, "the disk is full");
+    ensure!(
+        space.f_bavail.saturating_mul(space.f_frsize) >= min_free_bytes,
+        io::Error::new(io::ErrorKind::StorageFull, "the disk is full")
+    );
     Ok(())
 }
 
@@ -101,7 +104,7 @@ pub async fn keep_written(chain: Chain, mut disk: Disk, is_alone: bool) -> anyho
         let written;
         (disk, written) = spawn_blocking(write).await?;
         if let Err(error) = written {
-            ensure!(is_alone, "cannot write the block log: {error:#}");
+            ensure!(is_alone, error.context("cannot write the block log"));
             tracing::error!(%error, "cannot write the block log; finality is on hold");
             sleep(RETRY_PAUSE).await;
         }

@@ -40,8 +40,13 @@ const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files
                               and let empty blocks take their place, delete blocks.end and index/, and write the \
                               highest block that the chain can have reached into blocks.lost";
 
-/// Opens the node's folder, and replays the blocks that the log has and the index lacks.
-pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
+/// Opens the node's folder, and replays the blocks that the log has and the index lacks. Also says whether it
+/// last ran somewhere else.
+pub fn recover(
+    args: &Args,
+    genesis: Block,
+    stop: &CancellationToken,
+) -> anyhow::Result<(View, Disk, Index, bool)> {
     let (folder, is_alone) = (&args.data, args.is_alone());
     let lock = lock(folder)?;
     crate::certificates::check_folder(folder)?;
@@ -59,9 +64,7 @@ pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow:
     args.segment_mb.inspect(|mb| log.limit_segments(u64::from(mb.get()) << 20));
     let (view, index) =
         replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| answer_to(it, args))?;
-    if !is_restored {
-        witness::check(args, &view)?;
-    }
+    let has_moved = !is_restored && witness::check(args, &view)?;
     let min_free_bytes = args.min_free_bytes();
     Ok((
         view,
@@ -74,6 +77,7 @@ pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow:
             _lock: lock,
         },
         index,
+        has_moved,
     ))
 }
 
@@ -105,7 +109,7 @@ fn answer_to(error: anyhow::Error, args: &Args) -> anyhow::Error {
         Some(StoreError::Corrupt(_)) => super::how_to_mend_the_log(args.is_alone()),
         _ => return error,
     };
-    anyhow!("{error:#}; {advice}")
+    anyhow!("{error:#}; {advice}").context(BadConfig)
 }
 
 /// It deletes nothing, since the others may have lost blocks too. If this is cut short, the log lacks its first file,
@@ -237,8 +241,8 @@ fn check_lost_heights(args: &Args, head: u64) -> anyhow::Result<bool> {
     if exists {
         ensure!(
             fs::read_to_string(&path)?.trim().parse::<u64>().is_ok_and(|reached| reached <= head),
-            "the log ends at block {head}, and {LOST_FILE} does not name that or a lower one. Lost heights are filled \
-             only on a folder that `veilpay ledger restore` has made, by a lone node or the replica in seat 0"
+            anyhow!("the log ends at block {head}, and {LOST_FILE} does not name that or a lower one. Lost heights are \
+                 filled only on a folder that `veilpay ledger restore` has made, by a lone node or the replica in seat 0").context(BadConfig)
         );
     }
     Ok(exists)
@@ -305,11 +309,11 @@ fn fill_lost_heights(
         false if kept == 0 => return Ok(()),
         false => None,
     };
-    let reached = reached.filter(|&reached| reached >= kept).with_context(|| {
-        format!(
+    let reached = reached.filter(|&reached| reached >= kept).ok_or_else(|| {
+        anyhow!(
             "the log ends at block {kept}, and later blocks may be lost. Write the highest block that the chain can \
              have reached into {LOST_FILE}, as a number no lower than that. Too high does no harm"
-        )
+        ).context(BadConfig)
     })?;
     tracing::warn!(kept, reached, "empty blocks take the place of those that were lost");
     while last.number() < reached {

@@ -2,6 +2,8 @@
 //!
 //! Nothing inside a folder tells an old copy of it from a node that was merely stopped. Started on such a copy, a node
 //! would seal other blocks at heights that were final, and void nothing.
+//!
+//! The note knows only of runs in one place, which is a machine and a path. So the folder names the place of its last.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -14,17 +16,19 @@ use alloy_primitives::keccak256;
 use alloy_sol_types::SolValue;
 use anyhow::{anyhow, ensure};
 use tokio::sync::oneshot;
-use veilpay_node::BadConfig;
+use veilpay_node::{BadConfig, whole_file};
 
 use super::StoreError;
 use crate::Args;
 use crate::certificates::IF_IT_IS_OLD;
 use crate::certificates::lineage::{Kinship, Landmark, Lineage, kinship};
-use crate::chain::Chain;
+use crate::parts::Parts;
 use crate::state::State;
 use crate::view::View;
 
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
+/// Holds a random name. An empty file of that name lies beside the note of that place.
+const PLACE_FILE: &str = "blocks.place";
 
 /// A chain that has been restored is later than all that it gave up.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -72,18 +76,40 @@ fn path(args: &Args, view: &View) -> anyhow::Result<Option<PathBuf>> {
     Ok(Some(notes.join(format!("{name:x}"))))
 }
 
-pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
-    let Some(path) = path(args, view)? else { return Ok(()) };
-    let ((sender, read), file) = (mpsc::channel(), path.clone());
-    thread::Builder::new().spawn(move || sender.send(Note::read(&file)))?;
-    let Ok(noted) = read.recv_timeout(DISK_PATIENCE) else {
+/// `None` for a folder that names no place, such as a restored one.
+fn last_ran_beside(note: &Path, folder: &Path) -> Option<bool> {
+    let place: u128 = fs::read_to_string(folder.join(PLACE_FILE)).ok()?.parse().ok()?;
+    Some(note.with_extension(place.to_string()).exists())
+}
+
+/// The folder comes last, so that no power cut makes it a stranger here.
+fn name_this_place(note: &Path, folder: &Path) -> io::Result<()> {
+    if last_ran_beside(note, folder) == Some(true) {
+        return Ok(());
+    }
+    let place = rand::random::<u128>().to_string();
+    whole_file::replace(&note.with_extension(&place), whole_file::PUBLIC, &[])?;
+    for made in std::path::absolute(note)?.ancestors().skip(1) {
+        _ = File::open(made).and_then(|folder| folder.sync_all());
+    }
+    whole_file::replace(&folder.join(PLACE_FILE), whole_file::PUBLIC, place.as_bytes())
+}
+
+/// Fails for a folder that falls short of the note. Says whether it has moved, so that the note shows nothing.
+pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<bool> {
+    let Some(path) = path(args, view)? else { return Ok(false) };
+    let ((sender, read), file, folder) = (mpsc::channel(), path.clone(), args.data.clone());
+    thread::Builder::new()
+        .spawn(move || sender.send((Note::read(&file), last_ran_beside(&file, &folder))))?;
+    let Ok((noted, last_ran_here)) = read.recv_timeout(DISK_PATIENCE) else {
         tracing::warn!(
             "the disk of {} does not answer, so only other nodes can show that this folder is old",
             path.display()
         );
-        return Ok(());
+        return Ok(false);
     };
-    let (Some((noted, starts)), own) = (noted, Note::of(view)?) else { return Ok(()) };
+    let has_moved = last_ran_here == Some(false);
+    let (Some((noted, starts)), own) = (noted, Note::of(view)?) else { return Ok(has_moved) };
     ensure!(
         noted <= own
             || (noted.restore_mark == own.restore_mark && kinship(view, &[], &starts)? == Kinship::Copy),
@@ -94,21 +120,27 @@ pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
         )
         .context(BadConfig)
     );
-    Ok(())
+    Ok(has_moved)
 }
 
 /// No block waits for this, so a disk that fails or hangs here stops nothing else.
-pub async fn keep_witnessed(chain: Chain, lineage: Arc<Lineage>, args: Args) -> anyhow::Result<()> {
-    let view = chain.when(|view| view.progress().written > 0).await;
+pub async fn keep_witnessed(node: Arc<Parts>, lineage: Arc<Lineage>, args: Args) -> anyhow::Result<()> {
+    node.ready.subscribe().wait_for(|is_ready| *is_ready).await?;
+    let (chain, view) = (&node.chain, node.chain.view());
     let (path, mut note, mut has_warned) = (path(&args, &view)?, Note::of(&view)?, false);
     drop(view);
     let Some(path) = path else { return std::future::pending().await };
+    let mut unnamed = Some(args.data);
     loop {
         // On a thread of its own, since a stopping node waits for those of its runtime.
         let ((sender, written), file) = (oneshot::channel(), path.clone());
-        let starts = lineage.starts();
-        thread::Builder::new().spawn(move || sender.send(note.write(&file, starts)))?;
-        if let Err(error) = written.await?
+        let (starts, folder) = (lineage.starts(), unnamed.clone());
+        let write = move || {
+            note.write(&file, starts)?;
+            folder.map_or(Ok(()), |folder| name_this_place(&file, &folder))
+        };
+        thread::Builder::new().spawn(move || sender.send(write()))?;
+        if let Err(error) = written.await?.map(|()| unnamed = None)
             && !std::mem::replace(&mut has_warned, true)
         {
             let path = path.display();

@@ -109,7 +109,9 @@ async fn neither_the_note_nor_a_certificate_of_a_copy_that_got_further_stops_the
     let site = Site::new();
     let on = |machine| Args { state_dir: Some(site.path(machine)), ..site.args("ledger", 20) };
     let rename = |from, to| std::fs::rename(site.path(from), site.path(to)).unwrap();
+    let vouch = || _ = std::fs::write(site.path("ledger/blocks.newest"), "");
     let run_past = async |machine, height| {
+        vouch();
         let (ledger, client) = start(on(machine)).await;
         client.reach("finalized", height + 20).await;
         let reached = (certify(&client, Wallet(0), &Bytes::new()).await, client.height("latest").await);
@@ -126,6 +128,7 @@ async fn neither_the_note_nor_a_certificate_of_a_copy_that_got_further_stops_the
 
     rename("ledger", "old");
     rename("newest", "ledger");
+    vouch();
     let (_ledger, client) = start(on("another")).await;
     show(&client, &of_the_copy).await;
     certify(&client, Wallet(0), &of_the_copy).await;
@@ -187,17 +190,55 @@ async fn a_certificate_stops_an_old_copy_whose_clock_is_behind() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it goes on")] // Known issue: copy-from-before-a-restore-runs
-async fn a_certificate_of_a_restored_backup_stops_the_folder_that_was_given_up() {
-    let site = Site::new();
-    let (ledger, client) = site.start(20).await;
-    certify(&client, Wallet(0), &Bytes::new()).await;
+async fn a_folder_that_last_ran_elsewhere_seals_nothing_until_a_node_or_its_operator_vouches_for_it() {
+    let (site, listen) = (Site::new(), free_addr());
+    let client = Client::new(listen);
+    let run = |machine, name| {
+        let state_dir = ["--state-dir".into(), site.path(machine).display().to_string()];
+        site.spawn_with(limitable(), name, listen, &state_dir)
+    };
+    let run_in_doubt = async |machine, name| {
+        let process = run(machine, name);
+        let head = eventually("it listens", async || client.metric("head").await).await;
+        let_time_pass().await;
+        assert_eq!(client.metric("head").await, Some(head), "it started");
+        assert!(client.try_call::<serde_json::Value>("eth_blockNumber", json!([])).await.is_err());
+        process
+    };
+    let place = |name: &str| std::fs::read(site.path(name).join("blocks.place")).ok();
+    let until_it_has_settled = async |name, before, kept| {
+        eventually("it names its place", async || (place(name) != before).then_some(())).await;
+        client.ready().await;
+        certify(&client, Wallet(0), &kept).await
+    };
+
+    let process = run("one", "ledger");
+    let kept = until_it_has_settled("ledger", None, Bytes::new()).await;
     back_up(&site, &client, "backup").await.unwrap();
-    ledger.stop().await.unwrap();
+    drop(process);
+    copy_folder(&site.path("ledger"), &site.path("old"));
+
+    let process = run_in_doubt("another", "ledger").await;
+    show(&client, &kept).await;
+    let kept = until_it_has_settled("ledger", place("old"), kept).await;
+    drop(process);
+
+    // A start that nobody vouched for leaves it as doubtful as before.
+    drop(run_in_doubt("third", "old").await);
+    let mut process = run_in_doubt("third", "old").await;
+    show(&client, &kept).await;
+    assert_eq!(eventually("it halts", async || process.0.try_wait().unwrap()).await.code(), Some(7));
+
     restore(&site, "backup", "restored").unwrap();
-    let (_restored, client) = start(site.args("restored", 20)).await;
-    let kept = certify(&client, Wallet(0), &Bytes::new()).await;
-    let (_given_up, client) = site.start(20).await;
-    certify(&client, Wallet(0), &Bytes::new()).await;
-    assert!(show(&client, &kept).await.is_none_or(|answer| answer == kept), "it goes on");
+    let process = run("third", "restored");
+    let of_the_restored = until_it_has_settled("restored", None, Bytes::new()).await;
+    drop(process);
+
+    // Its first machine still has a note, which knows nothing of the later run.
+    let _process = run_in_doubt("one", "ledger").await;
+    assert_eq!(show(&client, &of_the_restored).await, Some(of_the_restored));
+    assert!(client.get("/readyz").await.unwrap().text().await.unwrap().contains("its folder is the newest"));
+    std::fs::write(site.path("ledger/blocks.newest"), "").unwrap();
+    client.ready().await;
+    assert!(!site.path("ledger/blocks.newest").exists());
 }

@@ -22,7 +22,7 @@ async fn assert_no_trace_of_a_fast_clock(is_fast_from_the_start: bool) {
     assert_is_not_ahead(&client).await;
 }
 
-async fn assert_is_not_ahead(client: &Client) {
+pub async fn assert_is_not_ahead(client: &Client) {
     let timestamp = client.block("latest").await.header.timestamp;
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     assert!(timestamp < now + 60, "blocks are {} s ahead", timestamp - now);

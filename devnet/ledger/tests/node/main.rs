@@ -27,6 +27,7 @@ mod restores;
 mod rpc;
 mod side_disks;
 mod stuffing;
+mod testimony;
 mod tools;
 mod wallets;
 mod witness;

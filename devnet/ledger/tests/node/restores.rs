@@ -70,6 +70,7 @@ async fn a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored() 
     .unwrap();
     start(Args { data: site.path("new"), ..args.clone() }).await.0.stop().await.unwrap();
     fs::rename(site.path("new"), site.path("ledger")).unwrap();
+    fs::write(site.path("ledger/blocks.newest"), "").unwrap();
     run().await;
     assert_refuses_the_copy().await;
     restore(&site, "copy", "ledger").unwrap();
@@ -99,15 +100,29 @@ async fn a_note_that_hangs_keeps_a_lone_node_neither_from_starting_nor_from_stop
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it started")] // Known issue: old-folder-starts-silently
-async fn a_lone_node_refuses_an_old_copy_of_its_folder_on_another_machine() {
+async fn a_lone_node_refuses_an_old_copy_of_its_whole_machine() {
     let site = Site::new();
-    let on = |machine, name| Args { state_dir: Some(site.path(machine)), ..site.args(name, 20) };
-    start(on("one", "ledger")).await.0.stop().await.unwrap();
-    copy_folder(&site.path("ledger"), &site.path("copy"));
-    let (ledger, client) = start(on("one", "ledger")).await;
+    let args = Args { state_dir: Some(site.path("machine/state")), ..site.args("machine/ledger", 20) };
+    let (ledger, _) = start(args.clone()).await;
+    eventually("its place", async || site.path("machine/ledger/blocks.place").exists().then_some(())).await;
+    ledger.stop().await.unwrap();
+    copy_folder(&site.path("machine"), &site.path("copy"));
+    let (ledger, client) = start(args.clone()).await;
     client.reach("finalized", client.height("latest").await).await;
     ledger.stop().await.unwrap();
-    assert!(veilpay_ledger::start(on("another", "copy")).await.is_err(), "it started");
+    fs::rename(site.path("machine"), site.path("newest")).unwrap();
+    fs::rename(site.path("copy"), site.path("machine")).unwrap();
+    assert!(veilpay_ledger::start(args).await.is_err(), "it started");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it keeps a block that was not final")] // Known issue: snapshot-restores-a-dropped-block
+async fn a_restore_of_a_nodes_folder_keeps_only_what_was_final() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(3_600_000).await;
+    let restored = restore(&site, "ledger", "restored").unwrap();
+    assert!(restored.to_string().contains("may not have been final"));
+    assert_eq!(restored.through, client.height("finalized").await, "it keeps a block that was not final");
 }
 
 #[tokio::test(flavor = "multi_thread")]

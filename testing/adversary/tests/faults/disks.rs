@@ -3,13 +3,15 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use futures::future::join_all;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::time::sleep;
 use veilpay_chain::Tag;
-use veilpay_localnet::{Ledger, NodeId, Options, Role};
+use veilpay_checker::Gap;
+use veilpay_localnet::{Ledger, NodeId, NodePlan, Options, Role};
 use veilpay_scenario::FaultKind::{Cut, Kill, Pause, Rewind, Wipe};
 
-use crate::scene::{A_WHILE, Scene, each, eventually, full};
+use crate::scene::{A_WHILE, Scene, Sum, each, eventually, full};
 
 const HALTED: i32 = 7;
 
@@ -119,17 +121,52 @@ async fn a_ledger_that_rewrites_finalized_blocks_makes_every_node_halt_with_an_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_on_another_machine_costs_a_lone_ledger_only_time() {
+    let (fault, kill) = ((NodeId::LEDGER, Rewind), (NodeId::LEDGER, Kill));
+    let scene = Scene::start(Options::small(), &[fault, kill]).await;
+    let (net, data) = (scene.net(), scene.net().plan().node(NodeId::LEDGER).data_dir());
+    let newest = data.with_file_name("newest");
+    scene.bed.prepare().await.unwrap();
+    let before = compute_and_certify(&scene).await;
+    scene.inflict(&[kill]).await;
+    fs::rename(&data, &newest).and_then(|()| fs::create_dir(&data)).unwrap();
+    scene.inflict(&[fault]).await;
+    fs::write(data.join("blocks.place"), "1").unwrap();
+    scene.heal(&[fault, kill]).await;
+    eventually("the ledger halts", async || net.exit_status(NodeId::LEDGER).is_some()).await;
+    assert_eq!(net.exit_status(NodeId::LEDGER).unwrap().code(), Some(HALTED));
+
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(newest, &data)).unwrap();
+    net.start(NodeId::LEDGER).unwrap();
+    net.wait_ready(NodeId::LEDGER).await.unwrap();
+    let after = scene.user.compute(200, 5).await;
+    tokio::join!(scene.user.read(before), scene.user.read(after), scene.recorded(after));
+    let (verdict, _) = scene.audit().await;
+    assert!(verdict.is_clean_but_for(&[Gap::LateStamp]) && verdict.checked.plaintexts > 0, "{verdict}");
+}
+
+/// Returns once every node has a certificate of the sum's block.
+async fn compute_and_certify(scene: &Scene) -> Sum {
+    let sum = scene.user.compute(100, 5).await;
+    scene.user.read(sum).await;
+    let certified = async |node: &NodePlan| {
+        let certificates = || fs::read(node.data_dir().join("certificates")).ok();
+        for _ in 0..2 {
+            let before = certificates();
+            eventually("a node has a newer certificate", async || certificates() != before).await;
+        }
+    };
+    join_all(scene.net().plan().nodes().filter(|node| node.id.role != Role::Ledger).map(certified)).await;
+    sum
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn running_nodes_halt_a_lone_ledger_that_is_given_an_old_disk() {
     let fault = (NodeId::LEDGER, Rewind);
     let scene = Scene::start(Options::small(), &[fault]).await;
     let net = scene.net();
     scene.bed.prepare().await.unwrap();
-    scene.user.read(scene.user.compute(100, 5).await).await;
-    let certificates = || fs::read(net.plan().node(NodeId::key(0)).data_dir().join("certificates")).ok();
-    for _ in 0..2 {
-        let before = certificates();
-        eventually("a node has a newer certificate", async || certificates() != before).await;
-    }
+    compute_and_certify(&scene).await;
     scene.inflict(&[fault]).await;
     scene.heal(&[fault]).await;
 

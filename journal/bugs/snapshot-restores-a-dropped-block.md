@@ -1,0 +1,14 @@
+# snapshot-restores-a-dropped-block: a restore of a node's folder called a block final that was not
+**State:** partly fixed
+
+**Found by.** An independent test of the operators' tools.
+
+**How it showed.** A folder was copied, `ledger_reorg` then dropped six blocks, and the copy was restored. The oldest of the six was final in it.
+
+**Cause.** A node calls a block final while the sixth after it is still being written. So the same bytes may belong to a ledger that has confirmed that block, or to one that went on to drop it.
+
+**Fix.** `restore` says that its last block may not have been final, and with `--json` as `was_surely_final`.
+
+**Still open:** it keeps that block, since losing a confirmed one is worse, and only the control port for fault tests can drop one. Waiting for the sync before each announcement would end the doubt, and add a sync to every payslip's wait.
+
+**Test.** Expected to fail, after it has checked what `restore` says: `a_restore_of_a_nodes_folder_keeps_only_what_was_final`.
