@@ -37,5 +37,4 @@ A client that cannot reach the ledger keeps its last view, since an old payslip 
 ## What is left
 
 - A newcomer among the operators starts copying only once it sits. It should follow from its approval on.
-- The checker holds checkpoints against those who sat, but counts a vote of anyone who ever did.
 - An independent review of the ceremony found [one fault](bugs/resized-before-the-key.md). The dealing's proofs have had no outside audit.

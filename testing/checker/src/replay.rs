@@ -13,6 +13,8 @@ use crate::reference::{self, Step};
 use crate::{FinalBlock, Setup, Verdict, Violation};
 
 const DENIED_AS_NOT_ALLOWED: u8 = 1;
+/// For so long after a change, a key node may still count on those who left.
+const HANDOVER_BLOCKS: u64 = 64;
 
 /// A request that the ledger took.
 pub struct Request {
@@ -63,7 +65,9 @@ pub struct Replay {
     pub roots: BTreeMap<u64, B256>,
     /// Each committee of operators that the ledger has seated, with its quorum.
     operators: Vec<(Vec<Address>, u8)>,
-    /// The same for key nodes.
+    /// For each of those, the block that seated it, and how many handles there were once all nodes had to know that.
+    operators_since: Vec<(u64, Option<u32>)>,
+    /// Each committee of key nodes, with its threshold.
     key_nodes: Vec<(Vec<Address>, u8)>,
     /// For each recorded batch, how many of those there were by then.
     recorded_under: BTreeMap<u64, usize>,
@@ -92,6 +96,11 @@ impl Replay {
             self.check_link(block);
         }
         self.hashes.insert(number, block.hash);
+        for (_, handles) in
+            self.operators_since.iter_mut().filter(|(seated, _)| seated + HANDOVER_BLOCKS < number)
+        {
+            handles.get_or_insert(self.handles.len() as u32);
+        }
 
         let (mut covered, mut best_effort) = (Vec::new(), Vec::new());
         for log in &block.logs {
@@ -134,6 +143,7 @@ impl Replay {
                 }
                 Event::Recorded { .. } => {}
                 Event::Seated { is_operators, threshold, members } => {
+                    self.operators_since.extend(is_operators.then_some((number, None)));
                     self.seat(is_operators, threshold, members)
                 }
             }
@@ -222,14 +232,21 @@ impl Replay {
         }
     }
 
-    /// The most of these operators that ever sat together. One who left and its successor do not add up.
-    pub fn operators_together(&self, numbers: impl Iterator<Item = u8>) -> usize {
-        most_together(&self.operators, &self.setup.operators, numbers)
+    /// The most of these operators that sat together since `handle` was emitted. One who left and its successor do not
+    /// add up, and one who had left long before counts for nothing.
+    pub fn operators_together(&self, handle: B256, numbers: impl Iterator<Item = u8>) -> usize {
+        let sat_before = |(_, handles): &&(u64, Option<u32>)| {
+            handles.is_some_and(|handles| {
+                self.positions.get(&handle).is_some_and(|&position| position >= handles)
+            })
+        };
+        let replaced = self.operators_since.iter().skip(1).filter(sat_before).count();
+        most_together(&self.operators, replaced, &self.setup.operators, numbers)
     }
 
     /// The same for key nodes.
     pub fn key_nodes_together(&self, numbers: impl Iterator<Item = u8>) -> usize {
-        most_together(&self.key_nodes, &self.setup.key_nodes, numbers)
+        most_together(&self.key_nodes, 0, &self.setup.key_nodes, numbers)
     }
 
     fn seat(&mut self, is_operators: bool, threshold: u8, members: Vec<Address>) {
@@ -255,6 +272,7 @@ impl Replay {
 /// A history begins at the deployment, so the first committee is among `committees`.
 fn most_together(
     committees: &[(Vec<Address>, u8)],
+    replaced: usize,
     known: &[Address],
     numbers: impl Iterator<Item = u8>,
 ) -> usize {
@@ -264,5 +282,5 @@ fn most_together(
     let nodes: Vec<_> = numbers.filter_map(|number| known.get(usize::from(number))).collect();
     let sitting =
         |(members, _): &(Vec<Address>, u8)| nodes.iter().filter(|node| members.contains(node)).count();
-    committees.iter().map(sitting).max().unwrap_or(0)
+    committees[replaced..].iter().map(sitting).max().unwrap_or(0)
 }

@@ -131,14 +131,22 @@ impl<'a> Accepted<'a> {
     /// The digest that a quorum voted for.
     fn voted(&self, handle: B256) -> Option<B256> {
         let ballot = self.history.votes.get(&handle)?;
-        ballot.0.iter().find(|(_, voters)| voters.nodes().len() >= self.quorum).map(|&(digest, _)| digest)
+        ballot
+            .0
+            .iter()
+            .find(|(_, voters)| self.are_a_quorum(handle, voters.nodes()))
+            .map(|&(digest, _)| digest)
+    }
+
+    fn are_a_quorum(&self, handle: B256, voters: impl Iterator<Item = u8>) -> bool {
+        self.history.ledger.operators_together(handle, voters) >= self.quorum
     }
 
     fn by_votes(&mut self, verdict: &mut Verdict) {
         for (&handle, ballot) in &self.history.votes {
             for (digest, voters) in &ballot.0 {
                 verdict.checked.votes += voters.nodes().len() as u64;
-                if voters.nodes().len() >= self.quorum {
+                if self.are_a_quorum(handle, voters.nodes()) {
                     self.accept(handle, *digest, "a quorum of votes", verdict);
                 }
             }
@@ -177,8 +185,9 @@ impl<'a> Accepted<'a> {
                         continue;
                     }
                     let by_ms = at_ms + coverage.slack_ms;
-                    let together =
-                        |ballot: &Ballot| history.ledger.operators_together(ballot.nodes_by(digest, by_ms));
+                    let together = |ballot: &Ballot| {
+                        history.ledger.operators_together(handle, ballot.nodes_by(digest, by_ms))
+                    };
                     let votes = history.votes.get(&handle).map_or(0, together);
                     let has_quorum = |seen: usize| seen + coverage.unwatched_operators >= self.quorum;
                     if has_quorum(votes) || self.endorsers(handle, by_ms).any(|(seen, _)| has_quorum(seen)) {
@@ -209,7 +218,10 @@ impl<'a> Accepted<'a> {
             let seen: Vec<u8> =
                 ballot.flat_map(|ballot| ballot.nodes_by(history.ledger.roots[batch], by_ms)).collect();
             let is_unseen = |&(operator, &head): &(&u8, &u64)| batch / 2 <= head && !seen.contains(operator);
-            (seen.len(), history.joined.iter().filter(is_unseen).count())
+            (
+                history.ledger.operators_together(handle, seen.iter().copied()),
+                history.joined.iter().filter(is_unseen).count(),
+            )
         })
     }
 

@@ -319,6 +319,31 @@ fn one_who_left_and_its_successor_make_no_quorum_together() {
     }
 }
 
+/// The vote is for a handle of block `emitted_in`, which nothing else accepts. Node 4 took node 0's seat in block 3.
+#[test]
+fn votes_accept_a_handle_only_if_their_operators_sat_together_in_its_time() {
+    let unresolved = &[("unresolved", 1)][..];
+    for (emitted_in, voters, violations) in [
+        (4, [0, 1, 2], &[][..]),
+        (4, [0, 1, 4], unresolved),
+        (99, [0, 1, 2], unresolved),
+        (99, [1, 2, 4], &[]),
+    ] {
+        let (mut story, mut logs) = (Story::honest(), Vec::new());
+        for (epoch, seats) in (0..).zip([[0, 1, 2, 3], [4, 1, 2, 3]]) {
+            let members = seats.map(|index| operator(index).address()).into();
+            story.logs(3).push(log(COMMITTEES, &Seated { role: 1, epoch, threshold: 3, members }));
+        }
+        let handle = compute(&mut logs, Operation::Constant(9)).0;
+        (4..emitted_in).for_each(|number| story.add(ENDED_MS, block(number, Vec::new())));
+        story.add(ENDED_MS, block(emitted_in, logs));
+        for operator in voters {
+            story.add(VOTED_MS, Record::Votes { operator, votes: vec![(handle, digest_of(handle))] });
+        }
+        assert_eq!(story.violations(), violations, "{emitted_in} {voters:?}");
+    }
+}
+
 #[test]
 fn a_checkpoint_needs_the_signatures_of_those_who_sat_when_it_was_recorded() {
     for (signers, violations) in [([0, 1, 9], &[][..]), ([0, 1, 2], &[("under_quorum", 1)])] {
