@@ -3,7 +3,7 @@
 import { readdirSync, readFileSync, writeFileSync } from 'node:fs'
 
 /** Those whose code clients compare with the ledger's. */
-const PLATFORM = ['Committees', 'Releases', 'Proxy', 'Checkpoints', 'Executor', 'Decryption', 'AppRegistry', 'Token']
+const PLATFORM = ['Committees', 'Releases', 'Proxy', 'Checkpoints', 'Executor', 'Decryption', 'AppRegistry', 'Registrar', 'Token']
 
 const [out, source, name, folder] = process.argv.slice(2)
 const read = (path) => JSON.parse(readFileSync(`${out}/${path}`))

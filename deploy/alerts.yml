@@ -83,7 +83,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has no second copy of a dealing key, or cannot make a fresh one. Its log says why."
+          summary: "{{ $labels.instance }} has no second copy of a dealing key, cannot make a fresh one, or cannot keep the proof of a ceremony. Its log says why."
       - alert: OperatorBehindLedger
         expr: scalar(max(veilpay_operator_finalized)) - veilpay_operator_finalized > 30
         for: 2m

@@ -1,5 +1,5 @@
 # registrar-cannot-be-replaced: a stolen or lost registrar key stays the registrar
-**State:** open
+**State:** fixed
 
 **Found by.** The threat model.
 
@@ -7,7 +7,11 @@
 
 **Cause.** The registrar is an immutable of the executor, which can never change, since every handle names it.
 
-**Fix.** None is possible on the ledger for a network that exists. Nodes could ignore the executor's quotas, but its events also say which checkpoint a result belongs to.
-A new network could name a proxy that the key nodes govern. Every client that grants or asks for a quota would then have to go through it. That was not built.
+**Fix.** `veilpay deploy` gives the executor a small contract as its registrar. That forwards the calls of one key, and a threshold of sitting key nodes can name another with `veilpay quota registrar`. The network file names the contract, so no client changed but those that grant.
+It is no proxy and no change of the committees: those wait two days, and would cancel a change that is under way.
 
-**Test.** Expected to fail: `test_expectedToFail_theKeyNodesCanTakeAStolenRegistrarsPowerAway`.
+**Limits.** No fix is possible on the ledger for a network that exists. Nodes could ignore the executor's quotas, but its events also say which checkpoint a result belongs to. `veilpay up` keeps a plain key, since it lies in one folder with all that could replace it.
+
+**Cost.** One more contract, and one more call in each grant. Only this release's program can act as such a registrar.
+
+**Test.** `Registrar.t.sol`, and `parties_that_share_only_public_halves_run_a_payday_over_tls`.

@@ -29,6 +29,10 @@ pub struct KeygenArgs {
     /// Print the address alone, as for a shell variable
     #[arg(long)]
     address: bool,
+    /// For a founding key node: the `backup` folder of its node.toml. Its first dealing key is then made apart from this
+    /// secret, and kept there and beside it
+    #[arg(long, value_name = "DIR", conflicts_with = "address")]
+    backup: Option<PathBuf>,
 }
 
 /// What a party hands to whoever writes the committee file.
@@ -50,10 +54,8 @@ pub fn keygen(args: KeygenArgs, output: Output) -> Result<()> {
     if args.address {
         return output.result(&identity.address());
     }
-    output.result(&PublicHalf {
-        address: identity.address(),
-        sealing_key: deployment::first_dealing_key(&identity),
-    })
+    let sealing_key = veilpay_keynode::founding_key(&identity, &args.key, args.backup.as_deref())?;
+    output.result(&PublicHalf { address: identity.address(), sealing_key })
 }
 
 #[derive(Args)]
@@ -79,6 +81,9 @@ pub struct DeployArgs {
 struct Deployed {
     network_file: PathBuf,
     contracts: Contracts,
+    /// As the network file names it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    registrar: Option<Address>,
 }
 
 impl fmt::Display for Deployed {
@@ -106,7 +111,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
         anyhow::ensure!(!args.out.exists(), "{} exists, and may describe a live network", args.out.display());
         Ok((committee, identity_file::read(&args.key)?))
     };
-    let (committee, deployer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
+    let (mut committee, deployer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
 
     if committee.registrar.is_none() {
         output.progress(
@@ -117,9 +122,12 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     veilpay_chain::check_fitness(deployer.rpc()).await.map_err(|error| Exit::BadInput.because(error))?;
     output.progress("Deploying, and waiting for finality");
     let advice = "No network file was written. Run the same command again; this try has cost only gas";
-    let deployment = send_within(args.timeout, advice, deployment::deploy(&deployer, &committee)).await?;
+    let deployment =
+        send_within(args.timeout, advice, deployment::deploy_among_parties(&deployer, &mut committee))
+            .await?;
+    let registrar = committee.registrar;
     network_file::create(&args.out, &committee.on(&args.ledger, deployment))?;
-    output.result(&Deployed { network_file: args.out, contracts: deployment.contracts })
+    output.result(&Deployed { network_file: args.out, contracts: deployment.contracts, registrar })
 }
 
 #[derive(Args)]
@@ -174,7 +182,9 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
         accounts.extend(network.operators.iter().map(|node| node.address));
         accounts.extend(network.key_nodes.iter().map(|node| node.address));
         accounts.extend(network.gateways.iter().map(|node| node.address));
-        accounts.extend(network.registrar);
+        let registrar =
+            veilpay_client::Quotas::new(funder.rpc().clone(), &network).as_registrar(Tag::Head).await;
+        accounts.extend(registrar.map_err(|error| Exit::Down.because(error))?.1);
     }
     let advice = "Run the same command again; nobody is funded twice";
     send_within(args.timeout, advice, deployment::top_up(&funder, &accounts, args.ether)).await?;

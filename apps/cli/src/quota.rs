@@ -5,15 +5,18 @@ use std::{fmt, path::PathBuf, time::Duration};
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use serde::Serialize;
-use veilpay_chain::{Rpc, Tx, verify_network};
+use veilpay_chain::{Rpc, Sender, Tag, Tx, verify_network};
 use veilpay_client::{Bucket, Prices, Quota, Quotas, RequestQuotaError};
 use veilpay_node::identity_file;
 use veilpay_payroll::Error;
+use veilpay_protocol::abi::Registrar::{nominateCall, replacementsCall};
 use veilpay_protocol::{Address, Network};
 
 use crate::{exit::Exit, network_arg::NetworkArg, output::Output, parties};
 
 const FINALITY_POLL: Duration = Duration::from_millis(250);
+/// Whoever happens to come last also pays for the replacement.
+const REPLACEMENT_GAS: u64 = 20_000;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -61,6 +64,32 @@ pub enum Command {
         #[command(flatten)]
         signer: Signer,
     },
+    /// As a key node: name the registrar's next key. It takes over once a threshold of key nodes have
+    Registrar {
+        /// The next key's address. Name the present one to take your word back
+        address: Address,
+        #[command(flatten)]
+        signer: Signer,
+    },
+}
+
+#[derive(Serialize)]
+struct Nomination {
+    registrar: Address,
+    nominee: Address,
+}
+
+impl fmt::Display for Nomination {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { registrar, nominee } = self;
+        match registrar == nominee {
+            true => write!(f, "The registrar is {registrar}."),
+            false => write!(
+                f,
+                "You have named {nominee}. The registrar is still {registrar}, until more key nodes have."
+            ),
+        }
+    }
 }
 
 #[derive(Args)]
@@ -142,7 +171,31 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             signer.transact(true, output, |quotas| quotas.set_prices(prices)).await?;
             output.result(&prices)
         }
+        Command::Registrar { address, signer } => output.result(&nominate(address, &signer, output).await?),
     }
+}
+
+async fn nominate(nominee: Address, signer: &Signer, output: Output) -> Result<Nomination> {
+    ensure!(!nominee.is_zero(), Exit::BadInput.because("the zero address cannot be the registrar"));
+    let (network, sender, quotas) = signer.connect().await?;
+    let key_at = async |tag| {
+        let (_, key) = quotas.clone().as_registrar(tag).await?;
+        Ok::<_, Error>(key.unwrap_or_default())
+    };
+    let (rpc, contract) = (sender.rpc(), network.registrar.unwrap_or_default());
+    ensure!(
+        key_at(Tag::Head).await? != contract,
+        Exit::Refused.because("this network was deployed with a registrar that cannot be replaced")
+    );
+    let (sitting, _) = rpc.sitting(&network, Tag::Head).await.map_err(Error::from)?;
+    ensure!(
+        sitting.key_node_index(sender.address()).is_some(),
+        Exit::Refused.because(format!("{} is not a key node", sender.address()))
+    );
+    let seen = rpc.call(contract, &replacementsCall {}, Tag::Head).await.map_err(Error::from)?;
+    let tx = Tx::call(contract, &nominateCall { key: nominee, seen }).spare_gas(REPLACEMENT_GAS);
+    signer.send(&sender, tx, output).await?;
+    Ok(Nomination { registrar: key_at(Tag::Finalized).await.map_err(Error::after_change)?, nominee })
 }
 
 async fn connect(network: &Network, timeout_s: u64) -> Result<Quotas> {
@@ -171,20 +224,32 @@ impl Signer {
         output: Output,
         tx: impl FnOnce(&Quotas) -> Tx,
     ) -> Result<Quotas> {
-        let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
-        let (network, account) = (self.network.read()?, identity.address());
-        match network.registrar {
-            None => return Err(Exit::Refused.because("this network has no registrar, and so no quotas")),
-            Some(registrar) if as_registrar && registrar != account => {
-                return Err(Exit::Refused.because(format!("the registrar is {registrar}, not {account}")));
-            }
-            Some(_) => {}
+        let (_, sender, mut quotas) = self.connect().await?;
+        if as_registrar {
+            let key;
+            (quotas, key) = quotas.as_registrar(Tag::Head).await.map_err(Error::from)?;
+            let (key, account) = (key.unwrap_or_default(), sender.address());
+            ensure!(key == account, Exit::Refused.because(format!("the registrar is {key}, not {account}")));
         }
+        self.send(&sender, tx(&quotas), output).await.map(|()| quotas)
+    }
+
+    async fn connect(&self) -> Result<(Network, Sender, Quotas)> {
+        let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
+        let network = self.network.read()?;
+        ensure!(
+            network.registrar.is_some(),
+            Exit::Refused.because("this network has no registrar, and so no quotas")
+        );
         let quotas = connect(&network, self.timeout).await?;
         let sender = parties::connect(&network.ledger, identity).await?;
-        let pending = sender.send(tx(&quotas)).await.map_err(Error::from)?;
+        Ok((network, sender, quotas))
+    }
+
+    async fn send(&self, sender: &Sender, tx: Tx, output: Output) -> Result<()> {
+        let pending = sender.send(tx).await.map_err(Error::from)?;
         wait_for(pending.finalized(), self.timeout, output).await?.map_err(Error::from)?;
-        Ok(quotas)
+        Ok(())
     }
 }
 

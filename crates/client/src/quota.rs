@@ -9,9 +9,13 @@ use std::{
     time::Duration,
 };
 
+use alloy_primitives::Bytes;
+use alloy_sol_types::SolCall;
 use serde::Serialize;
+use serde_json::json;
 use tokio::sync::Semaphore;
 use veilpay_chain::{Rpc, RpcError, Tag, Tx};
+use veilpay_protocol::abi::Registrar;
 use veilpay_protocol::{Address, Network, abi::Executor};
 
 /// The dearest of the calls here fills a storage slot and emits an event.
@@ -82,6 +86,8 @@ pub struct Quotas {
     rpc: Rpc,
     executor: Address,
     registrar: Option<Address>,
+    /// The contract that forwards the registrar's calls, once it is known to be one.
+    replaceable: Option<Address>,
     registrar_url: Option<String>,
     http: Arc<OnceLock<reqwest::Client>>,
     open_requests: Arc<Semaphore>,
@@ -105,6 +111,7 @@ impl Quotas {
             rpc,
             executor: network.contracts.executor,
             registrar: network.registrar,
+            replaceable: None,
             registrar_url: network.registrar_url.clone(),
             http: Arc::default(),
             open_requests: Arc::new(Semaphore::new(MAX_OPEN_REQUESTS)),
@@ -115,6 +122,21 @@ impl Quotas {
     /// For somebody who waits no longer than `timeout` for the registrar.
     pub fn within(self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(self.timeout), ..self }
+    }
+
+    /// For the registrar, whose transactions depend on how the network was deployed. Also gives its key at `tag`.
+    pub async fn as_registrar(self, tag: Tag) -> Result<(Self, Option<Address>), RpcError> {
+        let Some(named) = self.registrar else { return Ok((self, None)) };
+        let call = json!({ "to": named, "data": Bytes::from(Registrar::registrarKeyCall {}.abi_encode()) });
+        // A plain key answers with no bytes, and another contract reverts.
+        let answer: Bytes = match self.rpc.read_state("eth_call", call, tag).await {
+            Err(RpcError::Reverted(_)) => Bytes::new(),
+            answer => answer?,
+        };
+        Ok(match Registrar::registrarKeyCall::abi_decode_returns(&answer) {
+            Ok(key) => (Self { replaceable: Some(named), ..self }, Some(key)),
+            Err(_) => (self, Some(named)),
+        })
     }
 
     /// The quota that pays for `account`: its sponsor's if it is a contract that has one, and else its own.
@@ -176,21 +198,28 @@ impl Quotas {
         let Bucket { capacity_ms, refill_ms_per_s } = bucket;
         let call =
             Executor::offerQuotaCall { sponsor, capacityMs: capacity_ms, refillMsPerSecond: refill_ms_per_s };
-        Tx::call(self.executor, &call).gas(CALL_GAS)
+        self.by_the_registrar(&call)
     }
 
-    /// For the registrar to send. The bucket starts full.
+    /// For [the registrar](Self::as_registrar) to send. The bucket starts full.
     pub fn set_quota(&self, sponsor: Address, bucket: Bucket) -> Tx {
         let Bucket { capacity_ms, refill_ms_per_s } = bucket;
         let call =
             Executor::setQuotaCall { sponsor, capacityMs: capacity_ms, refillMsPerSecond: refill_ms_per_s };
-        Tx::call(self.executor, &call).gas(CALL_GAS)
+        self.by_the_registrar(&call)
     }
 
     /// For the registrar to send.
     pub fn set_prices(&self, prices: Prices) -> Tx {
         let next = Executor::Prices { addMs: prices.add_ms, mulMs: prices.mul_ms, inputMs: prices.input_ms };
-        Tx::call(self.executor, &Executor::setPricesCall { next }).gas(CALL_GAS)
+        self.by_the_registrar(&Executor::setPricesCall { next })
+    }
+
+    fn by_the_registrar(&self, call: &impl SolCall) -> Tx {
+        let forward = Registrar::forwardCall { executor: self.executor, data: call.abi_encode().into() };
+        self.replaceable
+            .map_or(Tx::call(self.executor, call), |contract| Tx::call(contract, &forward))
+            .gas(CALL_GAS)
     }
 }
 

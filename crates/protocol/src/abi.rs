@@ -60,6 +60,13 @@ sol! {
         function prices() external view returns (Prices);
     }
 
+    interface Registrar {
+        function registrarKey() external view returns (address);
+        function replacements() external view returns (uint32);
+        function forward(address executor, bytes data) external;
+        function nominate(address key, uint32 seen) external;
+    }
+
     interface Create2Factory {
         function create(bytes initCode) external returns (address created);
     }

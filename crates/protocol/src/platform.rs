@@ -194,6 +194,14 @@ impl Platform {
         Self { contracts, creations }
     }
 
+    /// The contract through which `key` acts as a network's registrar, until the key nodes name another.
+    pub fn replaceable_registrar(contracts: &Contracts, key: Address) -> Creation {
+        let (committees, mut creations) = (contracts.committees, Vec::new());
+        let by = Factory { address: contracts.factory, creations: &mut creations };
+        create!(by, "registrar" = "artifacts/Registrar"(committees, key), committees: committees);
+        creations.remove(0)
+    }
+
     /// The contracts that `network` names, if each is where the genuine one must be. It takes no ledger.
     pub fn check(network: &Network) -> Result<Self, NetworkError> {
         let begun_with = |code| Self::begun_with(code, network, network.contracts.factory);

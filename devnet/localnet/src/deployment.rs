@@ -52,6 +52,13 @@ pub fn first_dealing_key(identity: &Identity) -> B256 {
 }
 
 impl CommitteeFile {
+    fn undeployed(&self) -> Result<Network> {
+        let mut blank = self.clone().on("", Deployment::default());
+        blank.contracts.change_delay_s = self.change_delay_s;
+        blank.validate()?;
+        Ok(blank)
+    }
+
     /// The network of these members and `deployment`'s contracts.
     pub fn on(self, ledger: &str, deployment: Deployment) -> Network {
         let Self {
@@ -103,10 +110,25 @@ const GAS_PER_ARGUMENT_BYTE: usize = 2_000;
 
 /// Deploys the contracts, and returns once they are final. Anyone can verify that the deployer kept no power.
 pub async fn deploy(deployer: &Sender, committee: &CommitteeFile) -> Result<Deployment> {
-    let mut blank = committee.clone().on("", Deployment::default());
-    blank.contracts.change_delay_s = committee.change_delay_s;
-    blank.validate()?;
-    create_contracts(deployer, &blank).await
+    create_contracts(deployer, &committee.undeployed()?).await
+}
+
+/// The same for parties that hold their own keys. The `committee`'s registrar becomes a contract, so that the key
+/// nodes can replace its key.
+pub async fn deploy_among_parties(deployer: &Sender, committee: &mut CommitteeFile) -> Result<Deployment> {
+    let Some(key) = committee.registrar else { return deploy(deployer, committee).await };
+    let (mut network, mut contracts) = (committee.undeployed()?, Contracts::default());
+    let creations = |factory| {
+        let registrar = Platform::replaceable_registrar(&Platform::derive(&network, factory).contracts, key);
+        network.registrar = Some(registrar.address);
+        let mut platform = Platform::derive(&network, factory);
+        contracts = platform.contracts;
+        platform.creations.push(registrar);
+        platform.creations
+    };
+    let (_, deployed_at) = create_from_new_factory(deployer, creations).await?;
+    committee.registrar = network.registrar;
+    Ok(Deployment { chain_id: deployer.rpc().chain_id().await?, deployed_at, contracts })
 }
 
 /// Creates all but the founding contracts of `network`, from a new factory.

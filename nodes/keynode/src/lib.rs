@@ -12,6 +12,7 @@ mod machine;
 mod sealer;
 mod shell;
 
+pub use ceremony::founding_key;
 pub use machine::{
     AccessCheck, Action, Bounds, Caller, CheckedVotes, CheckedWant, CiphertextFetcher, Evidence, Fetched,
     Job, KeyNode, Load, NoCredit, Orders, Requests, RootQuery, Stats, SubscriberId, Ticket, Useful,

@@ -7,7 +7,7 @@ mod budget;
 mod relayer;
 mod turns;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow};
 use axum::{
@@ -19,12 +19,14 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tower_http::cors::{Any, CorsLayer};
-use veilpay_chain::{Rpc, Sender, Watcher, wait_until_verified};
+use veilpay_chain::{Rpc, Sender, Tag, Watcher, wait_until_verified};
 use veilpay_client::{Bucket, QUOTAS_PATH, Quotas};
-use veilpay_node::{BadConfig, Context};
-use veilpay_protocol::{Address, B256};
+use veilpay_node::{BadConfig, Context, whole_file};
+use veilpay_protocol::{Address, B256, Platform};
 
 use crate::relayer::{Call, Refusal, Relayer};
+
+const LEDGER_RETRY: Duration = Duration::from_secs(1);
 
 /// The `[registrar]` table: the bucket that each sponsor gets, in core-milliseconds.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -45,10 +47,10 @@ impl Default for Settings {
 }
 
 struct Registrar {
-    quotas: Quotas,
     bucket: Bucket,
     relayer: Option<Relayer>,
-    /// Set once the ledger is known to hold the network's contracts.
+    /// These two are set once the ledger is known to hold the network's contracts.
+    quotas: OnceCell<Quotas>,
     sender: OnceCell<Sender>,
 }
 
@@ -56,12 +58,13 @@ struct Registrar {
 pub async fn run(ctx: Context) -> Result<()> {
     let Settings { capacity_ms, refill_ms_per_s, relayed_calls_per_day } = ctx.settings()?;
     let account = ctx.identity.address();
-    if capacity_ms > 0 && ctx.network.registrar != Some(account) {
-        return Err(anyhow!("{account} is not this network's registrar").context(BadConfig));
-    }
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
+    let not_the_registrar = || anyhow!("{account} is not this network's registrar").context(BadConfig);
+    if capacity_ms > 0 && !may_be_the_registrar(&ctx, &rpc).await {
+        return Err(not_the_registrar().context("the ledger does not say that the key nodes have named it"));
+    }
     let registrar = Arc::new(Registrar {
-        quotas: Quotas::new(rpc.clone(), &ctx.network),
+        quotas: OnceCell::new(),
         bucket: Bucket { capacity_ms, refill_ms_per_s },
         relayer: (relayed_calls_per_day > 0)
             .then(|| Relayer::new(ctx.network.clone(), ctx.identity.clone(), relayed_calls_per_day)),
@@ -69,7 +72,18 @@ pub async fn run(ctx: Context) -> Result<()> {
     });
     let connect = async {
         wait_until_verified(&rpc, &ctx.network).await?;
-        let watcher = Watcher::start(rpc.clone()).await?;
+        let (watcher, (quotas, key)) = loop {
+            let quotas = Quotas::new(rpc.clone(), &ctx.network).as_registrar(Tag::Head);
+            match tokio::try_join!(Watcher::start(rpc.clone()), quotas) {
+                Ok(connected) => break connected,
+                Err(error) => tracing::warn!(%error, "waiting for the ledger"),
+            }
+            tokio::time::sleep(LEDGER_RETRY).await;
+        };
+        if capacity_ms > 0 && key != Some(account) {
+            return Err(not_the_registrar());
+        }
+        registrar.quotas.get_or_init(async || quotas).await;
         let sender = Sender::new(&watcher, ctx.identity.clone());
         registrar.sender.get_or_init(async || sender).await;
         ctx.set_serving(true);
@@ -84,6 +98,22 @@ pub async fn run(ctx: Context) -> Result<()> {
         served = ctx.serve(router) => served,
         failed = connect => failed,
     }
+}
+
+/// Only a successor's first start needs the ledger, behind whose silence a wrong key must not hide.
+async fn may_be_the_registrar(ctx: &Context, rpc: &Rpc) -> bool {
+    let (network, account) = (&ctx.network, ctx.identity.address());
+    let of_the_first = Platform::replaceable_registrar(&network.contracts, account);
+    let was_named = ctx.data_dir.join(format!("named-{account}"));
+    if [Some(account), Some(of_the_first.address)].contains(&network.registrar) || was_named.exists() {
+        return true;
+    }
+    let found = Quotas::new(rpc.clone(), network).as_registrar(Tag::Head).await;
+    let is_named = found.is_ok_and(|(_, key)| key == Some(account));
+    if is_named {
+        _ = whole_file::create(&was_named, whole_file::PUBLIC, &[]);
+    }
+    is_named
 }
 
 async fn answer(State(registrar): State<Arc<Registrar>>, Path(sponsor): Path<Address>) -> StatusCode {
@@ -123,9 +153,11 @@ impl Registrar {
     /// Returns once a block shows that `sponsor` has a quota. One that it has already is left as it is, since a
     /// new bucket starts full.
     async fn grant(&self, sponsor: Address) -> Result<()> {
-        let Some(sender) = self.sender.get() else { anyhow::bail!("the ledger is not verified yet") };
-        if self.quotas.of(sponsor).await?.bucket.capacity_ms == 0 {
-            sender.send(self.quotas.offer_quota(sponsor, self.bucket)).await?.included().await?;
+        let Some((sender, quotas)) = self.sender.get().zip(self.quotas.get()) else {
+            anyhow::bail!("the ledger is not verified yet")
+        };
+        if quotas.of(sponsor).await?.bucket.capacity_ms == 0 {
+            sender.send(quotas.offer_quota(sponsor, self.bucket)).await?.included().await?;
             tracing::info!(%sponsor, "gave a quota");
         }
         Ok(())

@@ -37,6 +37,7 @@ export const networkAbi = parseAbi([
 
 export const quotasAbi = parseAbi([
   'function setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond)',
+  'function forward(address executor, bytes data)',
 ])
 
 export const probeAbi = parseAbi([

@@ -8,7 +8,7 @@ import type { Hex } from 'viem'
 import { ACTS } from './acts.ts'
 import { BROKEN_STREAMS } from './broken-streams.ts'
 import { Intruder } from './clients/intruder.ts'
-import { learnEpochs, rpc, Sender, watchFinality } from './clients/ledger.ts'
+import { rpc, Sender, watchFinality } from './clients/ledger.ts'
 import { Load } from './clients/load.ts'
 import { Readers } from './clients/readers.ts'
 import { copyLedger, inspectOperators, searchForPlaintext } from './closing.ts'
@@ -19,7 +19,7 @@ import { CHECKOUT, deploy } from './rig/deploy.ts'
 import { accountOf } from './rig/identity.ts'
 import { STORES } from './stores.ts'
 import { CLASSES, subscribe } from './stream.ts'
-import { SUCCESSION } from './succession.ts'
+import { disturbTheFirstCeremony, SUCCESSION } from './succession.ts'
 import { Dice, hex, must, range, sha256, sleep, unhex, until } from './util.ts'
 import { report } from './verdict/report.ts'
 import { ask, calls, streams } from './wire.ts'
@@ -118,9 +118,10 @@ async function play(record: RunRecord, root: string) {
     readers,
     intruder,
   )
-  await load.deploy(registrar)
+  const stage = { record, cluster, load, readers }
+  await disturbTheFirstCeremony(stage, dice.fork('first ceremony'))
+  await load.deploy(registrar, must(network.registrar))
   await cluster.ready()
-  await until('the key', () => learnEpochs(record, ledger.url))
   await load.start()
   sampleVotes(record, cluster.all('operator'), load, dice.fork('votes'))
   await sleep(5000)
@@ -135,7 +136,7 @@ async function play(record: RunRecord, root: string) {
     )) {
     say(name)
     cluster.note(name)
-    await watchingOwnThread(attempt(name, act({ record, cluster, load, readers }, dice.fork(name))))
+    await watchingOwnThread(attempt(name, act(stage, dice.fork(name))))
     cluster.restore()
   }
 

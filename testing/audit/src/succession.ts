@@ -20,6 +20,22 @@ async function succeed({ dir, url }: Member) {
   return `${old}=${accountOf(dir).address}`
 }
 
+async function disturb(stage: Stage, dice: Dice) {
+  const victim = dice.pick(stage.cluster.all('keynode'))
+  await Promise.all([stage.cluster.kill([victim]), reorg(stage, dice, 1 + dice.below(3))])
+  stage.cluster.restore([victim])
+}
+
+/** Returns once the network has its key. */
+export async function disturbTheFirstCeremony(stage: Stage, dice: Dice) {
+  const { url } = must(stage.cluster.all('ledger')[0])
+  const hasKey = async () => {
+    await disturb(stage, dice)
+    return learnEpochs(stage.record, url)
+  }
+  await until('the key', hasKey, 180_000, 3000)
+}
+
 /** Returns once the newcomers' epoch is final. Until then, blocks are abandoned and key nodes are killed. */
 async function replace(stage: Stage, dice: Dice, seats: Member[]) {
   const { cluster, record } = stage
@@ -40,9 +56,7 @@ async function replace(stage: Stage, dice: Dice, seats: Member[]) {
   ])
   const isSeated = async () => {
     if (`${await learnEpochs(record, ledger)}` !== `${before}`) return true
-    const victim = dice.pick(cluster.all('keynode'))
-    await Promise.all([cluster.kill([victim]), reorg(stage, dice, 1 + dice.below(3))])
-    cluster.restore([victim])
+    await disturb(stage, dice)
     return false
   }
   await until('the next epoch', isSeated, 180_000, 3000)

@@ -166,6 +166,7 @@ impl Lead<'_> {
         say(&format!("setting up {} firms with {} workers", scenario.firms.count, scenario.firms.workers));
         let set_up = async {
             let registrar = target.registrar.as_ref().map(|identity| Registrar::new(ctx, identity));
+            let registrar = futures::future::OptionFuture::from(registrar).await.transpose()?;
             let opening = setup::open(ctx, &ctx.sender(&target.funder), registrar.as_ref()).await?;
             target.note(Milestone::Opened, &opening)?;
             say("deploying the firms' contracts, and hiring");

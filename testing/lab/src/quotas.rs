@@ -58,13 +58,18 @@ pub struct Registrar {
 }
 
 impl Registrar {
-    pub fn new(ctx: &LoadContext, identity: &Arc<Identity>) -> Self {
-        Self {
+    pub async fn new(ctx: &LoadContext, identity: &Arc<Identity>) -> Result<Self> {
+        let (quotas, key) = ctx.client.quotas().as_registrar(veilpay_chain::Tag::Head).await?;
+        anyhow::ensure!(
+            key == Some(identity.address()),
+            "--registrar must be the key of the network's registrar"
+        );
+        Ok(Self {
             sender: ctx.sender(identity),
-            quotas: ctx.client.quotas(),
+            quotas,
             population: ctx.population.clone(),
             token: token::backing(ctx).map(|it| it.token),
-        }
+        })
     }
 
     pub fn address(&self) -> Address {

@@ -123,7 +123,7 @@ impl Target {
         recorder: Recorder,
     ) -> Result<Self> {
         ensure!(
-            network.registrar == registrar.as_ref().map(Identity::address),
+            network.registrar.is_some() == registrar.is_some(),
             "--registrar must be the key of the network's registrar, and given only if it has one"
         );
         let network = Arc::new(network);

@@ -43,6 +43,10 @@ struct Party {
 }
 
 impl Party {
+    fn has_backup(&self) -> bool {
+        ["keynode-0", "keynode-1"].iter().any(|name| self.dir.ends_with(name))
+    }
+
     /// Makes a key and a certificate, and returns the party's lines of the committee file.
     async fn prepare(&self, authority: &CertifiedIssuer<'_, KeyPair>) -> String {
         fs::create_dir(&self.dir).unwrap();
@@ -52,7 +56,12 @@ impl Party {
         fs::write(self.dir.join("tls.pem"), certificate.unwrap().pem()).unwrap();
         fs::write(self.dir.join("ca.pem"), authority.pem()).unwrap();
 
-        let public = veilpay(&self.dir, "keygen identity.key --json").await.json();
+        let mut public = veilpay(&self.dir, "keygen identity.key --json").await.json();
+        if self.has_backup() {
+            fs::create_dir(self.dir.join("backup")).unwrap();
+            let apart = veilpay(&self.dir, "keygen identity.key --backup backup --json").await.json();
+            assert_ne!(std::mem::replace(&mut public, apart)["sealing_key"], public["sealing_key"]);
+        }
         let mut entry = format!("url = \"https://{}\"\naddress = {}\n", self.listen, public["address"]);
         if self.role == "keynode" {
             writeln!(entry, "sealing_key = {}", public["sealing_key"]).unwrap();
@@ -76,6 +85,7 @@ impl Party {
             self.listen,
             ledger.port(),
         );
+        let config = config + if self.has_backup() { "backup = 'backup'" } else { "" };
         fs::write(self.dir.join("node.toml"), config).unwrap();
         let mut node = command(&self.dir, self.role);
         // A shell may name an authority for its other commands, which must not displace the node's own.
@@ -164,7 +174,16 @@ async fn pay_one_worker(root: &Path) {
     veilpay(root, &format!("quota request {payroll} --network network.toml"))
         .await
         .failed(4, "not grant on request");
-    run(&format!("quota set {employer} --capacity 1 --refill 0 --key registrar.key")).await;
+    let set_quota = format!("quota set {employer} --capacity 1 --refill 0");
+    let nominate =
+        async |node| run(&format!("quota registrar {employer} --key keynode-{node}/identity.key")).await;
+    let by_the_first = format!("quota set {employer} --capacity 9 --refill 0 --key registrar.key");
+    let (_, too_few, _) = tokio::join!(run(&by_the_first), nominate(0), nominate(1));
+    assert_ne!(too_few["registrar"], employer);
+    let (third, fourth) = tokio::join!(nominate(2), nominate(3));
+    assert_eq!([&third["registrar"], &fourth["registrar"]], [employer; 2]);
+    veilpay(root, &format!("{by_the_first} --network network.toml")).await.failed(4, "the registrar is");
+    run(&format!("{set_quota} --key deployer.key")).await;
     let at_firm = format!("--payroll {payroll}");
     run(&format!("payroll hire staff.csv --yes {at_firm} --key deployer.key")).await;
     run(&format!("payroll pay staff.csv --run 1 --period 2030-01 --yes {at_firm} --key deployer.key")).await;

@@ -18,7 +18,7 @@ use veilpay_protocol::{B256, reseatWithLostCodeCall};
 use super::contract::Contract;
 use super::dealings::Dealings;
 use super::proofs::Proofs;
-use super::vouchers;
+use super::{KeyTrouble, vouchers};
 
 /// Those who have left sign no more, so some proofs are never finished.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
@@ -37,8 +37,8 @@ pub struct Handovers<'a> {
 }
 
 impl<'a> Handovers<'a> {
-    pub fn new(contract: &'a Contract<'a>) -> Self {
-        let (proofs, now) = (Proofs::of(contract.ctx), Instant::now());
+    pub fn new(contract: &'a Contract<'a>, trouble: KeyTrouble) -> Self {
+        let (proofs, now) = (Proofs::of(contract.ctx, trouble), Instant::now());
         Self { contract, proofs, kept: None, open: BTreeMap::new(), started_at: now, next_look: now }
     }
 

@@ -1,7 +1,8 @@
 //! A key node's dealing keys.
 //!
-//! The first follows from its identity. If the node has a backup folder, it makes a fresh one for each epoch and
-//! erases the old ones, so that whoever steals its disk gets no share of a past epoch.
+//! One follows from its identity. If the node has a backup folder, it makes a fresh one for each epoch instead and
+//! erases the old ones, so that whoever steals its disk gets no share of a past epoch. A founder's first is made before
+//! its network is, and waits in folders of its own until the node takes it over.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,25 +16,45 @@ use veilpay_protocol::{B256, Identity};
 
 /// A ledger that is restored to before a ceremony holds only dealings to the keys before it.
 const KEPT_UNUSED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+const FOUNDING: &str = "founding";
 
 pub struct Keyring {
     first: DealingKey,
     own: PathBuf,
     backup: Option<PathBuf>,
+    /// Where [`founding_key`] has put one.
+    founding: Vec<PathBuf>,
     /// The same for every try, so that a disk which refuses it fills no other with keys.
     fresh: Mutex<Option<Identity>>,
 }
 
+/// The dealing key that a founder gives for the committee file, which is the same each time. With a `backup` it does not
+/// follow from the identity that is in `file`.
+pub fn founding_key(identity: &Identity, file: &Path, backup: Option<&Path>) -> Result<B256> {
+    let keyring = Keyring::at(identity, file, backup, FOUNDING);
+    let files = keyring.folders().flat_map(fs::read_dir).flatten().flatten();
+    let made = files.filter_map(|file| keyring.secret_of(public_in(&file.path())?)).next();
+    match made.or_else(|| backup.map(|_| Identity::generate(&mut rand::rngs::OsRng))) {
+        Some(secret) => keyring.write_to_both(&secret),
+        None => Ok(keyring.first.public().into()),
+    }
+}
+
 impl Keyring {
     pub fn new(ctx: &Context) -> Self {
+        let (config, network) = (ctx.config(), ctx.network.contracts.committees.to_string());
+        Self::at(&ctx.identity, &config.identity, config.backup.as_deref(), &network)
+    }
+
+    fn at(identity: &Identity, file: &Path, backup: Option<&Path>, network: &str) -> Self {
         // Nodes and networks may share a folder, and none may erase another's keys.
-        let name = format!("dealing-keys-{}-{}", ctx.identity.address(), ctx.network.contracts.committees);
-        Self {
-            first: DealingKey::from_seed(&ctx.identity.dealing_seed()),
-            own: ctx.config().identity.with_file_name(&name),
-            backup: ctx.config().backup.as_ref().map(|folder| folder.join(&name)),
-            fresh: Mutex::default(),
-        }
+        let folders = |network| {
+            let name = format!("dealing-keys-{}-{network}", identity.address());
+            (file.with_file_name(&name), backup.map(|folder| folder.join(&name)))
+        };
+        let ((own, backup), (founding, its_backup)) = (folders(network), folders(FOUNDING));
+        let founding = [founding].into_iter().chain(its_backup).collect();
+        Self { first: key_of(identity), own, backup, founding, fresh: Mutex::default() }
     }
 
     /// It looks at the backup only if it has to.
@@ -41,7 +62,7 @@ impl Keyring {
         if self.first.public() == public {
             return Some(self.first.clone());
         }
-        self.folders().find_map(|folder| read(folder, public)).map(|secret| key_of(&secret))
+        self.secret_of(public).map(|secret| key_of(&secret))
     }
 
     /// Why [`Self::find`] fails.
@@ -76,8 +97,7 @@ impl Keyring {
 
     /// Puts each key back where one of its two copies is lost or damaged. Says whether all outlast the node's own disk.
     pub fn refill(&self, in_use: &[B256]) -> Result<bool> {
-        let stored =
-            in_use.iter().filter_map(|&public| self.folders().find_map(|folder| read(folder, public)));
+        let stored = in_use.iter().filter_map(|&public| self.secret_of(public));
         let written = stored.map(|secret| self.write_to_both(&secret)).collect::<Result<Vec<_>>>()?;
         Ok(self.backup.is_some() || written.is_empty())
     }
@@ -100,19 +120,25 @@ impl Keyring {
     pub fn erase_unused(&self, in_use: &[B256], now: SystemTime) -> Result<()> {
         for file in self.folders().flat_map(fs::read_dir).flatten() {
             let key = file?.path();
-            let public = key.file_name().and_then(|name| name.to_str()?.strip_suffix(".key")?.parse().ok());
-            let (Some(public), note) = (public, key.with_extension("unused")) else { continue };
+            let (Some(public), note) = (public_in(&key), key.with_extension("unused")) else { continue };
             match (in_use.contains(&public), fs::metadata(&note).and_then(|note| note.modified())) {
                 (true, Ok(_)) => fs::remove_file(note)?,
                 (false, Err(_)) => fs::File::create(note)?.set_modified(now)?,
                 (false, Ok(since)) if now >= since + KEPT_UNUSED_FOR => {
                     tracing::info!(%public, "erasing a dealing key");
+                    let founding = self.founding.iter().map(|folder| path_of(folder, public));
+                    founding.filter(|path| path.exists()).try_for_each(fs::remove_file)?;
                     [key, note].iter().try_for_each(fs::remove_file)?;
                 }
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    fn secret_of(&self, public: B256) -> Option<Identity> {
+        let beside = [&self.own].into_iter().chain(self.founding.first());
+        beside.chain(&self.backup).chain(self.founding.get(1)).find_map(|folder| read(folder, public))
     }
 
     fn folders(&self) -> impl DoubleEndedIterator<Item = &PathBuf> {
@@ -126,6 +152,10 @@ fn key_of(secret: &Identity) -> DealingKey {
 
 fn path_of(folder: &Path, public: B256) -> PathBuf {
     folder.join(format!("{public}.key"))
+}
+
+fn public_in(path: &Path) -> Option<B256> {
+    path.file_name()?.to_str()?.strip_suffix(".key")?.parse().ok()
 }
 
 fn read(folder: &Path, public: B256) -> Option<Identity> {
@@ -146,6 +176,7 @@ mod tests {
             first: DealingKey::from_seed(&[1; 32]),
             own: dir.join("own"),
             backup: backup.map(|it| dir.join(it)),
+            founding: Vec::new(),
             fresh: Mutex::default(),
         }
     }
@@ -173,6 +204,26 @@ mod tests {
         let [home, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let past = keyring(home.path(), None).next(B256::ZERO, None).unwrap();
         assert!(keyring(elsewhere.path(), None).find(past).is_none(), "the identity alone opens it");
+    }
+
+    #[test]
+    fn a_founders_first_key_outlasts_its_disk_and_is_in_no_file_once_it_is_erased() {
+        let ([home, backup, thief], start) =
+            ([(); 3].map(|()| tempfile::tempdir().unwrap()), SystemTime::now());
+        let (identity, file) = (Identity::from_secret(&[1; 32]).unwrap(), home.path().join("identity.key"));
+        let first = founding_key(&identity, &file, Some(backup.path())).unwrap();
+        let elsewhere = thief.path().join("identity.key");
+        assert!(Keyring::at(&identity, &elsewhere, None, "network").find(first).is_none());
+        assert_eq!(founding_key(&identity, &file, None).unwrap(), first);
+        assert_eq!(founding_key(&identity, &elsewhere, Some(backup.path())).unwrap(), first);
+
+        fs::remove_dir_all(&home).and_then(|()| fs::create_dir(&home)).unwrap();
+        let keyring = Keyring::at(&identity, &file, Some(backup.path()), "network");
+        assert_eq!(keyring.next(first, None).unwrap(), first);
+        assert!(keyring.refill(&[first]).unwrap());
+        let next = keyring.next(first, Some(first)).unwrap();
+        [start, start + KEPT_UNUSED_FOR].iter().for_each(|&now| keyring.erase_unused(&[next], now).unwrap());
+        assert!(keyring.find(first).is_none() && keyring.find(next).is_some());
     }
 
     #[test]

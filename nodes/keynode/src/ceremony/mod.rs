@@ -32,6 +32,7 @@ use contract::Contract;
 use dealings::Dealings;
 use handovers::Handovers;
 use keyring::Keyring;
+pub use keyring::founding_key;
 pub use registration::KeyTrouble;
 use registration::Registration;
 
@@ -46,8 +47,8 @@ pub type Key = (PublicKeys, Arc<KeyShare>);
 /// Runs until the node has to halt. It sends this node's share of its view's epoch, once that is final.
 pub async fn attend(ctx: &Context, rpc: &Rpc, on_key: oneshot::Sender<Key>, trouble: KeyTrouble) -> Error {
     let (contract, keyring) = (&Contract::new(ctx, rpc), Arc::new(Keyring::new(ctx)));
-    let mut registration = Registration::new(contract, keyring.clone(), trouble);
-    let mut handovers = Handovers::new(contract);
+    let mut registration = Registration::new(contract, keyring.clone(), trouble.clone());
+    let mut handovers = Handovers::new(contract, trouble);
     let seat = ctx.network.key_node_index(ctx.identity.address()).map(|seat| seat as u8);
     let mut member =
         Member { ctx, rpc, contract, seat, keyring, on_key: Some(on_key), share: None, round: None };

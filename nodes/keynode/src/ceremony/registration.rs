@@ -24,19 +24,28 @@ const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// No point of the curve, so a ceremony deals nothing to it. Zero would mean that the node has never registered.
 const NO_KEY: B256 = B256::repeat_byte(0xff);
 
-/// What is wrong with the node's dealing keys, for `/v1/status` and the metrics.
+/// What is wrong with the node's dealing keys, and with its proofs, for `/v1/status` and the metrics.
 #[derive(Clone, Default)]
-pub struct KeyTrouble(Arc<Mutex<Option<String>>>);
+pub struct KeyTrouble(Arc<Mutex<[Option<&'static str>; 2]>>);
 
 impl KeyTrouble {
     pub fn get(&self) -> Option<String> {
-        self.0.lock().clone()
+        let [of_keys, of_proofs] = *self.0.lock();
+        of_keys.or(of_proofs).map(Into::into)
     }
 
-    fn set(&self, trouble: Option<&str>) {
-        metrics::gauge!("veilpay_keynode_keys_at_risk").set(u8::from(trouble.is_some()));
-        let before = std::mem::replace(&mut *self.0.lock(), trouble.map(Into::into));
-        if let Some(trouble) = trouble.filter(|_| before.as_deref() != trouble) {
+    fn set(&self, trouble: Option<&'static str>) {
+        self.replace(0, trouble);
+    }
+
+    pub(super) fn set_of_proofs(&self, trouble: Option<&'static str>) {
+        self.replace(1, trouble);
+    }
+
+    fn replace(&self, kind: usize, trouble: Option<&'static str>) {
+        let before = std::mem::replace(&mut self.0.lock()[kind], trouble);
+        metrics::gauge!("veilpay_keynode_keys_at_risk").set(u8::from(self.get().is_some()));
+        if let Some(trouble) = trouble.filter(|_| before != trouble) {
             error!("{trouble}");
         }
     }

@@ -89,7 +89,7 @@ export class Load {
     this.#readers = range(24).map(() => privateKeyToAccount(hex(dice.bytes())))
   }
 
-  async deploy(registrar: Sender) {
+  async deploy(registrar: Sender, itsContract: Address) {
     const { contracts } = this.record.network
     const code = concat([compileProbe(), pad(contracts.decryption)])
     const create = async (sender: Sender) =>
@@ -104,7 +104,12 @@ export class Load {
     for (const sponsor of [probe, getContractAddress({ from: probe, nonce: 1n })]) {
       const args = [sponsor, QUOTA_MS, 0n] as const
       const data = encodeFunctionData({ abi: quotasAbi, functionName: 'setQuota', args })
-      await (await registrar.send(contracts.executor, data, 1e6)).final()
+      const forwarded = encodeFunctionData({
+        abi: quotasAbi,
+        functionName: 'forward',
+        args: [contracts.executor, data],
+      })
+      await (await registrar.send(itsContract, forwarded, 1e6)).final()
     }
   }
 

@@ -152,7 +152,7 @@ export async function deploy(
     deployed_at: 0,
     operator_quorum: QUORUM,
     key_threshold: THRESHOLD,
-    registrar,
+    registrar: JSON.parse(deployed).registrar,
     contracts: JSON.parse(deployed).contracts,
     ...Object.fromEntries(
       Object.entries(committees).map(([name, members]) => [name, entries(members)]),
