@@ -142,6 +142,13 @@ pub fn decode(limbs: &[u8], expected: &[u64], bounds: &[u64]) -> Result<Option<V
     Ok(Plaintext::decode_all(&searches.collect::<Vec<_>>()).ok().map(|values| values.concat()))
 }
 
+/// Where the next part of a search begins, and then the limb's number if this part had it.
+#[wasm_bindgen(js_name = searchPart)]
+pub fn search_part(limb: &[u8], from: i64, reach: u64, bounds: u64) -> Result<Vec<i64>> {
+    let (next, found) = Plaintext::from_limb(limb.try_into()?)?.search_part(from, reach, bounds);
+    Ok([next].into_iter().chain(found).collect())
+}
+
 /// Builds the table for limbs whose bounds add up to this.
 #[wasm_bindgen]
 pub fn prepare(bounds: u64) {

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{LazyLock, Mutex, OnceLock, PoisonError};
 
 use foldhash::{HashMap, HashMapExt};
 
@@ -32,6 +32,8 @@ static TABLES: Tables<7> = Tables::new([1 << 10, 1 << 11, 1 << 13, 1 << 15, 1 <<
 const MAX_WIDTH_WITHOUT_THREADS: i64 = 1 << 18;
 /// So many steps in each lane share one inversion.
 const MAX_RUN: usize = 512;
+/// In WebAssembly, a few tenths of a second.
+const STEPS_PER_PART: i64 = 1 << 16;
 
 /// A decrypted value, still in the exponent.
 #[derive(Clone)]
@@ -74,6 +76,17 @@ impl Plaintext {
         Ok(plaintexts.iter().map(|(it, ..)| values.by_ref().take(it.limbs.len()).collect()).collect())
     }
 
+    /// One part of the search for its first limb, for a caller that must be able to stop. It goes on from `from` towards
+    /// `reach`, and gives where the next part begins, and the limb if it lay between. `bounds` is the sum of all reaches
+    /// that the caller will search. A part that only adds to the table for those gets no further.
+    pub fn search_part(&self, from: i64, reach: u64, bounds: u64) -> (i64, Option<i64>) {
+        let [reach, bounds] = [reach, bounds].map(|it| it.min(MAX_BOUND) as i64);
+        match TABLES.grow(bounds) {
+            Some(table) => table.search_part(&self.limbs[0], from.clamp(-reach, reach), reach),
+            None => (from, None),
+        }
+    }
+
     /// Builds the table for limbs whose bounds add up to this, so that no read has to.
     pub fn prepare(bounds: u64) {
         TABLES.choose(bounds.min(MAX_BOUND) as i64);
@@ -111,25 +124,48 @@ pub fn value_of(limbs: &[i64]) -> i128 {
 struct Tables<const N: usize> {
     widths: [i64; N],
     tiers: [OnceLock<Table>; N],
+    unfinished: [Mutex<Option<Table>>; N],
     /// The giant steps taken with each.
     steps: [AtomicI64; N],
 }
 
 impl<const N: usize> Tables<N> {
     const fn new(widths: [i64; N]) -> Self {
-        Self { widths, tiers: [const { OnceLock::new() }; N], steps: [const { AtomicI64::new(0) }; N] }
+        Self {
+            widths,
+            tiers: [const { OnceLock::new() }; N],
+            unfinished: [const { Mutex::new(None) }; N],
+            steps: [const { AtomicI64::new(0) }; N],
+        }
     }
 
     fn get(&self, tier: usize) -> &Table {
         self.tiers[tier].get_or_init(|| Table::new(self.widths[tier]))
     }
 
-    /// The table for limbs whose bounds add up to `bound`. It follows from this and the earlier ones, and from no value.
-    fn choose(&'static self, bound: i64) -> &'static Table {
+    fn tier_for(&self, bound: i64) -> usize {
         // A table is too small if searching them with it costs more than building it did.
         let is_enough = |width: i64| 2 * bound <= width * width;
         let needed = self.widths.into_iter().position(is_enough).unwrap_or(self.tiers.len() - 1);
-        let tier = self.tiers.iter().rposition(|table| table.get().is_some()).unwrap_or(0).max(needed);
+        self.tiers.iter().rposition(|table| table.get().is_some()).unwrap_or(0).max(needed)
+    }
+
+    /// The table for such limbs if it is there. Otherwise it builds one more part of it.
+    fn grow(&self, bound: i64) -> Option<&Table> {
+        let tier = self.tier_for(bound);
+        self.tiers[tier].get().or_else(|| {
+            let mut table = self.unfinished[tier].lock().unwrap_or_else(PoisonError::into_inner);
+            table.get_or_insert_with(|| Table::empty(self.widths[tier])).fill(STEPS_PER_PART);
+            if let Some(whole) = table.take_if(|it| it.missing.is_empty()) {
+                self.tiers[tier].get_or_init(|| whole);
+            }
+            None
+        })
+    }
+
+    /// The table for limbs whose bounds add up to `bound`. It follows from this and the earlier ones, and from no value.
+    fn choose(&'static self, bound: i64) -> &'static Table {
+        let tier = self.tier_for(bound);
 
         // A process that reads much gets the next table once its searches have cost as much. No read waits for that.
         let steps = 2 * bound / self.widths[tier];
@@ -177,15 +213,34 @@ struct Table {
     /// Minus the width.
     stride: Point,
     multiples: HashMap<Fingerprint, i32>,
+    missing: Range<i64>,
 }
 
 impl Table {
     fn new(width: i64) -> Self {
-        let mut multiples = HashMap::with_capacity(width as usize);
-        walk(&[(&in_exponent(0), -width / 2..width / 2)], &ONE, |_, value, fingerprint| {
-            multiples.insert(fingerprint, value as i32);
+        let mut table = Self::empty(width);
+        table.fill(width);
+        table
+    }
+
+    fn empty(width: i64) -> Self {
+        let multiples = HashMap::with_capacity(width as usize);
+        Self { width, stride: in_exponent(-width), multiples, missing: -width / 2..width / 2 }
+    }
+
+    fn fill(&mut self, count: i64) {
+        let values = self.missing.start..self.missing.end.min(self.missing.start + count);
+        self.missing.start = values.end;
+        walk(&[(&in_exponent(0), values)], &ONE, |_, value, fingerprint| {
+            self.multiples.insert(fingerprint, value as i32);
         });
-        Self { width, stride: in_exponent(-width), multiples }
+    }
+
+    fn search_part(&self, target: &Point, from: i64, reach: i64) -> (i64, Option<i64>) {
+        let half = (STEPS_PER_PART * self.width).min(reach - from + 1) / 2;
+        let centred = group::small_sums([[(1, target), (-(from + half), &*ONE)]])[0];
+        let found = self.search_all(&[(&centred, half)])[0].map(|it| from + half + it);
+        (from + 2 * half + 1, found.filter(|&it| it <= reach))
     }
 
     /// Tries the windows around each multiple of the width, until they cover each target's bound on both sides of zero.
@@ -300,6 +355,18 @@ mod tests {
         assert_eq!(logarithm(&in_exponent(-255), 255), Some(-255));
         assert_eq!(logarithm(&in_exponent(256), 255), None);
         assert_eq!(logarithm(&in_exponent(1 << 60), 1 << 20), None);
+    }
+
+    #[test]
+    fn a_search_in_parts_misses_nothing_at_their_edges() {
+        let (table, reach) = (Table::new(2), STEPS_PER_PART + 2);
+        let edge = -reach + 2 * STEPS_PER_PART;
+        for value in [-reach - 1, -reach, edge, edge + 1, reach, reach + 1] {
+            let (next, first) = table.search_part(&in_exponent(value), -reach, reach);
+            let (end, second) = table.search_part(&in_exponent(value), next, reach);
+            assert!(next == edge + 1 && end > reach);
+            assert_eq!(first.xor(second), (value.abs() <= reach).then_some(value));
+        }
     }
 
     #[test]
