@@ -47,7 +47,7 @@ pub use history::Posting;
 pub use host::{Host, HostError, Opened, Opening, Plaintext, TxLog};
 pub use job::{Job, PayPeriod, Payday, PaymentId, Withdrawal};
 pub use message::{Message, Network, reader_secret};
-pub use moving::{Intent, Move, OldFirm, Predecessor, Stage, check_cutoff};
+pub use moving::{Intent, Move, OldBonuses, OldFirm, Predecessor, Stage, check_cutoff};
 pub use progress::Progress;
 pub use secret::Names;
 pub use statement::{Lines, Payslip, RegisterLine, Taxes, Totals};

@@ -9,6 +9,7 @@
 mod carried;
 mod earlier;
 mod old_firm;
+mod savings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,8 +22,8 @@ use veilpay_payroll_rules::{
 };
 
 use self::old_firm::MEMBERS_PER_CHECK;
-pub(crate) use self::{carried::Carried, old_firm::Withheld};
-pub use self::{earlier::Intent, old_firm::OldFirm};
+pub(crate) use self::{carried::Carried, old_firm::Withheld, savings::lacks_savings};
+pub use self::{earlier::Intent, old_firm::OldFirm, savings::OldBonuses};
 use crate::{
     Employer, Error, Firm, Founding, Host, HostError, Job, NewTerms, Newcomer, PayPeriod,
     abi::{Contract, Rates, first_release::Payroll},

@@ -23,4 +23,4 @@ pub use review::{
     is_unusual_raise, review_dismissals, review_hire, review_pay, review_terms, review_unopened,
 };
 pub use typos::means;
-pub use withholding::retirement_of;
+pub use withholding::{OldRun, retirement_by_runs, retirement_of};

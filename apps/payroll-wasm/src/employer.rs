@@ -118,7 +118,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
         Request::Treasury(()) => json(employer.funds().await?),
         Request::Totals(run) => json(employer.totals(run).await?),
         Request::Register(period) => json(employer.register(&period).await?),
-        Request::Years(year) => json(employer.years(year).await?),
+        Request::Years(year) => json(employer.years(year, &Default::default()).await?),
         Request::Outsiders(()) => json(employer.outsiders().await?),
         Request::Release(seen) => employer.release(&seen).await.map(json)?,
         Request::ShowWithdrawal(()) => employer.show_withdrawal().await.map(json)?,

@@ -138,6 +138,13 @@ abstract contract Founding is Backing, Upgradeable {
         _setFirstDay(firstDay);
     }
 
+    /// @notice Whether the predecessor has hired or changed terms since the move. Only then can it
+    /// have paid anybody since.
+    function hasPredecessorReopened() external view returns (bool) {
+        return _move.predecessor != address(0) && !_isMoving
+            && IFirstPayroll(_move.predecessor).termsVersion() != _move.termsVersion;
+    }
+
     /// @dev The creator is the employer. A predecessor only restricts this firm, so it is for clients,
     /// which add up the figures of both, to check that it is a genuine payroll.
     /// @param arguments The rates, the year, the reader, and the predecessor or zero. A backed firm's

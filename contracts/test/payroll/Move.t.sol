@@ -67,6 +67,15 @@ contract FirmMoveTest is Office {
         vm.assertEq(_netOf(31), 500_000 * NET_RATE);
     }
 
+    function test_aPredecessorThatHiresAgainStaysReopenedAfterTheDismissal() public {
+        _dismissInOld(ANN);
+        _do(abi.encodeCall(Founding.finishMove, (NEW_YEAR + 31)));
+        vm.assertFalse(firm.hasPredecessorReopened());
+        _hireInOld(uint160(BOB), 1);
+        _dismissInOld(BOB);
+        vm.assertTrue(firm.hasPredecessorReopened());
+    }
+
     function test_aDeficitIsCarriedOverOnce() public {
         bytes memory deduct =
             abi.encodeCall(Treasury.deduct, ("key", _seal(300_000, 6, Bindings.deposit("key"))));

@@ -1,5 +1,7 @@
 //! Totals, debts, and the employer's lists.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
@@ -139,9 +141,9 @@ impl Office<'_> {
         Ok(())
     }
 
-    pub async fn statements(&self, year: Option<u16>) -> Result<()> {
+    pub async fn statements(&self, year: Option<u16>, old_files: &[PathBuf]) -> Result<()> {
         let year = year.unwrap_or(self.summary.year);
-        let years = self.employer.years(year).await?;
+        let years = self.employer.years(year, &self.old_bonuses(old_files).await?).await?;
         if years.iter().any(|it| it.lacks == Some(Lack::Everything)) {
             self.output.warn(format!(
                 "some rows are empty, since this key cannot read their pay from before the firm moved. The key that ran \
@@ -158,8 +160,8 @@ impl Office<'_> {
 pub fn show_years(years: Vec<YearLine>, output: Output) -> Result<()> {
     if years.iter().any(|it| it.lacks == Some(Lack::Savings)) {
         output.warn(
-            "the old firm changed its rates, so those whom it paid have only their gross and taxes. Each worker's own \
-             `veilpay payslip --year` has the rest",
+            "the old firm changed its retirement rate between bonuses, so some rows have only their gross and taxes. To \
+             fill them, give that year's pay files with --old-file, with the key that paid them and a ledger that has their blocks",
         );
     }
     let mut table = Table::of_workers(shown(Lines::default()).map(|(name, _)| name));

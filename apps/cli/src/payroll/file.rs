@@ -1,6 +1,12 @@
 //! The file of workers that a command reads, and what its user says about it.
 
-use std::{any::Any, fs::File, io::Read, path::PathBuf, sync::Mutex};
+use std::{
+    any::Any,
+    fs::File,
+    io::Read,
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -11,7 +17,7 @@ use veilpay_payroll::{
 
 use crate::exit::Exit;
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct FileArgs {
     /// CSV or .xlsx, in dollars. It has the column address. To hire, salary and optionally limit and name. To pay, either
     /// bonus, or net with what is withheld
@@ -39,6 +45,10 @@ fn parse_column(text: &str) -> Result<(Field, String), &'static str> {
 }
 
 impl FileArgs {
+    pub fn plain(file: &Path) -> Self {
+        Self { file: file.into(), ..Self::default() }
+    }
+
     /// Has the next [`read`](Self::read) of this kind give `parsed`, since a large file takes seconds, and a pipe can be read only once.
     pub fn keep(&self, parsed: impl Any + Send) {
         *self.kept.lock().unwrap() = Some(Box::new(parsed));

@@ -136,7 +136,9 @@ async fn run_at(firm: Firm<Native>, command: &Command, at: &party::AtFirm, outpu
         Command::New(NewCommand::Sponsor { sponsor, .. }) => office().await?.set_sponsor(*sponsor).await,
         Command::New(NewCommand::Staff { search, .. }) => office().await?.staff(search.as_deref()).await,
         Command::New(NewCommand::Register { which, .. }) => office().await?.register(which).await,
-        Command::New(NewCommand::Statements { year, .. }) => office().await?.statements(year.year).await,
+        Command::New(NewCommand::Statements { year, old_files, .. }) => {
+            office().await?.statements(year.year, old_files).await
+        }
     }
 }
 

@@ -166,6 +166,12 @@ pub async fn to_pay(
     let mut runs = if run.or(rest_of).is_some() { firm.runs().await? } else { Vec::new() };
     if rest_of.is_none() {
         runs.retain(|(_, run)| run.label != 0);
+        // A firm that has moved numbers its runs by itself, and may have given this number again since.
+        let is_meant =
+            |it: &Run| dates.is_some_and(|dates| PayPeriod { dates, off_cycle }.is_same(&PayPeriod::of(it)));
+        if runs.iter().any(|(_, it)| Some(it.label) == run && is_meant(it)) {
+            runs.retain(|(_, it)| is_meant(it));
+        }
     }
     let begun = rest_of.or(run).map(|label| period_labelled(&runs, label)).transpose()?.flatten();
     match (dates.map(|dates| PayPeriod { dates, off_cycle }), begun) {

@@ -201,7 +201,7 @@ fn note_move(f: &mut fmt::Formatter<'_>, lacks_pay: bool) -> fmt::Result {
     }
     writeln!(
         f,
-        "INCOMPLETE: the year lacks the pay from before the firm moved, which only your former key can read."
+        "INCOMPLETE: the year lacks the pay from before the firm moved. It went to a former key, or the ledger no longer has it."
     )
 }
 

@@ -8,7 +8,7 @@ use super::{Employer, YearLine};
 use crate::{
     Error, Host, Intent,
     abi::Contract,
-    moving::{Carried, OldFirm, Withheld},
+    moving::{Carried, OldBonuses, OldFirm, Withheld, lacks_savings},
 };
 
 /// Storing so much takes about six million gas.
@@ -20,9 +20,14 @@ impl<H: Host> Employer<H> {
         &self,
         year: u16,
         own: Vec<YearLine>,
+        bonuses: &OldBonuses,
     ) -> Result<Vec<YearLine>, Error> {
         let Some(old) = self.firm.old_firm().await? else { return Ok(own) };
-        let mut earlier = self.withheld_before_move(&old, year).await?;
+        // So the files are needed only once, and never on the pages or by the next employer.
+        if !bonuses.is_empty() && self.firm.carried(&[self.firm.address], false).await?.is_some() {
+            self.carry(bonuses).await?;
+        }
+        let mut earlier = self.withheld_before_move(&old, year, bonuses).await?;
         let mut own = BTreeMap::from_iter(own.into_iter().map(|it| (it.worker, it)));
         let mut lines = Vec::new();
         for member in self.staff().await? {
@@ -49,7 +54,7 @@ impl<H: Host> Employer<H> {
     }
 
     /// Leaves for the next employer what only this key can learn of the old firm.
-    pub(super) async fn carry(&self) -> Result<(), Error> {
+    pub(super) async fn carry(&self, bonuses: &OldBonuses) -> Result<(), Error> {
         let (firm, Some(old)) = (&self.firm, self.firm.old_firm().await?) else { return Ok(()) };
         let mut changed = BTreeMap::<Address, Carried>::new();
         if old.is_run_by_actor().await? && self.carried(&[firm.address]).await?[0].signatures.is_empty() {
@@ -62,11 +67,16 @@ impl<H: Host> Employer<H> {
             }
         }
         for year in old.tax_years(None).await? {
-            let mut paid = old.paid_in(year).await?;
+            let paid = old.paid_in(year).await?;
             let kept = self.carried(&Vec::from_iter(paid.keys().copied())).await?;
             let kept = BTreeMap::from_iter(paid.keys().copied().zip(kept));
-            paid.retain(|worker, sums| kept[worker].year(year, sums[0]).is_none());
-            for (worker, sums) in old.open_withheld(year, &paid).await? {
+            let known = |worker: &Address| kept[worker].year(year, paid[worker][0]);
+            if paid.keys().all(|it| is_whole(&known(it))) {
+                continue;
+            }
+            let mut opened = old.open_withheld(year, &paid, bonuses).await?;
+            opened.retain(|worker, sums| known(worker).is_none_or(|it| it.len() < sums.len()));
+            for (worker, sums) in opened {
                 changed.entry(worker).or_insert_with(|| kept[&worker].clone()).add_year(
                     year,
                     paid[&worker][0],
@@ -92,15 +102,17 @@ impl<H: Host> Employer<H> {
         &self,
         old: &OldFirm<H>,
         year: u16,
+        bonuses: &OldBonuses,
     ) -> Result<BTreeMap<Address, Option<Withheld>>, Error> {
-        let mut paid = old.paid_in(year).await?;
+        let paid = old.paid_in(year).await?;
         let carried = paid.iter().zip(self.carried(&Vec::from_iter(paid.keys().copied())).await?);
         let mut known =
             BTreeMap::from_iter(carried.map(|((&worker, sums), it)| (worker, it.year(year, sums[0]))));
-        paid.retain(|worker, _| known[worker].is_none());
-        known.extend(
-            old.open_withheld(year, &paid).await?.into_iter().map(|(worker, sums)| (worker, Some(sums))),
-        );
+        if !known.values().all(is_whole) {
+            let mut opened = old.open_withheld(year, &paid, bonuses).await?;
+            opened.retain(|worker, _| !is_whole(&known[worker]));
+            known.extend(opened.into_iter().map(|(worker, sums)| (worker, Some(sums))));
+        }
         Ok(known)
     }
 
@@ -112,4 +124,8 @@ impl<H: Host> Employer<H> {
         let (secrets, _) = self.own_profile().await?;
         Ok(texts.iter().map(|text| secrets.unseal(text).unwrap_or_default()).collect())
     }
+}
+
+fn is_whole(sums: &Option<Withheld>) -> bool {
+    sums.as_ref().is_some_and(|it| !lacks_savings(it))
 }

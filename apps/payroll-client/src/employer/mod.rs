@@ -245,7 +245,7 @@ impl<H: Host> Employer<H> {
             self.check_withdrawal(withdrawal).await?;
         }
         if matches!(job, Job::Officers { employer, .. } if *employer != officers.employer) {
-            self.carry().await?;
+            self.carry(&Default::default()).await?;
         }
         let signature = self.firm.host.sign(officers.employer, &self.message(&prepared.proposal)).await?;
         if let Job::Pay(payday) = job {

@@ -93,6 +93,8 @@ impl<H: Host> Employer<H> {
         let (due, absent): (Vec<_>, Vec<_>) =
             unpaid.iter().map(|it| it.0).partition(|it| in_file.contains(&it.account));
         let mut handles: BTreeMap<_, _> = due.iter().map(|it| (it.account, it.salary)).collect();
+        let maybe_paid =
+            self.firm.maybe_paid_by_predecessor(&Vec::from_iter(handles.keys().copied())).await?;
         if sheet.states_salaries() {
             let paid = paid.iter().map(|&(it, standing)| (it.account, standing));
             handles.extend(self.salaries_in(paid.filter(|(it, _)| in_file.contains(it)).collect()).await?);
@@ -127,7 +129,11 @@ impl<H: Host> Employer<H> {
             names: if sheet.states_names() { self.names().await? } else { BTreeMap::new() },
         };
         let amounts = sheet.rows.iter().map(|row| row.value.amounts.beyond_salary());
-        Ok(rules::review_pay(&sheet.with_values(amounts).under(&accounts), &facts))
+        let sheet = sheet.with_values(amounts).under(&accounts);
+        let mut review = rules::review_pay(&sheet, &facts);
+        review
+            .doubt_old_firm(&Vec::from_iter(sheet.rows.iter().filter(|it| maybe_paid.contains(&it.worker))));
+        Ok(review)
     }
 
     /// Refuses a file with far more workers than the firm ever had, without asking the ledger about all of them.

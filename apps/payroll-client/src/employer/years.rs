@@ -4,7 +4,13 @@ use alloy_primitives::{Address, B256};
 use serde::Serialize;
 
 use super::Employer;
-use crate::{Error, Host, Lines, abi::Contract, bindings, firm::in_parallel, moving::Withheld};
+use crate::{
+    Error, Host, Lines,
+    abi::Contract,
+    bindings,
+    firm::in_parallel,
+    moving::{OldBonuses, Withheld, lacks_savings},
+};
 
 /// A weekly worker's sums take 1.5 million gas to work out.
 const WORKERS_PER_CALL: usize = 8;
@@ -36,7 +42,7 @@ impl YearLine {
 
     pub(crate) fn with_earlier(self, sums: Option<Withheld>) -> Self {
         let Some(mut sums) = sums else { return Self { lacks: Some(Lack::Everything), ..self } };
-        let lacks = (sums.len() < 5).then_some(Lack::Savings);
+        let lacks = lacks_savings(&sums).then_some(Lack::Savings);
         sums.resize(5, 0);
         Self { lines: self.lines + Lines::before_repayment(&sums, &[]), lacks, ..self }
     }
@@ -50,7 +56,7 @@ pub(super) struct YearLists {
 
 impl<H: Host> Employer<H> {
     /// A line for everyone who was paid in a year, as it now stands. It takes transactions once the year has changed.
-    pub async fn years(&self, year: u16) -> Result<Vec<YearLine>, Error> {
+    pub async fn years(&self, year: u16, old_bonuses: &OldBonuses) -> Result<Vec<YearLine>, Error> {
         let (staff, reader) = (self.staff().await?, self.reader().await?);
         let lists = self.year_lists(year, &staff.iter().map(|it| it.worker).collect::<Vec<_>>()).await?;
         let paid = staff.into_iter().zip(lists).filter_map(|(member, lists)| Some((member, lists?)));
@@ -68,7 +74,7 @@ impl<H: Host> Employer<H> {
                 lacks: None,
             })
         }));
-        self.with_years_before_move(year, own.await?).await
+        self.with_years_before_move(year, own.await?, old_bonuses).await
     }
 
     /// The present reader has been granted them. `None` for a worker who was not paid in that year.

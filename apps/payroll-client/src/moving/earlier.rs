@@ -137,7 +137,16 @@ impl<H: Host> Firm<H> {
         outsider: Address,
         grant: impl SolValue,
     ) -> Result<Option<Step>, Error> {
-        if self.summary().await?.officers.approver.is_zero() {
+        // The predecessor knows nobody who has come since.
+        let officers = self.summary().await?.officers;
+        if [self.address, officers.approver, officers.reader].contains(&outsider)
+            || !self.view(Contract::accountsOfCall { owners: vec![outsider] }).await?[0].is_zero()
+        {
+            return Err(Error::Refused(Refusal::NotAnOutsider(Contract::NotAnOutsider {
+                account: outsider,
+            })));
+        }
+        if officers.approver.is_zero() {
             return Ok(None);
         }
         let read = Contract::revocationsOfCall { outsider };
@@ -173,6 +182,29 @@ impl<H: Host> Firm<H> {
             }
         }
         Ok(are_paid)
+    }
+
+    /// Those of these whom the predecessor may have paid since the move, for days that cannot be told. A payment here
+    /// settles that, since it needed a yes.
+    pub(crate) async fn maybe_paid_by_predecessor(
+        &self,
+        accounts: &[Address],
+    ) -> Result<BTreeSet<Address>, Error> {
+        let Some(old) = self.predecessor().await? else { return Ok(BTreeSet::new()) };
+        let has_reopened = match self.view(Contract::hasPredecessorReopenedCall {}).await {
+            // The code of 0.2.0 cannot tell, but whoever is hired there again shows it.
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => OldFirm::at(old.host.clone(), old.address)
+                .members()
+                .await?
+                .iter()
+                .any(|it| !it.salary.is_zero()),
+            answer => answer?,
+        };
+        let accounts = if has_reopened { accounts } else { &[] };
+        let calls = Vec::from_iter(accounts.iter().map(|&account| Payroll::workerOfCall { account }));
+        let records = old.view_each(calls.into_iter()).await?.into_iter().zip(self.workers(accounts).await?);
+        let later = records.zip(accounts).filter(|((there, here), _)| there.paidAt > here.worker.paidAt.to());
+        Ok(later.map(|(_, &it)| it).collect())
     }
 
     /// Whether the predecessor ever hired each of these.

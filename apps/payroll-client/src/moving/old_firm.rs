@@ -6,6 +6,7 @@ use alloy_primitives::{Address, B256, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use veilpay_payroll_rules::{Micros, retirement_of};
 
+use super::{OldBonuses, lacks_savings};
 use crate::{
     Error, Firm, Host, HostError, Opening, YearLine,
     abi::first_release::{Payroll, Staff},
@@ -30,9 +31,9 @@ impl<H: Host> OldFirm<H> {
     }
 
     /// A line for everyone whom it paid in a year, for its employer or whoever was granted their taxes.
-    pub async fn years(&self, year: u16) -> Result<Vec<YearLine>, Error> {
+    pub async fn years(&self, year: u16, bonuses: &OldBonuses) -> Result<Vec<YearLine>, Error> {
         let paid = self.paid_in(year).await?;
-        let mut opened = self.open_withheld(year, &paid).await?;
+        let mut opened = self.open_withheld(year, &paid, bonuses).await?;
         Ok(paid.keys().map(|&it| YearLine::empty(it).with_earlier(opened.remove(&it))).collect())
     }
 
@@ -116,6 +117,7 @@ impl<H: Host> OldFirm<H> {
         &self,
         year: u16,
         paid: &BTreeMap<Address, [B256; 4]>,
+        bonuses: &OldBonuses,
     ) -> Result<BTreeMap<Address, Withheld>, Error> {
         if paid.is_empty() {
             return Ok(BTreeMap::new());
@@ -130,6 +132,9 @@ impl<H: Host> OldFirm<H> {
             sums.extend(
                 retirement_of(std::array::from_fn(|line| Micros(sums[line])), &shares).map(|it| it.0),
             );
+        }
+        if is_employer && opened.values().any(|it| lacks_savings(it)) {
+            self.add_savings(year, &mut opened, bonuses).await?;
         }
         Ok(opened)
     }
@@ -225,7 +230,7 @@ impl<H: Host> OldFirm<H> {
     }
 
     /// Each with the list of its books, from the one that began last.
-    async fn runs(&self) -> Result<Vec<(u32, Vec<B256>)>, Error> {
+    pub(super) async fn runs(&self) -> Result<Vec<(u32, Vec<B256>)>, Error> {
         let newest = self.0.view(Payroll::recentRunsCall { count: U256::ONE }).await?.numbers;
         let (mut run, mut all) = (newest.first().copied().unwrap_or(0), Vec::new());
         while run != 0 {
@@ -243,7 +248,7 @@ impl<H: Host> OldFirm<H> {
         Ok(all)
     }
 
-    async fn events<E: SolEvent>(
+    pub(super) async fn events<E: SolEvent>(
         &self,
         block: u64,
         topics: impl IntoIterator<Item = Option<Address>>,

@@ -16,7 +16,7 @@ use crate::{
 pub struct WholeYear {
     /// With any pay from before the firm moved.
     pub lines: Lines,
-    /// That pay went to a former key, which left nothing for this one.
+    /// That pay went to a former key, which left nothing for this one, or the ledger has pruned its payslip.
     pub lacks_pay_before_move: bool,
 }
 
@@ -25,6 +25,8 @@ enum Part {
     Known(Vec<i128>),
     Absent,
     Unreadable,
+    /// The ledger no longer has the payslip that lists them.
+    Pruned,
 }
 
 impl<H: Host> Worker<H> {
@@ -34,10 +36,11 @@ impl<H: Host> Worker<H> {
         let lines = match (self.year(year).await, &earlier) {
             (Err(Error::NoPayment(_)), Part::Known(sums)) => Lines::new(sums, &[]),
             (Err(Error::NoPayment(account)), Part::Unreadable) => return Err(Error::Unreadable(account)),
+            (Err(Error::NoPayment(_)), Part::Pruned) => return Err(HostError::Pruned.into()),
             (own, Part::Known(sums)) => own? + Lines::new(sums, &[]),
             (own, _) => own?,
         };
-        Ok(WholeYear { lines, lacks_pay_before_move: matches!(earlier, Part::Unreadable) })
+        Ok(WholeYear { lines, lacks_pay_before_move: matches!(earlier, Part::Unreadable | Part::Pruned) })
     }
 
     pub(super) async fn with_pay_before_move(&self, mut slip: Payslip) -> Result<Payslip, Error> {
@@ -47,7 +50,7 @@ impl<H: Host> Worker<H> {
                 slip.bonus_to_date.0 += Micros::from_cents(sums[6]).0;
             }
             Part::Absent => {}
-            Part::Unreadable => slip.lacks_pay_before_move = true,
+            Part::Unreadable | Part::Pruned => slip.lacks_pay_before_move = true,
         }
         Ok(slip)
     }
@@ -110,10 +113,14 @@ impl<H: Host> Worker<H> {
             return Ok(Part::Absent);
         };
         let worker = self.record().await?;
-        if has_hired_key(account, &worker) {
-            return old.open_own(account, gross).await.map(Part::Known);
-        }
-        Ok(self.carried(&worker).await?.year(year, gross).map_or(Part::Unreadable, Part::Known))
+        let lack = match has_hired_key(account, &worker) {
+            true => match old.open_own(account, gross).await {
+                Err(Error::Host(HostError::Pruned)) => Part::Pruned,
+                sums => return sums.map(Part::Known),
+            },
+            false => Part::Unreadable,
+        };
+        Ok(self.carried(&worker).await?.year(year, gross).map_or(lack, Part::Known))
     }
 
     async fn carried(&self, worker: &abi::Worker) -> Result<Carried, Error> {

@@ -51,6 +51,8 @@ pub enum Finding {
     PayInUnusedColumns { lines: Vec<Line> },
     /// Workers whom the period that began with `run` paid, for days that its name does not give.
     MaybePaidForTheseDays { run: u32, name: Option<PeriodName>, lines: Vec<Line> },
+    /// Workers who were last paid by the firm that this one moved from, which has been in use since.
+    MaybePaidByOldFirm { lines: Vec<Line> },
     /// The period lies outside the tax year that it would be booked in, as late pay does.
     OtherTaxYear { period: Period, year: u16 },
     /// The period has far more or fewer days than the last one.
@@ -130,6 +132,7 @@ impl Finding {
             | Self::PayInUnusedColumns { .. } => Severity::Refusal,
             Self::TreasuryShort { .. }
             | Self::MaybePaidForTheseDays { .. }
+            | Self::MaybePaidByOldFirm { .. }
             | Self::OtherTaxYear { .. }
             | Self::UnusualLength { .. }
             | Self::UnusedNumbers { .. }
@@ -171,6 +174,7 @@ impl Finding {
             | Self::OtherSalary { lines }
             | Self::PayInUnusedColumns { lines }
             | Self::MaybePaidForTheseDays { lines, .. }
+            | Self::MaybePaidByOldFirm { lines }
             | Self::ZeroPay { lines }
             | Self::OtherPeriod { lines }
             | Self::OtherName { lines }
@@ -259,6 +263,11 @@ impl fmt::Display for Finding {
                 "{} has paid these workers, and the ledger does not show for which days. If those were the same \
                  days, this pays them a second salary.",
                 period_of(run, name)
+            ),
+            Self::MaybePaidByOldFirm { .. } => write!(
+                f,
+                "Another program has used the old firm since the move, and these workers had their latest pay there. If \
+                 that was for the same days, this pays them twice."
             ),
             Self::OtherTaxYear { period, year } => {
                 write!(f, "Pay for {period} will be booked in tax year {year}, for good.")

@@ -91,6 +91,12 @@ impl Review {
         self.add(about(&Vec::from_iter(rows), remark, |lines| Finding::MaybeNoWallet { lines }));
     }
 
+    /// Adds a doubt about rows whose workers may have been paid by the firm that this one moved from.
+    pub fn doubt_old_firm<T>(&mut self, rows: &[&Row<T>]) {
+        let remark = |_: &Row<T>| Some("was last paid by the old firm".into());
+        self.add(about(rows, remark, |lines| Finding::MaybePaidByOldFirm { lines }));
+    }
+
     fn add(&mut self, finding: Option<Finding>) {
         self.findings.extend(finding);
         self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity()));

@@ -367,6 +367,16 @@ impl Employer {
         refuse_unfinished(run, &self.firm.view_final(Payroll::runOfCall { run }).await?)
     }
 
+    /// The runs that were paid from a file with just these workers and bonuses.
+    pub async fn runs_of_file(&self, rows: &[Row<Cents>]) -> Result<Vec<u32>, Error> {
+        let (key, runs) = (self.fingerprint_key(), self.firm.history().await?);
+        Ok(runs
+            .iter()
+            .filter(|(run, it)| key.pay_file(*run, rows).fingerprint == it.fingerprint)
+            .map(|it| it.0)
+            .collect())
+    }
+
     fn fingerprint_key(&self) -> FingerprintKey {
         FingerprintKey::new(&self.identity, self.firm.client.network().chain_id, self.firm.address())
     }

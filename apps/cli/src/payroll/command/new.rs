@@ -139,6 +139,9 @@ pub enum NewCommand {
     Statements {
         #[command(flatten)]
         year: YearArg,
+        /// A file that the firm paid in the first release, if a warning asks for those. May be repeated
+        #[arg(long = "old-file", value_name = "FILE")]
+        old_files: Vec<PathBuf>,
         #[command(flatten)]
         at: AtFirm,
     },

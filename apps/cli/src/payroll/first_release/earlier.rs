@@ -2,15 +2,17 @@
 //!
 //! They take the old contract's own client. Years and references are joined in the shared one.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result};
-use veilpay_payroll::{self as old, Native, Taxes};
-use veilpay_payroll_client::{Error, Firm, Job, PayPeriod};
+use veilpay_payroll::{self as old, Native, Taxes, sheet::Layout};
+use veilpay_payroll_client::{Error, Firm, Job, OldBonuses, PayPeriod};
 use veilpay_protocol::Address;
 
 use crate::{
     exit::Exit,
     output::Output,
-    payroll::{office::Office, party::Party, periods::Selection, results::Done},
+    payroll::{file::FileArgs, office::Office, party::Party, periods::Selection, results::Done},
 };
 
 /// A run from before the move. Its number is `None` for the latest.
@@ -96,7 +98,37 @@ pub async fn taxes(
     }
 }
 
+/// Each file is known by the fingerprint that its runs have.
+pub async fn bonuses(employer: &old::Employer, files: &[PathBuf]) -> Result<OldBonuses> {
+    let mut bonuses = OldBonuses::new();
+    for file in files {
+        let rows = FileArgs::plain(file).read(Layout::bonuses)?.rows;
+        let runs = employer.runs_of_file(&rows).await?;
+        if runs.is_empty() {
+            return Err(Exit::BadInput.because(format!(
+                "no run of the old firm paid just the workers and bonuses of {}",
+                file.display()
+            )));
+        }
+        bonuses
+            .extend(runs.into_iter().map(|run| (run, rows.iter().map(|it| (it.worker, it.value)).collect())));
+    }
+    Ok(bonuses)
+}
+
 impl Office<'_> {
+    pub async fn old_bonuses(&self, files: &[PathBuf]) -> Result<OldBonuses> {
+        if files.is_empty() {
+            return Ok(OldBonuses::new());
+        }
+        match self.old_firm().await?.map(|old| self.as_employer_of(&old)).transpose()?.flatten() {
+            Some(employer) => bonuses(&employer, files).await,
+            None => {
+                Err(Exit::BadInput.because("--old-file takes the key that ran this firm before it moved"))
+            }
+        }
+    }
+
     pub(super) async fn old_firm(&self) -> Result<Option<old::Firm>> {
         old_firm(self.firm(), &self.at.party).await
     }

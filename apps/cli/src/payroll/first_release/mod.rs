@@ -54,10 +54,11 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Move { paid_until, name, yes, at } => {
             at.party.conclude(moving::move_firm(&at, &name, paid_until, yes, output).await)
         }
-        Command::New(NewCommand::Statements { year, at, .. }) => {
+        Command::New(NewCommand::Statements { year, old_files, at }) => {
             let employer = at.employer().await?;
             let old = OldFirm::at(at.party.host().await?.clone(), at.payroll);
-            show_years(old.years(year.at(employer.firm()).await?).await?, output)
+            let bonuses = earlier::bonuses(&employer, &old_files).await?;
+            show_years(old.years(year.at(employer.firm()).await?, &bonuses).await?, output)
         }
         Command::New(_) => Err(needs_move()),
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),

@@ -14,7 +14,10 @@ use veilpay_payroll_client::{EarlierPeriod, Founding, HostError, Move, Predecess
 use veilpay_protocol::Address;
 
 use super::{Desk, assert_shows};
-use crate::support::{command::veilpay, network::PATIENCE};
+use crate::{
+    proxy::{self, Handling},
+    support::{command::veilpay, network::PATIENCE},
+};
 
 impl Desk {
     /// An old firm that withholds 40%. Ann earns $5,000 and Bob $3,000, and each may draw $1,000.
@@ -351,31 +354,82 @@ async fn a_debtor_who_left_during_a_move_still_owes_and_a_spare_gets_the_years_b
     assert_eq!(desk.run("spare", "payslip --year 2027").await.json()["amounts"]["gross"], "5100.00");
 }
 
-// Known issue: move-loses-statement-lines
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the savings are missing")]
 async fn a_statement_has_the_savings_of_a_year_in_which_only_their_rate_changed() {
-    let (mut desk, _) = Desk::of_first_release(20_000).await;
-    desk.pay_old(1, "2027-01").await;
-    desk.boss("rates --federal 20 --state 5 --social 10 --retirement 6").await.succeeded();
-    desk.pay_old(2, "2027-02").await;
-    desk.move_on("2027-02-28").await;
-    let ann = desk.boss("statements").await.json()[0].take();
-    assert_eq!(ann["gross"], "10200.00");
-    assert!(!ann["retirement"].is_null(), "the savings are missing");
-    assert_eq!(ann["retirement"], "561.00");
+    let (mut desk, [ann, bob]) = Desk::of_first_release(50_000).await;
+    let save = async |percent: u8| {
+        desk.boss(&format!("rates --federal 20 --state 5 --social 10 --retirement {percent}"))
+            .await
+            .succeeded();
+    };
+    desk.pay_old(1, "2027-11").await;
+    save(6).await;
+    desk.pay_old(2, "2027-12").await;
+    // In this year, only a file can tell whose bonus came at which rate.
+    desk.boss("year 2028").await.succeeded();
+    desk.pay_old(3, "2028-01").await;
+    save(7).await;
+    desk.boss(&format!("salary {bob} 4000")).await.succeeded();
+    desk.write("february.csv", format!("address,bonus\n{ann},0\n{bob},100\n"));
+    desk.boss("pay february.csv --run 4 --period 2028-02 --yes").await.succeeded();
+    desk.move_on("2028-02-29").await;
+
+    let savings = async |options: &str| {
+        let lines = desk.boss(&format!("statements {options}")).await.json();
+        [0, 1].map(|it| lines[it]["retirement"].as_str().unwrap_or("empty").to_owned())
+    };
+    assert_eq!(savings("--year 2027").await, ["561.00", "330.00"]);
+    assert_eq!(savings("").await, ["empty"; 2]);
+    desk.write("other.csv", format!("address,bonus\n{ann},50\n{bob},50\n"));
+    desk.boss("statements --old-file other.csv").await.failed(3, "no run of the old firm");
+    for options in ["--old-file february.csv", ""] {
+        assert_eq!(savings(options).await, ["656.00", "467.00"]);
+    }
 }
 
-// Known issue: old-contract-stays-open
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "both firms paid those days")]
-async fn no_day_is_paid_again_that_another_program_has_paid_in_the_old_firm_since_the_move() {
+async fn no_day_is_paid_again_unasked_that_another_program_has_paid_in_the_old_firm_since_the_move() {
     let (mut desk, [ann, _]) = Desk::of_first_release(20_000).await;
     let old = desk.move_on("2027-01-31").await;
     let terms = old::sheet::Terms { salary: old::Cents(500_000), limit: None };
     let row = old::sheet::Row { line: 2, worker: ann, value: terms };
     desk.old_employer(&old).await.1.rehire(&[row], |_| ()).await.unwrap();
     desk.pay_as_before(&old, 1, "sprint-four", &[(ann, 0)]).await;
-    let paid = desk.boss("pay pay.csv --period 2027-02").await;
-    assert!(paid.code != 0, "both firms paid those days");
+    desk.boss_at(&old, &format!("dismiss {ann}")).await.succeeded();
+    let asked = desk.boss("pay pay.csv --period 2027-02").await;
+    assert_eq!(asked.code, 3, "both firms paid those days");
+    assert!(format!("{asked:?}").contains(&format!("{ann} was last paid by the old firm")), "{asked:?}");
+    desk.boss("pay pay.csv --period 2027-02 --yes").await.succeeded();
+    desk.boss("pay pay.csv --period 2027-03 --dry-run").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_old_firm_stops_no_payslip_or_repeat_and_grants_nothing_to_a_later_hire() {
+    let (mut desk, _) = Desk::of_first_release(50_000).await;
+    desk.pay_old(1, "2027-01").await;
+    let old = desk.move_on("2027-01-31").await.to_lowercase();
+    let numbered = "pay pay.csv --period 2027-02 --run 3";
+    desk.boss(numbered).await.succeeded();
+    desk.boss("pay pay.csv --period 2027-03").await.succeeded();
+    let cy = desk.party("cy");
+    desk.write("cy.csv", format!("address,salary\n{cy},2000\n"));
+    desk.boss("hire cy.csv").await.succeeded();
+
+    let forgetful = proxy::start(desk.net.rpc().clone(), move |method, params| match method {
+        "eth_getLogs" if params.to_string().to_lowercase().contains(&old) => Handling::Fail(4444, "pruned"),
+        _ => Handling::Forward,
+    });
+    let file = std::fs::read_to_string(desk.net.network_file()).unwrap();
+    desk.write(
+        "forgetful.toml",
+        file.replace(&desk.net.network().ledger, &forgetful.await.url().to_string()),
+    );
+    let line = desk
+        .line("ann", "payslip --json")
+        .replace(desk.net.network_file().to_str().unwrap(), "forgetful.toml");
+
+    let (slip, repeat) = (veilpay(desk.dir(), &line).await, desk.boss(numbered).await);
+    let grant = desk.boss(&format!("grant-auditor {cy} --run 1")).await;
+    assert_eq!([slip.code, repeat.code, grant.code], [0, 0, 4], "{slip:?} {repeat:?} {grant:?}");
+    assert_shows(&slip.json(), &[("/amounts/gross", "5100.00"), ("/lacks_pay_before_move", "true")]);
 }

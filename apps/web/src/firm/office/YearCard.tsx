@@ -52,7 +52,7 @@ function gapIn(lines: YearLine[], { employer, predecessor }: Summary, year: numb
   if (predecessor && lines.some((it) => it.lacks === 'everything'))
     return `These lack pay from before the firm moved, which this key cannot read. The key that ran it then grants that, with: veilpay payroll grant-tax ${getAddress(employer)} FILE --year ${year} --payroll ${getAddress(predecessor)}`
   return lines.some((it) => it.lacks)
-    ? 'The old firm changed its rates, so those whom it paid have only the gross and the taxes.'
+    ? 'The old firm changed its rates, so some rows have only the gross and the taxes. To fill them, give its pay files once to veilpay payroll statements --old-file.'
     : undefined
 }
 

@@ -15,7 +15,7 @@ import type { Account } from './account.ts'
 
 const PAYSLIPS_PER_STEP = 12
 const LACKS_EARLIER_PAY =
-  'The year to date lacks the pay from before the firm moved, which only your former key can read.'
+  'The year to date lacks the pay from before the firm moved. It went to a former key, or the ledger no longer has it.'
 
 const idOf = ({ net, is_reversal }: Posting) => `${net} ${is_reversal}`
 
