@@ -53,6 +53,8 @@ contract Forgetful {
 
 /// forge-config: default.isolate = true
 contract MockTest is VeilTest {
+    event Nameless() anonymous;
+
     function setUp() public {
         startVeil();
     }
@@ -77,6 +79,12 @@ contract MockTest is VeilTest {
         budget.settle(signatures);
         vm.assertEq(decrypt(budget.left(), address(this)), int256(uint256(limit - amount)));
         vm.assertFalse(canDecrypt(budget.left(), address(1)));
+    }
+
+    function test_anAnonymousEventEndsNoTest() public {
+        emit Nameless();
+        (, uint256 newHandles) = _evaluate();
+        vm.assertEq(newHandles, 0);
     }
 
     function test_aContractThatForgetsAllowThisLosesItsValueAsOnALedger() public {

@@ -17,7 +17,7 @@ import {BackedOffice} from "./BackedOffice.sol";
 /// @dev The dearest batch of each kind, against the gas that the client's `batching.rs` allows it.
 /// forge-config: default.isolate = true
 contract FirmBatchesTest is BackedOffice {
-    uint256 private constant STAFF = 12;
+    uint256 internal constant STAFF = 12;
 
     event log_named_uint(string key, uint256 value);
 
@@ -29,6 +29,7 @@ contract FirmBatchesTest is BackedOffice {
             _pay(0, _worker(i), 0);
         }
         _startYear(2028);
+        _payWeeks();
         for (uint256 i; i < STAFF; ++i) {
             this.borrow(_worker(i));
         }
@@ -130,6 +131,8 @@ contract FirmBatchesTest is BackedOffice {
         _settle(firm.requestAdvance(request));
     }
 
+    function _payWeeks() internal virtual {}
+
     function _payingAll(bool isItemised) private returns (bytes memory) {
         Posting.Payment[] memory payments = new Posting.Payment[](STAFF);
         for (uint256 i; i < STAFF; ++i) {
@@ -168,7 +171,28 @@ contract FirmBatchesTest is BackedOffice {
         vm.assertLe(each, allowed);
     }
 
-    function _worker(uint256 number) private pure returns (address) {
+    function _worker(uint256 number) internal pure returns (address) {
         return vm.addr(1_000 + number);
+    }
+}
+
+/// @dev The same batches, after 51 payments to each worker in that year.
+/// forge-config: default.isolate = true
+contract FirmLateBatchesTest is FirmBatchesTest {
+    /// @dev A call of its own, so that its memory is freed.
+    function payDay(uint256 day) external {
+        Posting.Payment[] memory payments = new Posting.Payment[](STAFF);
+        for (uint256 i; i < STAFF; ++i) {
+            payments[i] = _bonus(_day(day), _worker(i), 0);
+            payments[i].sums = firm.sumsOf(_worker(i), 0);
+        }
+        _do(abi.encodeCall(Payments.pay, (_day(day), false, 1, payments)));
+        _fund();
+    }
+
+    function _payWeeks() internal override {
+        for (uint256 week; week < 51; ++week) {
+            this.payDay(366 + 7 * week);
+        }
     }
 }

@@ -137,6 +137,7 @@ abstract contract Network {
     function _evaluate() internal returns (Vm.Log[] memory logs, uint256 newHandles) {
         logs = vm.getRecordedLogs();
         for (uint256 i; i < logs.length; ++i) {
+            if (logs[i].topics.length == 0) continue;
             if (logs[i].topics[0] == Executor.ProgramRan.selector) {
                 newHandles += _evaluate(Trace.decode(logs[i].data).steps);
             } else if (logs[i].topics[0] == ReadAccess.GrantedForever.selector) {
