@@ -63,7 +63,7 @@ We compared the two on the 102 workbooks in calamine's own tests. That found thr
 
 ## Bounds
 
-Of the 25 files in `payroll-rules/examples/bounds.rs`, the slowest took 7.6 s and the largest 848 MB (one run, in a release build, on one core of an overloaded machine). Judging words by their shape took one file to 13.4 s, so only 12 MiB of them are read, and more is a Check. The page was not measured, and reads a file twice.
+Of the 25 files in `payroll-rules/examples/bounds.rs`, the slowest took 7.6 s and the largest 848 MB (one run, in a release build, on one core of an overloaded machine). Judging words by their shape took one file to 13.4 s, so only 8 MiB of them are read, and more is a Check. The page was not measured, and reads a file twice.
 
 Half a million runs of the fuzzer, on text and on a workbook's parts, found no panic. Of 204 generated variants of a file of hires, of bonuses and of itemised pay, none was misread. One showed that a first line `sep=;` had come to be taken for September. An exponent is refused by name.
 

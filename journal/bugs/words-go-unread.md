@@ -11,6 +11,8 @@ Workbooks paid despite a comment, a text box, a printed header or a cover sheet,
 
 **Fix.** [Words are judged by their place and grammar, and the rest is quoted](../every-cell.md#words). A column holds names if its cells are the workers' names.
 
+An independent test then found six gaps in that fix. One unknown word made a name of `YTD Bonuses` or `Weekly Factory Wages`, which had stopped before. A header such as `Pay this month?` was taken for a date's. A reason under `Hold` passed, and so did a status with one harmless word, and words beside the header. Endings made a stop of `Withholding`. All are mended.
+
 **Cost.** Some notes that passed need a yes, such as `No absences`. The review is longer. One more dependency. No reader understands every sentence: on a set that it was not tuned on, 10 of 45 wordings were only quoted.
 
 **Test.** `statements.rs` and `asides.rs` in `payroll-rules/tests/clerks`.

@@ -1,14 +1,15 @@
 //! Columns that ask whether a line is to count, and the answers that say no.
 
 use super::{
+    Time,
     header::simplified,
     table::clipped,
-    words::{has_any, is_among, words},
+    words::{has_any, has_only, is_among, words},
 };
 
 /// These leave a question as it is. Any other word makes it another, such as `Overtime eligible` or `Paid leave`.
 const FILLERS: &str = "y n yes no is be to ok on in for by this already flag status pay payment payroll payout \
-    run bonus manager mgr supervisor hr finance cfo ceo final";
+    run bonus manager mgr supervisor hr finance cfo ceo final employee employment still";
 
 /// What a header asks about each line.
 #[derive(Clone, Copy, PartialEq)]
@@ -17,6 +18,8 @@ pub(super) enum Question {
     Go,
     /// Such as `Hold` or `Already paid`.
     Stop,
+    /// Such as `Paid in` or `Held by`, under which only a yes stops anything.
+    MaybeStop,
     Status,
 }
 
@@ -30,10 +33,11 @@ impl Question {
                 "hold held stop exclude excluded skip void cancelled canceled rejected paid do not",
             ) =>
             {
-                Some(Self::Stop)
+                let is_open = words(header).next_back().is_some_and(|it| is_among(it, "in by on to for"));
+                Some(if is_open { Self::MaybeStop } else { Self::Stop })
             }
             _ if has_any(header, "approved approve approval authorized authorised")
-                || asks("payable include included eligible active") =>
+                || asks("payable include included eligible active employed") =>
             {
                 Some(Self::Go)
             }
@@ -48,10 +52,19 @@ impl Question {
             Self::Go => {
                 is_no(answer) || answer == "0" || begins_with(answer, "no not false pending awaiting")
             }
-            Self::Stop => is_yes(answer) || (is_payment && is_among(answer, "paid")),
+            Self::Stop => {
+                !(is_no(answer)
+                    || has_only(answer, "0 00 n a none nil ok unpaid due")
+                    || begins_with(answer, "no not")
+                    || Time::in_title(answer).is_some())
+            }
+            Self::MaybeStop => is_yes(answer) || (is_payment && is_among(answer, "paid")),
             Self::Status => {
                 is_payment
-                    && begins_with(answer, "paid already pending awaiting held inactive terminated left")
+                    && begins_with(
+                        answer,
+                        "paid processed transferred sent already pending awaiting held inactive terminated left",
+                    )
             }
         }
     }

@@ -123,32 +123,48 @@ impl Reader<'_> {
     }
 
     /// A comment on a worker's line is a remark, and anything else counts like a title. Another sheet may be about anything,
-    /// so there only the currency of the amounts counts.
+    /// so there only what is said of all amounts counts.
     pub fn judge_aside(&self, aside: &Aside, is_on_worker: bool) -> Option<Objection> {
         let (text, place) = (&*aside.text, aside.place());
-        let states_unit =
-            || (has_any(text, CURRENCY) || has_any(text, "amounts figures")) && title_says_other_unit(text);
+        let is_of_all = || {
+            ((has_any(text, CURRENCY) || has_any(text, "amounts figures")) && title_says_other_unit(text))
+                || (has_any(text, "all") && has_any(text, "salaries bonuses"))
+                || text.starts_with("DRAFT")
+        };
         let has_amount = || has_money(text) || has_stray_number(text, "", |_| false);
         match aside.stands {
             _ if !self.form.has_amounts() => None,
-            Stands::OnOtherSheet => states_unit().then(|| self.judge_words(text, place))?,
+            Stands::OnOtherSheet => is_of_all().then(|| self.judge_words(text, place))?,
             Stands::InComment if is_on_worker && (!is_harmless_remark(text) || has_amount()) => {
                 Some(Objection::Doubt(format!("{place} {COUNTS_ANYWAY}")))
+            }
+            Stands::InBox | Stands::InMargin if has_money(text) && !says_total(text) => {
+                Some(Objection::Doubt(format!("{place} has an amount, which counts for nothing")))
             }
             Stands::InComment | Stands::InBox | Stands::InMargin => self.judge_words(text, place),
         }
     }
 
-    /// A header counts as a title if it was chosen for an amount, or if nothing stands under it.
-    pub fn judge_header(&self, column: usize, body: &[Record]) -> Option<Objection> {
-        let text = self.header.text(column);
-        let is_chosen =
-            self.amount_columns().any(|(field, it)| it == column && self.layout.columns.contains_key(&field));
-        let is_title = || {
-            has_any(text, "amounts figures salaries bonuses")
+    /// The header of an amount counts as a title if its column was chosen.
+    pub fn judge_chosen_headers(&self) -> impl Iterator<Item = Objection> {
+        let chosen = self.amount_columns().filter(|(field, _)| self.layout.columns.contains_key(field));
+        chosen
+            .map(|(_, it)| self.header.text(it))
+            .filter_map(|it| self.judge_words(it, format!("the header {}", quoted(it))))
+    }
+
+    /// Such as `Currency: EUR` in the header's row, with nothing under it.
+    pub fn titles_beside_header(&self, body: &[Record]) -> Vec<&str> {
+        let is_title = |&(column, text): &(usize, &str)| {
+            (text.starts_with('(') || text.contains(": ") || has_any(text, "amounts figures salaries draft"))
                 && body.iter().take(ROWS_SEARCHED).all(|it| it.text(column).is_empty())
         };
-        (is_chosen || is_title()).then(|| self.judge_words(text, format!("the header {}", quoted(text))))?
+        self.header
+            .filled()
+            .map(|(column, it)| (column, clipped(it, 300)))
+            .filter(is_title)
+            .map(|(_, it)| it)
+            .collect()
     }
 
     /// A row right above the header may be its upper half, such as `Annual` above `Salary`.

@@ -6,7 +6,7 @@ use super::{
     table::clipped,
     units::CURRENCY,
     vocabulary::{Sense, has_sense, sense},
-    words::{has_any, is_among, words},
+    words::{has_any, has_only, is_among, words},
 };
 
 /// A header that ends in one of these words announces numbers that are no money.
@@ -64,7 +64,8 @@ pub(super) enum Role {
 
 impl Role {
     pub fn of(header: &str) -> Self {
-        let (header, lower) = (clipped(header, 100), simplified(header));
+        let header = without_occasion(clipped(header, 100));
+        let lower = simplified(header);
         let last = words(header).next_back().unwrap_or_default();
         let is_quantity = QUANTITIES.iter().any(|it| lower.contains(it)) || has_any(header, "rate");
         let has_days = ["period", "month", "week"].iter().any(|it| lower.contains(it));
@@ -77,6 +78,11 @@ impl Role {
             ) =>
             {
                 Self::Currency
+            }
+            _ if words(header).next().is_some_and(|it| is_among(it, REMARKS))
+                && !is_among(last, IDENTIFIERS) =>
+            {
+                Self::Unknown
             }
             _ if is_among(last, IDENTIFIERS) || ["#", "Id", "eID"].iter().any(|it| header.ends_with(it)) => {
                 Self::Label
@@ -134,7 +140,9 @@ pub(super) enum Speech {
 
 impl Speech {
     pub fn of(header: &str) -> Self {
-        let is_of_pay = words(header).all(|it| matches!(sense(it), Some(Sense::Subject | Sense::Neutral)));
+        let is_of_pay = words(header).all(|it| {
+            matches!(sense(it), Some(Sense::Subject | Sense::Neutral)) || is_among(it, "employee employment")
+        });
         let is_aspect = has_any(header, "status action")
             || (has_any(header, "basis method") && has_sense(header, Sense::Subject));
         match () {
@@ -153,4 +161,11 @@ pub(super) fn names_others(header: &str) -> bool {
             header,
             "manager supervisor approver reviewer lead mentor buddy referrer referred contact spouse",
         )
+}
+
+/// `Skip this month?` asks what `Skip` does, and announces no date.
+pub(super) fn without_occasion(header: &str) -> &str {
+    let at = header.to_ascii_lowercase().rfind(" this ");
+    at.filter(|&at| has_only(&header[at..], "this month week period run time"))
+        .map_or(header, |at| &header[..at])
 }

@@ -23,7 +23,9 @@ use crate::{AMOUNT_LIMBS, Cents};
 
 const MAX_PROBLEMS: usize = 10_000;
 /// Words cost far more to judge than numbers, so this bounds the time that a file takes.
-const MAX_PROSE_BYTES: usize = 12 << 20;
+const MAX_PROSE_BYTES: usize = 8 << 20;
+/// A shorter cell costs as much.
+const LEAST_PROSE_BYTES: usize = 8;
 
 /// A field whose cell is empty is left out.
 pub(super) type Amounts = BTreeMap<Field, Cents>;
@@ -145,7 +147,9 @@ pub(super) fn read<'a>(
         let objection = is_stacked.then(|| reader.judge_upper_header(record)).flatten();
         tally.object(record.line, objection.or_else(|| reader.judge_remark(record, &tally.sums)));
     }
-    (0..header.width()).for_each(|it| tally.object(header.line, reader.judge_header(it, body)));
+    reader.judge_chosen_headers().for_each(|it| tally.object(header.line, Some(it)));
+    let beside = reader.titles_beside_header(body);
+    beside.iter().for_each(|it| tally.object(header.line, reader.judge_words(it, quoted(it))));
     for aside in &table.asides {
         let is_on_worker = tally.lines.binary_search_by_key(&aside.line, |it| it.line).is_ok();
         tally.object(aside.line, reader.judge_aside(aside, is_on_worker));
@@ -168,7 +172,7 @@ pub(super) fn read<'a>(
     let refrains = watches.iter().flatten().filter_map(|it| it.refrain(lines.len())).collect();
     let mut unread = Vec::from_iter(watches.iter().flatten().filter_map(Watch::unread));
     let watches = watches.into_iter().flatten().filter(|it| it.has_header || !it.column.numbers.is_empty());
-    let remarks: Vec<_> = above.iter().chain(below).map(|it| (it.line, sentence(it))).collect();
+    let mut remarks: Vec<_> = above.iter().chain(below).map(|it| (it.line, sentence(it))).collect();
     skipped.extend(remarks.iter().map(|(line, _)| line));
     skipped.sort_unstable();
     unread.extend(
@@ -178,6 +182,10 @@ pub(super) fn read<'a>(
     );
     let asides = table.asides.iter().filter(|it| it.stands != Stands::OnOtherSheet);
     unread.extend(asides.map(|it| Problem { line: it.line, reason: it.place() }));
+    let boxes = table.asides.iter().filter(|it| matches!(it.stands, Stands::InBox | Stands::InMargin));
+    remarks.extend(
+        boxes.map(|it| (it.line, it.text.clone())).chain(beside.iter().map(|&it| (header.line, it.into()))),
+    );
     unread.sort_by_key(|it| it.line);
     doubts.sort_by_key(|it| it.line);
     let timing = Timing { tab: tab.map(String::from), refrains, claims, period: None };
@@ -239,8 +247,11 @@ impl<'a> Reader<'a> {
                 Ok(Some(total)) => {
                     skipped.push(line);
                     if tally.sums.section.workers > 0 {
-                        let label = record.filled().map(|it| it.1).find(|it| has_letter(it));
-                        tally.object(line, label.and_then(|it| self.judge_words(it, quoted(it))));
+                        let mut labels = record.filled().map(|it| it.1).filter(|it| has_letter(it)).take(4);
+                        tally.object(
+                            line,
+                            labels.find_map(|it| self.judge_words(clipped(it, 60), quoted(it))),
+                        );
                     }
                     tally.sums.section = Sum::default();
                     bare_total = (total == Total::Bare).then_some(record);
@@ -325,7 +336,8 @@ impl<'a> Reader<'a> {
             }
             let is_prose = matches!(watch.role, Role::Unknown | Role::Quantity) && has_letter(&cell.text);
             let read_before = tally.prose_bytes;
-            tally.prose_bytes += if is_prose { clipped(&cell.text, 300).len() } else { 0 };
+            tally.prose_bytes +=
+                if is_prose { clipped(&cell.text, 300).len().max(LEAST_PROSE_BYTES) } else { 0 };
             let objection = match is_prose && tally.prose_bytes > MAX_PROSE_BYTES {
                 true if read_before > MAX_PROSE_BYTES => None,
                 true => Some(Objection::Doubt(

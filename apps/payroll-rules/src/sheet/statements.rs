@@ -15,8 +15,10 @@ const OF_ITS_SCOPE: &str = "excludes excluding without include included includes
 /// `Pay half only`, `Forfeited`.
 pub(super) fn is_harmless_remark(text: &str) -> bool {
     let all = parse(text);
-    let is_order = matches!(&all[..], [verb, next, ..] if (is_among(verb.text, "pay send to non") && !next.is(Sense::Plain)) || (is_among(next.text, "this out") && !verb.is(Sense::Plain)));
-    let is_state = all.last().is_some_and(|it| it.sense.is_none() && is_participle(it.text));
+    let is_order = matches!(&all[..], [verb, next, ..] if (is_among(verb.text, "pay send to non") && !next.is(Sense::Plain) && next.gap != "-") || (is_among(next.text, "this out") && !verb.is(Sense::Plain)));
+    let is_state = all
+        .last()
+        .is_some_and(|it| it.sense.is_none() && is_participle(it.text) && (all.len() == 1 || !it.is_name));
     let asks = |clause: &[Word]| {
         let is_thanks =
             is_among(clause[0].text, "thanks thank") && !clause.iter().any(|it| it.is(Sense::Subject));
@@ -27,9 +29,7 @@ pub(super) fn is_harmless_remark(text: &str) -> bool {
 
 /// Such as `Active` or `Full-time`.
 pub(super) fn is_harmless_status(text: &str) -> bool {
-    let all = parse(text);
-    is_harmless_remark(text)
-        && (all.iter().any(|it| it.sense == Some(Sense::Plain)) || all.iter().all(Word::is_known))
+    is_among(text, "wallet") || (is_harmless_remark(text) && parse(text).iter().all(Word::is_known))
 }
 
 fn is_participle(word: &str) -> bool {
@@ -57,7 +57,7 @@ pub(super) fn is_title_against(title: &str) -> bool {
         let is_of_pay =
             clause.iter().any(|it| it.is(Sense::Subject) || is_among(it.text, "row rows line lines"));
         clause.iter().any(|it| it.is(Sense::Against) || (clause.len() == 1 && is_among(it.text, "paid")))
-            && (is_of_pay || clause.iter().all(|it| it.sense.is_some()))
+            && (is_of_pay || clause.iter().all(|it| it.sense.is_some() || has_digit(it.text)))
             && !clause.iter().any(|it| is_among(it.text, OF_ITS_SCOPE))
     })
 }

@@ -51,6 +51,10 @@ impl Time {
     pub fn in_title(text: &str) -> Option<Self> {
         let (mut before, mut earlier, is_alone) = ("", "", words(text).nth(1).is_none());
         for (word, next) in words(text).zip(words(text).skip(1).chain([""])) {
+            // As in `Annual review`.
+            if is_among(word, "annual") && !is_among(next, "salaries") && has_any(text, "review appraisal") {
+                continue;
+            }
             let follows_per = is_among(before, PER)
                 || (is_among(before, PAY) && text.contains(&format!("/{word}")))
                 || (word.len() > 2 && is_among(next, "rate rates"))

@@ -17,6 +17,9 @@ const UNITS: &str = "cad php euro euros francs franken pesos rupees reais kronor
     dirhams naira baht cents hundreds thousands millions lakhs 000s x100 x1000 percent";
 /// What ISO 4217 lacks of those that count only where a unit belongs.
 const LONE_UNITS: &str = "sterling renminbi yuan won crowns tausend milliers dong eth tl rs rm k % 000 円 元 원 руб 千円 万円 万元 人民币 points shares";
+/// What else amounts are said to be in.
+const NO_UNITS: &str =
+    "arrears column row cell cells bold italics brackets parentheses blue green yellow red grey gray";
 const DOLLARS: &str = "usd us u s united states dollar dollars usdc usdt";
 /// What announces a currency.
 pub(super) const CURRENCY: &str = "currency ccy curr cur währung devise moneda moeda valuta waluta";
@@ -135,8 +138,13 @@ pub(super) fn title_says_other_unit(title: &str) -> bool {
     let all = parse(title);
     let is_in_place_of_unit = |index: usize| {
         let (before, word) = (all[index - 1].text, &all[index]);
-        let follows_subject =
-            || all[..index].iter().rev().take(4).any(|it| it.is(Sense::Subject) || is_among(it.text, "paid"));
+        let follows_subject = || {
+            let is_of_amounts = |it: &Word| {
+                (it.is(Sense::Subject) || is_among(it.text, "paid"))
+                    && !is_among(it.text, "payroll report list")
+            };
+            all[..index].iter().rev().take(4).any(is_of_amounts) && !is_among(word.text, NO_UNITS)
+        };
         (is_among(before, CURRENCY)
             && !word.is_known()
             && !says_dollars(word.text)

@@ -7,12 +7,12 @@ use super::{
     header::simplified,
     peers::{Answer, Peers},
     prose::{has_stray_number, is_numbered},
-    role::{Dated, OTHER_TIMES, Role, Speech, names_others},
+    role::{Dated, OTHER_TIMES, Role, Speech, names_others, without_occasion},
     rows::Amounts,
     statements::{is_harmless_remark, is_harmless_status, is_label_against},
     table::{Cell, Flaw, Record, begins_as_address, clipped, quoted},
     units::{is_sure_code, is_unit, names_dollars, says_dollars, says_other_unit},
-    vocabulary::sense,
+    vocabulary::{Sense, has_sense, sense},
     words::{
         has_any, has_digit, has_letter, has_only, is_among, is_date, is_number, is_written_as_money, is_year,
         words,
@@ -110,7 +110,8 @@ impl Watch {
                 role,
                 numbers_label: Role::of(text) == Role::Label || is_period,
                 has_header: !text.is_empty(),
-                question: Question::of(text).or((role == Role::Approval).then_some(Question::Go)),
+                question: Question::of(without_occasion(text))
+                    .or((role == Role::Approval).then_some(Question::Go)),
                 may_name_currency: ["currency", "ccy"].iter().any(|it| simplified(text).contains(it)),
                 is_of_other_times: words(text).next_back().is_some_and(|it| is_among(it, "shift role job"))
                     || has_any(text, OTHER_TIMES)
@@ -193,17 +194,33 @@ impl Watch {
             }
             _ if has_words && says_to_wait(text) => doubt("does not keep the line from counting"),
             _ if has_words && on.has_amounts && self.speaks_against(text, on) => doubt(COUNTS_ANYWAY),
+            Role::Date(_) | Role::Label | Role::Place
+                if on.has_amounts
+                    && text.len() <= MAX_ANSWER_BYTES
+                    && !has_digit(text)
+                    && is_label_against(text)
+                    && !is_among(text, "test") =>
+            {
+                doubt(COUNTS_ANYWAY)
+            }
             Role::Name if on.has_amounts && has_aside_against(text) => doubt(COUNTS_ANYWAY),
             _ => None,
         }
     }
 
     fn speaks_against(&self, text: &str, on: &Line) -> bool {
-        let explains_zero =
-            || on.amounts.values().all(|it| it.0 == 0) && has_any(text, "bonus commission eligible");
+        let explains_zero = || {
+            on.amounts.values().all(|it| it.0 == 0)
+                && has_only(
+                    text,
+                    "no not yet eligible for a bonus commission this month week period quarter time",
+                )
+        };
         match (self.speech, self.question) {
-            (_, Some(Question::Go | Question::Stop)) => false,
-            (_, Some(Question::Status)) if on.has_salary => is_label_against(text),
+            (_, Some(Question::Go | Question::Stop | Question::MaybeStop)) => false,
+            (_, Some(Question::Status)) if on.has_salary => {
+                has_sense(text, Sense::Against) && !has_any(text, "pending awaiting")
+            }
             (Speech::Remarks, _) => !is_harmless_remark(text) && !explains_zero(),
             (Speech::Statuses, _) => !is_harmless_status(text),
             (Speech::Labels | Speech::Unknown, _) => is_label_against(text),
@@ -276,7 +293,7 @@ impl Watch {
         Some(match () {
             _ if is_among(text, "salary salaried") => return None,
             _ if names_dollars(text) || (time.is_some() && words(text).nth(1).is_none()) => Answer::Agrees,
-            _ if is_unit(text) => {
+            _ if is_unit(text) && text != "K" => {
                 Answer::Unit { is_sure: is_sure_code(text) || !has_letter(text) || text.contains([' ', '$']) }
             }
             _ => Answer::Unknown,

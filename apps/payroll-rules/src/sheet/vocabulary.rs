@@ -39,7 +39,7 @@ pub(super) fn sense(word: &str) -> Option<Sense> {
         return Some(Sense::Neutral);
     }
     let word = word.to_lowercase();
-    let stems = ["s", "d", "es", "ed", "ing"].into_iter().filter_map(|it| word.strip_suffix(it));
+    let stems = ["s", "d", "es", "ed"].into_iter().filter_map(|it| word.strip_suffix(it));
     [&*word].into_iter().chain(stems.filter(|it| it.len() > 3)).find_map(|it| SENSES.get(it).copied())
 }
 
@@ -84,20 +84,31 @@ pub(super) fn parse(text: &str) -> Vec<Word<'_>> {
         let (gap, after) = rest.split_at(rest.find(char::is_alphanumeric).unwrap_or(0));
         rest = &after[word.len()..];
         let before = all.last().map_or("", |it| it.text);
-        // As in `No. 12` and `second half`.
+        // As in `No. 12`, `second half` and `bank holiday`.
         let is_idiom = (is_among(word, "no") && (rest.starts_with('.') || has_digit(clipped(rest, 3))))
-            || (is_among(word, "half") && is_among(before, "first second 1st 2nd"));
+            || (is_among(word, "half") && is_among(before, "first second 1st 2nd"))
+            || (is_among(word, "third bank paid")
+                && words(rest).next().is_some_and(|it| is_among(it, "quarter party holiday time leave")));
         let sense = if is_idiom { Some(Sense::Neutral) } else { sense(word) };
         let is_name = word.starts_with(char::is_uppercase) && is_among(before, "by initials signed");
         all.push(Word { text: word, sense, gap, is_name });
     }
-    for run in
-        all.chunk_by_mut(|one, next| one.may_be_of_name() && next.may_be_of_name() && !next.begins_clause())
-    {
+    let mut start = 0;
+    for end in 1..=all.len() {
+        let next = all.get(end).filter(|it| !it.begins_clause());
+        if next.is_some_and(Word::may_be_of_name) && all[end - 1].may_be_of_name() {
+            continue;
+        }
+        // `Weekly Factory` describes the `Wages` after it, but a payroll often has its firm's name before it.
+        let describes_pay = next
+            .is_some_and(|it| it.is(Sense::Subject) && !(is_among(it.text, "payroll") && end - start > 2));
+        let run = &mut all[std::mem::replace(&mut start, end)..end];
         let last = run.iter().rposition(|it| it.may_be_of_name() && !it.is_known() && !is_unit(it.text));
         for word in &mut run[..last.map_or(0, |it| it + 1)] {
             // Overlooking these would cost the most, and hardly a firm is called so.
-            word.is_name |= !is_sure_code(word.text) && Time::in_title(word.text) != Some(Time::YEAR);
+            let counts = is_sure_code(word.text) || Time::in_title(word.text) == Some(Time::YEAR);
+            let describes = describes_pay && (word.is_known() || (is_unit(word.text) && word.text != "Euro"));
+            word.is_name |= !counts && !describes;
         }
     }
     all

@@ -13,6 +13,8 @@ use crate::{
 fn comments_text_boxes_and_margins_are_read() {
     let comment = |row, text| bonuses(|it| it.insert_note(row, 1, &Note::new(text).set_author("Dee Ash")));
     comment(1, "Pay half only").is(NeedsYes, "line 2: the comment \"Pay half only\"");
+    comment(1, "DO NOT PAY:\nsee HR").is(NeedsYes, "DO NOT PAY");
+    bonuses(|it| Ok(it.set_header("&CPayroll for December 2026"))).is(NeedsYes, "another period");
     comment(0, "in EUR").is(NeedsYes, "count as dollars");
     comment(1, "Trade show").is(Clean, "the comment \"Trade show\"");
     for (text, verdict) in [("All amounts in euros", NeedsYes), ("Made Up Mill", Clean)] {

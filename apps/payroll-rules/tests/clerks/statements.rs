@@ -119,3 +119,43 @@ fn names_are_held_against_addresses_under_any_header() {
     column("Reports to", ["Bob Elm", "Cy Fir", "Ann Oak"]).is(Clean, "$18.00");
     column("Vorgesetzter", ["Cy Fir", "Cy Fir", "Dee Ash"]).is(Clean, "$18.00");
 }
+
+#[test]
+fn one_more_word_in_a_title_a_header_or_a_status_hides_nothing() {
+    for title in
+        ["YTD Bonuses", "December Executive Bonuses", "CAD Toronto Payroll", "DRAFT COPY", "DRAFT v2"]
+    {
+        pay(&format!("{title}\n\n{PLAIN}")).is(NeedsYes, "Check");
+    }
+    hire("Weekly Factory Wages\n\naddress,salary\nDEE,4200").is(NeedsYes, "in each period");
+    hire("address,salary,Status\nDEE,4200,Offer declined").is(NeedsYes, "counts in full");
+    for (header, usual, odd) in [
+        ("Pay this month?", "Yes", "No"),
+        ("Notes this month", "", "DO NOT PAY"),
+        ("Pay date", "", "On hold"),
+        ("Do not pay", "", "left the firm"),
+        ("Already paid", "", "2027-01-05"),
+        ("Status", "Active", "Former employee"),
+        ("Employee status", "Active", "Unpaid leave"),
+        ("Payment status", "Ready", "Processed"),
+    ] {
+        column(header, [usual; 3]).is(Clean, "$18.00");
+        column(header, [usual, odd, usual]).is(NeedsYes, &format!("line 3: {odd:?} under"));
+    }
+    pay("address,bonus,Notes\nANN,0,No salary or bonus this month").is(NeedsYes, "counts in full");
+    for beside in ["Currency: EUR", "Period: December 2026"] {
+        column(beside, [""; 3]).is(NeedsYes, "line 1");
+    }
+}
+
+#[test]
+fn a_listed_word_within_a_harmless_phrase_raises_no_question() {
+    for title in
+        ["Payroll and Withholding Report", "Payroll for staff in Boston", "Annual salary review 2027"]
+    {
+        hire(&format!("{title}\n\naddress,salary\nDEE,4200")).is(Clean, "$4,200.00");
+    }
+    for note in ["Approved by Mohammed", "Third quarter target", "Non-discretionary bonus"] {
+        column("Notes", ["", note, ""]).is(Clean, "$18.00");
+    }
+}

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::sheet::{
     table::{Aside, Stands, clipped},
+    vocabulary::sense,
     words::has_only,
 };
 
@@ -63,7 +64,8 @@ pub(super) fn of_margins(coded: &str) -> Option<Aside> {
 fn without_author(text: &str) -> &str {
     match text.split_once(":\n") {
         Some((head, rest))
-            if text.starts_with('[') || head.split(' ').all(|it| it.starts_with(char::is_uppercase)) =>
+            if text.starts_with('[')
+                || head.split(' ').all(|it| it.starts_with(char::is_uppercase) && sense(it).is_none()) =>
         {
             rest
         }
