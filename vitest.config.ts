@@ -4,7 +4,7 @@ import { defineConfig } from 'vitest/config'
 // No test asserts a speed. These limits only end one that hangs, even on two busy cores.
 export default defineConfig(({ mode }) => ({
   test: {
-    // The mode is `test`, unless `npm run measure` or `npm run pictures` gives its own.
+    // The mode is `test`, unless a script such as `npm run measure` gives its own.
     include: [`{testing/audit,sdk,apps/web}/test/*.${mode}.ts`],
     testTimeout: 300_000,
     hookTimeout: 300_000,

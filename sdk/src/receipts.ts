@@ -1,7 +1,21 @@
 /** Waiting for a transaction to get into a block. */
 
-import { type Client, type Hash, type Transaction, type TransactionReceipt, toHex } from 'viem'
-import { getBlock, getTransaction, getTransactionCount, getTransactionReceipt } from 'viem/actions'
+import {
+  type Client,
+  type Hash,
+  isAddressEqual,
+  type Transaction,
+  type TransactionReceipt,
+  toEventSelector,
+  toHex,
+} from 'viem'
+import {
+  getBlock,
+  getCode,
+  getTransaction,
+  getTransactionCount,
+  getTransactionReceipt,
+} from 'viem/actions'
 import { getNewestBlock, noteBlock } from './blocks.ts'
 import { TransactionUnknownError, WaitTimeoutError } from './errors.ts'
 import { sleep, Wait } from './gateway/wait.ts'
@@ -9,6 +23,11 @@ import { sleep, Wait } from './gateway/wait.ts'
 const DEFAULT_TIMEOUT_MS = 180_000
 /** More than are sealed in that time, at one a second. */
 const LOOK_BACK_BLOCKS = 256n
+/** A Safe's transaction succeeds although its call has failed. */
+const CALL_FAILED = toEventSelector('ExecutionFailure(bytes32,uint256)')
+
+/** A multisig gives a hash of its own, which only it can trace to the ledger's. */
+type Sent = { hash: Hash; wallet?: Client }
 
 /**
  * The receipt of a transaction, or of the same call at another price. It throws if anything else took its place.
@@ -18,11 +37,12 @@ const LOOK_BACK_BLOCKS = 256n
  */
 export async function waitForReceipt(
   ledger: Client,
-  hash: Hash,
+  transaction: Hash | Sent,
   timeoutMs = DEFAULT_TIMEOUT_MS,
   signal?: AbortSignal,
 ): Promise<TransactionReceipt> {
-  return Wait.run({ timeoutMs, signal }, (wait) => pollForReceipt(ledger, hash, wait)).catch(
+  const sent = typeof transaction === 'string' ? { hash: transaction } : transaction
+  return Wait.run({ timeoutMs, signal }, (wait) => pollForReceipt(ledger, sent, wait)).catch(
     (error) => {
       throw error instanceof WaitTimeoutError
         ? new TransactionUnknownError('it is not in a block yet')
@@ -31,7 +51,7 @@ export async function waitForReceipt(
   )
 }
 
-async function pollForReceipt(ledger: Client, hash: Hash, wait: Wait) {
+async function pollForReceipt(ledger: Client, { hash, wallet }: Sent, wait: Wait) {
   // A call that fails is as good as one that finds nothing.
   const orNothing = <T>(call: Promise<T>) => wait.until(call.catch(() => undefined))
   const receiptOf = async (hash: Hash) => {
@@ -40,11 +60,26 @@ async function pollForReceipt(ledger: Client, hash: Hash, wait: Wait) {
     if (receipt) noteBlock(ledger, { number: receipt.blockNumber, hash: receipt.blockHash })
     return receipt
   }
+  const address = wallet?.account?.address
+  const askMultisig = async () => {
+    if (!wallet || !address || !(await getCode(ledger, { address }))) return undefined
+    // Its receipt has the hash that was asked for, but its logs have the ledger's.
+    const { logs, transactionHash } = await getTransactionReceipt(wallet, { hash })
+    return logs[0]?.transactionHash ?? transactionHash
+  }
   let sent: Transaction | undefined
   for (; ; await sleep(ledger.pollingInterval, wait.signal)) {
     const receipt = await receiptOf(hash)
+    if (
+      address &&
+      receipt?.logs.some(
+        (it) => it.topics[0] === CALL_FAILED && isAddressEqual(it.address, address),
+      )
+    )
+      return { ...receipt, status: 'reverted' as const }
     if (receipt) return receipt
     sent ??= await orNothing(getTransaction(ledger, { hash }))
+    if (!sent) hash = (await orNothing(askMultisig())) ?? hash
     const taken = sent && (await orNothing(replacementOf(ledger, sent)))
     if (sent && taken) {
       if (taken.to !== sent.to || taken.input !== sent.input || taken.value !== sent.value)

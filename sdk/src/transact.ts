@@ -63,7 +63,9 @@ export async function transact(context: Context, send: Send, wait?: Wait) {
     const hash = await (account.type === 'local'
       ? forChain(sendOwn(account))
       : forWallet(offer(send, account)))
-    const receipt = await forChain(waitForReceipt(ledger, hash, undefined, over.signal))
+    const receipt = await forChain(
+      waitForReceipt(ledger, { hash, wallet: client }, undefined, over.signal),
+    )
     if (receipt.status !== 'success') throw new TransactionFailedError()
     return receipt
   } finally {

@@ -1,16 +1,9 @@
 /** A server that keeps reading must keep nothing of a read that has ended. */
 
-import { setFlagsFromString } from 'node:v8'
-import { runInNewContext } from 'node:vm'
-import { createWalletClient } from 'viem'
 import { expect, onTestFinished, test } from 'vitest'
-import { type Handle, ledgerTransport, veilActions } from '../src/index.ts'
-import { artifact, startLocalnet } from './support/localnet.ts'
+import { collectGarbage, startReader } from './support/memory.ts'
 
 const READS = 20
-
-setFlagsFromString('--expose-gc')
-const collectGarbage = runInNewContext('gc')
 
 /** A spy would keep them alive. */
 function watchSignals() {
@@ -27,14 +20,7 @@ function watchSignals() {
 }
 
 test('the signals of a read, whose listeners hold all else, are collected after it', async () => {
-  const net = await startLocalnet()
-  onTestFinished(net.stop)
-  const { network, sample } = net
-  const { account, chain, readContract } = net.walletOf(sample.employer.key)
-  const transport = ledgerTransport(network)
-  const client = createWalletClient({ account, chain, transport }).extend(veilActions({ network }))
-  const treasury = { ...artifact('Payroll'), address: sample.payroll, functionName: 'treasury' }
-  const handle = (await readContract(treasury)) as Handle
+  const { client, handle } = await startReader()
 
   const made = watchSignals()
   for (let read = 0; read < READS; read++) {

@@ -114,3 +114,29 @@ test('an approved withdrawal is not called done while it waits, and its approver
   await run('release', cfo)
   expect((await run('register --period 2027-03'))[0].status).toBe('paid')
 })
+
+test('a tab that is closed after each transaction of a deposit loses nothing, and doubles nothing', async () => {
+  const clerk = somebody()
+  const { token } = await veilpay(`fund --key funder.key ${clerk.address} --dollars 90000`)
+  const rates = '--federal 20 --state 0 --social 0 --retirement 0'
+  firm = (await veilpay(`payroll create --token ${token} --year 2027 ${rates}`, clerk)).payroll
+  // The allowance, and then the deposit.
+  for (let tab = 0; tab < 2; tab++) {
+    let hasSent = false
+    const afterSending = () => {
+      hasSent = true
+      return new Promise<void>(() => {})
+    }
+    const { page } = await openOffice(clerk, firm, { afterSending })
+    await page.getByLabel('Deposit, in dollars').fill('30000')
+    await press(card(page, 'Treasury'), 'Deposit')
+    await expect.poll(() => hasSent).toBe(true)
+    await page.goto('about:blank')
+  }
+  const { page } = await openOffice(clerk, firm)
+  expect(await deposit(page, '30000')).toContain('is final')
+  expect((await run('treasury', clerk)).treasury).toBe('30000.00')
+  expect(JSON.stringify(await veilpay(`token balance --token ${token}`, clerk))).toContain(
+    '"60000.00"',
+  )
+})

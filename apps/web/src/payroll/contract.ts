@@ -159,7 +159,7 @@ export async function included(
   const hash = await sent(session, send)
   const receipt = await waitForReceipt(
     session.ledger,
-    hash,
+    { hash, wallet: session.wallet },
     await patienceMs(session.ledger),
   ).catch(unknown)
   // A reorganization may yet turn a revert into a success.
@@ -181,11 +181,14 @@ export function pausesWhileMoving(ledger: Session['ledger']) {
 }
 
 /** Waits until a transaction's block is final, wherever a reorganization moves it. */
-export async function finalReceipt({ ledger }: Visitor, hash: Hash): Promise<TransactionReceipt> {
+export async function finalReceipt(
+  { ledger, wallet }: Visitor,
+  hash: Hash,
+): Promise<TransactionReceipt> {
   const pause = pausesWhileMoving(ledger)
   const timeoutMs = await patienceMs(ledger)
   for (; ; await pause().catch(unknown)) {
-    const receipt = await waitForReceipt(ledger, hash, timeoutMs).catch(unknown)
+    const receipt = await waitForReceipt(ledger, { hash, wallet }, timeoutMs).catch(unknown)
     // A batch's receipt is large, so it is fetched again only if its block did not last.
     const finalHash = () => getFinalHash(ledger, receipt.blockNumber).catch(unknown)
     let final = await finalHash()

@@ -59,6 +59,8 @@ export type Quirks = {
   endsInParity?: boolean
   /** The key acts through this `Wallet` contract, whose address the page is given. */
   contract?: Hex
+  /** Awaited between sending a transaction and telling the page. */
+  afterSending?: () => Promise<void>
 }
 
 /** Gives the page a wallet whose key stays in this process. Returns the prompts that it showed. */
@@ -99,12 +101,14 @@ export async function installWallet(
       const { abi } = artifact('Wallet')
       return wallet.writeContract({ address, abi, functionName: 'execute', args })
     }
-    return wallet.sendTransaction({
+    const hash = await wallet.sendTransaction({
       to,
       data,
       gas: gas && hexToBigInt(gas),
       value: value && hexToBigInt(value),
     })
+    await quirks.afterSending?.()
+    return hash
   })
   await page.addInitScript('window.ethereum = { request: (call) => window.askWallet(call) }')
   return prompts
