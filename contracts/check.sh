@@ -6,4 +6,5 @@ cd "$(dirname "$0")"
 
 ../.tools/bin/forge fmt --check src lab mock test
 ./artifacts.sh --check
+node surface.mjs
 ../.tools/bin/forge test

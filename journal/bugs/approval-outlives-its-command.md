@@ -8,10 +8,10 @@
 
 **Cause.** A refusal did not void the approval, and many obstacles pass with no change of terms.
 
-**Fix.** The shared client cancels an approval that the contract has refused, or reports an unknown outcome if it cannot.
+**Fix.** The shared client cancels an approval that the contract has refused, a proposal included, or reports an unknown outcome if it cannot.
 
-**Cost.** One transaction after such a refusal, and a prompt on the page.
+**Cost.** One transaction after such a refusal, and a prompt on the page. A refused proposal needs a new second approval, and any payments that it has made are held.
 
-**Still open.** A command that is killed can send nothing more, and the ledger cannot tell its signature from that of a slow command. So its steps, spends and advances can land until they expire, or until `payroll abandon` voids the steps. No such command has said that nothing happened. A refused proposal still stands for its four days. The fix left to try is to cancel it too, or to report an unknown outcome. Cancelling would cost a new second approval after every refusal.
+**Still open, with no fix possible.** What a killed command has signed can land until it expires, or until `payroll abandon` voids its steps. Take two commands that have sent the same signed step, of which one is then killed and the other waits. The ledger gets the same bytes from both, and must take the second's. So it takes the first's. No such command has said that nothing happened.
 
-**Test.** `e2e/clerks/second_thoughts.rs`.
+**Test.** `e2e/clerks/second_thoughts.rs` and `e2e/clerks/side_by_side.rs`.

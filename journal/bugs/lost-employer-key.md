@@ -1,11 +1,17 @@
-# lost-employer-key: an officer who loses a plain key strands the firm's treasury
+# lost-employer-key: an officer who lost a key stranded the firm's treasury
 
-**State:** open
+**State:** fixed
 
-**Found by.** A review of the manual, which states it.
+**Found by.** A review of the manual. A test of the guard that the manual names found the rest.
 
-**Cause.** A change of officers needs the signature of each present one.
+**How it showed.** The guard is a contract wallet that can replace its signer. With a second approver it failed: the employer's new signer got "this needs the key of" the lost one, so the firm and its treasury were lost all the same.
 
-**What guards against it.** A contract wallet with a recovery of its own, for each officer, set up beforehand.
+**Cause.** The change of reader is itself a proposal, and the client opened the key of proposals as the firm's reader, which was the lost key.
 
-**Why it is open.** With nothing arranged beforehand, a lost key and a silent one look alike, so whoever could replace it could steal with it. An independent review agreed. It named one cure that is left to try: a spare that is named beforehand, and takes over after a delay in which either officer can refuse.
+**Fix.** Each officer opens that key with its own reader, and first has it granted if need be.
+
+**Cost.** One transaction for a new signer.
+
+**The limit that stays.** A plain key that is lost cannot be replaced. A lost key and a silent one look alike, so whoever could replace it could steal with it. An independent review agreed. The tokens that a lost signer's own key held are [another matter](new-signer-loses-the-employers-money.md).
+
+**Test.** `e2e/clerks/lost_signers.rs`. Both officers' wallets lose their only signers while a run is held. The firm then releases it, reads its old register, knows its old references, and pays out its last dollar.

@@ -1,6 +1,6 @@
 # page-deposits-a-used-reference: the page took another amount under a colleague's reference
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** An independent test of the clients.
 
@@ -8,8 +8,8 @@
 
 **Cause.** It asked only about that very amount. And nobody but a wallet's signer knew that its key had deposited.
 
-**Fix.** Both fronts ask about every key in the firm's `depositors`, and a signer adds itself after its first deposit. Two officers who deposit different amounts under one reference in the same moment both succeed.
+**Fix.** Both fronts ask about every key in the firm's `depositors`, and a signer adds itself before its first deposit. That alone let two deposits of the same moment through. So the token now asks the firm whether a sender is one of those, and if so refuses every later deposit under that reference. A stranger cannot use a reference up.
 
 **Cost.** One more transaction for each signer.
 
-**Test.** "a contract wallet's firm pays its employer where the employer can spend", and `apps/web/test/money-once.test.ts`.
+**Test.** `InFlight.t.sol`, the race in `e2e/clerks/lost_signers.rs`, "a contract wallet's firm pays its employer where the employer can spend", and `apps/web/test/money-once.test.ts`.

@@ -1,6 +1,6 @@
 # payee-learns-gross: a payee learned the pay of a worker who was paid alone
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** An independent test of the contracts and their clients.
 
@@ -12,8 +12,8 @@
 
 **Cost.** A payee may wait 35 days for such a share. If no two workers are paid together in that time, it then learns the figure: only never paying it could prevent that. The sum is not normalized, since that needs a witness from an employer who may be gone, so its limbs show where the two totals' digits carry.
 
-**Payments of zero.** The contract cannot see amounts, so a run of two in which one payment was zero still showed the other. A release now opens payments until it has found two with a withholding, mostly just four. If there are not two, it asks for the funding in two secret parts, of which one waits. It does that for all off-cycle pay, with a waiting part of zero if need be, so the ledger shows no bonus of zero. A public flag would have shown one. Making all off-cycle shares wait would have broken N32. Paydays are in parts only when they must be, since a share that has waited can go only with a sum that is known not to be zero. The benchmark's load does not make those reads.
+**Lines of zero.** The contract cannot see amounts, so a run of two still showed a line that only one of them had. A first attempt counted workers with any withholding, which missed an itemised run in which they have different lines. A release now counts for each line, over all due runs, and one worker in two runs counts once. It opens payments until it finds one with that line, and compares that with the run's total, so four are mostly enough.
 
-**Still open.** If two workers of an itemised run have withholdings, but only one has some line, that payee gets that line at once. A statutory flat rate then gives the gross. The fix left to try is to count for each line, and let just that line wait: a funding's waiting parts are for each line already. Only the same lone worker in every month is beyond help.
+A payday names the lines that wait, in public. That shows that one worker has the line, and no amount. Hiding it too would need a pool with its own deadline for every funding. Off-cycle pay is always funded in two secret parts, of which one waits, so the ledger shows no bonus of zero. The benchmark's load makes none of these reads.
 
-**Test.** `Payees.t.sol` and `e2e/clerks/payees.rs`.
+**Test.** `Payees.t.sol`, `e2e/clerks/payees.rs`, and the unit tests of `employer/payees.rs`.

@@ -1,17 +1,17 @@
 # renewal-voids-other-proposals: sending one proposal voided another
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** An independent attack on the fixes. No release had it.
 
-**How it showed.** After a change of officers, an approved deposit voided an approved pay.
+**How it showed.** After a change of officers, an approved pay with notes voided an approved deposit.
 
-**Cause.** A renewal is a change of profiles, which raises the terms' version.
+**Cause.** Each proposal renewed the firm's secret in its own way, so a renewal had to raise the terms' version.
 
-**Fix.** Under an approver, only a job that writes a name or a note renews. Of those, only a pay with notes did not raise the version anyway.
+**Fix.** The next secret follows from the last and from the key of proposals, which no former officer knows. So all proposals renew alike. `renewProfiles` names the text that it replaces, does nothing if another has come first, and raises no version under an approver. The approver works the renewal out for itself, since a reference would count anew under any other secret. No step may make the key of proposals, or officers who leave could pick it.
 
-The first pay with notes after a change of keys still voids the other proposals. Each was made under the old secret, or renews it in its own way, so sparing them needs a renewal that is the same in all.
+A first attempt renewed only in jobs that write a text. It left the pay with notes, and let a former officer test guesses of a withdrawal. A renewal by the employer alone was rejected, since it could then wreck the profiles without its approver.
 
-**Cost.** Until such a job, a former officer who guesses a withdrawal's reference can test guesses of its amount.
+**Cost.** A proposal that comes second sends renewal steps that do nothing. A proposal from before the release of code lacks the renewal, and must be made anew. One that writes to a worker is still made anew if that worker changes its key and another job renews for it first, since the former key could read its text.
 
-**Test.** "a job that writes no text voids no other proposal", in `apps/web/test/former-keys.test.ts`. The test after it is expected to fail.
+**Test.** `tests/firms/renewals.rs`, `Secrets.t.sol` and `e2e/clerks/side_by_side.rs`.

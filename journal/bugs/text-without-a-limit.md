@@ -1,6 +1,6 @@
 # text-without-a-limit: an employer could store a note or a profile of any size
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** An independent reading of the contracts.
 
@@ -10,8 +10,8 @@
 
 **Fix.** The contract refuses a note of more than 1,024 bytes. The clients' longest has 392.
 
-**Still open.** The same limit on profiles was undone. They grow with each renewal of their secret, so it locked a firm after 24 changes of keys. No profile has been shown to stop a payslip.
+A profile may have 32,768. It grows by 32 with each renewal of its secret, so a first limit of 1,024 locked a firm after 24 changes of keys. A larger one that 0.2.0 stored reads as empty, and so stops no payslip.
 
-**Cost.** None.
+**Cost.** After a thousand renewals of one profile, jobs that would renew it again are refused. Each takes a change of keys and then an approved job.
 
-**Test.** `InFlight.t.sol`.
+**Test.** `InFlight.t.sol` and `Release.t.sol`.

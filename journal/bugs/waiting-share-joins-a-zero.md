@@ -10,6 +10,6 @@
 
 **Fix.** The client names the lines in which something waits and which fewer than two payments have. Those go on waiting.
 
-**Cost.** The ledger then shows that of such a line. The client may have to open all of an itemised run.
+**Cost.** The ledger then shows that of such a line.
 
 **Test.** `e2e/clerks/payees.rs`.

@@ -11,8 +11,10 @@ import {Disclosures} from "../../src/payroll/Disclosures.sol";
 import {Founding} from "../../src/payroll/Founding.sol";
 import {Fundings} from "../../src/payroll/Fundings.sol";
 import {Holds} from "../../src/payroll/Holds.sol";
+import {Payees} from "../../src/payroll/Payees.sol";
 import {Payments} from "../../src/payroll/Payments.sol";
 import {Posting} from "../../src/payroll/Posting.sol";
+import {Purses} from "../../src/payroll/Purses.sol";
 import {Reissues} from "../../src/payroll/Reissues.sol";
 import {Reserves} from "../../src/payroll/Reserves.sol";
 import {Reversals} from "../../src/payroll/Reversals.sol";
@@ -22,10 +24,13 @@ import {State} from "../../src/payroll/State.sol";
 import {Treasury} from "../../src/payroll/Treasury.sol";
 import {Holder, Claim, Officers} from "../../src/payroll/Types.sol";
 import {WorkerKeys} from "../../src/payroll/WorkerKeys.sol";
+import {Token} from "../../src/token/Token.sol";
+import {Upgradeable} from "../../src/upgrades/Upgradeable.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
-/// @dev Every cell of the table of roles and calls in docs/threat-model.md.
+/// @dev Every cell of the table of roles and calls in docs/threat-model.md. `surface.mjs` sees that no
+/// call is left out.
 contract FirmRolesTest is BackedOffice {
     uint256 private constant APPROVER_KEY = 7;
     uint256 private constant READER_KEY = 8;
@@ -97,15 +102,16 @@ contract FirmRolesTest is BackedOffice {
         _assertRow(call, State.NotAnOfficer.selector, [true, true, false, false, false]);
     }
 
-    /// @dev Arguments that are all zeros decode as empty ones.
     function test_nobodyChangesTheFirmAlone() public {
-        bytes4[24] memory calls = [
+        bytes4[26] memory calls = [
             Staffing.hire.selector,
             Staffing.setTerms.selector,
             Staffing.dismiss.selector,
             Staffing.closeDebt.selector,
             Staffing.endCredit.selector,
             Staffing.setProfiles.selector,
+            Staffing.renewProfiles.selector,
+            Purses.recoverLatestPurse.selector,
             Payments.pay.selector,
             Payments.payHeld.selector,
             Reversals.reverse.selector,
@@ -126,11 +132,7 @@ contract FirmRolesTest is BackedOffice {
             Disclosures.grantTaxAuthority.selector
         ];
         for (uint256 i; i < calls.length; ++i) {
-            _assertRow(
-                bytes.concat(calls[i], new bytes(320)),
-                State.NotApproved.selector,
-                [false, false, false, false, false]
-            );
+            _assertAllGet(calls[i], State.NotApproved.selector);
         }
     }
 
@@ -159,6 +161,43 @@ contract FirmRolesTest is BackedOffice {
         }
     }
 
+    function test_onlyTheEmployersSideFetchesAPurseAndNoRoleIsAPurseOrASpareAsSuch() public {
+        bytes memory call = abi.encodeCall(Purses.recoverPurse, (OUTSIDER, 0));
+        _assertRow(call, State.NotAnOfficer.selector, [true, false, true, false, false]);
+        _assertAllGet(Purses.dedicatePurse.selector, Purses.NotAPurse.selector);
+        _assertAllGet(WorkerKeys.recover.selector, State.NotTheWorker.selector);
+        _assertAllGet(Upgradeable.initialize.selector, Upgradeable.AlreadyInitialized.selector);
+    }
+
+    function test_whatAnyoneMaySendIsJudgedByItsArgumentsAlone() public {
+        _assertAllGet(Approvals.execute.selector, Approvals.UnknownStep.selector);
+        _assertAllGet(Approvals.executeWithSums.selector, Approvals.UnknownStep.selector);
+        _assertAllGet(Approvals.relay.selector, Approvals.Expired.selector);
+        _assertAllGet(Fundings.finalizeFunding.selector, Fundings.StaleTreasury.selector);
+        _assertAllGet(Coverage.confirmCover.selector, Coverage.UnknownClaim.selector);
+        _assertAllGet(Credit.settleAdvance.selector, Credit.UnknownAdvance.selector);
+        _assertAllGet(Payees.remit.selector, Payees.NotRemittable.selector);
+        vm.prank(OUTSIDER);
+        _send(abi.encodeCall(Collecting.sumUp, (ANN, new eint[](0))));
+    }
+
+    function test_noRoleHasTheFirmsRightsInItsToken() public {
+        bytes4[5] memory calls = [
+            Token.take.selector,
+            Token.credit.selector,
+            Token.handOver.selector,
+            Token.dedicate.selector,
+            Token.noteActive.selector
+        ];
+        uint256[5] memory keys = _keys();
+        for (uint256 i; i < calls.length * keys.length; ++i) {
+            vm.prank(vm.addr(keys[i % keys.length]));
+            (, bytes memory reason) =
+                address(token).call(bytes.concat(calls[i / keys.length], new bytes(320)));
+            vm.assertEq(bytes32(bytes4(reason)), bytes32(Token.NotAFirm.selector));
+        }
+    }
+
     function test_anEmployersConsentHoldsOnlyForTheReaderThatItNames() public {
         bytes memory call = _handover(Officers(vm.addr(77), address(0), OUTSIDER), [uint256(77), 0]);
         // The last byte of the reader.
@@ -184,9 +223,18 @@ contract FirmRolesTest is BackedOffice {
         _fails(OUTSIDER, step, State.StaleTerms.selector);
     }
 
+    /// @dev Arguments that are all zeros decode as empty ones.
+    function _assertAllGet(bytes4 call, bytes4 refusal) private {
+        _assertRow(bytes.concat(call, new bytes(320)), refusal, [false, false, false, false, false]);
+    }
+
+    function _keys() private pure returns (uint256[5] memory) {
+        return [BOSS_KEY, APPROVER_KEY, READER_KEY, ANN_KEY, STRANGER_KEY];
+    }
+
     /// @param mayCall For the employer, the approver, the reader, Ann and a stranger, directly and relayed alike.
     function _assertRow(bytes memory call, bytes4 refusal, bool[5] memory mayCall) private {
-        uint256[5] memory keys = [BOSS_KEY, APPROVER_KEY, READER_KEY, ANN_KEY, STRANGER_KEY];
+        uint256[5] memory keys = _keys();
         for (uint256 i; i < 2 * keys.length; ++i) {
             (address caller, bool isRelayed) = (vm.addr(keys[i / 2]), i % 2 == 1);
             bytes memory data = isRelayed ? _relayed(caller, keys[i / 2], call) : call;
