@@ -22,6 +22,13 @@ const GROSS: usize = 0;
 /// Where an itemised run's books have each payee's line.
 const PAYEE_LINES: [usize; 6] = [1, 2, 3, 4, 7, 8];
 
+/// That a treasury covers these runs.
+struct Proof {
+    basis: B256,
+    witnesses: Vec<Witness>,
+    runs: Vec<OpenedRun>,
+}
+
 impl<H: Host> Employer<H> {
     /// Proves that the treasury covers all that is due, which is then paid and can no longer be reversed. No prompt.
     /// Unlike [`release`](Self::release), it takes it that no payment is zero.
@@ -50,32 +57,41 @@ impl<H: Host> Employer<H> {
         if is_done(summary) {
             return Ok(());
         }
-        let attempt = async { self.finalize_funding(self.request(summary, false).await?).await };
+        let attempt = async {
+            self.finalize_funding(self.request(self.prove_funds(summary).await?, Remittance::ByCount).await?)
+                .await
+        };
         unless_done(attempt.await, async { Ok(is_done(&self.firm.summary().await?).then_some(())) }).await
     }
 
     /// Gives the checks, which are zero if the treasury covers all that is due.
     pub(super) async fn request_funding(&self, summary: &Summary) -> Result<Vec<B256>, Error> {
-        self.request(summary, true).await
+        let proof = self.prove_funds(summary).await?;
+        let remittance = self.remittance(&proof.runs).await?;
+        self.request(proof, remittance).await
     }
 
-    async fn request(&self, summary: &Summary, looks_for_zeros: bool) -> Result<Vec<B256>, Error> {
-        let (firm, basis) = (&self.firm, summary.treasury);
+    async fn prove_funds(&self, summary: &Summary) -> Result<Proof, Error> {
+        let basis = summary.treasury;
         let open = async |handle: B256| match handle.is_zero() {
             true => Ok(Sum::new(handle, &[])),
             false => self.open_sums(summary, &[handle]).await.map(|sums| sums[0]),
         };
         let (treasury, reserved, runs) =
             futures::try_join!(open(basis), open(summary.reserved), self.open_due_runs(summary))?;
-        let (free, due) = (treasury - reserved, withheld(&runs));
+        let free = treasury - reserved;
         if free.value() < 0 {
             return Err(Error::TreasuryShort(Micros(-free.value())));
         }
         let reserved = reserved.has_grown().then_some((reserved, Unit::Micros));
-        let shown = [(free, Unit::Micros)].into_iter().chain(due.clone()).chain(reserved);
-        let mut witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
+        let shown = [(free, Unit::Micros)].into_iter().chain(withheld(&runs)).chain(reserved);
+        let witnesses = try_join_all(shown.map(|(sum, unit)| self.witness(sum, unit))).await?;
+        Ok(Proof { basis, witnesses, runs })
+    }
 
-        let remittance = if looks_for_zeros { self.remittance(&runs).await? } else { Remittance::ByCount };
+    async fn request(&self, proof: Proof, remittance: Remittance) -> Result<Vec<B256>, Error> {
+        let (firm, Proof { basis, mut witnesses, runs }) = (&self.firm, proof);
+        let due = withheld(&runs);
         let logs = match remittance {
             Remittance::ByCount => firm.send(Contract::requestFundingCall { basis, witnesses }).await?,
             Remittance::Apart(lines) => {
