@@ -5,7 +5,8 @@
 use alloy_primitives::Address;
 use alloy_sol_types::SolInterface;
 use serde::Serialize;
-use veilpay_payroll_rules::{Cents, Micros, Rate, sheet::Row};
+use ts_rs::TS;
+use veilpay_payroll_rules::{Cents, Hex, Micros, Rate, sheet::Row};
 
 use crate::{
     Amounts, Backing, Error, Items, Job, Pay, Payday, Withdrawal, abi::Contract::ContractCalls as Call,
@@ -18,11 +19,12 @@ const PAYEES: [&str; 6] =
 type Cells = Vec<(&'static str, String)>;
 
 /// All that a job does, at most.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, TS)]
 pub struct Description {
     /// What it is, with its sums.
     pub words: String,
     /// What it does for each worker.
+    #[ts(as = "Vec<(Hex, Cells)>")]
     pub rows: Vec<(Address, Cells)>,
 }
 
@@ -95,7 +97,8 @@ impl Job {
                 format!("Let {authority} read the taxes of {} for {year}.", workers(some.len()))
             }
             Self::Officers { employer, approver, reader, .. } => format!(
-                "From now on, {employer} is the employer, and {}. The key {reader} reads all figures.",
+                "From now on, {employer} is the employer, and {}. The key {reader} reads all figures. A new employer or reader \
+                 calls off any withdrawal that waits.",
                 approver.map_or("there is no second approver".into(), |it| format!(
                     "{it} is the second approver"
                 ))

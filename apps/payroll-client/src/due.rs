@@ -3,6 +3,8 @@
 use alloy_primitives::{Address, B256, aliases::U24};
 use alloy_sol_types::SolCall;
 use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use veilpay_payroll_rules::Hex;
 
 use crate::{
     Error, Firm, Host, PayPeriod,
@@ -11,7 +13,7 @@ use crate::{
 };
 
 /// As one block has it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Due {
     /// Those with a payment that stands.
     pub runs: Vec<DueRun>,
@@ -22,23 +24,34 @@ pub struct Due {
 }
 
 /// A run that is not funded yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[allow(missing_docs)]
 pub struct DueRun {
     pub run: u32,
     pub period: PayPeriod,
     pub payments: u32,
     /// The handle of its gross, which every payment and reversal changes.
+    #[ts(as = "Hex")]
     pub(crate) gross: B256,
 }
 
 /// A withdrawal that is not paid out yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Waiting {
     /// Its recipient.
+    #[ts(as = "Hex")]
     pub to: Address,
+    #[ts(as = "Hex")]
     pub(crate) key: B256,
+    #[ts(as = "Hex")]
     pub(crate) amount: B256,
+}
+
+impl Waiting {
+    /// Whether it is the withdrawal of nothing with which the code of 0.2.0 calls one off.
+    pub fn is_called_off(&self) -> bool {
+        self.key[16..] == [0; 16]
+    }
 }
 
 impl Due {

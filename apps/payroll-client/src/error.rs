@@ -40,7 +40,7 @@ pub enum Error {
     #[error("that proposal was cancelled. Asking for the change again takes a new file")]
     ProposalCancelled,
     #[error(
-        "that proposal was sent before, and does nothing now. What it did may have been called off or changed since"
+        "that proposal was sent before, in whole or in part, and does nothing now. What it did may have been called off or changed since"
     )]
     ProposalSpent,
     #[error(

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::{Address, B256, Bytes, Log, U256, aliases::U24, hex, keccak256};
 use alloy_sol_types::{SolCall, SolEvent, SolValue};
 use futures::{StreamExt, TryStreamExt, stream};
-use veilpay_payroll_rules::{Cents, Micros};
+use ts_rs::TS;
+use veilpay_payroll_rules::{Cents, Hex, Micros};
 
 use crate::{
     Error, Host, HostError, Message, Names, Network, Opening, PayPeriod, PaymentId,
@@ -51,11 +52,13 @@ pub struct Founding {
 }
 
 /// What makes a firm's pay money.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize, TS)]
 pub struct Backing {
     /// A confidential token of this network.
+    #[ts(as = "Hex")]
     pub token: Address,
     /// Who gets federal, state and social tax, retirement savings, garnishments and other deductions.
+    #[ts(as = "Vec<Hex>")]
     pub payees: [Address; 6],
 }
 
@@ -175,7 +178,7 @@ impl<H: Host> Firm<H> {
     }
 
     /// The same for many. An address that is no worker's stays as it is.
-    pub(crate) async fn resolve(&self, owners: &[Address]) -> Result<Vec<Address>, Error> {
+    pub async fn resolve(&self, owners: &[Address]) -> Result<Vec<Address>, Error> {
         let known = self.view_list(owners, |owners| Contract::accountsOfCall { owners }).await?;
         Ok(known
             .into_iter()

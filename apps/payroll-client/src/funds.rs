@@ -1,9 +1,10 @@
 //! A firm's money.
 
+use ts_rs::TS;
 use veilpay_payroll_rules::Micros;
 
 /// What a firm has, after all payments that are due.
-#[derive(Clone, Copy, Debug, serde::Serialize)]
+#[derive(Clone, Copy, Debug, serde::Serialize, TS)]
 pub struct Funds {
     /// All of it.
     pub treasury: Micros,

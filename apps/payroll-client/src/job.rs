@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, fmt};
 use alloy_primitives::{Address, Bytes};
 use jiff::{ToSpan, civil::Date};
 use serde::{Deserialize, Serialize};
+use ts_rs::TS;
 use veilpay_payroll_rules::{
-    AMOUNT_LIMBS, AmountError, Cents, Micros, Period, PeriodName,
+    AMOUNT_LIMBS, AmountError, Cents, Hex, Micros, Period, PeriodName,
     sheet::{Amounts, Items, NewTerms, Newcomer, Pay, Row},
 };
 
@@ -19,7 +20,7 @@ const BONUS_OFFSET: i64 = 1 << 31;
 /// One thing to approve, however many transactions it takes. Whatever part of it is done already is left out.
 ///
 /// Anyone may send its steps in any order. So a job does one kind of thing, and each step is about other workers or runs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Job {
     /// Gives the firm the name that later hires see.
@@ -54,12 +55,13 @@ pub enum Job {
     /// Changes salaries, limits and names.
     SetTerms(Vec<Row<NewTerms>>),
     /// Ends pay and credit.
-    Dismiss(Vec<Address>),
+    Dismiss(#[ts(as = "Vec<Hex>")] Vec<Address>),
     /// Pays those who have no pay for the period.
     Pay(Payday),
     /// Takes back a payment that is still due.
     Reverse {
         /// Who got it.
+        #[ts(as = "Hex")]
         worker: Address,
         /// The very one. Its period may have been paid anew since somebody looked.
         payment: PaymentId,
@@ -69,6 +71,7 @@ pub enum Job {
     /// Lets an auditor read the books of these runs, as they now stand.
     GrantAuditor {
         /// Who may read.
+        #[ts(as = "Hex")]
         auditor: Address,
         /// Their numbers.
         runs: Vec<u32>,
@@ -76,6 +79,7 @@ pub enum Job {
     /// Approves the same for a run from before the firm moved. It is granted in the old firm, once this job is final.
     GrantEarlierRun {
         /// Who may read.
+        #[ts(as = "Hex")]
         auditor: Address,
         /// Its number there.
         run: u32,
@@ -83,32 +87,39 @@ pub enum Job {
     /// Lets a tax authority read these workers' gross pay and taxes for a year, as they now stand.
     GrantTaxes {
         /// Who may read.
+        #[ts(as = "Hex")]
         authority: Address,
         /// The tax year.
         year: u16,
         /// Each must have been paid in it. What a predecessor paid is granted there, once this job is final.
+        #[ts(as = "Vec<Hex>")]
         workers: Vec<Address>,
     },
     /// Changes the firm's keys.
     Officers {
         /// Approves every job.
+        #[ts(as = "Hex")]
         employer: Address,
         /// Must approve it too.
+        #[ts(as = "Option<Hex>")]
         approver: Option<Address>,
         /// Is granted all of the firm's figures from now on.
+        #[ts(as = "Hex")]
         reader: Address,
         /// Signatures of [`consent`](crate::Employer::consent), from those two whose keys the host lacks.
+        #[ts(as = "BTreeMap<Hex, Hex>")]
         consents: BTreeMap<Address, Bytes>,
     },
     /// Any other call of the firm.
-    Call(Bytes),
+    Call(#[ts(as = "Hex")] Bytes),
 }
 
 /// It happens once for each reference.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, TS)]
 #[allow(missing_docs)]
 pub struct Withdrawal {
     pub amount: Micros,
+    #[ts(as = "Hex")]
     pub to: Address,
     pub reference: String,
     /// The one that waits, and that this calls off.
@@ -116,7 +127,7 @@ pub struct Withdrawal {
 }
 
 /// One of a worker's payments.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct PaymentId {
     /// The contract's number for its run.
     pub run: u32,
@@ -125,7 +136,7 @@ pub struct PaymentId {
 }
 
 /// A pay file, and what it is for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, TS)]
 pub struct Payday {
     /// The only name that a payday has.
     pub period: PayPeriod,
@@ -138,7 +149,7 @@ pub struct Payday {
 }
 
 /// What a payment is for. It is public.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct PayPeriod {
     /// Ordinary pay happens once for each worker and day.
     pub dates: Period,

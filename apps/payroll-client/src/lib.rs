@@ -27,6 +27,7 @@ mod moving;
 mod outsider;
 mod overtaken;
 mod progress;
+mod restores;
 mod secret;
 mod statement;
 mod typos;

@@ -7,6 +7,7 @@
 use alloy_primitives::{Address, B128, B256, Bytes, keccak256};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use ts_rs::TS;
 use veilpay_payroll_rules::Cents;
 
 use crate::Error;
@@ -17,7 +18,7 @@ const MAX_TEXT: usize = 4 * BLOCK;
 const NONCE: usize = 24;
 
 /// What a profile says.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Names {
     /// The firm's name.
     pub firm: String,

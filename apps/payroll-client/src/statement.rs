@@ -4,12 +4,13 @@ use std::ops::{Add, Sub};
 
 use alloy_primitives::Address;
 use serde::Serialize;
-use veilpay_payroll_rules::{Cents, Micros};
+use ts_rs::TS;
+use veilpay_payroll_rules::{Cents, Hex, Micros};
 
 use crate::{Amounts, Names, PayPeriod, abi::Rates};
 
 /// The split of one payment, or of a sum of payments.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, TS)]
 #[allow(missing_docs)]
 pub struct Lines {
     pub gross: Micros,
@@ -122,7 +123,7 @@ impl Lines {
 }
 
 /// One payment, or its reversal, as its worker sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
 pub struct Payslip {
     /// The firm's and the worker's.
     pub names: Names,
@@ -144,14 +145,14 @@ pub struct Payslip {
     pub bonus_to_date: Micros,
     /// All net pay up to it, without advances.
     pub balance: Micros,
-    /// The year lacks pay from before the firm moved, which only a former key can read.
+    /// The year lacks pay from before the firm moved, which went to a former key or is pruned.
     pub lacks_pay_before_move: bool,
     /// What the employer wrote.
     pub note: String,
 }
 
 /// A run's books.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, TS)]
 pub struct Totals {
     /// What it was for.
     pub period: PayPeriod,
@@ -170,9 +171,10 @@ pub struct Totals {
 }
 
 /// One worker's payment, as its employer sees it. It shows no advance.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
 #[allow(missing_docs)]
 pub struct RegisterLine {
+    #[ts(as = "Hex")]
     pub worker: Address,
     pub name: String,
     pub run: u32,
@@ -184,7 +186,7 @@ pub struct RegisterLine {
 }
 
 /// A worker's year, as a tax authority was granted it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, TS)]
 #[allow(missing_docs)]
 pub struct Taxes {
     pub gross: Micros,

@@ -2,15 +2,19 @@
 
 use alloy_primitives::Address;
 use serde::Serialize;
+use ts_rs::TS;
+use veilpay_payroll_rules::Hex;
 
 use crate::{Error, Firm, Host, PayPeriod, abi::Contract};
 
 /// Each is in one of the two lists.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, TS)]
 pub struct Unpaid {
     /// They worked here when the period's latest run began, or are not known to have come later.
+    #[ts(as = "Vec<Hex>")]
     pub missed: Vec<Address>,
     /// They were hired afterwards, and may be owed nothing for it.
+    #[ts(as = "Vec<Hex>")]
     pub hired_since: Vec<Address>,
 }
 

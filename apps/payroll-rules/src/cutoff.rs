@@ -2,13 +2,15 @@
 
 use jiff::civil::Date;
 use serde::Serialize;
+use ts_rs::TS;
 
 use crate::{EarlierPeriod, period::Days};
 
 /// What a firm's periods say of a day after which another firm is to pay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
 pub struct Cutoff {
     /// The last day that any period's name gives.
+    #[ts(as = "Option<String>")]
     pub last_known_day: Option<Date>,
     /// A sentence for each period that may have paid for a later day. Only the employer can tell.
     pub doubts: Vec<String>,

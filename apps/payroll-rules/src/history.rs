@@ -4,11 +4,12 @@
 
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
+use ts_rs::TS;
 
-use crate::{Period, PeriodError, PeriodName, period::Days};
+use crate::{Hex, Period, PeriodError, PeriodName, period::Days};
 
 /// A period that some run has paid for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct EarlierPeriod {
     /// Its first run.
     pub run: u32,
@@ -18,11 +19,12 @@ pub struct EarlierPeriod {
     pub is_of_this_year: bool,
     /// The staff whom its runs paid. Needed only for the [`rivals`] of the period under review.
     #[serde(default)]
+    #[ts(as = "Vec<Hex>")]
     pub paid: Vec<Address>,
 }
 
 /// The period that a run is to pay for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct ChosenPeriod {
     /// What to tell the contract.
     pub name: PeriodName,

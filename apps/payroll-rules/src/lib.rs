@@ -24,3 +24,8 @@ pub use review::{
 };
 pub use typos::means;
 pub use withholding::{OldRun, retirement_by_runs, retirement_of};
+
+/// What addresses, hashes and bytes are in the pages' types.
+#[derive(ts_rs::TS)]
+#[ts(type = "`0x${string}`")]
+pub struct Hex;

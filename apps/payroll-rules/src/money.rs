@@ -3,6 +3,7 @@
 use std::{fmt, iter::Sum, ops::Add, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use ts_rs::TS;
 
 /// The width in bytes of salaries, bonuses, limits and draws.
 pub const AMOUNT_LIMBS: u8 = 4;
@@ -11,11 +12,13 @@ const MICROS_PER_CENT: i128 = 10_000;
 const MICROS_PER_DOLLAR: u128 = 1_000_000;
 
 /// What goes in: a salary, bonus, limit, draw or deposit. Written in dollars, as `1234.50`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, TS)]
+#[ts(type = "string")]
 pub struct Cents(pub u64);
 
 /// What comes out: cents times basis points, so that nothing was rounded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, TS)]
+#[ts(type = "string")]
 pub struct Micros(pub i128);
 
 /// A share of gross pay in basis points. Written in percent, as `6.2`.

@@ -8,6 +8,7 @@ use jiff::{
     civil::{Date, ISOWeekDate, Weekday},
 };
 use serde::{Deserialize, Serialize};
+use ts_rs::TS;
 
 const YEARS: std::ops::RangeInclusive<i16> = 1970..=2999;
 const MONTHS: [&str; 12] = [
@@ -27,11 +28,13 @@ const MONTHS: [&str; 12] = [
 const MAX_DAYS: u32 = 366;
 
 /// The days from `first` to `last`, both included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Period {
     /// The first day that is paid for.
+    #[ts(as = "String")]
     pub first: Date,
     /// The last day that is paid for.
+    #[ts(as = "String")]
     pub last: Date,
 }
 
@@ -150,8 +153,9 @@ impl fmt::Display for Period {
 }
 
 /// A period's public name on the ledger. The first release took any letters, digits and hyphens for one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(into = "String", try_from = "String")]
+#[ts(type = "string")]
 pub struct PeriodName(pub B256);
 
 /// What a name on the ledger says of the days that were paid.

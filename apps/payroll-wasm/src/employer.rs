@@ -1,25 +1,28 @@
 //! What the employer's page can ask of a firm.
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, Bytes};
 use serde::{Deserialize, Serialize};
 use serde_json::{from_str, json};
+use ts_rs::TS;
 use veilpay_payroll_client::{
-    Backing, Due, Employer, Firm, Founding, Host, Job, PayPeriod, Proposal, ProposalFile, Submitted, Waiting,
+    Backing, Description, Due, Employer, Firm, Founding, Funds, Host, Job, PayPeriod, Proposal, ProposalFile,
+    RegisterLine, StaffMember, Submitted, Totals, Waiting, YearLine,
     abi::{Contract, Rates},
 };
-use veilpay_payroll_rules::{Cents, Rate};
+use veilpay_payroll_rules::{Cents, Hex, Micros, Rate};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
-enum Request {
+#[ts(rename = "EmployerRequest")]
+pub(crate) enum Request {
     Name(()),
     Staff(()),
     PresentStaff(()),
-    Terms(Vec<Address>),
-    Debt(Address),
+    Terms(#[ts(as = "Vec<Hex>")] Vec<Address>),
+    Debt(#[ts(as = "Hex")] Address),
     Treasury(()),
     Totals(u32),
     Register(PayPeriod),
@@ -31,32 +34,80 @@ enum Request {
     Cancel(ProposalFile),
     DepositReference(Cents, String),
     TakeDeposits(()),
-    Revoke(Address),
+    Revoke(#[ts(as = "Hex")] Address),
     /// Does it, or gives its proposal if the firm has a second approver. With the version of the terms that its
     /// review showed, it does so only under those.
     Apply(Order, Option<u64>),
     /// Opens the text of a request with this key, or with the firm's reader, and says what it does.
-    Describe(String, Option<Address>),
-    Countersign(ProposalFile, Address),
+    Describe(String, #[ts(as = "Option<Hex>")] Option<Address>),
+    Countersign(ProposalFile, #[ts(as = "Hex")] Address),
     /// Sends a proposal that has its second approval.
     Finish(ProposalFile),
     /// The sender's agreement to this employer and this second approver.
-    Consent(Address, Option<Address>, Address),
+    Consent(#[ts(as = "Hex")] Address, #[ts(as = "Option<Hex>")] Option<Address>, #[ts(as = "Hex")] Address),
+}
+
+/// Each has the name of its request.
+#[derive(Serialize, TS)]
+#[serde(rename_all = "snake_case")]
+#[ts(rename = "EmployerAnswer")]
+pub(crate) enum Answer {
+    Name(String),
+    Staff(Vec<StaffMember>),
+    /// Each with its salary and limit.
+    PresentStaff(Vec<(StaffMember, (Cents, Option<Cents>))>),
+    Terms(Vec<(Cents, Option<Cents>)>),
+    Debt(Option<Micros>),
+    Treasury(Funds),
+    Totals(Totals),
+    Register(Vec<RegisterLine>),
+    Years(Vec<YearLine>),
+    Outsiders(#[ts(as = "Vec<Hex>")] Vec<Address>),
+    Release(()),
+    ShowWithdrawal(()),
+    CallOff(()),
+    Cancel(()),
+    /// With the colleagues who may have used it.
+    DepositReference(#[ts(as = "(String, Vec<Hex>)")] (String, Vec<Address>)),
+    /// Whether there were any.
+    TakeDeposits(bool),
+    /// Whether the outsider held anything.
+    Revoke(bool),
+    Apply(Applied),
+    Describe(Described),
+    Countersign(ProposalFile),
+    Finish(Applied),
+    Consent(#[ts(as = "Hex")] Bytes),
+}
+
+/// With no steps, all of it had been done before. With a proposal, nothing was sent yet.
+#[derive(Serialize, TS)]
+pub(crate) struct Applied {
+    steps: usize,
+    proposal: Option<ProposalFile>,
+}
+
+#[derive(Serialize, TS)]
+pub(crate) struct Described {
+    order: Order,
+    proposal: ProposalFile,
+    description: Description,
 }
 
 /// A job, or what a second approver could not read in one: its bare calls.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
-enum Order {
+pub(crate) enum Order {
     Rates(Percents),
     Year(u16),
-    CloseDebt(Address),
-    Payees([Address; 6]),
+    CloseDebt(#[ts(as = "Hex")] Address),
+    Payees(#[ts(as = "Vec<Hex>")] [Address; 6]),
     Job(Job),
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct Percents([String; 4]);
+#[derive(Clone, Serialize, Deserialize, TS)]
+#[ts(type = "string[]")]
+pub(crate) struct Percents([String; 4]);
 
 impl Percents {
     fn rates(self) -> Result<Rates, JsError> {
@@ -109,68 +160,88 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
     ) {
         employer.dedicate_purse().await?;
     }
-    match request {
-        Request::Name(()) => json(employer.name().await?),
-        Request::Staff(()) => json(employer.staff().await?),
-        Request::PresentStaff(()) => json(employer.staff_with_terms(|it| it.is_employed).await?),
-        Request::Terms(workers) => json(employer.terms(&workers).await?),
-        Request::Debt(worker) => json(employer.debt(worker).await?),
-        Request::Treasury(()) => json(employer.funds().await?),
-        Request::Totals(run) => json(employer.totals(run).await?),
-        Request::Register(period) => json(employer.register(&period).await?),
-        Request::Years(year) => json(employer.years(year, &Default::default()).await?),
-        Request::Outsiders(()) => json(employer.outsiders().await?),
-        Request::Release(seen) => employer.release(&seen).await.map(json)?,
-        Request::ShowWithdrawal(()) => employer.show_withdrawal().await.map(json)?,
-        Request::CallOff(seen) => employer.call_off(seen).await.map(json)?,
-        Request::Cancel(file) => employer.cancel_file(&file).await.map(json)?,
+    json(match request {
+        Request::Name(()) => Answer::Name(employer.name().await?),
+        Request::Staff(()) => Answer::Staff(employer.staff().await?),
+        Request::PresentStaff(()) => {
+            Answer::PresentStaff(employer.staff_with_terms(|it| it.is_employed).await?)
+        }
+        Request::Terms(workers) => Answer::Terms(employer.terms(&workers).await?),
+        Request::Debt(worker) => Answer::Debt(employer.debt(worker).await?),
+        Request::Treasury(()) => Answer::Treasury(employer.funds().await?),
+        Request::Totals(run) => Answer::Totals(employer.totals(run).await?),
+        Request::Register(period) => Answer::Register(employer.register(&period).await?),
+        Request::Years(year) => Answer::Years(employer.years(year, &Default::default()).await?),
+        Request::Outsiders(()) => Answer::Outsiders(employer.outsiders().await?),
+        Request::Release(seen) => employer.release(&seen).await.map(Answer::Release)?,
+        Request::ShowWithdrawal(()) => employer.show_withdrawal().await.map(Answer::ShowWithdrawal)?,
+        Request::CallOff(seen) => employer.call_off(seen).await.map(Answer::CallOff)?,
+        Request::Cancel(file) => employer.cancel_file(&file).await.map(Answer::Cancel)?,
         Request::DepositReference(cents, reference) => {
-            employer.deposit_reference(cents, &reference).await.map(json)?
+            employer.deposit_reference(cents, &reference).await.map(Answer::DepositReference)?
         }
         Request::TakeDeposits(()) => {
             let has_some = employer.has_deposits().await?;
             employer.take_deposits().await?;
             let _ = employer.leave_proof().await;
-            json(has_some)
+            Answer::TakeDeposits(has_some)
         }
-        Request::Revoke(outsider) => json(employer.revoke(outsider).await?),
+        Request::Revoke(outsider) => Answer::Revoke(employer.revoke(outsider).await?),
         Request::Apply(order, reviewed) => {
             match employer.submit(&order.clone().job()?, None, reviewed, report).await? {
-                Submitted::Sent(sent) => json(json!({ "steps": sent.steps })),
+                Submitted::Sent(sent) => Answer::Apply(Applied { steps: sent.steps, proposal: None }),
                 Submitted::Proposed(it) => {
                     let file = employer.seal_proposal(&it.proposal, &json!(order)).await?;
-                    json(json!({ "steps": it.steps(), "proposal": file }))
+                    Answer::Apply(Applied { steps: it.steps(), proposal: Some(file) })
                 }
             }
         }
         Request::Describe(text, key) => {
             let file = from_str(&text).map_err(|_| no_request())?;
             let (_, order) = open(&employer, &file, key).await?;
-            json(json!({ "order": order, "proposal": file, "description": order.job()?.describe()? }))
+            Answer::Describe(Described {
+                description: order.clone().job()?.describe()?,
+                order,
+                proposal: file,
+            })
         }
         Request::Countersign(mut file, key) => {
             let (mut proposal, order) = open(&employer, &file, Some(key)).await?;
             employer.countersign(&order.job()?, &mut proposal).await?;
             file.countersignature = proposal.countersignature;
-            json(file)
+            Answer::Countersign(file)
         }
         Request::Finish(file) => {
             let (proposal, order) = open(&employer, &file, None).await?;
             let sent = employer.finish(&order.job()?, proposal, report).await?;
-            json(json!({ "steps": sent.steps }))
+            Answer::Finish(Applied { steps: sent.steps, proposal: None })
         }
         Request::Consent(next, approver, reader) => {
             let reader = (next == page.sender()).then_some(reader);
-            json(page.sign(page.sender(), &employer.consent(next, approver, reader).await?).await?)
+            Answer::Consent(page.sign(page.sender(), &employer.consent(next, approver, reader).await?).await?)
         }
-    }
+    })
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, TS)]
 #[serde(untagged)]
-enum NewFirm {
-    Fresh { name: String, reader: Address, year: u16, rates: Box<Percents>, backing: Option<Backing> },
-    Successor { name: String, reader: Address, predecessor: Address },
+pub(crate) enum NewFirm {
+    Fresh {
+        name: String,
+        #[ts(as = "Hex")]
+        reader: Address,
+        year: u16,
+        rates: Box<Percents>,
+        #[ts(optional)]
+        backing: Option<Backing>,
+    },
+    Successor {
+        name: String,
+        #[ts(as = "Hex")]
+        reader: Address,
+        #[ts(as = "Hex")]
+        predecessor: Address,
+    },
 }
 
 fn founding(firm: &str) -> Result<(Founding, String), JsError> {

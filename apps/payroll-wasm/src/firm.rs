@@ -1,89 +1,161 @@
 //! What an auditor, a tax authority or anybody can ask of a firm.
 
-use alloy_primitives::{Address, Bytes, aliases::U24};
+use alloy_primitives::{Address, B256, Bytes, aliases::U24};
 use alloy_sol_types::SolEvent;
 use futures::future::try_join_all;
-use serde::Deserialize;
-use serde_json::{from_str, json};
+use serde::{Deserialize, Serialize};
+use serde_json::from_str;
+use ts_rs::TS;
 use veilpay_payroll_client::{
-    Error, Firm, Host, HostError, Message, PayPeriod, abi::Contract, reader_secret,
+    Due, Error, Firm, Host, HostError, Message, PayPeriod, Taxes, Totals, Unpaid, abi::Contract,
+    reader_secret,
 };
-use veilpay_payroll_rules::Rate;
+use veilpay_payroll_rules::{Hex, Micros, Rate};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
-enum Request {
+#[ts(rename = "PublicRequest")]
+pub(crate) enum Request {
     Summary(()),
     Runs(()),
     Due(()),
     /// What was sent to the firm, and is not in its treasury yet: a public sum, and a count of secret ones.
-    Arrived(Address),
+    Arrived(#[ts(as = "Hex")] Address),
     EmployersPurse(()),
     Unpaid(PayPeriod),
     /// The keys of the worker that an address was hired as, or has recovered, if any.
-    Keys(Address),
+    Keys(#[ts(as = "Hex")] Address),
     /// The address that was hired in place of this one, if it was mistyped.
-    Mistyped(Address),
+    Mistyped(#[ts(as = "Hex")] Address),
     /// Each run that the sender may audit, with the block of its latest grant.
     Granted(()),
     Audit(u32),
-    Taxes(Address, u16),
+    Taxes(#[ts(as = "Hex")] Address, u16),
+}
+
+/// Each has the name of its request.
+#[derive(Serialize, TS)]
+#[serde(rename_all = "snake_case")]
+#[ts(rename = "PublicAnswer")]
+pub(crate) enum Answer {
+    Summary(Summary),
+    Runs(Vec<Run>),
+    Due(Due),
+    Arrived((Micros, usize)),
+    EmployersPurse(#[ts(as = "Hex")] Address),
+    Unpaid(Unpaid),
+    Keys(Option<Keys>),
+    Mistyped(#[ts(as = "Option<Hex>")] Option<Address>),
+    Granted(Vec<(u32, u64)>),
+    Audit(Totals),
+    Taxes(Taxes),
+}
+
+#[derive(Serialize, TS)]
+pub(crate) struct Summary {
+    #[ts(as = "Hex")]
+    employer: Address,
+    #[ts(as = "Option<Hex>")]
+    approver: Option<Address>,
+    #[ts(as = "Hex")]
+    reader: Address,
+    year: u16,
+    /// In percent: federal, state, social security and retirement.
+    rates: [String; 4],
+    terms_version: u64,
+    runs: u32,
+    funded_runs: u32,
+    /// It changes with every deposit, payment and reversal.
+    #[ts(as = "Hex")]
+    treasury: B256,
+    /// The firm of the first release that this one took over from.
+    #[ts(as = "Option<Hex>")]
+    predecessor: Option<Address>,
+    is_moving: bool,
+    /// The first day after that move, counted from 1970.
+    first_day: u16,
+    /// The token that it pays in. Without one it only keeps books.
+    #[ts(as = "Option<Hex>")]
+    token: Option<Address>,
+    /// A new credit limit or a withdrawal waits for the next release.
+    awaits_funding: bool,
+    /// Members whose limits are from before the token, and not set aside yet.
+    unreserved: u32,
+}
+
+#[derive(Serialize, TS)]
+pub(crate) struct Run {
+    run: u32,
+    period: PayPeriod,
+    year: u16,
+    is_itemised: bool,
+    booked_at: u64,
+}
+
+#[derive(Serialize, TS)]
+pub(crate) struct Keys {
+    #[ts(as = "Hex")]
+    account: Address,
+    #[ts(as = "Hex")]
+    owner: Address,
+    #[ts(as = "Hex")]
+    reader: Address,
 }
 
 /// Answers one request of the page's sender.
 #[wasm_bindgen]
 pub async fn as_anyone(page: Page, firm: String, request: String) -> Json {
     let (sender, firm) = (page.sender(), Firm::open(page.clone(), firm.parse()?).await?);
-    match from_str(&request)? {
+    json(match from_str(&request)? {
         Request::Summary(()) => {
             let it = firm.summary().await?;
             let rates = [it.rates.federal, it.rates.state, it.rates.social, it.rates.retirement];
-            json(json!({
-                "employer": it.officers.employer,
-                "approver": given(it.officers.approver),
-                "reader": it.officers.reader,
-                "year": it.year,
-                "rates": rates.map(|points| Rate(points).to_string()),
-                "terms_version": it.termsVersion,
-                "runs": it.runs.to::<u32>(),
-                "funded_runs": it.fundedRuns.to::<u32>(),
-                "treasury": it.treasury,
-                "predecessor": given(it.predecessor),
-                "is_moving": it.isMoving,
-                "first_day": it.firstDay,
-                "token": given(it.token),
-                "awaits_funding": it.awaitsFunding,
-                "unreserved": it.unreserved,
-            }))
-        }
-        Request::Runs(()) => json(Vec::from_iter(firm.runs().await?.iter().map(|(run, it)| {
-            json!({
-                "run": run,
-                "period": PayPeriod::of(it),
-                "year": it.year,
-                "is_itemised": it.isItemised,
-                "booked_at": it.bookedAt.to::<u64>(),
+            Answer::Summary(Summary {
+                employer: it.officers.employer,
+                approver: given(it.officers.approver),
+                reader: it.officers.reader,
+                year: it.year,
+                rates: rates.map(|points| Rate(points).to_string()),
+                terms_version: it.termsVersion,
+                runs: it.runs.to::<u32>(),
+                funded_runs: it.fundedRuns.to::<u32>(),
+                treasury: it.treasury,
+                predecessor: given(it.predecessor),
+                is_moving: it.isMoving,
+                first_day: it.firstDay,
+                token: given(it.token),
+                awaits_funding: it.awaitsFunding,
+                unreserved: it.unreserved,
             })
-        }))),
-        Request::Due(()) => json(firm.due().await?),
-        Request::Arrived(token) => json(firm.credits_of(token, firm.address()).await?),
-        Request::EmployersPurse(()) => json(firm.employers_purse().await?),
-        Request::Unpaid(period) => json(firm.staff_without(&period).await?),
+        }
+        Request::Runs(()) => {
+            Answer::Runs(Vec::from_iter(firm.runs().await?.iter().map(|&(run, ref it)| Run {
+                run,
+                period: PayPeriod::of(it),
+                year: it.year,
+                is_itemised: it.isItemised,
+                booked_at: it.bookedAt.to::<u64>(),
+            })))
+        }
+        Request::Due(()) => Answer::Due(firm.due().await?),
+        Request::Arrived(token) => Answer::Arrived(firm.credits_of(token, firm.address()).await?),
+        Request::EmployersPurse(()) => Answer::EmployersPurse(firm.employers_purse().await?),
+        Request::Unpaid(period) => Answer::Unpaid(firm.staff_without(&period).await?),
         Request::Keys(address) => match firm.account_of(address).await {
-            Err(Error::NotAWorker(_)) => json(()),
+            Err(Error::NotAWorker(_)) => Answer::Keys(None),
             account => {
                 let (account, it) = (account?, firm.worker(address).await?);
-                json(json!({ "account": account, "owner": it.owner, "reader": it.reader }))
+                Answer::Keys(Some(Keys { account, owner: it.owner, reader: it.reader }))
             }
         },
-        Request::Mistyped(key) => json(firm.mistyped(key).await?),
-        Request::Granted(()) => json(granted(&page, &firm).await?),
-        Request::Audit(run) => json(firm.audit(sender, run).await?),
-        Request::Taxes(worker, year) => json(firm.taxes(sender, worker, year).await?),
-    }
+        Request::Mistyped(key) => Answer::Mistyped(firm.mistyped(key).await?),
+        Request::Granted(()) => Answer::Granted(granted(&page, &firm).await?),
+        Request::Audit(run) => Answer::Audit(firm.audit(sender, run).await?),
+        Request::Taxes(worker, year) => Answer::Taxes(firm.taxes(sender, worker, year).await?),
+    })
 }
 
 async fn granted(page: &Page, firm: &Firm<Page>) -> Result<Vec<(u32, u64)>, Error> {

@@ -1,13 +1,15 @@
 //! Payroll's rules and client for the pages. `tools/wasm.sh` builds this into `apps/web/wasm`.
 //!
 //! It only passes JSON to and from [`veilpay_payroll_rules`] and [`veilpay_payroll_client`].
-//! `apps/web/src/payroll/rules.ts` and `apps/web/src/firm/types.ts` have the types of that JSON.
+//! Its test writes the types of that JSON into `apps/web/src/generated.ts`.
 
 mod employer;
 mod firm;
 mod host;
 mod moving;
 mod plan;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use serde::Serialize;

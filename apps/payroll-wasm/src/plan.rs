@@ -1,23 +1,42 @@
 //! From a file to a job and its review.
 
-use serde::Deserialize;
-use serde_json::{Value, from_str, json};
-use veilpay_payroll_client::{Employer, Error, Firm, Job, PayPeriod, Payday};
-use veilpay_payroll_rules::{Review, sheet::Layout};
+use alloy_primitives::Address;
+use serde::{Deserialize, Serialize};
+use serde_json::from_str;
+use ts_rs::TS;
+use veilpay_payroll_client::{Employer, Error, Firm, Job, PayPeriod, Payday, Work};
+use veilpay_payroll_rules::{
+    Hex, Review,
+    sheet::{Layout, Problem},
+};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, host::Page, json};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
-enum Purpose {
+pub(crate) enum Purpose {
     Hire { takes_back: bool },
     Terms(()),
     Dismiss(()),
     Pay { period: String, off_cycle: String },
 }
 
-/// Makes a job of a file, with its review. A file with bad lines gives those as `Err`.
+/// A file with bad lines has only those.
+#[derive(Default, Serialize, TS)]
+pub(crate) struct Plan {
+    job: Option<Job>,
+    review: Option<Review>,
+    work: Option<Work>,
+    /// That of the terms from before the review.
+    version: u64,
+    /// Those of a pay file who get nothing now.
+    #[ts(as = "Vec<Hex>")]
+    paid_before: Vec<Address>,
+    problems: Vec<Problem>,
+}
+
+/// Makes a job of a file, with its review.
 #[wasm_bindgen]
 pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layout: String) -> Json {
     let employer = Employer::new(Firm::open(page, firm.parse()?).await?);
@@ -34,17 +53,21 @@ pub async fn plan(page: Page, firm: String, purpose: String, file: Vec<u8>, layo
         }
     };
     match planned {
-        Err(Error::Lines(problems)) => json(json!({ "Err": problems })),
-        planned => json(json!({ "Ok": planned?, "version": version })),
+        Err(Error::Lines(problems)) => json(Plan { problems: problems.0, ..Plan::default() }),
+        planned => json(Plan { version, ..planned? }),
     }
 }
 
-type Planned = Result<Value, Error>;
+type Planned = Result<Plan, Error>;
 
 async fn pay(employer: &Employer<Page>, period: PayPeriod, layout: &Layout, file: &[u8]) -> Planned {
     let sheet = layout.payments(file)?;
     let review = employer.review_pay(period, &sheet).await?;
-    planned(employer, Job::Pay(Payday { period, label: 0, is_held: true, rows: sheet.rows }), review).await
+    let mut payday = Payday { period, label: 0, is_held: true, rows: sheet.rows };
+    let paid_before = employer.paid_before(&payday).await?;
+    // A file that pays nobody is a repeat, and no wish to stop a release.
+    payday.is_held = paid_before.len() < payday.rows.len();
+    Ok(Plan { paid_before, ..planned(employer, Job::Pay(payday), review).await? })
 }
 
 async fn hire(employer: &Employer<Page>, takes_back: bool, layout: &Layout, file: &[u8]) -> Planned {
@@ -68,5 +91,5 @@ async fn dismiss(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Pla
 }
 
 async fn planned(employer: &Employer<Page>, job: Job, review: Review) -> Planned {
-    Ok(json!({ "review": review, "work": employer.work(&job).await?, "job": job }))
+    Ok(Plan { review: Some(review), work: employer.work(&job).await?, job: Some(job), ..Plan::default() })
 }

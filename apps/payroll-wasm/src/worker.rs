@@ -2,23 +2,26 @@
 
 use alloy_primitives::{Address, B256};
 use futures::future::try_join_all;
-use serde::Deserialize;
-use serde_json::{from_str, json};
-use veilpay_payroll_client::{Error, Firm, Holder, PayPeriod, Worker, abi::Contract};
-use veilpay_payroll_rules::Cents;
+use serde::{Deserialize, Serialize};
+use serde_json::from_str;
+use ts_rs::TS;
+use veilpay_payroll_client::{Error, Firm, Holder, PayPeriod, Payslip, Worker, abi::Contract};
+use veilpay_payroll_rules::{Cents, Hex, Micros};
 use wasm_bindgen::prelude::*;
 
 use crate::{Json, firm::given, host::Page, json};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
-enum Request {
+#[ts(rename = "WorkerRequest")]
+pub(crate) enum Request {
     /// Nothing, if the visitor was never hired.
     Record(()),
     Postings(usize),
     /// `place` counts from the newest posting that the page has seen, and `net` tells this one from any newer.
     Payslip {
         place: usize,
+        #[ts(as = "Hex")]
         net: B256,
         is_reversal: bool,
     },
@@ -26,9 +29,10 @@ enum Request {
     Owed(()),
     Uncollected(()),
     /// With the key that reads.
-    Collect(Address),
+    Collect(#[ts(as = "Hex")] Address),
     Advance(Cents, String),
     NameSpare {
+        #[ts(as = "Option<Hex>")]
         spare: Option<Address>,
         tokens_follow: Option<bool>,
     },
@@ -36,10 +40,72 @@ enum Request {
     DeclareReader(()),
     /// Takes over from the worker whose key is lost.
     Recover {
+        #[ts(as = "Hex")]
         lost: Address,
+        #[ts(as = "Hex")]
         reader: Address,
         are_lost: bool,
     },
+}
+
+/// Each has the name of its request.
+#[derive(Serialize, TS)]
+#[serde(rename_all = "snake_case")]
+#[ts(rename = "WorkerAnswer")]
+pub(crate) enum Answer {
+    Record(Option<WorkerRecord>),
+    Postings(Vec<Posting>),
+    Payslip(Box<Payslip>),
+    Headroom(Headroom),
+    Owed(Option<Micros>),
+    Uncollected(Micros),
+    /// What this request moved into the token.
+    Collect(Micros),
+    /// Whether this request drew it.
+    Advance(bool),
+    NameSpare(()),
+    DeclareReader(()),
+    /// The former keys that may still hold tokens.
+    Recover(#[ts(as = "Vec<Hex>")] Vec<Address>),
+}
+
+#[derive(Serialize, TS)]
+pub(crate) struct WorkerRecord {
+    /// The address that was hired.
+    #[ts(as = "Hex")]
+    account: Address,
+    #[ts(as = "Hex")]
+    owner: Address,
+    #[ts(as = "Hex")]
+    reader: Address,
+    #[ts(as = "Option<Hex>")]
+    recovery: Option<Address>,
+    is_employed: bool,
+    has_limit: bool,
+    has_debt: bool,
+    has_repaid: bool,
+    /// What no pay has withheld, in basis points of the debt.
+    share_owed: u16,
+    credit_version: u64,
+    paid_at: u64,
+}
+
+#[derive(Serialize, TS)]
+pub(crate) struct Posting {
+    run: u32,
+    is_reversal: bool,
+    is_taken_back: bool,
+    /// How many later reversals have changed its year to date.
+    corrections: usize,
+    #[ts(as = "Hex")]
+    net: B256,
+    period: PayPeriod,
+}
+
+#[derive(Serialize, TS)]
+pub(crate) struct Headroom {
+    dollars: Micros,
+    version: u64,
 }
 
 /// More than can be posted to one worker between two looks of the page.
@@ -54,38 +120,38 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
         other => (other, hired_as.map_or(Ok(visitor), |it| it.parse())?),
     };
     let worker = match Worker::open(firm.clone(), address).await {
-        Err(Error::NotAWorker(_)) if matches!(request, Request::Record(())) => return json(()),
+        Err(Error::NotAWorker(_)) if matches!(request, Request::Record(())) => {
+            return json(Answer::Record(None));
+        }
         worker => worker?,
     };
-    match request {
+    json(match request {
         Request::Record(()) => {
             let it = worker.record().await?;
-            json(json!({
-                "account": worker.account(),
-                "owner": it.owner,
-                "reader": it.reader,
-                "recovery": given(it.recovery),
-                "is_employed": it.isEmployed,
-                "has_limit": !it.limit.is_zero(),
-                "has_debt": it.advances != 0,
-                "has_repaid": !it.repaidIn.is_zero(),
-                "share_owed": it.shareOwed,
-                "credit_version": it.creditVersion.to::<u64>(),
-                "paid_at": it.paidAt.to::<u64>(),
+            Answer::Record(Some(WorkerRecord {
+                account: worker.account(),
+                owner: it.owner,
+                reader: it.reader,
+                recovery: given(it.recovery),
+                is_employed: it.isEmployed,
+                has_limit: !it.limit.is_zero(),
+                has_debt: it.advances != 0,
+                has_repaid: !it.repaidIn.is_zero(),
+                share_owed: it.shareOwed,
+                credit_version: it.creditVersion.to::<u64>(),
+                paid_at: it.paidAt.to(),
             }))
         }
         Request::Postings(count) => {
             let postings = worker.postings(count).await?;
             let runs = try_join_all(postings.iter().map(|it| firm.run(it.run))).await?;
-            json(Vec::from_iter(postings.iter().zip(runs).map(|(it, run)| {
-                json!({
-                    "run": it.run,
-                    "is_reversal": it.is_reversal,
-                    "is_taken_back": it.is_taken_back(),
-                    "corrections": it.corrections(),
-                    "net": it.net(),
-                    "period": PayPeriod::of(&run),
-                })
+            Answer::Postings(Vec::from_iter(postings.iter().zip(runs).map(|(it, run)| Posting {
+                run: it.run,
+                is_reversal: it.is_reversal,
+                is_taken_back: it.is_taken_back(),
+                corrections: it.corrections(),
+                net: it.net(),
+                period: PayPeriod::of(&run),
             })))
         }
         Request::Payslip { place, net, is_reversal } => {
@@ -93,10 +159,10 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
                 let postings = worker.postings(count).await?;
                 if let Some(it) = postings.iter().find(|it| (it.net(), it.is_reversal) == (net, is_reversal))
                 {
-                    return json(worker.payslip(it).await?);
+                    return json(Answer::Payslip(worker.payslip(it).await?.into()));
                 }
             }
-            Err(JsError::new("new payslips have come, so choose this one again"))
+            return Err(JsError::new("new payslips have come, so choose this one again"));
         }
         Request::Headroom(()) => {
             // Read first, so that it is never newer than the headroom that the worker is shown.
@@ -107,12 +173,12 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
                 ))?,
                 headroom => headroom?,
             };
-            json(json!({ "dollars": dollars, "version": credit.creditVersion.to::<u64>() }))
+            Answer::Headroom(Headroom { dollars, version: credit.creditVersion.to::<u64>() })
         }
-        Request::Owed(()) => json(worker.owed().await?),
-        Request::Uncollected(()) => json(worker.uncollected().await?),
-        Request::Collect(reader) => json(worker.collect(reader).await?),
-        Request::Advance(cents, reference) => json(worker.advance(cents, &reference).await?),
+        Request::Owed(()) => Answer::Owed(worker.owed().await?),
+        Request::Uncollected(()) => Answer::Uncollected(worker.uncollected().await?),
+        Request::Collect(reader) => Answer::Collect(worker.collect(reader).await?),
+        Request::Advance(cents, reference) => Answer::Advance(worker.advance(cents, &reference).await?),
         Request::NameSpare { spare, tokens_follow } => {
             let record = worker.record().await?;
             let is_derived = worker.recipient().await? != record.owner;
@@ -122,14 +188,18 @@ pub async fn as_worker(page: Page, firm: String, request: String, hired_as: Opti
                 true => Holder::Worker,
                 false => Holder::Helper,
             });
-            worker.name_spare(spare, holder).await.map(json)?
+            worker.name_spare(spare, holder).await.map(Answer::NameSpare)?
         }
         Request::DeclareReader(()) => match worker.holder().await {
-            Ok(None) => worker.declare_key(Holder::Wallet).await.map(json)?,
+            Ok(None) => worker.declare_key(Holder::Wallet).await.map(Answer::DeclareReader)?,
             // The code of 0.2.0 cannot be asked, and must not keep anybody from reading.
-            Ok(Some(_)) | Err(Error::Refused(Contract::ContractErrors::UnknownFunction(_))) => json(()),
-            Err(error) => Err(error.into()),
+            Ok(Some(_)) | Err(Error::Refused(Contract::ContractErrors::UnknownFunction(_))) => {
+                Answer::DeclareReader(())
+            }
+            Err(error) => return Err(error.into()),
         },
-        Request::Recover { reader, are_lost, .. } => json(worker.recover(visitor, reader, are_lost).await?),
-    }
+        Request::Recover { reader, are_lost, .. } => {
+            Answer::Recover(worker.recover(visitor, reader, are_lost).await?)
+        }
+    })
 }

@@ -232,7 +232,10 @@ impl Native {
 
     fn payer(&self) -> impl Future<Output = Option<Sender>> + use<> {
         let host = self.clone();
-        async move { Box::pin(host.ledger_sender()).await.ok().cloned() }
+        async move {
+            host.may_change().ok()?;
+            Box::pin(host.ledger_sender()).await.ok().cloned()
+        }
     }
 
     async fn transact(&self, tx: Tx) -> Result<Vec<Log>, Error> {

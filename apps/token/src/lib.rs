@@ -20,6 +20,10 @@ pub use token::{Balance, Token};
 /// The contracts' calls and events.
 #[allow(missing_docs, reason = "generated")]
 pub mod abi {
-    alloy_sol_types::sol!(Token, "../../contracts/artifacts/Token.abi.json");
+    alloy_sol_types::sol!(
+        #[sol(all_derives)]
+        Token,
+        "../../contracts/artifacts/Token.abi.json"
+    );
     alloy_sol_types::sol!(TestDollar, "../../contracts/artifacts/TestDollar.abi.json");
 }

@@ -66,8 +66,9 @@ test("an outsider's copy says that it is due or out of date, on the screen and i
 
 test('a year to date leaves out an earlier payment that was reversed since', async () => {
   const page = await visit(ann, 'worker')
+  await see(card(page, 'Payslip'), '2027-02-01 to 2027-02-28')
   await press(page, 'List earlier payslips')
-  await page.getByLabel('Pay run').selectOption({ label: '2027-02-01 · run 2' })
+  await page.getByRole('option', { name: 'taken back' }).waitFor({ state: 'attached' })
   expect(await page.getByLabel('Pay run').innerText()).toContain('2027-01-01 · run 1 · taken back')
   await press(page, 'Open payslip')
   const gross = await page.getByRole('row', { name: 'Gross pay' }).innerText()

@@ -39,7 +39,6 @@ const [boss, ann, dee, eve, spare, taxman] = [
 const rowsOf = (cells: string) => [ann, dee, eve].map((it) => `${it.address},${cells}`)
 let clerk: Clerk
 /** What the card said after a send and a reload. */
-let afterReload: string | undefined
 
 const visit = async (who: Somebody, quirks?: Quirks) =>
   enter((await pageOf(who, quirks)).page, clerk.firm, 'worker')
@@ -149,7 +148,8 @@ test('an amount can be entered as the page shows it', async () => {
   await page.reload()
   await press(page, 'Show balance')
   expect(await balancesOn(page)).toEqual(['$0.00', '$1.125'])
-  afterReload = await card(page, MONEY).innerText()
+  await press(page, 'Open their amounts')
+  await see(card(page, MONEY), `Payment of $5,199.005 to ${spare.address}`)
 })
 
 test('a worker with a little gas pays for itself while the relayer is away', async () => {
@@ -163,11 +163,6 @@ test('a worker with a little gas pays for itself while the relayer is away', asy
   const asked = page.waitForRequest('**/v1/relay')
   expect(await collect(page)).toBe('$2,600.065 collected.')
   await asked
-})
-
-// Known issue: no-record-of-sends. If the story did not get that far, this one passes, and so is reported.
-test.fails('a send is listed after a reload', () => {
-  if (afterReload) expect(afterReload).toContain('$5,199.005')
 })
 
 test('a spare that is lost in turn hands its tokens on once it has said so, with the references that it used', async () => {

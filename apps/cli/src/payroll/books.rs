@@ -100,8 +100,11 @@ impl Office<'_> {
 
     pub async fn staff(&self, search: Option<&str>) -> Result<()> {
         let search = search.unwrap_or_default().to_lowercase();
-        let is_wanted =
-            |it: &StaffMember| format!("{}\n{}", it.name, it.worker).to_lowercase().contains(&search);
+        let recovered = self.firm().resolve(search.parse().ok().as_slice()).await?;
+        let is_wanted = |it: &StaffMember| {
+            recovered.contains(&it.worker)
+                || format!("{}\n{}", it.name, it.worker).to_lowercase().contains(&search)
+        };
         let mut table = Table::of_workers(["status", "salary", "limit"]);
         for (it, (salary, limit)) in self.employer.staff_with_terms(is_wanted).await? {
             let status = if it.is_employed {

@@ -4,7 +4,7 @@ use veilpay_chain::SendError;
 use veilpay_client::Error as ClientError;
 use veilpay_payroll::Error;
 use veilpay_payroll_client::{Error as FirmError, HostError};
-use veilpay_token::Error as TokenError;
+use veilpay_token::{Error as TokenError, abi::Token::TokenErrors};
 
 use crate::{exit::Exit, money_arg::shown};
 
@@ -99,6 +99,9 @@ pub fn of_token(error: TokenError) -> anyhow::Error {
         TokenError::TooLittle { has } => Exit::Refused.because(format!("{error}: it is {}", shown(has))),
         TokenError::ApprovalRefused(_) | TokenError::NeedsRelease => Exit::Refused.because(error),
         TokenError::Unknown(_) => Exit::Unknown.because(error),
+        TokenError::Send(SendError::Reverted(revert)) if let Some(refusal) = revert.decode() => {
+            Exit::Refused.because(format!("the token refused: {}", explain(&refusal)))
+        }
         // These end with the same codes as in a payroll's commands.
         TokenError::Client(error) => veilpay_payroll::Error::from(error).into(),
         TokenError::Send(error) => veilpay_payroll::Error::from(error).into(),
@@ -108,5 +111,32 @@ pub fn of_token(error: TokenError) -> anyhow::Error {
         | TokenError::InvalidRecipient(_)
         | TokenError::UsedByFormerKey(_)
         | TokenError::ReferenceUsed => Exit::BadInput.because(error),
+    }
+}
+
+fn explain(refusal: &TokenErrors) -> String {
+    match refusal {
+        TokenErrors::AssetRefused(_) => "its ERC-20 would not make the transfer".into(),
+        TokenErrors::WrongAmountArrived(_) => {
+            "its ERC-20 moved another amount, as one that takes a fee does".into()
+        }
+        TokenErrors::SupplyTooLarge(_) => "it can hold no more".into(),
+        TokenErrors::NotMeant(it) => format!("{} is no mistyping of {}", it.typed, it.to),
+        other => format!("{other:?}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_sol_types::SolError;
+    use veilpay_chain::Revert;
+    use veilpay_token::abi::Token::WrongAmountArrived;
+
+    use super::*;
+
+    #[test]
+    fn a_tokens_refusal_is_put_into_words() {
+        let revert = Revert { data: WrongAmountArrived.abi_encode().into() };
+        assert!(of_token(SendError::Reverted(revert).into()).to_string().contains("takes a fee"));
     }
 }

@@ -3,7 +3,10 @@
 use anyhow::Result;
 use veilpay_chain::Watcher;
 use veilpay_payroll::{Cents, Error as HostError, Micros, When};
-use veilpay_payroll_client::{Backing, Error, Funds, Job, Waiting, Withdrawal, abi::Contract};
+use veilpay_payroll_client::{
+    Backing, Error, Funds, Job, Withdrawal,
+    abi::Contract::{self, ContractErrors as Refusal},
+};
 use veilpay_protocol::Address;
 use veilpay_token::{Account, Outcome, Token};
 
@@ -32,11 +35,13 @@ impl Office<'_> {
 
     pub async fn warn_of_withdrawal(&self) -> Result<()> {
         if self.summary.awaitsFunding
-            && let Some(Waiting { to, .. }) = self.firm().due().await?.withdrawal
+            && let Some(waiting) = self.firm().due().await?.withdrawal.filter(|it| !it.is_called_off())
         {
-            self.output.warn(format!(
-                "a withdrawal to {to} is unfinished. The next `pay` or `release` pays it out, and `withdraw 0` calls it off"
-            ));
+            let next = match self.firm().is_void(waiting).await? {
+                true => "The ledger was restored, so nothing is paid until `withdraw 0` calls it off",
+                false => "The next `pay` or `release` pays it out, and `withdraw 0` calls it off",
+            };
+            self.output.warn(format!("a withdrawal to {} is unfinished. {next}", waiting.to));
         }
         Ok(())
     }
@@ -123,16 +128,19 @@ impl Office<'_> {
         self.output.result(&Done { done, when })
     }
 
-    /// Either officer may, alone.
+    /// Either officer may, alone, once the network has released the code for that.
     async fn call_off(&self) -> Result<()> {
         let seen = self.firm().due().await?.withdrawal;
+        let words = |to| format!("The withdrawal to {to} is called off, and back in the treasury.");
+        if let Some(waiting) = seen.filter(|_| !self.summary.officers.approver.is_zero())
+            && self.firm().dues().await?.is_none()
+        {
+            return self.change(&Job::Withdraw(Withdrawal::calling_off(waiting)), words(waiting.to)).await;
+        }
         // One may still be on its way to the ledger.
         self.employer.void_approvals().await?;
         let done = match seen.or(self.firm().due().await?.withdrawal) {
-            Some(waiting) => {
-                self.employer.call_off(waiting).await?;
-                format!("The withdrawal to {} is called off, and back in the treasury.", waiting.to)
-            }
+            Some(waiting) => self.employer.call_off(waiting).await.map(|()| words(waiting.to))?,
             None => "No withdrawal was waiting, and none that was approved until now can be sent.".into(),
         };
         self.output.result(&Done { done, when: Some(When::Now) })
@@ -164,6 +172,7 @@ impl Office<'_> {
         }
         let cause = match self.employer.pay_out(&withdrawal).await {
             Ok(true) => return Ok(Some(When::Now)),
+            Err(void @ Error::Refused(Refusal::WithdrawalVoid(_))) => return Err(void.into()),
             Ok(false) => "the firm has changed meanwhile".into(),
             Err(Error::TreasuryShort(lack)) => format!("the treasury lacks {lack}"),
             Err(error) => error.to_string(),

@@ -83,9 +83,6 @@ impl<'a> Office<'a> {
             self.employer.draft(job, earlier, self.reviewed.take()).await?;
             return Ok(None);
         }
-        if matches!(job, Job::Pay(_)) {
-            self.employer.take_deposits().await?;
-        }
         let first_final = Cell::new(None);
         let report = |Progress { done, total }| {
             if done == 0 {

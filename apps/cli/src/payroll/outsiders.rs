@@ -45,7 +45,7 @@ pub async fn taxes(
     output: Output,
 ) -> Result<()> {
     let (host, summary) = (at.party.host().await?, firm.summary().await?);
-    let (year, worker) = (year.unwrap_or(summary.year), firm.account_of(worker).await.unwrap_or(worker));
+    let (year, worker) = (year.unwrap_or(summary.year), firm.resolve(&[worker]).await?[0]);
     let advice = format!("the employer has not granted this worker's {year} (`veilpay payroll grant-tax`)");
     output.progress("Asking the key nodes, who answer once the request is final");
 

@@ -94,8 +94,10 @@ impl Office<'_> {
             true => "No payment was due.".into(),
             false => format!("Paid all that was due for {}.", periods.join(" and for ")),
         };
-        let withdrawn =
-            due.withdrawal.map(|it| format!(" The withdrawal that was waiting went to {}.", it.to));
+        let withdrawn = due
+            .withdrawal
+            .filter(|it| !it.is_called_off())
+            .map(|it| format!(" The withdrawal that was waiting went to {}.", it.to));
         self.output.result(&Done::new(paid + &withdrawn.unwrap_or_default()))
     }
 

@@ -249,6 +249,7 @@ impl<H: Host> Employer<H> {
         }
         let signature = self.firm.host.sign(officers.employer, &self.message(&prepared.proposal)).await?;
         if let Job::Pay(payday) = job {
+            self.take_deposits().await?;
             self.cover_debts(payday, prepared, None).await?;
         }
         match self.send_steps(job, prepared, [signature, countersignature], report).await {

@@ -6,9 +6,9 @@ use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::SolCall;
 use veilpay_payroll_rules::{Cents, Micros};
 
-use super::Employer;
+use super::{Employer, releasing::Asked};
 use crate::{
-    Error, Host, Proposal, Step, Waiting, Withdrawal,
+    Error, Host, Job, Proposal, Step, Waiting, Withdrawal,
     abi::{Contract, Contract::ContractErrors as Refusal},
     bindings,
     lineage::Lineage,
@@ -90,6 +90,13 @@ impl<H: Host> Employer<H> {
 
     /// Returns the withdrawal that was seen waiting to the treasury. Either officer may, whatever else is due.
     pub async fn call_off(&self, seen: Waiting) -> Result<(), Error> {
+        if self.firm.dues().await?.is_none() {
+            let nothing = Withdrawal::calling_off(seen);
+            self.apply(&Job::Withdraw(nothing.clone()), |_| ()).await?;
+            // The money is back whatever becomes of this.
+            let _ = self.pay_out(&nothing).await;
+            return Ok(());
+        }
         let sent = self.send_as_officer(Contract::callOffWithdrawalCall { idempotencyKey: seen.key }).await;
         unless_done(sent, async { Ok((!self.is_requested(seen.key).await?).then_some(())) }).await?;
         let _ = self.leave_proof().await;
@@ -100,7 +107,7 @@ impl<H: Host> Employer<H> {
     pub async fn pay_out(&self, withdrawal: &Withdrawal) -> Result<bool, Error> {
         let (key, due) = (self.key_of(withdrawal).await?, self.firm.due().await?);
         if due.runs.is_empty() && due.withdrawal.is_some_and(|it| it.key == key) {
-            match self.release(&due).await {
+            match self.release_as(&due, Asked::Withdrawal).await {
                 Err(Error::Refused(Refusal::StaleTreasury(_) | Refusal::StaleDues(_))) => {}
                 released => released?,
             }
@@ -116,7 +123,7 @@ impl<H: Host> Employer<H> {
     /// The one that it calls off comes back to the treasury first.
     pub(super) async fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Result<(), Error> {
         let (asked, funds) = (withdrawal.amount, self.funds().await?);
-        let is_covered = asked.0 <= funds.free().0 + funds.withdrawing.unwrap_or_default().0;
+        let is_covered = asked.0 <= (funds.free().0 + funds.withdrawing.unwrap_or_default().0).max(0);
         match is_covered || self.is_requested(self.key_of(withdrawal).await?).await? {
             true => Ok(()),
             false => Err(Error::OverTreasury { asked, funds }),
@@ -129,7 +136,9 @@ impl<H: Host> Employer<H> {
         on: &Proposal,
     ) -> Result<Vec<Step>, Error> {
         let key = self.key_under(&on.keyring.firm, |it| withdrawal.key(it)).await?;
-        if self.is_requested(key).await? {
+        let is_called_off =
+            withdrawal.amount == Micros(0) && withdrawal.replaces.is_some_and(|it| it.is_called_off());
+        if is_called_off || self.is_requested(key).await? {
             return Ok(Vec::new());
         }
         let (to, micros) = (withdrawal.to, u64::try_from(withdrawal.amount.0).map_err(|_| Error::TooLarge)?);
@@ -149,7 +158,10 @@ impl<H: Host> Employer<H> {
         if self.firm.due().await?.withdrawal != withdrawal.replaces {
             return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
         }
-        if let Some(waiting) = withdrawal.replaces {
+        // The code of 0.2.0 replaces it unasked.
+        if let Some(waiting) = withdrawal.replaces
+            && self.firm.dues().await?.is_some()
+        {
             let call_off = Contract::callOffWithdrawalCall { idempotencyKey: waiting.key };
             step.calls.insert(0, call_off.abi_encode().into());
         }
@@ -187,6 +199,16 @@ impl<H: Host> Employer<H> {
 }
 
 impl Withdrawal {
+    /// The only way to call one off under the code of 0.2.0. Like any other, it takes both officers.
+    pub fn calling_off(waiting: Waiting) -> Self {
+        Self {
+            amount: Micros(0),
+            to: waiting.to,
+            reference: waiting.amount.to_string(),
+            replaces: Some(waiting),
+        }
+    }
+
     /// Its second half stands for the recipient too, so that the contract refuses another under the same reference.
     fn key(&self, secret: Secret) -> B256 {
         let (cents, rest) = self.in_cents();
@@ -194,7 +216,7 @@ impl Withdrawal {
         // Whole cents keep the keys that 0.2.0 gave them.
         let rest = if rest == 0 { String::new() } else { rest.to_string() };
         let whole = keccak256([key.as_slice(), self.to.as_slice(), rest.as_bytes()].concat());
-        key[16..].copy_from_slice(&whole[16..]);
+        key[16..].copy_from_slice(if self.amount == Micros(0) { &[0; 16] } else { &whole[16..] });
         key
     }
 

@@ -34,6 +34,18 @@ impl<H: Host> Employer<H> {
         Ok(Paid { now, before: rows - now })
     }
 
+    /// The addresses of a file that have had its pay, and so get nothing now.
+    pub async fn paid_before(&self, payday: &Payday) -> Result<Vec<Address>, Error> {
+        let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
+        Ok(payday
+            .rows
+            .iter()
+            .zip(standings)
+            .filter(|(_, it)| it.daysPaid != 0)
+            .map(|(row, _)| row.worker)
+            .collect())
+    }
+
     pub(super) async fn check_payday(&self, payday: &Payday) -> Result<(), Error> {
         let (summary, period) = (self.firm.summary().await?, payday.period.encode()?);
         if summary.isMoving {

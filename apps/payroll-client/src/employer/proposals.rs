@@ -5,6 +5,8 @@
 use alloy_primitives::{Address, B256, Bytes};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use ts_rs::TS;
+use veilpay_payroll_rules::Hex;
 
 use super::Employer;
 use crate::{Error, Host, Proposal, abi::Contract, bindings, secret::Secret};
@@ -13,20 +15,25 @@ use crate::{Error, Host, Proposal, abi::Contract, bindings, secret::Secret};
 const BLOCK: usize = 4_096;
 
 /// A [`Proposal`], as anyone may see it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, TS)]
 #[serde(deny_unknown_fields)]
 pub struct ProposalFile {
+    #[ts(as = "Hex")]
     firm: Address,
+    #[ts(as = "Hex")]
     root: B256,
     terms_version: u64,
     expires_at: u64,
     /// The second approver's. It is empty until then.
+    #[ts(as = "Hex")]
     pub countersignature: Bytes,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     continues: Vec<u32>,
+    #[ts(as = "Hex")]
     sealed: Bytes,
     /// Who created the keeper of its key, if it was made under the code of 0.2.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(as = "Option<Hex>")]
     kept_by: Option<Address>,
 }
 
@@ -104,11 +111,10 @@ impl<H: Host> Employer<H> {
 
     /// As [`cancel`](Self::cancel). The code of 0.2.0 does not note whose a withdrawal is, and so leaves it waiting.
     pub async fn cancel_file(&self, file: &ProposalFile) -> Result<(), Error> {
-        let first_step = Contract::isDoneCall { id: self.message(&file.outline()).digest, index: 0 };
         self.cancel(&file.outline()).await?;
         if file.kept_by.is_some()
-            && self.firm.view(first_step).await?
-            && let Some(waiting) = self.firm.due().await?.withdrawal
+            && self.was_sent(&file.outline()).await?
+            && let Some(waiting) = self.firm.due().await?.withdrawal.filter(|it| !it.is_called_off())
         {
             return Err(Error::WithdrawalLeft(waiting.to));
         }

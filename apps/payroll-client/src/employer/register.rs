@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::{Address, B256};
 use alloy_sol_types::SolEvent;
 use serde::Serialize;
-use veilpay_payroll_rules::Cents;
+use ts_rs::TS;
+use veilpay_payroll_rules::{Cents, Hex};
 
 use super::Employer;
 use crate::{
@@ -20,9 +21,10 @@ use crate::{
 const SHOWN_PER_CALL: usize = 9;
 
 /// Somebody who was ever hired.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
 #[allow(missing_docs)]
 pub struct StaffMember {
+    #[ts(as = "Hex")]
     pub worker: Address,
     pub name: String,
     pub is_employed: bool,
@@ -68,8 +70,9 @@ impl<H: Host> Employer<H> {
         let payments =
             staff.iter().map(|it| it.worker).zip(&standings).filter(|(_, it)| !it.entry.run.is_zero());
         let indexes = BTreeMap::from_iter(payments.clone().map(|(worker, it)| (worker, it.index)));
-        let amounts = self.amounts_of(payments.collect()).await?;
-        let mut paid: Vec<_> = staff.into_iter().zip(standings.into_iter().map(|it| it.entry)).collect();
+        let amounts = self.amounts_of(payments.clone().collect()).await?;
+        let mut paid: Vec<_> =
+            staff.iter().cloned().zip(standings.iter().map(|it| it.entry.clone())).collect();
         paid.retain(|(_, entry)| !entry.run.is_zero());
         if let Some((member, _)) = paid.iter().find(|(_, entry)| !amounts.contains_key(&entry.inputs)) {
             return Err(Error::Unreadable(member.worker));
@@ -82,15 +85,12 @@ impl<H: Host> Employer<H> {
         let salaries = self.firm.view_each(paid.iter().map(salary)).await?;
         let (reader, lists) = (self.reader().await?, salaries.iter().map(|&it| vec![it]));
         let granted = self.firm.have_granted(reader, lists).await?;
-        if let Some(index) = (0..paid.len()).find(|&it| !granted[it] && !salaries[it].is_zero()) {
-            // Only a present salary can be granted to a reader that is new.
-            let present = self.firm.workers(&paid.iter().map(|it| it.0.worker).collect::<Vec<_>>()).await?;
-            if (index..paid.len())
-                .any(|it| !granted[it] && ![B256::ZERO, present[it].salary].contains(&salaries[it]))
-            {
-                return Err(Error::Unreadable(paid[index].0.worker));
-            }
-        }
+        // A salary that was set under a former reader may have changed since, and then comes only with its payment.
+        let hidden =
+            Vec::from_iter(payments.enumerate().filter(|&(at, _)| !granted[at] && !salaries[at].is_zero()));
+        let present = self.firm.workers(&Vec::from_iter(hidden.iter().map(|(_, it)| it.0))).await?;
+        let former = hidden.into_iter().zip(present).filter(|((at, _), now)| now.salary != salaries[*at]);
+        self.amounts_shown(former.map(|((_, it), _)| it).collect(), true).await?;
         let cents = self.open_terms(paid.iter().map(|it| it.0.worker).zip(salaries.iter().copied())).await?;
         let mut rates = BTreeMap::new();
         for run in paid.iter().map(|(_, entry)| entry.run).collect::<BTreeSet<_>>() {
@@ -112,20 +112,33 @@ impl<H: Host> Employer<H> {
     ) -> Result<BTreeMap<Digest, Amounts>, Error> {
         let mut found = self.amounts_granted(payments.iter().map(|(_, it)| &it.entry)).await?;
         payments.retain(|(_, it)| !found.contains_key(&it.entry.inputs));
+        found.extend(self.amounts_shown(payments, false).await?);
+        Ok(found)
+    }
+
+    /// For payments that were granted to a former reader, or whose salaries alone were. It takes transactions, once.
+    async fn amounts_shown(
+        &self,
+        mut payments: Vec<(Address, &Standing)>,
+        lacks_salaries: bool,
+    ) -> Result<Vec<(Digest, Amounts)>, Error> {
         payments.sort_by_key(|(_, it)| it.entry.run);
         let runs = payments.chunk_by(|(_, one), (_, other)| one.entry.run == other.entry.run);
         let batches = runs.flat_map(|run| run.chunks(SHOWN_PER_CALL)).map(async |some| {
-            match self.amounts_anew(some).await {
+            match self.amounts_anew(some, lacks_salaries).await {
                 Err(Error::Host(HostError::Pruned)) => Ok(Vec::new()),
                 shown => shown,
             }
         });
-        found.extend(in_parallel(batches).await?.into_iter().flatten());
-        Ok(found)
+        Ok(in_parallel(batches).await?.concat())
     }
 
-    /// For payments of one run that were granted to a former reader. It takes a transaction, once.
-    async fn amounts_anew(&self, payments: &[(Address, &Standing)]) -> Result<Vec<(Digest, Amounts)>, Error> {
+    /// For some of one run.
+    async fn amounts_anew(
+        &self,
+        payments: &[(Address, &Standing)],
+        lacks_salaries: bool,
+    ) -> Result<Vec<(Digest, Amounts)>, Error> {
         let (firm, reader, number) = (&self.firm, self.reader().await?, payments[0].1.entry.run.to());
         let (run, network) = (firm.run(number).await?, firm.host.network());
         let (period, mut lists) = (PayPeriod::of(&run).encode()?, Vec::new());
@@ -136,7 +149,7 @@ impl<H: Host> Employer<H> {
             let handle =
                 |input| bindings::handle(&network, firm.address(), bindings::pay(&period, account), input);
             let list: Vec<_> = inputs.iter().map(handle).collect();
-            if !firm.has_granted(reader, &list).await? {
+            if lacks_salaries || !firm.has_granted(reader, &list).await? {
                 call.indexes.push(standing.index);
                 call.payments.push(Payment { account, inputs, ..Default::default() });
             }

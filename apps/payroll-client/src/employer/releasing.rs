@@ -11,6 +11,14 @@ use crate::{
     overtaken::unless_done,
 };
 
+/// What a release is for. It pays nothing that was stopped or voided, unless that is the very thing.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Asked {
+    Runs,
+    File,
+    Withdrawal,
+}
+
 /// Where a file's payments stand.
 struct Position {
     due: Due,
@@ -31,8 +39,12 @@ impl Position {
 impl<H: Host> Employer<H> {
     /// Pays just what was `seen` to be due, for good, and funds any new credit limits. Either officer may.
     pub async fn release(&self, seen: &Due) -> Result<(), Error> {
+        self.release_as(seen, Asked::Runs).await
+    }
+
+    pub(super) async fn release_as(&self, seen: &Due, asked: Asked) -> Result<(), Error> {
         let instead = async { Ok(self.is_paid(seen).await?.then_some(())) };
-        unless_done(self.try_release(seen, true).await, instead).await?;
+        unless_done(self.try_release(seen, asked).await, instead).await?;
         self.after_release().await;
         Ok(())
     }
@@ -51,8 +63,7 @@ impl<H: Host> Employer<H> {
         }
     }
 
-    /// A run that an officer has stopped is released only if that very thing `is_asked`.
-    async fn try_release(&self, seen: &Due, is_asked: bool) -> Result<(), Error> {
+    async fn try_release(&self, seen: &Due, asked: Asked) -> Result<(), Error> {
         let firm = &self.firm;
         let is_approver = firm.summary().await?.officers.approver == firm.host.actor();
         self.take_deposits().await?;
@@ -61,7 +72,7 @@ impl<H: Host> Employer<H> {
         if !due.is_same(seen) {
             return Err(Error::Refused(Refusal::StaleDues(Contract::StaleDues)));
         }
-        stop_in(dues.as_ref().filter(|_| !is_asked)).map_or(Ok(()), Err)?;
+        self.stop_in(&due, dues.as_ref(), asked).await?.map_or(Ok(()), Err)?;
         if summary.fundedRuns == summary.runs && !summary.awaitsFunding {
             return self.free_reserves().await;
         }
@@ -124,7 +135,7 @@ impl<H: Host> Employer<H> {
             // Whoever released them may have reversed some first.
             self.confirm(payday, sent.confirmed.clone(), sent.steps).await.map(|_| Some(()))
         };
-        unless_done(self.try_release(&position.due, false).await, instead).await?;
+        unless_done(self.try_release(&position.due, Asked::File).await, instead).await?;
         self.after_release().await;
         Ok(true)
     }
@@ -145,11 +156,12 @@ impl<H: Host> Employer<H> {
 
     async fn position(&self, payday: &Payday) -> Result<Position, Error> {
         let due = self.firm.due().await?;
-        if due.runs.is_empty() {
-            return Ok(Position { due, runs: Vec::new(), unheld: Vec::new(), obstacle: None });
-        }
         let dues = self.firm.dues().await?;
-        let (stop, held) = (stop_in(dues.as_ref()), dues.map(|it| it.heldRuns));
+        let (stop, held) =
+            (self.stop_in(&due, dues.as_ref(), Asked::File).await?, dues.map(|it| it.heldRuns));
+        if due.runs.is_empty() {
+            return Ok(Position { due, runs: Vec::new(), unheld: Vec::new(), obstacle: stop });
+        }
         let standings = self.firm.standings(&payday.period, &self.accounts(&payday.rows).await?).await?;
         let own = |run: u32| standings.iter().filter(|it| it.entry.run.to::<u32>() == run).count();
         let is_held = |run: u32| held.as_ref().is_none_or(|held| held.contains(&U24::from(run)));
@@ -161,8 +173,19 @@ impl<H: Host> Employer<H> {
         let obstacle = obstacle.map(|it| Error::OthersDue(it.period)).or(stop);
         Ok(Position { due, runs, unheld, obstacle })
     }
-}
 
-fn stop_in(dues: Option<&Dues>) -> Option<Error> {
-    dues.is_some_and(|it| !it.stoppedRun.is_zero()).then_some(Error::RunStopped)
+    async fn stop_in(&self, due: &Due, dues: Option<&Dues>, asked: Asked) -> Result<Option<Error>, Error> {
+        // Under the old code, a new withdrawal cannot be told from a void one.
+        if let Some(waiting) = due.withdrawal.filter(|_| asked != Asked::Withdrawal || dues.is_some())
+            && self.firm.is_void(waiting).await?
+        {
+            return Ok(Some(Error::Refused(Refusal::WithdrawalVoid((waiting.to,).into()))));
+        }
+        let is_stopped = match dues {
+            _ if asked == Asked::Runs => false,
+            Some(dues) => !dues.stoppedRun.is_zero(),
+            None => self.firm.has_restored_runs(due).await?,
+        };
+        Ok(is_stopped.then_some(Error::RunStopped))
+    }
 }

@@ -133,6 +133,12 @@ impl<H: Host> Employer<H> {
         let mut review = rules::review_pay(&sheet, &facts);
         review
             .doubt_old_firm(&Vec::from_iter(sheet.rows.iter().filter(|it| maybe_paid.contains(&it.worker))));
+        if let Some(period) =
+            facts.earlier.first().and_then(|it| it.dates(summary.year)).filter(|it| it.last < dates.first)
+        {
+            let workers = self.firm.unpaid(&PayPeriod { dates: period, off_cycle: None }).await?.missed;
+            review.add((!workers.is_empty()).then_some(rules::Finding::UnpaidBefore { period, workers }));
+        }
         Ok(review)
     }
 

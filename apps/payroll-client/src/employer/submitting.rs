@@ -59,7 +59,11 @@ impl<H: Host> Employer<H> {
         proposal: Proposal,
         report: impl Fn(Progress),
     ) -> Result<Sent, Error> {
-        let (version, prepared) = (proposal.terms_version, self.resume(job, proposal).await?);
+        let prepared = match self.resume(job, proposal.clone()).await {
+            Err(Error::OtherProposal) if self.was_sent(&proposal).await? => Err(Error::ProposalSpent),
+            resumed => resumed,
+        }?;
+        let version = proposal.terms_version;
         unless_done(self.send(job, &prepared, &report).await, self.follow_twin(job, version, &report)).await
     }
 

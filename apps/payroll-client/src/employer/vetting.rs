@@ -101,6 +101,11 @@ impl<H: Host> Employer<H> {
         if done.contains(&false) { Ok(()) } else { Err(Error::ProposalSpent) }
     }
 
+    /// Whether its first step was.
+    pub(super) async fn was_sent(&self, proposal: &Proposal) -> Result<bool, Error> {
+        self.firm.view(Contract::isDoneCall { id: self.message(proposal).digest, index: 0 }).await
+    }
+
     async fn is_cancelled(&self, proposal: &Proposal) -> Result<bool, Error> {
         let id = self.message(proposal).digest;
         Ok(self.firm.dues().await?.is_some()

@@ -1,13 +1,14 @@
 //! The most that a job takes from the firm's quota, with the proofs that come before and after its steps.
 
 use serde::Serialize;
+use ts_rs::TS;
 use veilpay_payroll_rules::Rate;
 
 use super::Employer;
 use crate::{Error, Host, Job, Payday, abi::Contract, job::Inputs};
 
 /// Operations, counted by their price.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, TS)]
 #[allow(missing_docs)]
 pub struct Work {
     pub adds: u64,

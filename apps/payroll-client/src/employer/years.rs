@@ -2,6 +2,8 @@
 
 use alloy_primitives::{Address, B256};
 use serde::Serialize;
+use ts_rs::TS;
+use veilpay_payroll_rules::Hex;
 
 use super::Employer;
 use crate::{
@@ -16,9 +18,10 @@ use crate::{
 const WORKERS_PER_CALL: usize = 8;
 
 /// One worker's year before any repayment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
 #[allow(missing_docs)]
 pub struct YearLine {
+    #[ts(as = "Hex")]
     pub worker: Address,
     pub name: String,
     pub lines: Lines,
@@ -26,7 +29,7 @@ pub struct YearLine {
 }
 
 /// What a year's lines lack of the pay from before the firm moved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Lack {
     /// Only the gross and the three taxes are whole, since the rates leave the retirement savings open.

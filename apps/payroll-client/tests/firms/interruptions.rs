@@ -7,7 +7,7 @@ use std::fmt::Write;
 use alloy_primitives::Address;
 use futures::executor::block_on;
 use veilpay_payroll_client::{
-    Amounts, Due, Employer, Error, Funds, Items, Job, NewTerms, PaymentId, Withdrawal,
+    Amounts, Due, Employer, Error, Funds, Holder, Items, Job, NewTerms, PaymentId,
     abi::{Contract, Rates},
 };
 use veilpay_payroll_rules::Micros;
@@ -50,10 +50,10 @@ impl Action {
             Self::Revoke(outsider) => employer.revoke(*outsider).await.map(drop),
             Self::Advance => desk.worker(party).await?.advance(dollars(400), "rent").await.map(drop),
             Self::Collect => desk.worker(party).await?.collect(desk.address_of("ann")).await.map(drop),
-            Self::NameSpare => desk.worker(party).await?.name_spare(Some(spare), None).await,
+            Self::NameSpare => desk.worker(party).await?.name_spare(Some(spare), Some(Holder::Worker)).await,
             Self::Recover => {
                 let worker = veilpay_payroll_client::Worker::open(desk.firm(party).await, desk.staff()[0]);
-                worker.await?.recover(spare, spare).await
+                worker.await?.recover(spare, spare, false).await.map(drop)
             }
         }
     }
@@ -76,14 +76,6 @@ async fn story(setup: Setup) -> Vec<(Desk, Action)> {
     itemised.rows.iter_mut().for_each(|it| it.value.amounts = Amounts::Items(items));
     let terms =
         NewTerms { salary: Some(dollars(6_000)), limit: Some(dollars(700)), name: Some("Anna".into()) };
-    let withdrawal = |reference: &str| {
-        Job::Withdraw(Withdrawal {
-            amount: dollars(900).into(),
-            to: bank,
-            reference: reference.into(),
-            replaces: None,
-        })
-    };
     let rates = Rates { federal: 1_000, state: 0, social: 700, retirement: 0 };
     let mut actions = vec![
         Action::Job(Job::Hire { rows: rows([desk.newcomer("cy", 2_000, Some(100))]), takes_back: false }),
@@ -107,7 +99,7 @@ async fn story(setup: Setup) -> Vec<(Desk, Action)> {
     ];
     actions.extend(match setup.has_token {
         true => vec![
-            Action::Job(withdrawal("loan")),
+            Action::Job(desk.withdrawal("loan")),
             Action::CallOff,
             Action::Job(Job::call(Contract::setPayeesCall { next: [bank; 6] })),
             Action::Collect,
@@ -124,7 +116,7 @@ async fn story(setup: Setup) -> Vec<(Desk, Action)> {
     let mut story = Vec::new();
     for action in actions {
         if let Action::CallOff = action {
-            desk.submit(&desk.party("boss"), &withdrawal("mistake")).await.unwrap();
+            desk.submit(&desk.party("boss"), &desk.withdrawal("mistake")).await.unwrap();
         }
         desk.file.take();
         story.push((desk.fork(), action.clone()));
@@ -151,7 +143,7 @@ async fn picture(desk: &Desk) -> Picture {
     let Funds { treasury, set_aside, withdrawing } = employer.funds().await.unwrap();
     see(&(treasury, withdrawing, runs.len(), withdrawal.map(|it| it.to)));
     see(&employer.staff_with_terms(|_| true).await.unwrap());
-    see(&employer.years(2027).await.unwrap());
+    see(&employer.years(2027, &Default::default()).await.unwrap());
     let (auditor, ann) = (desk.address_of("auditor"), firm.worker(desk.staff()[0]).await.unwrap());
     see(&(ann.owner, ann.reader, ann.recovery, ann.advances, desk.world.value(ann.owed)));
     let outsider = desk.firm(&desk.party("auditor")).await;
@@ -257,4 +249,17 @@ in_each_firm! {
     with_a_token: has_token;
     with_an_approver: has_approver;
     with_wallets: has_token has_approver has_wallets;
+}
+
+#[test]
+fn a_proposal_that_is_sent_again_is_not_called_expired() {
+    block_on(async {
+        let desk = Desk::open(Setup { has_token: true, has_approver: true, ..Setup::default() }).await;
+        for job in [desk.withdrawal("loan"), Job::Name("Apex".into())] {
+            desk.carry_out(&desk.party("boss"), &job).await.unwrap();
+            let (employer, file) = (desk.employer().await, desk.file.take().unwrap());
+            let (proposal, _) = employer.open_proposal(&file, None).await.unwrap();
+            assert!(matches!(employer.finish(&job, proposal, |_| ()).await, Err(Error::ProposalSpent)));
+        }
+    })
 }

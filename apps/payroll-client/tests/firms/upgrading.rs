@@ -1,12 +1,12 @@
 //! Firms of 0.2.0, before and after the release of code.
 
 use futures::executor::block_on;
-use veilpay_payroll_client::{Error, Job, Withdrawal};
-use veilpay_payroll_rules::Micros;
+use veilpay_payroll_client::{Error, Job};
 
 use crate::rig::{Code, Desk, Setup, dollars, month, payday};
 
-const OLD: Setup = Setup { code: Code::Released, has_token: true, has_approver: true, has_wallets: false };
+const OLD: Setup =
+    Setup { code: Code::Released, has_token: true, has_approver: true, has_wallets: false, has_moved: false };
 
 #[test]
 fn a_firm_with_an_approver_pays_before_the_release_and_only_its_officers_open_the_proposal() {
@@ -34,8 +34,7 @@ fn a_firm_with_an_approver_pays_before_the_release_and_only_its_officers_open_th
 fn cancelling_never_says_that_a_withdrawal_is_called_off_while_it_waits() {
     block_on(async {
         let desk = Desk::open(OLD).await;
-        let (amount, to) = (Micros::from(dollars(500)), desk.address_of("bank"));
-        let job = Job::Withdraw(Withdrawal { amount, to, reference: "loan".into(), replaces: None });
+        let (job, to) = (desk.withdrawal("loan"), desk.address_of("bank"));
         desk.submit(&desk.party("boss"), &job).await.unwrap();
         let (cfo, file) = (desk.officer("cfo").await, desk.file.take().unwrap());
         for code in [None, Some(Code::Present)] {

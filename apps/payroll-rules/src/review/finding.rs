@@ -4,11 +4,12 @@ use std::fmt;
 
 use alloy_primitives::Address;
 use serde::Serialize;
+use ts_rs::TS;
 
 use crate::{Cents, Micros, Period, PeriodName, sheet::Problem};
 
 /// How grave a finding is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Severity {
     /// Shown, and nothing is asked.
@@ -73,6 +74,8 @@ pub enum Finding {
     UnusedNumbers { column: String, count: usize, line: u64, cell: String },
     /// Staff who are not in the file, and have no pay for these days.
     StaffLeftOut { workers: Vec<Address> },
+    /// Staff whom the period before has missed.
+    UnpaidBefore { period: Period, workers: Vec<Address> },
     /// Payments of nothing.
     ZeroPay { lines: Vec<Line> },
     /// Amounts far above the worker's salary, or the others' in the file.
@@ -161,6 +164,7 @@ impl Finding {
             | Self::NewName { .. }
             | Self::NoChecksum { is_odd: false, .. }
             | Self::UnreadText { .. }
+            | Self::UnpaidBefore { .. }
             | Self::SkippedLines { .. } => Severity::Note,
         }
     }
@@ -203,7 +207,9 @@ impl Finding {
             | Self::UnreadText { lines } => {
                 lines.iter().map(|Problem { line, reason }| format!("line {line}: {reason}")).collect()
             }
-            Self::StaffLeftOut { workers } => workers.iter().map(Address::to_string).collect(),
+            Self::StaffLeftOut { workers } | Self::UnpaidBefore { workers, .. } => {
+                workers.iter().map(Address::to_string).collect()
+            }
             Self::YearNotStarted { .. }
             | Self::DaysSkipped { .. }
             | Self::NotOpened
@@ -288,6 +294,9 @@ impl fmt::Display for Finding {
                 } else {
                     write!(f, ".")
                 }
+            }
+            Self::UnpaidBefore { period, workers } => {
+                write!(f, "Still no pay for {period}: {} of the staff.", workers.len())
             }
             Self::StaffLeftOut { workers } => write!(
                 f,

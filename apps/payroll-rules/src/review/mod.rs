@@ -11,6 +11,7 @@ use std::fmt;
 
 use alloy_primitives::{Address, address};
 use serde::{Serialize, Serializer};
+use ts_rs::TS;
 
 pub use self::{
     finding::{Finding, Line, Severity},
@@ -31,7 +32,8 @@ const BURN_ADDRESSES: [Address; 3] =
 const TIMES_THE_MEDIAN: u64 = 10;
 
 /// The review of one file.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, TS)]
+#[ts(as = "Whole<'static>")]
 pub struct Review {
     /// What would be sent.
     pub summary: Summary,
@@ -40,9 +42,10 @@ pub struct Review {
 }
 
 /// What would be sent. Workers who are already hired or paid do not count.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "its fields are named as they are printed")]
+#[ts(rename = "ReviewSummary")]
 pub enum Summary {
     /// A pay run.
     Pay {
@@ -65,7 +68,7 @@ pub enum Summary {
 }
 
 /// Whether a file may be sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     /// It may be sent without a question.
@@ -97,7 +100,8 @@ impl Review {
         self.add(about(rows, remark, |lines| Finding::MaybePaidByOldFirm { lines }));
     }
 
-    fn add(&mut self, finding: Option<Finding>) {
+    /// Adds a finding, if there is one.
+    pub fn add(&mut self, finding: Option<Finding>) {
         self.findings.extend(finding);
         self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity()));
     }
@@ -232,23 +236,27 @@ impl fmt::Display for Review {
     }
 }
 
+#[derive(Serialize, TS)]
+#[ts(rename = "Finding")]
+struct Worded<'a> {
+    severity: Severity,
+    message: String,
+    details: Vec<String>,
+    #[serde(flatten)]
+    #[ts(skip)]
+    finding: &'a Finding,
+}
+
+#[derive(Serialize, TS)]
+struct Whole<'a> {
+    verdict: Verdict,
+    summary: &'a Summary,
+    findings: Vec<Worded<'a>>,
+}
+
 /// With the verdict and each finding's words, so that no reader has to know the rules.
 impl Serialize for Review {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        #[derive(Serialize)]
-        struct Worded<'a> {
-            severity: Severity,
-            message: String,
-            details: Vec<String>,
-            #[serde(flatten)]
-            finding: &'a Finding,
-        }
-        #[derive(Serialize)]
-        struct Whole<'a> {
-            verdict: Verdict,
-            summary: &'a Summary,
-            findings: Vec<Worded<'a>>,
-        }
         let findings = self.findings.iter().map(|finding| Worded {
             severity: finding.severity(),
             message: finding.to_string(),

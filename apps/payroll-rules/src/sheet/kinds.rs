@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
+use ts_rs::TS;
 
 use super::{
     Field::{
@@ -29,7 +30,7 @@ const ITEMISED: Form = Form {
 };
 
 /// What a worker is hired at.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Terms {
     /// For each run.
     pub salary: Cents,
@@ -38,7 +39,7 @@ pub struct Terms {
 }
 
 /// Somebody to hire.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, TS)]
 pub struct Newcomer {
     /// May be empty.
     pub name: String,
@@ -47,7 +48,7 @@ pub struct Newcomer {
 }
 
 /// What is `None` stays as it is.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, TS)]
 #[allow(missing_docs)]
 pub struct NewTerms {
     pub salary: Option<Cents>,
@@ -56,7 +57,7 @@ pub struct NewTerms {
 }
 
 /// One worker's line of a pay file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, TS)]
 pub struct Pay {
     /// What is paid.
     pub amounts: Amounts,
@@ -65,7 +66,7 @@ pub struct Pay {
 }
 
 /// The two kinds of payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Amounts {
     /// The salary and this bonus, at the firm's rates.
@@ -75,7 +76,7 @@ pub enum Amounts {
 }
 
 /// The lines of an itemised payment. Its gross is the sum of the first seven.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(default)]
 #[allow(missing_docs)]
 pub struct Items {

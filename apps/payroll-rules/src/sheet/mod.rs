@@ -33,6 +33,7 @@ use std::{collections::BTreeMap, fmt};
 
 use alloy_primitives::Address;
 use serde::{Deserialize, Serialize};
+use ts_rs::TS;
 
 use self::{
     amount::Notation,
@@ -53,7 +54,7 @@ pub(crate) use self::{
     vocabulary::{is_subject, without_names},
     words::has_any,
 };
-use crate::{Cents, Period};
+use crate::{Cents, Hex, Period};
 
 /// The largest file that is read.
 pub const MAX_BYTES: usize = 32 << 20;
@@ -172,18 +173,19 @@ impl<T> Sheet<T> {
 }
 
 /// One worker's line in a file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Row<T> {
     /// Its number in the file, from 1.
     pub line: u64,
     /// The worker's address.
+    #[ts(as = "Hex")]
     pub worker: Address,
     /// What the line gives that worker.
     pub value: T,
 }
 
 /// Why one line of a file is refused.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, TS)]
 pub struct Problem {
     /// Its number in the file, from 1.
     pub line: u64,
@@ -218,7 +220,7 @@ impl From<Problem> for SheetError {
 }
 
 /// What its user says about a file. By default, nothing.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize, TS)]
 #[serde(default)]
 pub struct Layout {
     /// The header of a field's column, or its place, such as `#1`. An empty one says that there is no such column.
@@ -234,7 +236,7 @@ pub struct Layout {
 }
 
 /// What there is to choose from in a file.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, TS)]
 pub struct Outline {
     /// Those of a workbook that list workers.
     pub sheets: Vec<String>,

@@ -5,7 +5,7 @@ import { type Address, type Hex, isAddressEqual, type LocalAccount, toFunctionSe
 import { privateKeyToAccount } from 'viem/accounts'
 import * as wasm from '../../wasm/module.js'
 import { pausesWhileMoving } from '../payroll/contract.ts'
-import { type Layout, loadRules, problemsOf, sentence } from '../payroll/rules.ts'
+import { type Layout, loadRules, type Problem, problemsOf, sentence } from '../payroll/rules.ts'
 import type { Session, Visitor } from '../session.ts'
 import { hostOf, type Keys, type Predecessor, type Watch } from './host.ts'
 import { Opener } from './opener.ts'
@@ -14,7 +14,8 @@ import { callAt } from './refusals.ts'
 import { needsRelayer } from './relayer.ts'
 import { Sender } from './sender.ts'
 import { sponsor, untilSponsored } from './sponsorship.ts'
-import type { Backing, OfAnyone, OfEmployer, OfWorker, Plan, Purpose } from './types.ts'
+import type * as rust from './types.ts'
+import type { Cutoff, Purpose, Variants } from './types.ts'
 
 async function answer<T>(call: () => Promise<string> | string): Promise<T> {
   await loadRules()
@@ -32,29 +33,37 @@ const keysOf = (visitor: Visitor, reader?: LocalAccount): Keys => ({
 })
 
 const asking =
-  <Requests extends Record<string, [unknown, unknown]>>(
+  <Requests, Answers extends Record<keyof Requests, unknown>>(
     call: typeof wasm.as_anyone,
     keys: Keys,
     firm: Address,
     relayable: (keyof Requests)[] = [],
   ) =>
-  <Name extends keyof Requests>(name: Name, argument: Requests[Name][0], watch?: Watch) =>
-    answer<Requests[Name][1]>(async () => {
+  async <Name extends keyof Requests>(name: Name, argument: Requests[Name], watch?: Watch) => {
+    const answers = await answer<Pick<Answers, Name>>(async () => {
       const isRelayed =
         relayable.includes(name) && (await needsRelayer(keys.visitor).catch(() => false))
       return call(hostOf({ ...keys, isRelayed }, watch), firm, JSON.stringify({ [name]: argument }))
     })
+    return answers[name]
+  }
+const askingAsOfficer = asking<Variants<rust.EmployerRequest>, Variants<rust.EmployerAnswer>>
 
 export type AskAnyone = ReturnType<typeof asAnyone>
 export type AskWorker = ReturnType<typeof asWorker>
+export type Plan = Omit<rust.Plan, 'problems'> & { problems: Problem[] }
 export type Office = ReturnType<typeof officeOf>
 
 export const asAnyone = (session: Session) =>
-  asking<OfAnyone>(wasm.as_anyone, keysOf(session), session.firm)
+  asking<Variants<rust.PublicRequest>, Variants<rust.PublicAnswer>>(
+    wasm.as_anyone,
+    keysOf(session),
+    session.firm,
+  )
 
 /** A contract wallet cannot sign a read, and so has a `reader`. `hiredAs` is a colleague whom the visitor stands in for. */
 export const asWorker = (session: Session, reader?: LocalAccount, hiredAs?: Address) =>
-  asking<OfWorker>(
+  asking<Variants<rust.WorkerRequest>, Variants<rust.WorkerAnswer>>(
     (...request) => wasm.as_worker(...request, hiredAs),
     keysOf(session, reader),
     session.firm,
@@ -63,11 +72,7 @@ export const asWorker = (session: Session, reader?: LocalAccount, hiredAs?: Addr
 
 /** For an officer who reads only requests, and signs. A contract wallet needs a `reader` for that. */
 export const asSigner = (session: Session, reader?: LocalAccount) =>
-  asking<Pick<OfEmployer, 'describe' | 'countersign' | 'consent' | 'cancel'>>(
-    wasm.as_employer,
-    keysOf(session, reader),
-    session.firm,
-  )
+  askingAsOfficer(wasm.as_employer, keysOf(session, reader), session.firm)
 
 /** One signature gives the key that reads for a wallet. It is kept in memory only. */
 export const deriveReader = async (visitor: Visitor): Promise<LocalAccount> =>
@@ -102,30 +107,23 @@ export function officeOf(session: Session, reader: LocalAccount) {
   return {
     session,
     sender,
-    ask: asking<OfEmployer>(wasm.as_employer, keys, session.firm),
+    ask: askingAsOfficer(wasm.as_employer, keys, session.firm),
     async plan(purpose: Purpose, file: Uint8Array, layout: Layout, watch: Watch): Promise<Plan> {
       await sender.untilEarlierIsFinal(watch.signal)
       await untilChangesAreFinal(session, watch.signal)
       const [what, how] = [JSON.stringify(purpose), JSON.stringify(layout)]
-      const {
-        Ok,
-        Err = [],
-        version,
-      } = await answer<{ Ok?: Plan; Err?: []; version?: number }>(() =>
+      const plan = await answer<rust.Plan>(() =>
         wasm.plan(hostOf(keys, watch), session.firm, what, file, how),
       )
-      return { ...Ok, version, problems: problemsOf(Err) }
+      return { ...plan, problems: problemsOf(plan.problems) }
     },
   }
 }
 
-type NewFirm = { name: string } & (
-  | { year: number; rates: string[]; backing?: Backing }
-  | { predecessor: Address }
-)
+type Unread<Firm> = Firm extends unknown ? Omit<Firm, 'reader'> : never
 
 /** The rates are in percent. Asking twice for the same firm gives the same address. */
-export async function createFirm(visitor: Visitor, terms: NewFirm, watch?: Watch) {
+export async function createFirm(visitor: Visitor, terms: Unread<rust.NewFirm>, watch?: Watch) {
   const host = hostOf(keysOf(visitor), watch)
   const backing = 'backing' in terms ? terms.backing : undefined
   if (backing) await visitor.wallet.verifyToken({ address: backing.token })
@@ -149,9 +147,6 @@ export async function createFirm(visitor: Visitor, terms: NewFirm, watch?: Watch
   if (hasQuotas) await untilSponsored(visitor, address)
   return { address, reader }
 }
-
-/** `doubts` has a sentence for each period that may reach beyond the day of a move. */
-export type Cutoff = { last_known_day: string | null; doubts: string[] }
 
 /** Moves the session's firm, which is of the first release. Everyone is paid up to and including `paidUntil`. */
 export function moveOf(

@@ -7,7 +7,7 @@ import {
   type PayPeriod,
   type RegisterLine,
   type Run,
-  type YearLine,
+  type WorkerLines,
 } from './types.ts'
 
 const ADDED = ['gross', 'reimbursement', 'net']
@@ -35,7 +35,7 @@ export function columnsOf(...columns: Partial<Lines>[]): Line[][] {
 export const EXPORTED = NAMES.filter((name) => name !== 'repaid')
 
 /** A table with a line for each worker, which has the columns of `more` before its figures. */
-export const tableOf = <Each extends YearLine>(
+export const tableOf = <Each extends WorkerLines>(
   lines: Each[],
   more: Record<string, (each: Each) => string | number>,
 ): (string | number)[][] => [

@@ -107,7 +107,7 @@ export async function withTaxesBeforeMove(
   summary: Summary,
   { worker, year, signal }: { worker: Address; year: number; signal: AbortSignal },
   openOwn: () => Promise<Taxes>,
-): Promise<Taxes & { gap?: string }> {
+): Promise<Omit<Taxes, 'block'> & { gap?: string }> {
   const old = await oldFirm(session, summary)
   const copy = old && (await openCopy(old, worker, year, signal))
   if (!copy) return openOwn()

@@ -1,10 +1,14 @@
 /**
  * Payroll's rules for files, periods and reviews. They are the command line's own Rust, in
- * `apps/payroll-rules`, and this only gives types to their JSON. Amounts in it are dollars, as text.
+ * `apps/payroll-rules`, and this only calls them. Amounts in their JSON are dollars, as text.
  */
 
 import { type Hex, hexToBytes } from 'viem'
 import init, * as wasm from '../../wasm/module.js'
+import type * as rust from '../generated.ts'
+import type { Outline } from '../generated.ts'
+
+export type { Finding, Outline, Period as Dates, Review } from '../generated.ts'
 
 export type Problem = { line: number; message: string }
 
@@ -27,43 +31,10 @@ export const FIELD_LABELS = {
   garnishment: 'Garnishment',
   deductions: 'Other deductions',
   reimbursement: 'Reimbursement',
-}
+} satisfies Partial<Record<rust.Field, string>>
+/** Those whose column a clerk can choose. */
 export type Field = keyof typeof FIELD_LABELS
-export type Layout = {
-  columns?: Partial<Record<Field, string>>
-  sheet?: string
-  encoding?: string
-  add_up?: boolean
-}
-export type Outline = {
-  sheets: string[]
-  header: string[]
-  has_lost_letters: boolean
-  columns: Partial<Record<Field, number>>
-}
-
-export type Dates = { first: string; last: string }
-type ChosenPeriod = { name: string; dates: Dates | null; has_begun: boolean }
-export type Finding = {
-  kind: string
-  severity: 'note' | 'doubt' | 'refusal'
-  message: string
-  details: string[]
-}
-type PaySummary = {
-  kind: 'pay'
-  period: ChosenPeriod | null
-  year: number
-  workers: number
-} & Record<'salaries' | 'bonuses' | 'total' | 'treasury', string>
-type HireSummary = { kind: 'hire'; workers: number; salaries: string; limits: string }
-type RaisesSummary = { kind: 'raises'; workers: number; before: string; after: string }
-type DismissSummary = { kind: 'dismiss'; workers: number; staff: number }
-export type Review = {
-  verdict: 'clean' | 'needs_yes' | 'refused'
-  summary: PaySummary | HireSummary | RaisesSummary | DismissSummary
-  findings: Finding[]
-}
+export type Layout = Partial<rust.Layout>
 
 let loading: Promise<unknown> | undefined
 
@@ -84,7 +55,7 @@ const { parse, stringify } = JSON
 export const sentence = (text: string): string =>
   `${text.replace(/^[a-z]/, (first) => first.toUpperCase())}.`
 
-export const problemsOf = (problems: { line: number; reason: string }[]): Problem[] =>
+export const problemsOf = (problems: rust.Problem[]): Problem[] =>
   problems.map(({ line, reason }) => ({ line, message: sentence(reason) }))
 
 export const outlineOf = (file: Uint8Array, layout: Layout): Outline =>

@@ -109,6 +109,7 @@ async fn a_worker_who_loses_its_key_keeps_its_history_and_its_debt() {
     desk.run("ann", &format!("recovery set {spare} --payer boss")).await.succeeded();
     desk.run("spare", &format!("recovery use {ann} --payer boss")).await.succeeded();
 
+    assert_eq!(desk.boss(&format!("staff --search {spare}")).await.json()[0]["name"], "Ann Müller");
     desk.run("ann", "advance 1 --payer boss").await.failed(4, "acts for");
     assert_eq!(desk.run("spare", "advance").await.json()["headroom"], "700.00");
     assert_eq!(desk.run("spare", "payslip --payer boss").await.json()["amounts"]["net"], "3060.00");

@@ -58,6 +58,8 @@ async fn a_pay_file_is_held_against_the_salaries_and_the_days_that_were_paid() {
     desk.boss("pay raised.csv --period 2027-03 --yes").await.failed(3, "was paid a salary of $5,000.00");
     desk.boss("pay ann.csv --period 2027-03 --hold").await.succeeded();
 
+    desk.boss("pay ann.csv --period 2027-04 --hold").await.failed(3, "Still no pay for 2027-03-01");
+
     // A run that is reversed fills no gap.
     desk.boss(&format!("reverse {ann} --period 2027-03")).await.succeeded();
     desk.boss("pay pay.csv --period 2027-04").await.failed(3, "ended on 2027-02-28");

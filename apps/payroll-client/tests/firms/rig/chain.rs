@@ -8,7 +8,7 @@ use revm::{
     Context, DatabaseCommit, ExecuteEvm, MainBuilder, MainContext,
     context::{BlockEnv, CfgEnv, TxEnv, result::ExecutionResult},
     database::InMemoryDB,
-    state::EvmState,
+    state::{AccountInfo, Bytecode, EvmState},
 };
 use veilpay_protocol::{
     Committee, Event, Handle, Identity, KeyNodeInfo, Network, OperatorInfo, Platform, Signature, Verifier,
@@ -105,6 +105,15 @@ impl Chain {
             let call = releaseCall { name, code }.abi_encode();
             self.send(contracts.committees, contracts.releases, call.into(), MOST_GAS).unwrap();
         }
+    }
+
+    /// Leaves what `veilpay ledger restore` does.
+    pub fn mark_restore(&mut self) {
+        let mark = Address::new(*b"veilpay: nonce floor");
+        let code = Bytecode::new_raw(hex!("5f35545f5260205ff3").into());
+        self.state.insert_account_info(mark, AccountInfo::from_bytecode(code));
+        let slots = [(0, 1 << 50), (1, self.logs.len())].map(|(slot, it)| (U256::from(slot), U256::from(it)));
+        self.state.replace_account_storage(mark, slots.into_iter().collect()).unwrap();
     }
 
     pub fn now(&self) -> u64 {

@@ -2,11 +2,11 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
-use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use alloy_primitives::{Address, Bytes, U256, keccak256};
 use alloy_sol_types::{SolCall, SolValue, sol};
 use veilpay_payroll_client::{
     Amounts, Backing, Employer, Error, Firm, Founding, Host, Job, Newcomer, Pay, PayPeriod, Payday,
-    ProposalFile, Sent, Submitted, Worker,
+    ProposalFile, Sent, Submitted, Withdrawal, Worker,
     abi::{Contract::ContractErrors as Refusal, Rates},
 };
 use veilpay_payroll_rules::{
@@ -15,16 +15,17 @@ use veilpay_payroll_rules::{
 };
 use veilpay_protocol::code_name;
 
-use super::{Code, Party, World, chain::artifact};
+use super::{Code, Party, World, first_release::moved_firm};
 
 sol! {
-    function create(bytes code, bytes arguments, bytes32 salt) returns (address);
     function approve(address spender, uint256 amount) returns (bool);
     function wrap(bytes32 key, address to, uint64 amount);
     function confidentialBalanceOf(address account) returns (bytes32);
     function creditsOf(address account, uint256 first, uint256 count)
         returns (uint64 deposited, uint256 total, bytes32[] page);
 }
+
+pub const RATES: Rates = Rates { federal: 2_000, state: 500, social: 1_000, retirement: 500 };
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Setup {
@@ -33,6 +34,8 @@ pub struct Setup {
     pub has_approver: bool,
     /// The officers are contract wallets.
     pub has_wallets: bool,
+    /// It has taken over from a firm of the first release, which paid January.
+    pub has_moved: bool,
 }
 
 #[derive(Clone)]
@@ -78,17 +81,27 @@ impl Desk {
         if setup.has_token {
             desk.token = Some(desk.create_token().await);
         }
-        let founder = desk.party(boss);
-        let founding = Founding {
-            rates: Rates { federal: 2_000, state: 500, social: 1_000, retirement: 500 },
-            year: 2027,
-            reader: founder.reader(),
-            predecessor: None,
-            reference: String::new(),
-            backing: desk.token.map(|(_, token)| Backing { token, payees: [desk.address_of("payee"); 6] }),
-        };
-        desk.address = Employer::create(founder, &founding, "Acme").await.unwrap().firm().address();
-        desk.deposit(dollars(1_000_000), "opening").await;
+        let backing = desk.token.map(|(_, token)| Backing { token, payees: [desk.address_of("payee"); 6] });
+        if setup.has_moved {
+            desk.address = moved_firm(&desk).await;
+        } else {
+            let (founder, reference) = (desk.party(boss), String::new());
+            let founding = Founding {
+                rates: RATES,
+                year: 2027,
+                reader: founder.reader(),
+                predecessor: None,
+                reference,
+                backing,
+            };
+            desk.address = Employer::create(founder, &founding, "Acme").await.unwrap().firm().address();
+        }
+        if let Some(backing) = backing.filter(|_| setup.has_moved) {
+            desk.must(Job::AdoptToken(backing)).await;
+        }
+        if setup.has_token || !setup.has_moved {
+            desk.deposit(dollars(if setup.has_moved { 992_000 } else { 1_000_000 }), "opening").await;
+        }
         let staff = [desk.newcomer("ann", 5_000, Some(1_000)), desk.newcomer("bob", 3_000, None)];
         desk.must(Job::Hire { rows: rows(staff), takes_back: false }).await;
         if setup.has_approver || setup.has_wallets {
@@ -151,6 +164,12 @@ impl Desk {
     pub fn newcomer(&self, name: &str, salary: u64, limit: Option<u64>) -> (Address, Newcomer) {
         let terms = Terms { salary: dollars(salary), limit: limit.map(dollars) };
         (self.address_of(name), Newcomer { name: name.into(), terms })
+    }
+
+    /// Of $900, to "bank".
+    pub fn withdrawal(&self, reference: &str) -> Job {
+        let (amount, to) = (dollars(900).into(), self.address_of("bank"));
+        Job::Withdraw(Withdrawal { amount, to, reference: reference.into(), replaces: None })
     }
 
     /// Has the second approver sign, if there is one.
@@ -233,15 +252,10 @@ impl Desk {
     async fn create_token(&self) -> (Address, Address) {
         let issuer = self.world.party("boss");
         let network = issuer.network();
-        let create = async |name, arguments: Vec<u8>| {
-            let call =
-                createCall { code: artifact(name).into(), arguments: arguments.into(), salt: B256::ZERO };
-            let logs = issuer.send(network.app_registry, call.abi_encode().into(), None).await.unwrap();
-            Address::from_word(logs[0].topics()[1])
-        };
-        let asset = create("artifacts/TestDollar", (network.decryption, issuer.sender()).abi_encode()).await;
+        let asset =
+            issuer.create("artifacts/TestDollar", (network.decryption, issuer.sender()).abi_encode()).await;
         let arguments =
             (network.decryption, network.releases, code_name("token"), Bytes::from(asset.abi_encode()));
-        (asset, create("artifacts/Proxy", arguments.abi_encode_params()).await)
+        (asset, issuer.create("artifacts/Proxy", arguments.abi_encode_params()).await)
     }
 }

@@ -2,12 +2,13 @@
 
 mod chain;
 mod desk;
+mod first_release;
 mod party;
 mod plain;
 mod released;
 
 pub use self::{
     chain::Code,
-    desk::{Desk, Setup, dollars, month, payday, rows},
+    desk::{Desk, RATES, Setup, dollars, month, payday, rows},
     party::{Party, World},
 };

@@ -21,6 +21,7 @@ use super::{
 sol! {
     function appThatGranted(address reader, bytes32[] list) returns (address);
     function canRead(bytes32 handle, address account) returns (bool);
+    function create(bytes code, bytes arguments, bytes32 salt) returns (address);
     function isPublic(bytes32 handle) returns (bool);
 }
 
@@ -43,6 +44,15 @@ impl World {
 
     pub fn release(&self, code: Code) {
         self.chain.borrow_mut().release(code);
+    }
+
+    /// Forgets the logs of all blocks so far.
+    pub fn prune(&self) {
+        self.chain.borrow_mut().logs.fill(Rc::default());
+    }
+
+    pub fn mark_restore(&self) {
+        self.chain.borrow_mut().mark_restore();
     }
 
     /// The same name always has the same key.
@@ -98,6 +108,13 @@ struct Fate {
 }
 
 impl Party {
+    /// Creates an application from a file under `contracts`.
+    pub async fn create(&self, name: &str, arguments: Vec<u8>) -> Address {
+        let call = createCall { code: artifact(name).into(), arguments: arguments.into(), salt: B256::ZERO };
+        let logs = self.send(self.network().app_registry, call.abi_encode().into(), None).await.unwrap();
+        Address::from_word(logs[0].topics()[1])
+    }
+
     pub fn calls(&self) -> usize {
         self.fate.calls.get()
     }

@@ -14,7 +14,7 @@ import { hasCode } from '../accounts.ts'
 import { asSigner, deriveReader } from '../client.ts'
 import type { Watch } from '../host.ts'
 import { finishBeforeMove } from '../predecessor.ts'
-import type { Description, Proposal, Request } from '../types.ts'
+import type { Described, Description, ProposalFile } from '../types.ts'
 import type { Books, Visit } from './books.ts'
 import { JobState, type Outcome, useJob } from './job.tsx'
 import { WITHDRAWING } from './treasury.ts'
@@ -31,13 +31,13 @@ type Props = {
   title: string
   label: string
   action: string
-  read: (text: string, watch: Watch) => Promise<Request>
-  act: (request: Request, watch: Watch) => Promise<Outcome>
-  cancel: (proposal: Proposal, watch: Watch) => Promise<null>
+  read: (text: string, watch: Watch) => Promise<Described>
+  act: (request: Described, watch: Watch) => Promise<Outcome>
+  cancel: (proposal: ProposalFile, watch: Watch) => Promise<null>
 }
 
 function RequestCard({ title, label, action, read, act, cancel }: Props) {
-  const reading = useTask<Request>()
+  const reading = useTask<Described>()
   const job = useJob()
   const request = reading.result
   const pick = ({ currentTarget: input }: { currentTarget: HTMLInputElement }) => {
@@ -51,7 +51,7 @@ function RequestCard({ title, label, action, read, act, cancel }: Props) {
       () =>
         'Nothing more of that request can be sent, and any withdrawal of it that was not paid out is called off.',
     )
-  const go = (request: Request, act: Props['act']) => {
+  const go = (request: Described, act: Props['act']) => {
     reading.reset()
     job.start((watch) => act(request, watch), request.description.rows.length)
   }

@@ -5,7 +5,7 @@ import { formatCount, plural } from '../../format.ts'
 import type { Field, Outline } from '../../payroll/rules.ts'
 import { Failure, Notice } from '../../ui/parts.tsx'
 import type { Office } from '../client.ts'
-import type { Job, Purpose, StaffMember } from '../types.ts'
+import type { Hex, Job, Purpose, StaffMember } from '../types.ts'
 import { FilePicker, Mapping, useFileReview } from './file.tsx'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { withNames } from './names.ts'
@@ -25,7 +25,7 @@ type Props = {
   /** The words for a job that is done hold only until this changes. */
   holdsFor?: number
   /** More to know before approving. */
-  remarks?: (job: Job, workers: number) => ComponentChildren
+  remarks?: (job: Job, workers: number, paidBefore: Hex[]) => ComponentChildren
   /** What is filled in before the file is chosen. */
   children?: ComponentChildren
 }
@@ -87,10 +87,10 @@ export function FileJob(props: Props) {
               .
             </Notice>
           )}
-          {remarks?.(planned, workers)}
+          {remarks?.(planned, workers, plan.paid_before)}
           {plan.work && <QuotaWarning quota={props.quota} work={plan.work} />}
           <Approval
-            review={plan.review}
+            review={plan.review ?? undefined}
             action={workers === 0 && 'pay' in planned ? 'Approve, and pay nobody' : words.action}
             onSend={send}
             onCancel={review.reset}

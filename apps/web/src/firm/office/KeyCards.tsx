@@ -5,7 +5,7 @@ import { type Address, getAddress, type Hex, isAddress, isAddressEqual, isHex } 
 import { useTask } from '../../ui/hooks.ts'
 import { Card, Failure } from '../../ui/parts.tsx'
 import { TextField } from '../../ui/TextField.tsx'
-import { asSigner, deriveReaderTwice } from '../client.ts'
+import { asAnyone, asSigner, deriveReaderTwice } from '../client.ts'
 import type { Job } from '../types.ts'
 import type { Books, Visit } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
@@ -116,9 +116,11 @@ export function OfficersCard({ office, summary }: Pick<Books, 'office' | 'summar
       if ([employer, approver ?? employer].some(isSample) && !isSample(address))
         throw new Error('That is a sample account, and anyone can get its key.')
       const warning = isMine ? '' : ' This wallet can then do nothing more here.'
-      if (!confirm(`From now on, ${describeOfficers(officers)}.${warning}`))
+      const waiting = !isMine && (await asAnyone(office.session)('due', null)).withdrawal
+      const more = waiting ? ` The withdrawal to ${getAddress(waiting.to)} is called off.` : ''
+      if (!confirm(`From now on, ${describeOfficers(officers)}.${warning}${more}`))
         return { tone: 'idle', words: 'Nothing was changed.' }
-      return carryOut(office, { job: { officers } }, watch, 'The keys are changed.')
+      return carryOut(office, { job: { officers } }, watch, `The keys are changed.${more}`)
     })
   const { employer, approver, reader } = summary
   return (

@@ -111,7 +111,9 @@ export function MoneyCard(books: Books) {
             <Pending action="Release what is due" onClick={fund} isPrimary>
               {runs.length > 0
                 ? `${plural(runs.length, 'run')} due, and not yet paid.`
-                : `${withdrawal ? 'The withdrawal' : 'Any new credit limit'} waits for its release.`}
+                : withdrawal
+                  ? 'The withdrawal waits for its release.'
+                  : 'The treasury has changed since its last release, which also funds new credit limits.'}
             </Pending>
           )}
         </>

@@ -93,7 +93,7 @@ function Audit({ ask, run, isDue, isOutdated }: AuditProps) {
 function TaxCard({ session, ask, summary }: Visit) {
   const [worker, setWorker] = useState('')
   const [year, setYear] = useState(`${summary.year}`)
-  const task = useTask<Taxes & { heading: string; gap?: string }, Progress>()
+  const task = useTask<Omit<Taxes, 'block'> & { heading: string; gap?: string }, Progress>()
   const open = () =>
     task.start(async (onProgress, signal) => {
       const [whose, when] = [parseAddress(worker.trim(), "the worker's address"), parseYear(year)]

@@ -66,8 +66,9 @@ export function PayCard({ office, summary, staff, quota }: Books & { quota?: Quo
         words={WORDS}
         holdsFor={summary.funded_runs}
         quota={quota}
-        remarks={(job, workers) =>
-          'pay' in job && workers > 0 && <PayLines rows={job.pay.rows} staff={staff} />
+        remarks={(job, workers, paidBefore) =>
+          'pay' in job &&
+          workers > 0 && <PayLines file={job.pay.rows} paidBefore={paidBefore} staff={staff} />
         }
       >
         <div class="fields">

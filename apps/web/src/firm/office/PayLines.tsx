@@ -1,11 +1,32 @@
 import { useMemo } from 'preact/hooks'
-import { microsOf } from '../../format.ts'
+import { microsOf, plural } from '../../format.ts'
 import { Amount } from '../../ui/Amount.tsx'
-import type { Pay, Row, StaffMember } from '../types.ts'
+import { Notice } from '../../ui/parts.tsx'
+import type { Hex, Pay, Row, StaffMember } from '../types.ts'
 import { People } from './People.tsx'
 
+type Props = { file: Row<Pay>[]; paidBefore: Hex[]; staff?: StaffMember[] }
+
+export function PayLines({ file, paidBefore, staff }: Props) {
+  const rows = useMemo(() => {
+    const skipped = new Set(paidBefore)
+    return file.filter((it) => !skipped.has(it.worker))
+  }, [file, paidBefore])
+  return (
+    <>
+      {paidBefore.length > 0 && (
+        <Notice tone="warn">
+          {plural(paidBefore.length, 'worker')} of the file had this pay already, and will get
+          nothing now. All figures here are for the others.
+        </Notice>
+      )}
+      <Amounts rows={rows} staff={staff} />
+    </>
+  )
+}
+
 /** Who gets what of a pay file, by the firm's own names. A zero too many comes to the top. */
-export function PayLines({ rows, staff = [] }: { rows: Row<Pay>[]; staff?: StaffMember[] }) {
+function Amounts({ rows, staff = [] }: { rows: Row<Pay>[]; staff?: StaffMember[] }) {
   const people = useMemo(() => {
     const names = new Map(staff.map((it) => [it.worker, it.name]))
     return rows

@@ -15,7 +15,7 @@ const SEVERITIES = {
 } as const
 
 export function Summary({ summary, job }: Pick<Review, 'summary'> & { job: Job }) {
-  if (summary.kind === 'dismiss') return null
+  if (summary.kind === 'dismiss' || summary.kind === 'unopened') return null
   if (summary.kind === 'raises')
     return (
       <Figures

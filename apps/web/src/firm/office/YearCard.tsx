@@ -8,7 +8,7 @@ import { Printable } from '../../ui/Printable.tsx'
 import { Card, Notice } from '../../ui/parts.tsx'
 import { columnsOf, tableOf } from '../figures.ts'
 import { yearsBeforeMove } from '../predecessor.ts'
-import type { Summary, YearLine } from '../types.ts'
+import type { Summary, WorkerLines, YearLine } from '../types.ts'
 import type { Books } from './books.ts'
 import { carryOut, JobState, useJob } from './job.tsx'
 import { Action, People } from './People.tsx'
@@ -34,21 +34,22 @@ export function YearChooser({ office, summary, runs = [], year, onChoose }: Choo
   )
 }
 
+type Known = WorkerLines & Pick<YearLine, 'lacks'>
 type Opened = {
   year: number
-  lines: YearLine[]
+  lines: Known[]
   gap?: string
   isDue: boolean
   /** Every payment and reversal changes the treasury. The lines are no older than these. A year that had ended has none. */
   treasuries?: Summary['treasury'][]
 }
 
-function withoutUnknown(it: YearLine): YearLine {
+function withoutUnknown(it: YearLine): Known {
   const { gross, federal, state, social } = it.lines
   return it.lacks === 'savings' ? { ...it, lines: { gross, federal, state, social } } : it
 }
 
-function gapIn(lines: YearLine[], { employer, predecessor }: Summary, year: number) {
+function gapIn(lines: Known[], { employer, predecessor }: Summary, year: number) {
   if (predecessor && lines.some((it) => it.lacks === 'everything'))
     return `These lack pay from before the firm moved, which this key cannot read. The key that ran it then grants that, with: veilpay payroll grant-tax ${getAddress(employer)} FILE --year ${year} --payroll ${getAddress(predecessor)}`
   return lines.some((it) => it.lacks)
@@ -69,7 +70,7 @@ export function YearCard(books: Books) {
   const { office, summary } = books
   const [year, setYear] = useState(summary.year)
   const [opened, setOpened] = useState<Opened>()
-  const [shown, setShown] = useState<YearLine>()
+  const [shown, setShown] = useState<Known>()
   const job = useJob()
   const isRunning = year === summary.year
   const statements = opened?.year === year ? opened : undefined

@@ -1,5 +1,6 @@
 import { shortHex } from '../../format.ts'
-import type { Plan, StaffMember } from '../types.ts'
+import type { Plan } from '../client.ts'
+import type { StaffMember } from '../types.ts'
 
 /** The rules know workers only by their addresses, and a clerk knows them by name. */
 export function withNames<Planned extends Plan>(plan: Planned, staff: StaffMember[] = []): Planned {

@@ -23,8 +23,16 @@ export function PayslipCard(account: Account) {
   const { ask, record } = account
   const [count, setCount] = useState(1)
   const [chosen, setChosen] = useState<string>()
-  const { result: postings, error } = useLoad(() => ask('postings', count), [count, record.paid_at])
-  const place = Math.max(postings?.findIndex((it) => idOf(it) === chosen) ?? 0, 0)
+  const { result: postings, error } = useLoad(async () => {
+    for (let wanted = count; ; wanted++) {
+      const found = await ask('postings', wanted)
+      if (found.length < wanted || found.some((it) => !it.is_reversal)) return found
+    }
+  }, [count, record.paid_at])
+  // An earlier month's reversal must not hide the latest pay.
+  const latest = postings?.find((it) => !it.is_reversal)
+  const shown = chosen ?? (latest && !latest.is_taken_back && idOf(latest))
+  const place = Math.max(postings?.findIndex((it) => idOf(it) === shown) ?? 0, 0)
   const posting = postings?.[place]
   if (!postings || !posting) {
     return (
@@ -44,7 +52,9 @@ export function PayslipCard(account: Account) {
         <select
           aria-label="Pay run"
           value={idOf(posting)}
-          onChange={({ currentTarget: it }) => setChosen(it.selectedIndex ? it.value : undefined)}
+          onChange={({ currentTarget: it }) =>
+            setChosen(it.selectedIndex || postings[0]?.is_reversal ? it.value : undefined)
+          }
         >
           {postings.map((it) => (
             <option key={idOf(it)} value={idOf(it)}>
@@ -54,7 +64,7 @@ export function PayslipCard(account: Account) {
           ))}
         </select>
       )}
-      {postings.length === count && (
+      {postings.length >= count && (
         <button type="button" class="quiet" onClick={() => setCount(count + PAYSLIPS_PER_STEP)}>
           List earlier payslips
         </button>
@@ -169,7 +179,7 @@ const beforeRepayment = (lines: Lines): Lines => ({
 })
 
 function Paper(props: Account & { slip: Opened; isDue: boolean; onClose: () => void }) {
-  const { session, summary, slip, isDue, onClose } = props
+  const { record, summary, slip, isDue, onClose } = props
   const [hasNote, setHasNote] = useState(false)
   const notes = [hasNote && slip.note, describeBonus(slip), slip.gap].filter(Boolean)
   return (
@@ -188,7 +198,7 @@ function Paper(props: Account & { slip: Opened; isDue: boolean; onClose: () => v
         name={`payslip-${slip.period.off_cycle ?? slip.period.dates.first}`}
         facts={{
           Employer: `${slip.names.firm}\n${getAddress(summary.employer)}`.trim(),
-          Employee: `${slip.names.worker}\n${session.address}`.trim(),
+          Employee: `${slip.names.worker}\n${getAddress(record.account)}`.trim(),
           Period: describePeriod(slip.period),
           'Tax year': `${slip.year}`,
           State: isDue ? 'Due, and not yet paid' : 'Paid',

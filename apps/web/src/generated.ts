@@ -1,0 +1,763 @@
+// Written by the test of apps/payroll-wasm. Change the Rust, and run that.
+
+/**
+ * The two kinds of payment.
+ */
+export type Amounts = { "bonus": Cents } | { "items": Items };
+
+/**
+ * With no steps, all of it had been done before. With a proposal, nothing was sent yet.
+ */
+export type Applied = { steps: number, proposal: ProposalFile | null, };
+
+/**
+ * What makes a firm's pay money.
+ */
+export type Backing = {
+/**
+ * A confidential token of this network.
+ */
+token: Hex,
+/**
+ * Who gets federal, state and social tax, retirement savings, garnishments and other deductions.
+ */
+payees: Array<Hex>, };
+
+/**
+ * What goes in: a salary, bonus, limit, draw or deposit. Written in dollars, as `1234.50`.
+ */
+export type Cents = string;
+
+/**
+ * The period that a run is to pay for.
+ */
+export type ChosenPeriod = {
+/**
+ * What to tell the contract.
+ */
+name: PeriodName,
+/**
+ * `None` only for a period that has begun under a name that gives no dates.
+ */
+dates: Period | null,
+/**
+ * Whether a run has paid for this name already.
+ */
+has_begun: boolean, };
+
+/**
+ * What a firm's periods say of a day after which another firm is to pay.
+ */
+export type Cutoff = {
+/**
+ * The last day that any period's name gives.
+ */
+last_known_day: string | null,
+/**
+ * A sentence for each period that may have paid for a later day. Only the employer can tell.
+ */
+doubts: Array<string>, };
+
+export type Described = { order: Order, proposal: ProposalFile, description: Description, };
+
+/**
+ * All that a job does, at most.
+ */
+export type Description = {
+/**
+ * What it is, with its sums.
+ */
+words: string,
+/**
+ * What it does for each worker.
+ */
+rows: Array<[Hex, Array<[string, string]>]>, };
+
+/**
+ * As one block has it.
+ */
+export type Due = {
+/**
+ * Those with a payment that stands.
+ */
+runs: Array<DueRun>,
+/**
+ * It has left the treasury, and can still be called off.
+ */
+withdrawal: Waiting | null,
+/**
+ * That of the dues, from no later a block. A hold raises it too.
+ */
+version: number, };
+
+/**
+ * A run that is not funded yet.
+ */
+export type DueRun = { run: number, period: PayPeriod, payments: number,
+/**
+ * The handle of its gross, which every payment and reversal changes.
+ */
+gross: Hex, };
+
+/**
+ * A period that some run has paid for.
+ */
+export type EarlierPeriod = {
+/**
+ * Its first run.
+ */
+run: number,
+/**
+ * `None` if it has no name, or the ledger no longer shows it.
+ */
+name: PeriodName | null,
+/**
+ * Whether it began in the firm's present tax year.
+ */
+is_of_this_year: boolean,
+/**
+ * The staff whom its runs paid. Needed only for the [`rivals`] of the period under review.
+ */
+paid: Array<Hex>, };
+
+/**
+ * Each has the name of its request.
+ */
+export type EmployerAnswer = { "name": string } | { "staff": Array<StaffMember> } | { "present_staff": Array<[StaffMember, [Cents, Cents | null]]> } | { "terms": Array<[Cents, Cents | null]> } | { "debt": Micros | null } | { "treasury": Funds } | { "totals": Totals } | { "register": Array<RegisterLine> } | { "years": Array<YearLine> } | { "outsiders": Array<Hex> } | { "release": null } | { "show_withdrawal": null } | { "call_off": null } | { "cancel": null } | { "deposit_reference": [string, Array<Hex>] } | { "take_deposits": boolean } | { "revoke": boolean } | { "apply": Applied } | { "describe": Described } | { "countersign": ProposalFile } | { "finish": Applied } | { "consent": Hex };
+
+export type EmployerRequest = { "name": null } | { "staff": null } | { "present_staff": null } | { "terms": Array<Hex> } | { "debt": Hex } | { "treasury": null } | { "totals": number } | { "register": PayPeriod } | { "years": number } | { "outsiders": null } | { "release": Due } | { "show_withdrawal": null } | { "call_off": Waiting } | { "cancel": ProposalFile } | { "deposit_reference": [Cents, string] } | { "take_deposits": null } | { "revoke": Hex } | { "apply": [Order, number | null] } | { "describe": [string, Hex | null] } | { "countersign": [ProposalFile, Hex] } | { "finish": ProposalFile } | { "consent": [Hex, Hex | null, Hex] };
+
+/**
+ * What a column may hold.
+ */
+export type Field = "address" | "name" | "first_name" | "last_name" | "salary" | "limit" | "bonus" | "note" | "hours" | "rate" | "gross" | "net" | "federal" | "state" | "social" | "medicare" | "retirement" | "garnishment" | "deductions" | "reimbursement";
+
+export type Finding = { severity: Severity, message: string, details: Array<string>, };
+
+/**
+ * What a firm has, after all payments that are due.
+ */
+export type Funds = {
+/**
+ * All of it.
+ */
+treasury: Micros,
+/**
+ * What backs the credit limits. Nothing, in a firm that only keeps books.
+ */
+set_aside: Micros,
+/**
+ * What has left the treasury for a withdrawal that waits. `None` also if the code of 0.2.0 showed it to nobody.
+ */
+withdrawing: Micros | null, };
+
+export type Headroom = { dollars: Micros, version: number, };
+
+/**
+ * What addresses, hashes and bytes are in the pages' types.
+ */
+export type Hex = `0x${string}`;
+
+/**
+ * The lines of an itemised payment. Its gross is the sum of the first seven.
+ */
+export type Items = {
+/**
+ * Before reimbursements, and before an advance is repaid.
+ */
+net: Cents, federal: Cents, state: Cents, social: Cents, retirement: Cents, garnishment: Cents, deductions: Cents, reimbursement: Cents,
+/**
+ * The cents of the gross that are a bonus. Negative if the lines are lowered to recover an earlier one.
+ */
+bonus_cents: number, };
+
+/**
+ * One thing to approve, however many transactions it takes. Whatever part of it is done already is left out.
+ *
+ * Anyone may send its steps in any order. So a job does one kind of thing, and each step is about other workers or runs.
+ */
+export type Job = { "name": string } | { "deposit": {
+/**
+ * The amount.
+ */
+cents: Cents,
+/**
+ * May be empty for the first deposit of an amount.
+ */
+reference: string,
+/**
+ * It replaces the treasury instead.
+ */
+is_whole: boolean, } } | { "carry": {
+/**
+ * It replaces the treasury. A move that is finished has none.
+ */
+treasury: Cents | null,
+/**
+ * It is deducted.
+ */
+deficit: Cents, } } | { "withdraw": Withdrawal } | { "adopt_token": Backing } | { "hire": {
+/**
+ * The file.
+ */
+rows: Array<Row<Newcomer>>,
+/**
+ * Dismissed workers may be among them.
+ */
+takes_back: boolean, } } | { "set_terms": Array<Row<NewTerms>> } | { "dismiss": Array<Hex> } | { "pay": Payday } | { "reverse": {
+/**
+ * Who got it.
+ */
+worker: Hex,
+/**
+ * The very one. Its period may have been paid anew since somebody looked.
+ */
+payment: PaymentId,
+/**
+ * What the worker is told.
+ */
+note: string, } } | { "grant_auditor": {
+/**
+ * Who may read.
+ */
+auditor: Hex,
+/**
+ * Their numbers.
+ */
+runs: Array<number>, } } | { "grant_earlier_run": {
+/**
+ * Who may read.
+ */
+auditor: Hex,
+/**
+ * Its number there.
+ */
+run: number, } } | { "grant_taxes": {
+/**
+ * Who may read.
+ */
+authority: Hex,
+/**
+ * The tax year.
+ */
+year: number,
+/**
+ * Each must have been paid in it. What a predecessor paid is granted there, once this job is final.
+ */
+workers: Array<Hex>, } } | { "officers": {
+/**
+ * Approves every job.
+ */
+employer: Hex,
+/**
+ * Must approve it too.
+ */
+approver: Hex | null,
+/**
+ * Is granted all of the firm's figures from now on.
+ */
+reader: Hex,
+/**
+ * Signatures of [`consent`](crate::Employer::consent), from those two whose keys the host lacks.
+ */
+consents: { [key in Hex]: Hex }, } } | { "call": Hex };
+
+export type Keys = { account: Hex, owner: Hex, reader: Hex, };
+
+/**
+ * What a year's lines lack of the pay from before the firm moved.
+ */
+export type Lack = "savings" | "everything";
+
+/**
+ * What its user says about a file. By default, nothing.
+ */
+export type Layout = {
+/**
+ * The header of a field's column, or its place, such as `#1`. An empty one says that there is no such column.
+ */
+columns: { [key in Field]?: string },
+/**
+ * Needed if several sheets of a workbook list workers.
+ */
+sheet: string | null,
+/**
+ * Of text that is neither UTF-8 nor has a byte order mark, such as `windows-1252`.
+ */
+encoding: string | null,
+/**
+ * A worker may have several lines, whose bonuses are added up.
+ */
+add_up: boolean, };
+
+/**
+ * The split of one payment, or of a sum of payments.
+ */
+export type Lines = { gross: Micros, federal: Micros, state: Micros, social: Micros, retirement: Micros, garnishment: Micros, deductions: Micros, reimbursement: Micros,
+/**
+ * Advances that were repaid. It is zero in all that an employer or an outsider sees.
+ */
+repaid: Micros, net: Micros, };
+
+/**
+ * What comes out: cents times basis points, so that nothing was rounded.
+ */
+export type Micros = string;
+
+/**
+ * What a profile says.
+ */
+export type Names = {
+/**
+ * The firm's name.
+ */
+firm: string,
+/**
+ * The worker's name. It is empty in the firm's own profile.
+ */
+worker: string, };
+
+export type NewFirm = { name: string, reader: Hex, year: number, rates: Percents, backing?: Backing, } | { name: string, reader: Hex, predecessor: Hex, };
+
+/**
+ * What is `None` stays as it is.
+ */
+export type NewTerms = { salary: Cents | null, limit: Cents | null, name: string | null, };
+
+/**
+ * Somebody to hire.
+ */
+export type Newcomer = {
+/**
+ * May be empty.
+ */
+name: string,
+/**
+ * The salary and the limit.
+ */
+terms: Terms, };
+
+/**
+ * A job, or what a second approver could not read in one: its bare calls.
+ */
+export type Order = { "rates": Percents } | { "year": number } | { "close_debt": Hex } | { "payees": Array<Hex> } | { "job": Job };
+
+/**
+ * What there is to choose from in a file.
+ */
+export type Outline = {
+/**
+ * Those of a workbook that list workers.
+ */
+sheets: Array<string>,
+/**
+ * The name of each column.
+ */
+header: Array<string>,
+/**
+ * Whether it is text in another encoding than it was read in.
+ */
+has_lost_letters: boolean,
+/**
+ * The column of each field that was found, from 0.
+ */
+columns: { [key in Field]?: number }, };
+
+/**
+ * One worker's line of a pay file.
+ */
+export type Pay = {
+/**
+ * What is paid.
+ */
+amounts: Amounts,
+/**
+ * For the payslip, such as the hours and the rate. May be empty.
+ */
+note: string, };
+
+/**
+ * What a payment is for. It is public.
+ */
+export type PayPeriod = {
+/**
+ * Ordinary pay happens once for each worker and day.
+ */
+dates: Period,
+/**
+ * Pay with a reference happens once for that instead, and includes no salary.
+ */
+off_cycle: PeriodName | null, };
+
+/**
+ * A pay file, and what it is for.
+ */
+export type Payday = {
+/**
+ * The only name that a payday has.
+ */
+period: PayPeriod,
+/**
+ * The employer's own number for it.
+ */
+label: number,
+/**
+ * Its payments stay due until an officer releases them.
+ */
+is_held: boolean,
+/**
+ * The file.
+ */
+rows: Array<Row<Pay>>, };
+
+/**
+ * One of a worker's payments.
+ */
+export type PaymentId = {
+/**
+ * The contract's number for its run.
+ */
+run: number,
+/**
+ * Its place among the worker's payments in that run's year.
+ */
+index: number, };
+
+/**
+ * One payment, or its reversal, as its worker sees it.
+ */
+export type Payslip = {
+/**
+ * The firm's and the worker's.
+ */
+names: Names,
+/**
+ * What it was for.
+ */
+period: PayPeriod,
+/**
+ * The tax year.
+ */
+year: number,
+/**
+ * The firm has not funded it yet, and may still reverse it.
+ */
+is_due: boolean,
+/**
+ * These lines were taken back, and not paid.
+ */
+is_reversal: boolean,
+/**
+ * The payment.
+ */
+lines: Lines,
+/**
+ * How much of the gross is a bonus.
+ */
+bonus: Micros,
+/**
+ * The year up to it, without what was reversed since.
+ */
+to_date: Lines,
+/**
+ * The year's bonuses up to it.
+ */
+bonus_to_date: Micros,
+/**
+ * All net pay up to it, without advances.
+ */
+balance: Micros,
+/**
+ * The year lacks pay from before the firm moved, which went to a former key or is pruned.
+ */
+lacks_pay_before_move: boolean,
+/**
+ * What the employer wrote.
+ */
+note: string, };
+
+export type Percents = string[];
+
+/**
+ * The days from `first` to `last`, both included.
+ */
+export type Period = {
+/**
+ * The first day that is paid for.
+ */
+first: string,
+/**
+ * The last day that is paid for.
+ */
+last: string, };
+
+/**
+ * A period's public name on the ledger. The first release took any letters, digits and hyphens for one.
+ */
+export type PeriodName = string;
+
+/**
+ * A file with bad lines has only those.
+ */
+export type Plan = { job: Job | null, review: Review | null, work: Work | null,
+/**
+ * That of the terms from before the review.
+ */
+version: number,
+/**
+ * Those of a pay file who get nothing now.
+ */
+paid_before: Array<Hex>, problems: Array<Problem>, };
+
+export type Posting = { run: number, is_reversal: boolean, is_taken_back: boolean,
+/**
+ * How many later reversals have changed its year to date.
+ */
+corrections: number, net: Hex, period: PayPeriod, };
+
+/**
+ * Why one line of a file is refused.
+ */
+export type Problem = {
+/**
+ * Its number in the file, from 1.
+ */
+line: number,
+/**
+ * What is wrong with it, for a clerk to read.
+ */
+reason: string, };
+
+/**
+ * A [`Proposal`], as anyone may see it.
+ */
+export type ProposalFile = { firm: Hex, root: Hex, terms_version: number, expires_at: number,
+/**
+ * The second approver's. It is empty until then.
+ */
+countersignature: Hex, continues?: Array<number>, sealed: Hex,
+/**
+ * Who created the keeper of its key, if it was made under the code of 0.2.0.
+ */
+kept_by?: Hex | null, };
+
+/**
+ * Each has the name of its request.
+ */
+export type PublicAnswer = { "summary": Summary } | { "runs": Array<Run> } | { "due": Due } | { "arrived": [Micros, number] } | { "employers_purse": Hex } | { "unpaid": Unpaid } | { "keys": Keys | null } | { "mistyped": Hex | null } | { "granted": Array<[number, number]> } | { "audit": Totals } | { "taxes": Taxes };
+
+export type PublicRequest = { "summary": null } | { "runs": null } | { "due": null } | { "arrived": Hex } | { "employers_purse": null } | { "unpaid": PayPeriod } | { "keys": Hex } | { "mistyped": Hex } | { "granted": null } | { "audit": number } | { "taxes": [Hex, number] };
+
+export type Purpose = { "hire": { takes_back: boolean, } } | { "terms": null } | { "dismiss": null } | { "pay": { period: string, off_cycle: string, } };
+
+/**
+ * One worker's payment, as its employer sees it. It shows no advance.
+ */
+export type RegisterLine = { worker: Hex, name: string, run: number,
+/**
+ * With the run, it makes a [`PaymentId`](crate::PaymentId).
+ */
+index: number,
+/**
+ * What the pay file said.
+ */
+amounts: Amounts, lines: Lines, };
+
+/**
+ * The review of one file.
+ */
+export type Review = { verdict: Verdict, summary: ReviewSummary, findings: Array<Finding>, };
+
+/**
+ * What would be sent. Workers who are already hired or paid do not count.
+ */
+export type ReviewSummary = { "kind": "pay", period: ChosenPeriod | null, year: number, workers: number, salaries: Cents, bonuses: Cents, total: Cents, treasury: Micros, } | { "kind": "unopened", period: ChosenPeriod | null, year: number, workers: number, bonuses: Cents, } | { "kind": "raises", workers: number, before: Cents, after: Cents, } | { "kind": "dismiss", workers: number, staff: number, } | { "kind": "hire", workers: number, salaries: Cents, limits: Cents, };
+
+/**
+ * One worker's line in a file.
+ */
+export type Row<T> = {
+/**
+ * Its number in the file, from 1.
+ */
+line: number,
+/**
+ * The worker's address.
+ */
+worker: Hex,
+/**
+ * What the line gives that worker.
+ */
+value: T, };
+
+export type Run = { run: number, period: PayPeriod, year: number, is_itemised: boolean, booked_at: number, };
+
+/**
+ * How grave a finding is.
+ */
+export type Severity = "note" | "doubt" | "refusal";
+
+/**
+ * Somebody who was ever hired.
+ */
+export type StaffMember = { worker: Hex, name: string, is_employed: boolean,
+/**
+ * It was dismissed with a debt that is not closed.
+ */
+owes: boolean, };
+
+export type Summary = { employer: Hex, approver: Hex | null, reader: Hex, year: number,
+/**
+ * In percent: federal, state, social security and retirement.
+ */
+rates: [string, string, string, string], terms_version: number, runs: number, funded_runs: number,
+/**
+ * It changes with every deposit, payment and reversal.
+ */
+treasury: Hex,
+/**
+ * The firm of the first release that this one took over from.
+ */
+predecessor: Hex | null, is_moving: boolean,
+/**
+ * The first day after that move, counted from 1970.
+ */
+first_day: number,
+/**
+ * The token that it pays in. Without one it only keeps books.
+ */
+token: Hex | null,
+/**
+ * A new credit limit or a withdrawal waits for the next release.
+ */
+awaits_funding: boolean,
+/**
+ * Members whose limits are from before the token, and not set aside yet.
+ */
+unreserved: number, };
+
+/**
+ * A worker's year, as a tax authority was granted it.
+ */
+export type Taxes = { gross: Micros, federal: Micros, state: Micros, social: Micros,
+/**
+ * In which it was granted.
+ */
+block: number,
+/**
+ * The run of the first payment or reversal that has changed the year since.
+ */
+outdated_by: number | null,
+/**
+ * It includes pay that the firm has not funded yet, and may still reverse.
+ */
+is_due: boolean, };
+
+/**
+ * What a worker is hired at.
+ */
+export type Terms = {
+/**
+ * For each run.
+ */
+salary: Cents,
+/**
+ * The most that the worker may draw in advances.
+ */
+limit: Cents | null, };
+
+/**
+ * A run's books.
+ */
+export type Totals = {
+/**
+ * What it was for.
+ */
+period: PayPeriod,
+/**
+ * The payments that these figures cover.
+ */
+payments: number,
+/**
+ * The run has changed since these figures were read, or an auditor's copy was made.
+ */
+is_outdated: boolean,
+/**
+ * The firm has not funded it yet.
+ */
+is_due: boolean,
+/**
+ * The sums of its payments.
+ */
+lines: Lines,
+/**
+ * As it stood after them.
+ */
+treasury: Micros,
+/**
+ * An earlier run has changed since, as by a reversal, and that treasury does not show it.
+ */
+treasury_lacks_a_correction: boolean, };
+
+/**
+ * Each is in one of the two lists.
+ */
+export type Unpaid = {
+/**
+ * They worked here when the period's latest run began, or are not known to have come later.
+ */
+missed: Array<Hex>,
+/**
+ * They were hired afterwards, and may be owed nothing for it.
+ */
+hired_since: Array<Hex>, };
+
+/**
+ * Whether a file may be sent.
+ */
+export type Verdict = "clean" | "needs_yes" | "refused";
+
+/**
+ * A withdrawal that is not paid out yet.
+ */
+export type Waiting = {
+/**
+ * Its recipient.
+ */
+to: Hex, key: Hex, amount: Hex, };
+
+/**
+ * It happens once for each reference.
+ */
+export type Withdrawal = { amount: Micros, to: Hex, reference: string,
+/**
+ * The one that waits, and that this calls off.
+ */
+replaces: Waiting | null, };
+
+/**
+ * Operations, counted by their price.
+ */
+export type Work = { adds: number, muls: number, inputs: number, };
+
+/**
+ * Each has the name of its request.
+ */
+export type WorkerAnswer = { "record": WorkerRecord | null } | { "postings": Array<Posting> } | { "payslip": Payslip } | { "headroom": Headroom } | { "owed": Micros | null } | { "uncollected": Micros } | { "collect": Micros } | { "advance": boolean } | { "name_spare": null } | { "declare_reader": null } | { "recover": Array<Hex> };
+
+export type WorkerRecord = {
+/**
+ * The address that was hired.
+ */
+account: Hex, owner: Hex, reader: Hex, recovery: Hex | null, is_employed: boolean, has_limit: boolean, has_debt: boolean, has_repaid: boolean,
+/**
+ * What no pay has withheld, in basis points of the debt.
+ */
+share_owed: number, credit_version: number, paid_at: number, };
+
+export type WorkerRequest = { "record": null } | { "postings": number } | { "payslip": { place: number, net: Hex, is_reversal: boolean, } } | { "headroom": null } | { "owed": null } | { "uncollected": null } | { "collect": Hex } | { "advance": [Cents, string] } | { "name_spare": { spare: Hex | null, tokens_follow: boolean | null, } } | { "declare_reader": null } | { "recover": { lost: Hex, reader: Hex, are_lost: boolean, } };
+
+/**
+ * One worker's year before any repayment.
+ */
+export type YearLine = { worker: Hex, name: string, lines: Lines, lacks: Lack | null, };
