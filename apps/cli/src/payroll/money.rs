@@ -139,7 +139,7 @@ impl Office<'_> {
         }
         // One may still be on its way to the ledger.
         self.employer.void_approvals().await?;
-        let done = match seen.or(self.firm().due().await?.withdrawal) {
+        let done = match self.firm().due().await?.withdrawal.or(seen) {
             Some(waiting) => self.employer.call_off(waiting).await.map(|()| words(waiting.to))?,
             None => "No withdrawal was waiting, and none that was approved until now can be sent.".into(),
         };

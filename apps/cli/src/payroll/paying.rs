@@ -47,6 +47,7 @@ impl Office<'_> {
             if !hold {
                 self.employer.check_release(&payday, work.is_some()).await.map_err(|it| match work {
                     Some(_) => advise(it, "nothing was sent", Exit::BadInput),
+                    None if matches!(it, Error::TreasuryShort(_)) => unreleased(it),
                     None => advise(it, NOT_PAID, Exit::Refused),
                 })?;
             }

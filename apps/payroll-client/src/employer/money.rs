@@ -98,7 +98,12 @@ impl<H: Host> Employer<H> {
             return Ok(());
         }
         let sent = self.send_as_officer(Contract::callOffWithdrawalCall { idempotencyKey: seen.key }).await;
-        unless_done(sent, async { Ok((!self.is_requested(seen.key).await?).then_some(())) }).await?;
+        let instead = async {
+            // It may also have been replaced, or paid out.
+            let is_gone = self.firm.due().await?.withdrawal.is_none() && !self.is_done(seen.key).await?;
+            Ok(is_gone.then_some(()))
+        };
+        unless_done(sent, instead).await?;
         let _ = self.leave_proof().await;
         Ok(())
     }

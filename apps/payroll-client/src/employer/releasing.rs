@@ -2,6 +2,7 @@
 
 use alloy_primitives::aliases::U24;
 use alloy_sol_types::SolEvent;
+use veilpay_payroll_rules::Micros;
 
 use super::{Employer, Sent};
 use crate::{
@@ -105,18 +106,24 @@ impl<H: Host> Employer<H> {
     pub(super) async fn hold(&self, payday: &Payday, is_all: bool) -> Result<(), Error> {
         let position = self.position(payday).await?;
         let runs = if is_all { position.runs } else { position.unheld };
-        if runs.is_empty() || self.firm.dues().await?.is_none() {
+        if runs.is_empty() {
             return Ok(());
         }
         self.send_as_officer(Contract::holdCall { runs }).await
     }
 
     /// Fails if a file that is not held could not be paid for good without paying something else. Unless it `has_more`
-    /// payments to make, only those that are due count.
+    /// payments to make, only those that are due count, and the treasury must cover them.
     pub async fn check_release(&self, payday: &Payday, has_more: bool) -> Result<(), Error> {
         let position = self.position(payday).await?;
-        let needs_release = has_more || position.is_due();
-        position.obstacle.filter(|_| needs_release).map_or(Ok(()), Err)
+        if !has_more && !position.is_due() {
+            return Ok(());
+        }
+        position.obstacle.map_or(Ok(()), Err)?;
+        match if has_more { Ok(()) } else { self.check_funds(Micros(0)).await } {
+            Err(Error::OverTreasury { funds, .. }) => Err(Error::TreasuryShort(Micros(-funds.free().0))),
+            checked => checked,
+        }
     }
 
     /// Pays a file that was sent for good, unless it is held. Says whether all of it is paid, and just as it says.

@@ -140,7 +140,7 @@ impl<H: Host> Employer<H> {
 
 impl Job {
     /// Finding such a job done is not enough, since an approval that is held up could still undo it.
-    fn has_opposite(&self) -> bool {
+    pub(super) fn has_opposite(&self) -> bool {
         matches!(self, Self::Dismiss(_) | Self::Hire { takes_back: true, .. } | Self::Officers { .. })
     }
 }

@@ -25,11 +25,12 @@ impl<H: Host> Employer<H> {
             Err(error @ (Error::Host(_) | Error::NeedsReference { .. })) => return Err(error),
             Err(_) => return Ok(None),
         };
-        if self.firm.summary().await?.termsVersion != version && self.is_in_force(job).await? {
+        let has_changed = self.firm.summary().await?.termsVersion != version;
+        if has_changed && self.is_in_force(job).await? {
             rest.steps.clear();
         }
         match rest.steps() {
-            0 => self.send(job, &rest, report).await.map(Some),
+            0 if has_changed || !job.has_opposite() => self.send(job, &rest, report).await.map(Some),
             _ => Ok(None),
         }
     }

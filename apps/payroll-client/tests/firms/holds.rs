@@ -1,11 +1,11 @@
-//! A hold that comes late.
+//! Money that is on its way: holding it, calling it off and releasing it.
 
 use std::{cell::Cell, rc::Rc};
 
 use futures::executor::block_on;
-use veilpay_payroll_client::{Employer, Job};
+use veilpay_payroll_client::{Employer, Error, Job, Withdrawal};
 
-use crate::rig::{Desk, Setup, month, payday};
+use crate::rig::{Desk, Setup, dollars, month, payday};
 
 #[test]
 fn a_hold_that_says_due_is_lifted_by_no_pay_or_release_that_was_running() {
@@ -43,5 +43,30 @@ fn a_hold_that_says_due_is_lifted_by_no_pay_or_release_that_was_running() {
             }
             assert!(holds > 5);
         }
+    })
+}
+
+#[test]
+fn a_withdrawal_that_was_replaced_is_not_called_off() {
+    block_on(async {
+        let desk = Desk::open(Setup { has_token: true, ..Setup::default() }).await;
+        let (employer, clerk) = (desk.employer().await, desk.party("boss"));
+        desk.submit(&clerk, &desk.withdrawal("first")).await.unwrap();
+        let replaces = employer.firm().due().await.unwrap().withdrawal;
+        let Job::Withdraw(next) = desk.withdrawal("second") else { unreachable!() };
+        desk.submit(&clerk, &Job::Withdraw(Withdrawal { replaces, ..next })).await.unwrap();
+        assert!(matches!(employer.call_off(replaces.unwrap()).await, Err(Error::Refused(_))));
+    })
+}
+
+#[test]
+fn the_first_check_of_a_file_that_is_due_finds_the_treasury_short() {
+    block_on(async {
+        let desk = Desk::open(Setup::default()).await;
+        desk.must(Job::Deposit { cents: dollars(8_000), reference: "less".into(), is_whole: true }).await;
+        let file = payday(month(2027, 1), &desk.staff(), false);
+        desk.submit(&desk.party("boss"), &Job::Pay(file.clone())).await.unwrap();
+        let checked = desk.employer().await.check_release(&file, false).await;
+        assert!(matches!(checked, Err(Error::TreasuryShort(lack)) if lack == dollars(200).into()));
     })
 }

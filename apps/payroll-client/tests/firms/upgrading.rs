@@ -1,7 +1,7 @@
 //! Firms of 0.2.0, before and after the release of code.
 
 use futures::executor::block_on;
-use veilpay_payroll_client::{Error, Job};
+use veilpay_payroll_client::{Error, Job, Withdrawal, abi::Contract::ContractErrors::UnknownFunction};
 
 use crate::rig::{Code, Desk, Setup, dollars, month, payday};
 
@@ -44,5 +44,30 @@ fn cancelling_never_says_that_a_withdrawal_is_called_off_while_it_waits() {
         cfo.call_off(cfo.firm().due().await.unwrap().withdrawal.unwrap()).await.unwrap();
         cfo.cancel_file(&file).await.unwrap();
         assert_eq!(desk.employer().await.treasury().await.unwrap(), dollars(1_000_000).into());
+    })
+}
+
+#[test]
+fn what_the_old_code_cannot_stop_is_not_called_done() {
+    block_on(async {
+        let desk = Desk::open(OLD).await;
+        let [ann, bob] = desk.staff();
+        for job in [Job::Dismiss(vec![bob]), Job::Pay(payday(month(2027, 1), &[ann], true))] {
+            desk.must(job.clone()).await;
+            let repeat = desk.submit(&desk.party("boss"), &job).await;
+            assert!(matches!(repeat, Err(Error::Refused(UnknownFunction(_)))), "{job:?}");
+        }
+    })
+}
+
+#[test]
+fn both_officers_call_a_withdrawal_off_before_the_release() {
+    block_on(async {
+        let desk = Desk::open(OLD).await;
+        desk.submit(&desk.party("boss"), &desk.withdrawal("loan")).await.unwrap();
+        let employer = desk.employer().await;
+        let waiting = employer.firm().due().await.unwrap().withdrawal.unwrap();
+        desk.must(Job::Withdraw(Withdrawal::calling_off(waiting))).await;
+        assert_eq!(employer.treasury().await.unwrap(), dollars(1_000_000).into());
     })
 }
