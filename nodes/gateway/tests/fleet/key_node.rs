@@ -22,7 +22,7 @@ pub struct Health {
     pub blocks_behind: u64,
     /// It stands still for so long in every second.
     pub stall_ms: u64,
-    /// Its workers are the limit, so it returns credit as soon as a want comes.
+    /// Its workers are the limit, so it returns credit as soon as a want comes, and heeds a cancellation as soon.
     pub is_generous: bool,
     /// To any gateway and back.
     pub round_trip_ms: u64,
@@ -70,6 +70,26 @@ impl Stream {
         self.on_the_wire.drain(..arrived).map(|(_, push)| push)
     }
 
+    /// Returns how many there were. Like a real key node, it drops the wants that no worker has taken yet.
+    fn heed_cancellations(&mut self) -> usize {
+        let mut cancelled = HashSet::default();
+        for (id, want) in std::mem::take(&mut self.unread).into_iter().rev() {
+            match want {
+                None => _ = cancelled.insert(id),
+                Some(want) if cancelled.contains(&id) => self.push.credit += want.credit(),
+                want => self.unread.push_front((id, want)),
+            }
+        }
+        cancelled.iter().for_each(|&id| self.forget(id));
+        cancelled.len()
+    }
+
+    fn forget(&mut self, id: RequestId) {
+        if let Some((want, false)) = self.wanted.remove(&id) {
+            self.push.credit += want.credit();
+        }
+    }
+
     fn advance(&mut self, id: RequestId, head: u64) {
         let Some((want, was_judged)) = self.wanted.remove(&id) else { return };
         let Want::Direct { signed, block, delivery } = &want else { unreachable!("all reads are direct") };
@@ -106,12 +126,13 @@ impl KeyNode {
         }
         self.budget = self.budget.min(0.0)
             + f64::from(health.per_s) * POLL_MS as f64 / (1_000 - health.stall_ms) as f64;
+        for stream in self.streams.values_mut().filter(|_| health.is_generous) {
+            self.budget -= CANCEL * stream.heed_cancellations() as f64;
+        }
         while self.budget > 0.0 && self.streams.values().any(|stream| !stream.unread.is_empty()) {
             for stream in self.streams.values_mut() {
                 let Some((id, want)) = stream.unread.pop_front() else { continue };
-                if let Some((replaced, false)) = stream.wanted.remove(&id) {
-                    stream.push.credit += replaced.credit();
-                }
+                stream.forget(id);
                 let Some(want) = want else {
                     self.budget -= CANCEL;
                     continue;

@@ -26,10 +26,17 @@ fn five_slow_key_nodes_keep_up_with_the_flood_that_follows_the_peak() {
     assert!(measure(&mut fleet, 8, load(1_667, 20_000)).opened_per_s > 16_000);
 }
 
-// Known issue: national-reads-collapse
 #[test]
-#[should_panic(expected = "three slow key nodes together served")]
 fn three_very_slow_key_nodes_share_the_peak_when_two_others_die() {
     let opened_per_s = measure(&mut at_the_peak(3, 1_000), 10, load(5_000, 5_000)).opened_per_s;
     assert!(opened_per_s > 2_000, "three slow key nodes together served {opened_per_s} reads a second");
+}
+
+// Known issue: national-reads-collapse
+#[test]
+#[should_panic(expected = "three slow key nodes together served")]
+fn they_also_share_the_payslips_that_all_of_them_were_given_before() {
+    let mut fleet = at_the_peak(3, 500);
+    let opened_per_s = measure(&mut fleet, 10, [1_700, 0, 0, 0, 0]).opened_per_s;
+    assert!(opened_per_s > 1_200, "three slow key nodes together served {opened_per_s} reads a second");
 }
