@@ -8,7 +8,16 @@
 
 **Cause.** A checkpoint needs its block's last operation, and those that nobody waits for go last. So a backlog of seconds lies thinly over minutes of blocks.
 
-**Fix.** None. [Two other orders](../operators-on-shared-machines.md#checkpoints-not-cured) gained a tenth or less.
-On paper: letting unrequested work pass after a minute, and not after 1,800 blocks, bounds the lag. But payslips then wait for all of a rush's excess, which is what the priorities are there to prevent. A checkpoint for part of a block needs another `Checkpoints` contract, which the executor names for good.
+**Fix.** No order of work is one. [Two other orders](../operators-on-shared-machines.md#checkpoints-not-cured) gained a tenth or less. Letting unrequested work pass sooner was played on the test's rush of 180 blocks:
+
+| It passes after so many blocks | Blocks that can have a checkpoint | The last payslip's further wait |
+|---|---|---|
+| 1,800, as today | 0 | 0 s |
+| 120 | 59 | 5.3 s |
+| 60 | 119 | 10.7 s |
+| 30 | 149 | 13.4 s |
+
+The slots are never idle in such a rush, so each second that goes to a checkpoint is taken from a payslip. That would break R18, and the order stays.
+A checkpoint for part of a block needs another `Checkpoints` contract, which the executor names for good.
 
 **Test.** `checkpoints_keep_within_a_minute_of_a_rush_that_is_a_tenth_too_much` is expected to fail.

@@ -24,8 +24,19 @@ fn checkpoints_keep_within_a_minute_of_a_rush_that_is_a_tenth_too_much() {
 
 #[test]
 fn work_that_nobody_waits_for_does_not_keep_an_operator_from_reading_a_payslips_block() {
+    assert_reads_on_after(4_000);
+}
+
+// Known issue: operator-stops-reading
+#[test]
+#[should_panic(expected = "a payslip's block waited")]
+fn nor_does_ten_times_as_much_as_its_memory_holds() {
+    assert_reads_on_after(12_000);
+}
+
+fn assert_reads_on_after(products: usize) {
     let mut rig = Rig::with_policy(1, Policy { max_backlog_bytes: 1 << 20, ..Policy::default() });
-    rig.products(2, 4_000);
+    rig.products(2, products);
     rig.commit();
     let waited_s = rig.work_until(|rig| !rig.engine.is_full());
     assert!(waited_s < 1.0, "a payslip's block waited {waited_s} s on the ledger");
