@@ -28,6 +28,8 @@ const MAX_HOLD: Duration = Duration::from_secs(8);
 /// Ends when the block that allows a request is final.
 pub(crate) type Finality = Shared<BoxFuture<'static, ()>>;
 pub(crate) type Progress = Box<dyn FnMut(Waiting) + Send + Sync>;
+/// All calls for a request share it, and the one that has it pay takes it.
+type UnusedPayer = Arc<Mutex<Option<Payer>>>;
 
 /// A signed request with its id.
 #[derive(Clone)]
@@ -42,8 +44,7 @@ pub(crate) struct DecryptSession<'a> {
     deadline: Instant,
     hedge: Hedge,
     finality: Option<Finality>,
-    /// Until it has paid.
-    payer: Arc<Mutex<Option<Payer>>>,
+    payer: UnusedPayer,
     /// By rank.
     gateways: Vec<usize>,
     on_progress: Option<Progress>,
@@ -155,7 +156,7 @@ impl<'a> DecryptSession<'a> {
     fn call(&self, rank: usize, hedge: u8) -> BoxStream<'a, Event> {
         let (client, query, on_denial) = (self.client, self.query.clone(), self.on_denial);
         let call = DecryptCall { hedge, ..query.signed.clone().into() };
-        let next = move |open: Option<(Updates, Query, Arc<Mutex<Option<Payer>>>)>| async move {
+        let next = move |open: Option<(Updates, Query, UnusedPayer)>| async move {
             let (mut updates, query, payer) = open?;
             let event = match updates.next().await {
                 Ok(Some(update)) => {
