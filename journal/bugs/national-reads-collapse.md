@@ -22,6 +22,21 @@
 - **With five slow nodes, 9e6c53dc served at the pace of one of them,** and asked 40 times for each read. That is [slow-key-nodes](slow-key-nodes.md), and today's pool keeps up there. To give the run's rate, five nodes would each have had to answer under 1,000 a second.
 - **Nothing in the read path stops checkpoints.** One slow honest operator would explain both, since with six bad ones every new value and every checkpoint needs it. The model's operators are prompt, and its gateways have endless processor time, so it says nothing of either.
 
-**Fix.** None beyond that of slow-key-nodes. The model also shows a weakness that is left: when a peak of new values suddenly needs one of three very slow nodes, they serve little more than one of them could. By reading, finality hides what each has been given, and payslips are not held back, since their wants are the operators' demand.
+**That table is too gloomy.** The model's slow key node returned credit at once, and yet went on sealing wants that had been cancelled a minute before. A real one drops them. With that mended, three nodes at 1,000 serve 2,217 a second in the peak. The other rows were not played again.
 
-**Test.** `five_slow_key_nodes_keep_up_with_the_flood_that_follows_the_peak` holds what is cured. `three_very_slow_key_nodes_share_the_peak_when_two_others_die` is expected to fail. It shows that weakness, and not the run's collapse.
+**On real processes, a collapse of the same shape showed once.** [This scenario](../../results/rehearsals/national-scaled.toml) is `national` at a hundredth of its rates, with its faults. It ran on `eb69e842`, with three gateways, and with everything on four cores. [Its report](../../results/rehearsals/national-scaled.json) has the samples.
+
+| Seconds | Plaintexts a second | Operators | Checkpoints |
+|---|---|---|---|
+| 130 to 180, two key nodes dead | 108 | Up to 24,000 operations behind | Stood still |
+| 200 to 250, both back, and the flood | 15 | Up to 31,000 | Stood still |
+| 280 to 400 | 191 | Done by 300 s | Stood still |
+| 400 to 460 | The rest | | Caught up within 20 s |
+
+It recovered by itself, and the check found no violation. Reads came back as the operators' backlog ended, while thousands waited at the key nodes. That fits a flood for values which operators had yet to compute.
+It proves nothing: all four cores were full from 100 s on, and work waited up to 26 s in the benchmark's own proxies. Why checkpoints stood for 100 s after all 14 honest operators were done is not known. A call for endorsements is given up after 8 s, which those proxies may have exceeded.
+
+**Fix.** None beyond that of slow-key-nodes. One weakness is left in the model: payslips that all three slow nodes were given before they were needed are sealed by all three. Left to try: cancel such a want at all but one, and play the scenario with the benchmark on cores of its own.
+
+**Test.** `five_slow_key_nodes_keep_up_with_the_flood_that_follows_the_peak` holds what is cured. `three_very_slow_key_nodes_share_the_peak_when_two_others_die` lost its mark through the change to the model alone.
+`they_also_share_the_payslips_that_all_of_them_were_given_before` is expected to fail. It shows that weakness, and not the run's collapse.
