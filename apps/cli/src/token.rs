@@ -1,23 +1,23 @@
 //! `veilpay token`.
 
+mod holder;
+
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use futures::future::OptionFuture;
 use serde::Serialize;
 use veilpay_chain::{Sender, Watcher};
 use veilpay_client::Client;
 use veilpay_node::identity_file;
-use veilpay_payroll::{Employee, Keys, Micros, Native};
+use veilpay_payroll::{Micros, Native};
 use veilpay_payroll_client::{
-    Error as FirmError, Firm, HostError, Worker,
-    abi::{self, Contract::ContractErrors as Refusal},
-    means,
+    Error as FirmError, HostError, Worker, abi::Contract::ContractErrors as Refusal, means,
 };
 use veilpay_protocol::{Address, Identity};
-use veilpay_token::{Account, Error, Movement, Outcome, TestDollars, Token, is_in_use};
+use veilpay_token::{Error, Movement, Outcome, TestDollars, Token, is_in_use};
 
+use self::holder::Holder;
 use crate::{
     exit::Exit,
     money_arg::{Typed, recipient, shown, units},
@@ -109,7 +109,7 @@ pub struct AtToken {
     /// A firm that pays in it. If you work there, your pay is collected before you spend, and you need no gas
     #[arg(long, env = "VEILPAY_PAYROLL", value_name = "ADDRESS")]
     payroll: Option<Address>,
-    /// The contract wallet that works at that firm, if your key signs and reads for it
+    /// The contract wallet that employs or works at that firm, if your key signs for it
     #[arg(long, value_name = "ADDRESS")]
     wallet: Option<Address>,
     /// The address that was hired, if you have recovered it and work at that firm yourself
@@ -197,7 +197,12 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     let (movement, order, to) = match command {
         Command::Create { asset, party, .. } => return output.result(&create(asset, &party, output).await?),
         Command::Balance(at) => {
-            let Holder { token, owner, worker, .. } = at.open().await?;
+            let Holder { token, owner, worker, host, .. } = at.open().await?;
+            if owner.address() != host.reader()
+                && token.has_credited(host.reader()).await.map_err(of_token)?
+            {
+                output.warn("this leaves out any tokens of a contract wallet that you sign for. Give --wallet and --payroll for those");
+            }
             let held = async || token.balance(&owner).await.map_err(of_token);
             let (balance, uncollected) = match &worker {
                 Some(it) => {
@@ -231,15 +236,20 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 }
 
 async fn move_money(
-    holder: Holder,
+    mut holder: Holder,
     movement: Movement,
     order: &Order,
     to: Option<Address>,
     output: Output,
 ) -> Result<Report> {
+    // A derived key has no gas, so the ERC-20 never rests with it.
+    let wallet = order.at.wallet.filter(|_| holder.owner.address() != holder.signer.address());
+    let to = to.or(wallet.filter(|_| movement == Movement::Unwrap)).unwrap_or(holder.owner.address());
+    if movement == Movement::Wrap {
+        holder.owner = holder.signer.clone();
+    }
     let account = holder.account(&order.at).await?;
     let Holder { token, owner, worker, .. } = holder;
-    let to = to.unwrap_or(owner.address());
     output.progress("Waiting for finality");
     // Whether or not the spend needs the pay, or the ledger would show a bound on its amount.
     if let Some(worker) = worker.filter(|_| movement != Movement::Wrap)
@@ -349,70 +359,5 @@ impl Party {
             .await
             .map_err(|error| of_token(error.into()))?;
         Ok((client, Arc::new(identity)))
-    }
-}
-
-struct Holder {
-    token: Token,
-    host: Native,
-    owner: Arc<Identity>,
-    /// The owner, if the firm that was named pays it in this token.
-    worker: Option<Worker<Native>>,
-}
-
-impl Holder {
-    async fn account(&self, at: &AtToken) -> Result<Account> {
-        let Self { token, host, owner, worker } = self;
-        host.relay_without_gas().await?;
-        let employee =
-            at.payroll.zip(worker.as_ref()).map(|(firm, it)| Employee { firm, account: it.account() });
-        Ok(Account::new(token.clone(), &watch(host.client()).await?, owner.clone())
-            .through(employee.and_then(|it| host.token_relayer(token.address(), it))))
-    }
-}
-
-impl AtToken {
-    async fn open(&self) -> Result<Holder> {
-        let ((client, owner), timeout) =
-            (self.party.connect().await?, Duration::from_secs(self.party.timeout));
-        let host = Native::new(
-            client.clone(),
-            Keys { own: owner.clone(), wallet: self.wallet, payer: None },
-            timeout,
-        );
-        let firm = self.firm(host.clone()).await?;
-        let address = self.token.or(firm.as_ref().map(|(_, token)| *token)).or(client.network().token);
-        let address = address.ok_or_else(|| {
-            Exit::BadInput.because("neither a firm nor the network names a token, so give --token")
-        })?;
-        let token = Token::open(&client, address).await.map_err(of_token)?.with_timeout(timeout);
-        let actor = self.wallet.unwrap_or(owner.address());
-        let worker = firm
-            .filter(|(_, token)| *token == address)
-            .map(|(firm, _)| Worker::open(firm, self.hired_as.unwrap_or(actor)));
-        // A wallet's pay goes to the key that reads for it.
-        let is_own =
-            |it: abi::Worker| it.owner == actor && (self.wallet.is_none() || it.reader == owner.address());
-        let worker = match OptionFuture::from(worker).await {
-            Some(Ok(worker)) if is_own(worker.record().await?) => Some(worker),
-            None | Some(Ok(_) | Err(FirmError::NotAWorker(_))) => None,
-            Some(Err(error)) => return Err(error.into()),
-        };
-        Ok(Holder { token, host, owner, worker })
-    }
-
-    /// With its token. The environment may name any firm, so one without a token is no mistake.
-    async fn firm(&self, host: Native) -> Result<Option<(Firm<Native>, Address)>> {
-        let Some(address) = self.payroll else { return Ok(None) };
-        let firm = match Firm::open(host.clone(), address).await {
-            Err(FirmError::NotAFirm(_)) => {
-                // One of the first release has no token, and anything else is a slip.
-                veilpay_payroll::Firm::open(host.client(), &watch(host.client()).await?, address).await?;
-                return Ok(None);
-            }
-            firm => firm?,
-        };
-        let token = firm.summary().await?.token;
-        Ok((!token.is_zero()).then_some((firm, token)))
     }
 }

@@ -158,7 +158,7 @@ pub async fn as_employer(page: Page, firm: String, request: String) -> Json {
             | Request::Finish(_)
             | Request::Release(_)
     ) {
-        employer.dedicate_purse().await?;
+        employer.dedicate_purse(veilpay_payroll_client::Host::sender(&page)).await?;
     }
     json(match request {
         Request::Name(()) => Answer::Name(employer.name().await?),

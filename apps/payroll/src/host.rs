@@ -70,7 +70,7 @@ pub struct Native(Arc<Shared>);
 struct Shared {
     client: Client,
     keys: Keys,
-    reader: Identity,
+    reader: Arc<Identity>,
     timeout: Duration,
     /// Only whoever sends transactions has to follow the ledger's blocks.
     sender: OnceCell<Sender>,
@@ -110,6 +110,7 @@ impl Native {
     pub fn new(client: Client, keys: Keys, timeout: Duration) -> Self {
         let signature = keys.own.sign(Message::sign_in(&network_of(client.network())).digest);
         let reader = Identity::from_secret(&reader_secret(signature.0.as_slice()).0)
+            .map(Arc::new)
             .expect("nearly every hash is a key");
         let (pool, sender) = (Semaphore::new(TRANSACTIONS_IN_POOL), OnceCell::new());
         Self(Arc::new(Shared {
@@ -136,9 +137,14 @@ impl Native {
         self.0.keys.wallet.unwrap_or(self.0.keys.own.address())
     }
 
-    /// The key that reads for this actor's firms. The pages derive the same one. A wallet's signer reads for it.
+    /// The key that reads for this actor's firms. The pages derive the same one.
     pub fn reader(&self) -> Address {
-        if self.0.keys.wallet.is_some() { self.0.keys.own.address() } else { self.0.reader.address() }
+        self.0.reader.address()
+    }
+
+    /// It also holds the tokens of a contract wallet that it reads for.
+    pub fn reader_key(&self) -> Arc<Identity> {
+        self.0.reader.clone()
     }
 
     /// From now on it reads one final block, and nothing of that twice, until it has itself changed something
@@ -170,14 +176,21 @@ impl Native {
         Ok(())
     }
 
-    /// The relayer's way to `token` for a worker who is paid in it, after [`relay_without_gas`](Self::relay_without_gas).
-    pub fn token_relayer(&self, token: Address, worker: Employee) -> Option<Relayer> {
-        let (host, relayer) = (self.clone(), self.0.relayer.get()?.clone());
+    /// How the calls of `owner` reach `token`, unless it sends them itself. A `worker` who is paid in it can use the
+    /// network's relayer, after [`relay_without_gas`](Self::relay_without_gas).
+    pub fn token_relayer(&self, token: Address, owner: Address, worker: Option<Employee>) -> Option<Relayer> {
+        let (host, relayer) = (self.clone(), worker.and(self.0.relayer.get().cloned()));
+        if relayer.is_none() && owner == self.0.keys.own.address() {
+            return None;
+        }
         Some(Box::new(move |data| {
             let (host, relayer) = (host.clone(), relayer.clone());
             Box::pin(async move {
-                let sent = host.pay_or_relay(&relayer, token, data, Some(worker));
-                sent.await.map_err(|error| match error {
+                let sent = match relayer {
+                    Some(relayer) => host.pay_or_relay(&relayer, token, data, worker).await,
+                    None => host.transact(call_to(token, data)).await,
+                };
+                sent.map_err(|error| match error {
                     Error::Refused(revert) => SendError::Reverted(revert).into(),
                     Error::NoRelayer => TokenError::NoRelayer,
                     Error::Unknown(cause) => TokenError::Unknown(cause),

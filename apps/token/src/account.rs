@@ -78,6 +78,11 @@ impl Account {
         Self { relayer, ..self }
     }
 
+    /// The account of another key, whose spends must go [`through`](Self::through) a relayer. It cannot wrap.
+    pub fn of(self, owner: Arc<Identity>) -> Self {
+        Self { owner, ..self }
+    }
+
     /// It happens once for each `reference`, whose hash is public.
     pub async fn make(
         &self,

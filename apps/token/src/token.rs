@@ -112,6 +112,12 @@ impl Token {
         Ok(Balance { confidential: held.deposited + values.iter().sum::<u64>(), plain })
     }
 
+    /// Whether `account` may hold anything. It opens nothing.
+    pub async fn has_credited(&self, account: Address) -> Result<bool, Error> {
+        let held = self.holdings(account, Tag::Finalized).await?;
+        Ok(held.available.is_some() || held.deposited != 0 || !held.credits.is_empty())
+    }
+
     /// The token grants each value by itself.
     pub(crate) async fn decrypt(&self, owner: &Identity, handles: &[Handle]) -> Result<Vec<Opened>, Error> {
         let read = self.client.decrypt(owner, handles).grants([]).unfolded();

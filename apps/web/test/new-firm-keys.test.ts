@@ -1,6 +1,6 @@
 /** Who can act for a new firm and for its workers, and with which wallets. The tests tell one story. */
 
-import type { Page } from 'playwright-core'
+import type { Page, Request } from 'playwright-core'
 import { type Address, getAddress, toFunctionSelector } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
@@ -102,27 +102,23 @@ test('a worker whose wallet is a contract opens its payslip', async () => {
   await enter(page, firm, 'worker')
   await see(page, 'Your wallet is a contract')
   // Its first visit ends between the two transactions.
-  await page.evaluate((selector) => {
-    const { ethereum } = window as unknown as { ethereum: { request(call: unknown): unknown } }
-    const { request } = ethereum
-    ethereum.request = async (call) => {
-      if (JSON.stringify(call).includes(selector)) throw { code: 4001, message: 'User rejected' }
-      return request(call)
-    }
-  }, toFunctionSelector('declareKey(address,uint8)').slice(2))
-  await act(page, 'Open your pay', 'Sign')
+  const selector = toFunctionSelector('declareKey(address,uint8)').slice(2)
+  const declares = (request: Request) => !!request.postData()?.includes(selector)
+  await page.route('**/*', (route) => (declares(route.request()) ? undefined : route.fallback()))
+  await Promise.all([page.waitForRequest(declares), press(card(page, 'Open your pay'), 'Sign')])
+  await page.close()
   const declared = async () => {
     const call = { address: firm, abi: firmAbi, functionName: 'keysOf', args: [bobsWallet] }
     const [reader, keys] = (await net.walletOf(bob.key).readContract(call)) as [Address, Address[]]
     return [reader !== bobsWallet, keys.includes(reader)]
   }
   expect(await declared()).toEqual([true, false])
-  await page.reload()
-  await press(card(page, 'Open your pay'), 'Sign')
-  await press(page, 'Open payslip')
+  const again = await enter((await pageOf(bob, { contract: bobsWallet })).page, firm, 'worker')
+  await press(card(again, 'Open your pay'), 'Sign')
+  await press(again, 'Open payslip')
   expect(await declared()).toEqual([true, true])
-  await see(page, '$1,884.00')
-  await see(page, 'Crumb & Co · Bob')
+  await see(again, '$1,884.00')
+  await see(again, 'Crumb & Co · Bob')
 })
 
 test('a worker who has lost her key moves to the address that she named, with her payslips and her debt', async () => {

@@ -24,7 +24,7 @@ pub mod worker;
 
 use anyhow::Result;
 use veilpay_payroll::{Founding, Native};
-use veilpay_payroll_client::Firm;
+use veilpay_payroll_client::{Employer, Firm};
 
 use self::{
     command::{Change, Command, NewCommand},
@@ -69,7 +69,17 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     command.check_files()?;
     outsiders::refuse_public_reader(&command, at)?;
     match at.firm().await? {
-        Some(firm) => at.party.conclude(run_at(firm, &command, at, output).await),
+        Some(firm) => {
+            let run = async {
+                run_at(firm.clone(), &command, at, output).await?;
+                // Only now, so that a command which is refused has sent nothing.
+                if command.may_credit_employer() && !command.only_checks() {
+                    Employer::new(firm).dedicate_purse(at.party.host().await?.reader()).await?;
+                }
+                Ok(())
+            };
+            at.party.conclude(run.await)
+        }
         None => first_release::run(command, output).await,
     }
 }
@@ -160,6 +170,10 @@ async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
 }
 
 impl Command {
+    fn may_credit_employer(&self) -> bool {
+        matches!(self, Self::Pay { .. } | Self::New(NewCommand::Withdraw { .. } | NewCommand::Release { .. }))
+    }
+
     fn only_checks(&self) -> bool {
         match self {
             Self::Hire { review, quota, .. } | Self::Pay { review, quota, .. } => {

@@ -1,17 +1,18 @@
 //! The tokens that a reader holds for an employer that is a contract wallet (`Purses.sol`).
 
+use alloy_primitives::Address;
 use alloy_sol_types::SolCall;
 
 use super::Employer;
 use crate::{Error, Host, Step, abi::Contract};
 
 impl<H: Host> Employer<H> {
-    /// Has all of the sender's tokens follow the wallet to its next reader. Only for a sender that is nobody's own key.
-    pub async fn dedicate_purse(&self) -> Result<(), Error> {
+    /// Has all tokens of the firm's reader follow the wallet to its next one, if that is `derived`, which is nobody's own key.
+    pub async fn dedicate_purse(&self, derived: Address) -> Result<(), Error> {
         match self.purses().await? {
             None => return Ok(()),
-            Some(it) if !it.isDedicated && self.firm.host.sender() == self.reader().await? => {
-                self.firm.send(Contract::dedicatePurseCall {}).await?;
+            Some(it) if !it.isDedicated && derived == self.reader().await? => {
+                self.firm.send_as(derived, Contract::dedicatePurseCall {}).await?;
             }
             Some(_) => {}
         }

@@ -60,11 +60,19 @@ async fn a_firm_and_its_money_go_on_when_the_wallets_of_both_officers_lose_their
     desk.boss(&desk.appointment_of(old).await).await.succeeded();
     desk.by(old[0], "fund 19000 --reference first").await.succeeded();
     desk.by_both(old, "pay pay.csv --period 2027-01").await;
+    let token =
+        async |Signer(party, wallet), line| desk.run(party, &format!("token {line} --wallet {wallet}")).await;
+    let withheld = token(old[0], "balance").await.json()["balance"].clone();
+    assert_ne!(withheld, "0.00");
+    token(old[0], "deposit 25 --reference own").await.succeeded();
     desk.by_both(old, "pay pay.csv --period 2027-02 --hold").await;
 
     let new @ [employer, approver] =
         [desk.lose(old[0], "next-owner").await, desk.lose(old[1], "next-cfo").await];
     desk.by_both(new, &desk.appointment_of(new).await).await;
+    let out = token(employer, "withdraw 25 --reference out").await.json();
+    assert_eq!(out["to"].as_str().unwrap().parse(), Ok(employer.1));
+    assert_eq!(token(employer, "balance").await.json()["balance"], withheld);
     desk.by(approver, "release").await.succeeded();
     assert_shows(&desk.by(employer, "register --period 2027-01").await.json(), &[("/0/gross", "5100.00")]);
     assert_eq!(desk.by(employer, "fund 19000 --reference first").await.json()["when"], "before");

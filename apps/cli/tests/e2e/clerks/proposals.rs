@@ -95,18 +95,13 @@ async fn under_an_approver_no_spent_or_held_up_approval_is_taken_for_the_last_wo
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn contract_wallets_do_all_that_officers_do_and_an_employer_can_change_its_reader() {
+async fn contract_wallets_do_all_that_officers_do() {
     let (desk, _) = Desk::backed().await;
     let [boss, cfo] = ["boss", "cfo"].map(|name| desk.party(name));
     let (firms, cfos) = (desk.wallet_of("boss").await, desk.wallet_of("cfo").await);
     let fund = format!("fund {cfo} --dollars 500 --key funder.key --network network.toml");
     crate::support::command::veilpay(desk.net.plan().dir(), &fund).await.succeeded();
     desk.boss("fund 1000").await.succeeded();
-
-    // With `--wallet` a key reads for itself, so its consent names another reader, as a new signer's does.
-    let as_new = format!("--employer {boss} --wallet {boss}");
-    desk.boss(&format!("officers {as_new} {}", desk.consent("boss", &as_new).await)).await.succeeded();
-    assert_eq!(desk.client().await.firm().summary().await.unwrap().officers.reader, boss);
 
     let officers = format!("--employer {firms} --approver {cfos}");
     let own = desk.consent("boss", &format!("{officers} --wallet {firms}")).await;
@@ -123,5 +118,8 @@ async fn contract_wallets_do_all_that_officers_do_and_an_employer_can_change_its
         assert_eq!(employer(&withdraw).await.code == 0, file == "sent");
     }
     assert_eq!(employer("treasury").await.json()["treasury"], "1200.00");
-    assert_eq!(desk.tokens("boss").await["balance"], "300.00");
+    assert_eq!(
+        desk.run("boss", &format!("token balance --wallet {firms}")).await.json()["balance"],
+        "300.00"
+    );
 }

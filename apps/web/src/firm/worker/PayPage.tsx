@@ -126,8 +126,7 @@ function Reading(account: Account) {
     unlocking.start(async (_, signal) => {
       const reader = await (isOwnKey ? deriveReaderTwice : deriveReader)(session)
       const isNamed = isAddressEqual(reader.address, record.reader)
-      const question =
-        'Another key reads your pay now. Have this one read it instead, and hold your money?'
+      const question = `Another key reads your pay now. Have this one read it instead, and hold your money? What was collected on the command line stays with ${getAddress(record.reader)}.`
       if (!isNamed && !isOwnKey && !confirm(question))
         throw new Error(`Your pay is read by the key of ${getAddress(record.reader)}.`)
       const ask = asWorker(session, reader, record.account)
