@@ -1,6 +1,6 @@
 # new-signer-loses-the-employers-money: a wallet employer's tokens stayed with a removed signer
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** An independent test of the pages.
 
@@ -12,6 +12,7 @@
 
 **Cost.** One transaction with no prompt, once for each reader.
 
-**Still open.** The command line credits the signer's own key, whose tokens are not all the wallet's, so they stay and `officers` says so. So do those of a reader that has only been used with 0.2.0.
+**The command line** made the signer's own key the reader, whose tokens are not all the wallet's. It now derives the same reader as the page, and its `token` commands spend from that with `--wallet`. Taking back only what the firm had credited a signer was weighed: it would miss whatever a spend had merged, and take back a signer's own pay.
+A firm whose reader is a signer's own key changes over with `consent` and `officers`. That signer keeps what it has, as 0.2.0 promised.
 
-**Test.** `Purses.t.sol` and `apps/web/test/where-money-goes.test.ts`.
+**Test.** `Purses.t.sol`, `e2e/clerks/lost_signers.rs` and `apps/web/test/where-money-goes.test.ts`.
