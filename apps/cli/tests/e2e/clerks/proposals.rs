@@ -97,7 +97,7 @@ async fn under_an_approver_no_spent_or_held_up_approval_is_taken_for_the_last_wo
 #[tokio::test(flavor = "multi_thread")]
 async fn contract_wallets_do_all_that_officers_do() {
     let (desk, _) = Desk::backed().await;
-    let [boss, cfo] = ["boss", "cfo"].map(|name| desk.party(name));
+    let cfo = desk.party("cfo");
     let (firms, cfos) = (desk.wallet_of("boss").await, desk.wallet_of("cfo").await);
     let fund = format!("fund {cfo} --dollars 500 --key funder.key --network network.toml");
     crate::support::command::veilpay(desk.net.plan().dir(), &fund).await.succeeded();
