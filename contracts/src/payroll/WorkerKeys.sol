@@ -30,12 +30,15 @@ abstract contract WorkerKeys is Backing {
     {
         bool isUseless = recovery == address(this) || recovery == _sender() || _isBacked()
             && recovery == address(_token);
-        _own(account).recovery = recovery;
+        if (recovery != _own(account).recovery) _voidHeir(account, _readerOf(account));
+        _workers[account].recovery = recovery;
         require(!isUseless, InvalidKey(recovery));
         // An earlier choice may be held up at a relayer, and must not land after this one.
         if (msg.sender != address(this)) ++_nonces[msg.sender];
         // A wallet that had no reader could not spend what it was credited meanwhile.
-        if (!_hasKey(_sender())) _declare(account, Holder.Wallet);
+        if (!_hasKey(_sender()) && holderOf(account, _sender()) != Holder.Helper) {
+            _declare(account, Holder.Wallet);
+        }
         if (reader != _readerOf(account)) _leftAt[account][_recipientOf(account)] = block.number;
         _setReader(account, reader, consent);
     }
@@ -140,6 +143,11 @@ abstract contract WorkerKeys is Backing {
         delete _heirs[account][_sender()];
     }
 
+    /// @dev A wallet's signer that is its own heir has none.
+    function _voidHeir(address account, address signer) private {
+        if (!_hasKey(_ownerOf(account))) _heirs[account][signer] = signer;
+    }
+
     /// @dev Whether `key` is a former one, and has agreed that the present owner gets its tokens.
     function _hasAgreed(address account, address key) private view returns (bool) {
         (Holder holder, address heir) = (holderOf(account, key), _heirs[account][key]);
@@ -162,6 +170,8 @@ abstract contract WorkerKeys is Backing {
             _voidRequests(worker);
             _showAll(account, reader);
         }
+        // What it agreed to as the owner does not hold for a wallet that others sign for too.
+        if (_heirs[account][reader] == address(0)) _voidHeir(account, reader);
         emit KeysChanged(account, _ownerOf(account), reader, worker.recovery);
     }
 

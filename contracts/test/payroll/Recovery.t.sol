@@ -241,25 +241,37 @@ contract FirmRecoveryTest is BackedOffice {
         vm.assertEq(_tokens(ANN), 5);
     }
 
-    function test_aSignersOwnTokensGoOnlyToTheSpareThatItNamed() public {
-        (address wallet, address signer, address next) = (address(dollar), vm.addr(9), vm.addr(10));
-        _hire(wallet, SALARY, 0);
-        vm.prank(wallet);
-        firm.setKeys(wallet, signer, SPARE, _consentToRead(9, wallet, wallet));
-        _declare(wallet, signer, Holder.Worker);
-        token.wrap("savings", signer, 5);
-
-        // The next signer names a spare of its own, while the firm still has the former one as the reader.
-        vm.prank(wallet);
-        firm.setKeys(wallet, signer, next, "");
-        vm.prank(next);
-        firm.recover(wallet, next, "");
-        vm.assertTrue(_tokens(signer) == 5 && !firm.canRecoverTokens(wallet, signer));
-
-        _recover(wallet, next, SPARE);
-        vm.prank(SPARE);
-        firm.recoverTokens(wallet, signer, SPARE, 12);
+    function test_aSignersOwnTokensGoToTheSpareThatItNamed() public {
+        _nameAsSigner();
+        _takeOverWallet(SPARE);
         vm.assertEq(_tokens(SPARE), 5);
+    }
+
+    function test_aSignersOwnTokensGoToNoSpareOfTheNextSigner() public {
+        _nameAsSigner();
+        _takeOverWallet(OUTSIDER);
+        vm.assertTrue(_tokens(OUTSIDER) == 0 && !firm.canRecoverTokens(address(dollar), vm.addr(9)));
+    }
+
+    function test_aSignersOwnTokensGoToNoSpareThatWasRemovedAndNamedAgain() public {
+        _nameAsSigner();
+        vm.prank(address(dollar));
+        firm.setKeys(address(dollar), vm.addr(9), address(0), "");
+        _takeOverWallet(SPARE);
+        vm.assertTrue(_tokens(SPARE) == 0 && !firm.canRecoverTokens(address(dollar), vm.addr(9)));
+    }
+
+    function test_aHiredKeyThatSignsForAWalletIsLikeAnyOtherSigner() public {
+        address wallet = address(dollar);
+        token.wrap("savings", ANN, 5);
+        vm.prank(ANN);
+        firm.setKeys(ANN, ANN, wallet, "");
+        vm.prank(wallet);
+        firm.recover(ANN, ANN, "");
+        bytes memory consent = _consentToRead(9, ANN, wallet);
+        vm.prank(wallet);
+        firm.setKeys(ANN, vm.addr(9), address(0), consent);
+        vm.assertTrue(_tokens(ANN) == 5 && !firm.canRecoverTokens(ANN, ANN));
     }
 
     function test_aChoiceThatARelayerHeldUpDoesNotReplaceALaterOne() public {
@@ -326,6 +338,22 @@ contract FirmRecoveryTest is BackedOffice {
             abi.encodeCall(Reissues.showPayments, (2027, new uint16[](2), payments)),
             Posting.UnknownPayment.selector
         );
+    }
+
+    function _nameAsSigner() private {
+        address wallet = address(dollar);
+        _hire(wallet, SALARY, 0);
+        vm.prank(wallet);
+        firm.setKeys(wallet, vm.addr(9), SPARE, _consentToRead(9, wallet, wallet));
+        _declare(wallet, vm.addr(9), Holder.Worker);
+        token.wrap("savings", vm.addr(9), 5);
+    }
+
+    function _takeOverWallet(address spare) private {
+        vm.prank(address(dollar));
+        firm.setKeys(address(dollar), vm.addr(9), spare, "");
+        vm.prank(spare);
+        firm.recover(address(dollar), spare, "");
     }
 
     function _use(address owner, bytes32 key) private {
