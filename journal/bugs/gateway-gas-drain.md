@@ -1,17 +1,20 @@
-# gateway-gas-drain: a stranger who stayed could spend nearly all of a gateway's balance
+# gateway-gas-drain: a stranger who stays halves a gateway's balance in a week
 
-**State:** fixed
+**State:** open
 
 **Found by.** It is what the fix of [gateway-gas](gateway-gas.md) left.
 
-**How it showed.** Requests without a quota could cost a tenth of the balance each day, and a stranger with a contract of its own can make any number.
+**How it showed.** Requests without a quota may cost a tenth of the balance each day, and a stranger with a contract of its own can make any number. Readers without a quota wait their turn behind it. Those with one have the rest of the balance.
 
-**Cause.** The gateway pays for readers whom it cannot tell from strangers, and they had no other way onto the ledger.
+**Cause.** The gateway pays for readers whom it cannot tell from strangers.
 
-**Fix.** Half of all that the account is given is a floor. Below it the gateway refuses such requests as `unpaid`. After 3 s, in which another gateway may pay, both clients then submit the request from the reader's own account, once.
-They first ask the ledger whether it is allowed, is in no block, and cannot go directly. So a gateway that lies cannot make anybody pay for a payslip.
+**Fix.** None is possible at the gateway. A stranger's requests are the same as an honest reader's. If their total is bounded, the stranger reaches the bound, and that reader is refused for good, which breaks R17 and Q1 and [was tried](gateway-gas.md). If it is not, the stranger can spend it.
+Keeping half of the balance back was worked out too: readers without a quota are then refused after about half as long.
 
-**Cost.** Reads with a quota bring the balance to the floor too. From then until a top-up, a reader without a quota needs gas for a revocable grant or a public value, and a wallet asks it to confirm. Programs of 0.2.0 wait instead.
-A gateway stores nothing, so a restart sets the floor to half of what is left. Reads with a quota are bounded only by their rate, as before.
+**A floor was built (6ffbf5bf), and undone.** The gateway kept half of all that it was given, and both clients then submitted their own requests. The test below passed. But an independent test found five bugs in it:
+[gasless workers stalled](gas-floor-stops-gasless-workers.md), [a stale balance raised the floor](stale-balance-raises-the-gas-floor.md), [a restart halved it](restart-lowers-the-gas-floor.md), and the SDK [submitted one of several reads](sdk-submits-one-of-several-reads.md) and [none again after a reorganization](dropped-own-request-is-not-resent.md).
+The first takes only honest use, and is worse than the drain.
 
-**Test.** `a_stranger_who_stays_for_two_weeks_leaves_a_gateway_most_of_its_balance` lost its mark. `strangers_cannot_spend_the_gas_that_a_firms_public_value_needs` ends with the Rust client at a real gateway's floor, and the SDK has `a reader submits its own request…`.
+Left to try: count on disk what requests without a quota have really cost, by their receipts, and bound that in place of the balance. The relayer must then submit a gasless worker's request.
+
+**Test.** `a_stranger_who_stays_for_two_weeks_leaves_a_gateway_most_of_its_balance` is expected to fail.

@@ -23,8 +23,6 @@ type Options = {
   report: (progress: Progress) => void
   /** Told of a denial that has yet to hold in a higher block. */
   onDenial?: () => void
-  /** Awaited when a gateway will not pay to put the request on the ledger. */
-  onUnpaid?: (signal: AbortSignal) => Promise<void>
   priority?: Priority
   expected?: bigint
   /** The block of the grant, and the brief wait until it is final. */
@@ -106,7 +104,6 @@ export class DecryptSession {
     } catch (error) {
       clearInterval(silence)
       const problem = error instanceof GatewayError && error.problem
-      if (problem === 'unpaid') await this.options.onUnpaid?.(gateway.signal)
       if (problem !== 'denied' && problem !== 'expired') throw error
       const refusal = await this.#confirmRefusal().catch(() => null)
       // A ledger that fails says nothing of the gateway, which is asked again later.

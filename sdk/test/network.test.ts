@@ -1,7 +1,6 @@
 /** The SDK against real nodes, through honest gateways and through bad ones. */
 
 import { readFileSync } from 'node:fs'
-import { text } from 'node:stream/consumers'
 import { setTimeout } from 'node:timers/promises'
 import {
   type Address,
@@ -308,34 +307,6 @@ describe('with honest gateways', () => {
     expect(calls.size).toBe(4)
     isHeld = false
     expect(await Promise.all(slow)).toEqual(slow.map(() => [SECRET]))
-  })
-
-  test('a reader submits its own request if no gateway will pay, but none that can go directly', async () => {
-    const wallet = net.walletOf(net.sample.employer.key)
-    const sent = () => wallet.getTransactionCount({ address: wallet.account.address })
-    const [before, honest] = [await sent(), at(net.network.gateways, 0).url]
-    const poor = await serve(async (request, response) => {
-      if ((await sent()) === before)
-        return void response.writeHead(402).end('{"error":"unpaid","message":"no gas"}')
-      const real = await fetch(honest + request.url, { method: 'POST', body: await text(request) })
-      response.end(await real.text())
-    })
-    const direct = owner([poor]).decrypt({ handles: [salary], timeoutMs: 4000 })
-    await expect(direct).rejects.toThrow(WaitTimeoutError)
-    expect(await sent()).toBe(before)
-    expect(await owner([poor, poor]).decrypt({ handles: [secret] })).toEqual([SECRET])
-    expect(await sent()).toBe(before + 1)
-    const address = net.network.contracts.decryption
-    const logs = await wallet.getContractEvents({
-      address,
-      abi: decryptionAbi,
-      eventName: 'Requested',
-      fromBlock: 0n,
-    })
-    const { from } = await wallet.getTransaction({
-      hash: at(logs, logs.length - 1).transactionHash,
-    })
-    expect(from).toBe(wallet.account.address.toLowerCase())
   })
 
   test('a public value comes with signatures that a contract accepts', async () => {

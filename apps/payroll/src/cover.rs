@@ -93,13 +93,8 @@ impl Firm {
         let claimed = contract::events::<Payroll::CoverClaimed>(self.address(), &receipt.logs).next();
         let check = Handle(claimed.ok_or(Error::NoPayroll(self.address()))?.check);
 
-        let attested = self
-            .client
-            .decrypt_public(&[check])
-            .for_app(self.address())
-            .paid_by(std::future::ready(Some(sender.clone())))
-            .timeout(self.timeout)
-            .await?;
+        let attested =
+            self.client.decrypt_public(&[check]).for_app(self.address()).timeout(self.timeout).await?;
         let signatures = attested.signatures.into_iter().next().unwrap_or_default();
         let confirmation = sender.send(contract::confirm_cover(self.address(), check, signatures)).await?;
         within(self.timeout, confirmation.included()).await?;

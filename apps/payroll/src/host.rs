@@ -243,14 +243,6 @@ impl Native {
         self.0.sender.get_or_try_init(start).await
     }
 
-    fn payer(&self) -> impl Future<Output = Option<Sender>> + use<> {
-        let host = self.clone();
-        async move {
-            host.may_change().ok()?;
-            Box::pin(host.ledger_sender()).await.ok().cloned()
-        }
-    }
-
     async fn transact(&self, tx: Tx) -> Result<Vec<Log>, Error> {
         self.may_change()?;
         let (sender, timeout) = (self.ledger_sender().await?, self.0.timeout);
@@ -494,8 +486,7 @@ impl Host for Native {
             Opening::Limbs => request.unfolded(),
             Opening::Copies => request.expecting(COPY_LIMB),
         };
-        let opened =
-            request.grants([]).paid_by(self.payer()).timeout(self.0.timeout).await.map_err(failure)?.values;
+        let opened = request.grants([]).timeout(self.0.timeout).await.map_err(failure)?.values;
         Ok(opened
             .into_iter()
             .map(|it| Opened { value: it.value, limbs: it.limbs.unwrap_or_default() })
@@ -503,8 +494,7 @@ impl Host for Native {
     }
 
     async fn attest(&self, handle: B256) -> Result<(i128, Bytes), HostError> {
-        let request =
-            self.client().decrypt_public(&[Handle(handle)]).paid_by(self.payer()).timeout(self.0.timeout);
+        let request = self.client().decrypt_public(&[Handle(handle)]).timeout(self.0.timeout);
         let mut attested = request.await.map_err(failure)?;
         Ok((attested.decrypted.values[0].value, attested.signatures.remove(0)))
     }

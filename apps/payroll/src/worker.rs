@@ -140,7 +140,6 @@ impl Worker {
             .firm
             .client
             .decrypt_public(&[check])
-            .paid_by(std::future::ready(Some(sender.clone())))
             .for_app(self.firm.address())
             .timeout(timeout)
             .await

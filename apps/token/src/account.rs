@@ -366,9 +366,8 @@ impl Attempt<'_> {
         let logs = logs.iter().filter(|log| log.address == token.address());
         let mut checks = logs.filter_map(|log| SpendRequested::decode_log_data(log).ok());
         let check = Handle(checks.next().expect("a spend logs its check").check);
-        let request =
-            token.client.decrypt_public(&[check]).paid_by(std::future::ready(Some(account.sender.clone())));
-        let signatures = request.timeout(token.timeout).await?.signatures.remove(0);
+        let signatures =
+            token.client.decrypt_public(&[check]).timeout(token.timeout).await?.signatures.remove(0);
         let call = finalizeCall { from: owner.address(), check: check.0, signatures };
         account.transact(data(call)).await
     }

@@ -7,12 +7,11 @@ use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use veilpay_chain::{Sender, Tag};
+use veilpay_chain::Tag;
 use veilpay_cipher::{MAX_BOUND, SealingKey};
 use veilpay_protocol::{Fold, Handle, Identity, Request, RequestId, SignedRequest, Via, needed_grants};
 
 use crate::session::{DecryptSession, Finality, Progress, Query};
-use crate::submission::Payer;
 use crate::{Client, Error, Opened, Waiting};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -49,7 +48,6 @@ pub struct Decrypt {
     key: SealingKey,
     on_progress: Option<Progress>,
     finality: Option<Finality>,
-    payer: Option<Payer>,
 }
 
 impl Client {
@@ -71,7 +69,6 @@ impl Client {
             key,
             on_progress: None,
             finality: None,
-            payer: None,
         }
     }
 
@@ -171,12 +168,6 @@ impl Decrypt {
         Self { finality: Some(finality.boxed().shared()), ..self }
     }
 
-    /// Who puts the request on the ledger, if it has to go there and gateways refuse to pay. They do so only for values
-    /// whose contract has no quota. `payer` is awaited only then.
-    pub fn paid_by(self, payer: impl Future<Output = Option<Sender>> + Send + 'static) -> Self {
-        Self { payer: Some(payer.boxed().shared()), ..self }
-    }
-
     /// How long to keep trying; two minutes unless set. The error then says what was still awaited.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -213,8 +204,7 @@ impl Decrypt {
             let on_denial = Notify::new();
             let early = self.finality.clone().filter(|finality| finality.peek().is_none());
             let session = DecryptSession::new(&self.client, query, report, &on_denial, deadline)
-                .awaiting(self.finality.clone())
-                .paid_by(self.payer.clone());
+                .awaiting(self.finality.clone());
             let outcome = tokio::select! {
                 biased;
                 outcome = session.run(self.key.clone(), self.expected) => outcome,

@@ -14,9 +14,7 @@ pub enum Error {
     Expired,
     #[error(transparent)]
     Malformed(#[from] RequestError),
-    #[error(
-        "the request is not in a block yet; is the ledger making blocks? A read that no quota covers may need gas of its own"
-    )]
+    #[error("the request is not in a block yet; is the ledger making blocks?")]
     NotIncluded,
     #[error(
         "time ran out while the ledger was searched for this account's grants; name them, or wait longer"

@@ -33,7 +33,6 @@ mod public;
 mod quota;
 mod session;
 mod sitting;
-mod submission;
 mod threads;
 
 pub use app::AppCode;

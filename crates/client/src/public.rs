@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde_json::json;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use veilpay_chain::{Sender, Tag, until_found};
+use veilpay_chain::{Tag, until_found};
 use veilpay_protocol::gateway::{ClaimCall, ClaimReply, ProblemKind};
 use veilpay_protocol::{Handle, Network, RequestId, Signature, Verifier, plaintext_hash};
 
@@ -58,11 +58,6 @@ impl DecryptPublic {
     /// Names the contract that will check the signatures. One of the first release takes other ones than later apps do.
     pub fn for_app(self, app: Address) -> Self {
         Self { app: Some(app), ..self }
-    }
-
-    /// See [`Decrypt::paid_by`].
-    pub fn paid_by(self, payer: impl Future<Output = Option<Sender>> + Send + 'static) -> Self {
-        Self { decrypt: self.decrypt.paid_by(payer), ..self }
     }
 
     /// See [`Decrypt::timeout`].

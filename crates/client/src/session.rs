@@ -1,23 +1,21 @@
 //! Calls the gateways for one request, as its [`Hedge`] says, until its [`Collector`] has enough shares.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture, Shared, join};
 use futures::stream::{self, BoxStream, SelectAll, StreamExt};
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use veilpay_chain::{Header, RpcError, Tag};
 use veilpay_cipher::SealingKey;
 use veilpay_protocol::abi::Decryption;
-use veilpay_protocol::gateway::{AnswerGroup, DecryptCall, DecryptUpdate, Problem, ProblemKind, Stage};
+use veilpay_protocol::gateway::{AnswerGroup, DecryptCall, DecryptUpdate, Problem, ProblemKind};
 use veilpay_protocol::{RequestId, SignedRequest};
 
 use crate::collector::{Collector, Verified};
 use crate::gateways::{Blame, Updates};
 use crate::hedge::Hedge;
-use crate::submission::{Payer, submit};
 use crate::threads::off_thread;
 use crate::{Client, Error, Opened, Waiting};
 
@@ -28,8 +26,6 @@ const MAX_HOLD: Duration = Duration::from_secs(8);
 /// Ends when the block that allows a request is final.
 pub(crate) type Finality = Shared<BoxFuture<'static, ()>>;
 pub(crate) type Progress = Box<dyn FnMut(Waiting) + Send + Sync>;
-/// All calls for a request share it, and the one that has it pay takes it.
-type UnusedPayer = Arc<Mutex<Option<Payer>>>;
 
 /// A signed request with its id.
 #[derive(Clone)]
@@ -44,7 +40,6 @@ pub(crate) struct DecryptSession<'a> {
     deadline: Instant,
     hedge: Hedge,
     finality: Option<Finality>,
-    payer: UnusedPayer,
     /// By rank.
     gateways: Vec<usize>,
     on_progress: Option<Progress>,
@@ -77,7 +72,6 @@ impl<'a> DecryptSession<'a> {
             deadline,
             hedge: Hedge::new(gateways.len()),
             finality: None,
-            payer: Arc::default(),
             gateways,
             on_progress,
             reported: None,
@@ -87,10 +81,6 @@ impl<'a> DecryptSession<'a> {
 
     pub fn awaiting(self, finality: Option<Finality>) -> Self {
         Self { finality, ..self }
-    }
-
-    pub fn paid_by(self, payer: Option<Payer>) -> Self {
-        Self { payer: Arc::new(payer.into()), ..self }
     }
 
     pub async fn run(mut self, key: SealingKey, expected: u64) -> Result<Vec<Opened>, Error> {
@@ -142,9 +132,6 @@ impl<'a> DecryptSession<'a> {
                 Event::Ended(problem) => {
                     problem.iter().filter_map(blame_for).for_each(|blame| self.blame(rank, blame));
                     self.hedge.on_end(rank, problem.as_ref(), started.elapsed(), rand::random());
-                    if problem.is_some_and(|it| it.error == ProblemKind::Unpaid) {
-                        self.hedge.on_stage(rank, Stage::Queued);
-                    }
                 }
                 Event::Refused(refusal) => return Err(refusal),
             }
@@ -156,39 +143,27 @@ impl<'a> DecryptSession<'a> {
     fn call(&self, rank: usize, hedge: u8) -> BoxStream<'a, Event> {
         let (client, query, on_denial) = (self.client, self.query.clone(), self.on_denial);
         let call = DecryptCall { hedge, ..query.signed.clone().into() };
-        let next = move |open: Option<(Updates, Query, UnusedPayer)>| async move {
-            let (mut updates, query, payer) = open?;
+        let next = move |open: Option<(Updates, Query)>| async move {
+            let (mut updates, query) = open?;
             let event = match updates.next().await {
                 Ok(Some(update)) => {
                     // A gateway that makes an epoch up holds up only its own call.
                     let shares = update.answers.iter().flat_map(|group| &group.shares);
                     let epoch = shares.map(|share| share.epoch).max().unwrap_or(0);
                     client.shared.sitting.reach(epoch, client.rpc()).await;
-                    return Some((Event::Update(update), Some((updates, query, payer))));
+                    return Some((Event::Update(update), Some((updates, query))));
                 }
                 Ok(None) => Event::Ended(None),
                 Err(problem) if matches!(problem.error, ProblemKind::Denied | ProblemKind::Expired) => {
                     let refusal = Box::pin(ledger_refusal(client, query.id, &query.signed, on_denial)).await;
                     refusal.ok().flatten().map_or(Event::Ended(Some(problem)), Event::Refused)
                 }
-                Err(problem) if problem.error == ProblemKind::Unpaid => {
-                    let mut payer = payer.lock().await;
-                    if let Some(it) = payer.clone()
-                        && Box::pin(submit(client, query.id, &query.signed, it)).await.is_some()
-                    {
-                        *payer = None;
-                    }
-                    Event::Ended(Some(problem))
-                }
                 Err(problem) => Event::Ended(Some(problem)),
             };
             Some((event, None))
         };
-        stream::unfold(
-            Some((client.shared.gateways.decrypt(self.gateways[rank], &call), query, self.payer.clone())),
-            next,
-        )
-        .boxed()
+        stream::unfold(Some((client.shared.gateways.decrypt(self.gateways[rank], &call), query)), next)
+            .boxed()
     }
 
     /// The collector goes to another thread, and comes back.
@@ -234,7 +209,7 @@ impl<'a> DecryptSession<'a> {
 
 fn blame_for(problem: &Problem) -> Option<Blame> {
     match problem.error {
-        ProblemKind::RateLimited | ProblemKind::Unpaid => None,
+        ProblemKind::RateLimited => None,
         // The ledger does not confirm it, but the gateway may only be a block behind.
         ProblemKind::Denied | ProblemKind::Expired => Some(Blame::Slow),
         ProblemKind::Unavailable => Some(Blame::Unreachable),

@@ -221,8 +221,6 @@ pub enum ProblemKind {
     TooFewKeyNodes,
     /// The gateway is starting, or cannot reach the ledger.
     Unavailable,
-    /// The request has to go on the ledger, and the gateway will not pay for that. Anyone else may.
-    Unpaid,
 }
 
 impl Problem {
@@ -238,7 +236,6 @@ impl ProblemKind {
         match self {
             Self::Malformed => 400,
             Self::Forged => 401,
-            Self::Unpaid => 402,
             Self::Denied => 403,
             Self::NotFinal => 409,
             Self::Expired => 410,

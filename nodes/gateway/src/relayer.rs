@@ -29,8 +29,8 @@ const COMPARISON_GAS: u64 = 100;
 /// With the costliest request on top, a batch is still within any EVM chain's cap on one transaction.
 const FULL_BATCH_GAS: u64 = 8_000_000;
 const MAX_UNLANDED_BATCHES: usize = 256;
-/// Anyone can make best-effort requests. So they may cost one part in so many of the balance, which comes back in a day,
-/// until the balance has reached its [floor](Funds::floor_wei).
+/// Anyone can make best-effort requests. At a fixed rate they would empty the account, and a fixed total would let one
+/// stranger shut out the rest for good. So they may cost one part in so many of the balance, which comes back in a day.
 const BEST_EFFORT_PARTS: u128 = 10;
 const DAY_MS: u128 = 86_400_000;
 /// A turn at that money can take longer to come than a request lasts, so flows keep their places between requests.
@@ -106,8 +106,6 @@ struct Funds {
     gas_price_wei: u128,
     /// What best effort may still cost.
     spare_wei: u128,
-    /// Half of all that the account is given is kept for readers with a quota. The others can pay for themselves.
-    floor_wei: u128,
     read_ms: u64,
     /// Best effort was held up or refused for want of money since then.
     ran_short: bool,
@@ -119,7 +117,7 @@ impl Funds {
     }
 
     fn can_ever_cover(&self, gas: u64) -> bool {
-        self.cost_wei(gas) <= (self.balance_wei / BEST_EFFORT_PARTS).min(self.balance_wei - self.floor_wei)
+        self.cost_wei(gas) <= self.balance_wei / BEST_EFFORT_PARTS
     }
 
     fn covers(&mut self, gas: u64) -> bool {
@@ -190,14 +188,10 @@ impl Relayer {
     pub fn on_funds(&mut self, balance_wei: u128, gas_price_wei: u128, read_ms: u64) -> bool {
         let before = self.funds.unwrap_or_default();
         let part_wei = balance_wei / BEST_EFFORT_PARTS;
-        let given_wei = balance_wei.saturating_sub(before.balance_wei);
-        let floor_wei = (before.floor_wei + given_wei / 2).min(balance_wei);
+        let given_wei = balance_wei.saturating_sub(before.balance_wei) / BEST_EFFORT_PARTS;
         let earned_wei = part_wei.saturating_mul(read_ms.saturating_sub(before.read_ms).into()) / DAY_MS;
-        let spare_wei = (before.spare_wei + given_wei / BEST_EFFORT_PARTS + earned_wei)
-            .min(part_wei)
-            .min(balance_wei - floor_wei);
-        self.funds =
-            Some(Funds { balance_wei, gas_price_wei, spare_wei, floor_wei, read_ms, ran_short: false });
+        let spare_wei = (before.spare_wei + given_wei + earned_wei).min(part_wei);
+        self.funds = Some(Funds { balance_wei, gas_price_wei, spare_wei, read_ms, ran_short: false });
         before.ran_short
     }
 

@@ -19,7 +19,6 @@ import {
   type Terms,
 } from '../request.ts'
 import { DecryptSession } from '../session.ts'
-import { submitter } from '../submission.ts'
 
 /** Before a denied request is sent again as it was, because the search for its lists found nothing new. */
 const RETRY_PAUSE_MS = 250
@@ -150,7 +149,6 @@ export async function decryptLimbs(
           hasSearched = true
           void searchEarly()
         },
-        onUnpaid: submitter(context, sent, wait),
         expected,
         grantedIn,
         finality,

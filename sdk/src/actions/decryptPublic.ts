@@ -13,7 +13,6 @@ import { at } from '../lists.ts'
 import type { Progress } from '../progress.ts'
 import { publicRequest } from '../request.ts'
 import { DecryptSession } from '../session.ts'
-import { submitter } from '../submission.ts'
 import type { App } from './apps.ts'
 
 export type DecryptPublicParameters = WaitOptions & {
@@ -85,11 +84,7 @@ export async function decryptPublic(
 
   const report = (progress: Progress) => wait.report(progress)
   // The value is no secret, and a contract's check is nearly always zero.
-  const session = new DecryptSession(context, wait, request, {
-    report,
-    expected: 0n,
-    onUnpaid: submitter(context, request, wait),
-  })
+  const session = new DecryptSession(context, wait, request, { report, expected: 0n })
   const limbs = await session.run().catch((error) => {
     throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
   })

@@ -194,15 +194,6 @@ async fn strangers_cannot_spend_the_gas_that_a_firms_public_value_needs() {
     tokio::select! { () = firm => {}, () = strangers => unreachable!() }
     let spent_wei = left_wei - balance().await;
     assert!(spent_wei <= left_wei / U256::from(10), "strangers had {spent_wei} of {left_wei} wei spent");
-
-    let to_the_floor = Tx::transfer(net.funder().address(), left_wei / U256::from(2)).gas(21_000);
-    let gateway = Sender::new(net.watcher(), net.identity(NodeId::gateway(0)).clone().into());
-    gateway.send(to_the_floor).await.unwrap().finalized().await.unwrap();
-    let (floor_wei, (_, unpaid)) = (balance().await, publish(&net, &client).await);
-    assert_eq!(refusal_of_claim(&net, unpaid, "3").await, ProblemKind::Unpaid);
-    let payer = std::future::ready(Some(net.funder().clone()));
-    let attested = client.decrypt_public(&[unpaid]).paid_by(payer).timeout(PATIENCE).await.unwrap();
-    assert_eq!((attested.decrypted.values[0].value, balance().await), (3, floor_wei));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -96,8 +96,8 @@ fn decrypt() -> Operation {
 
 fn operation(id: &str, summary: &str) -> OperationBuilder {
     let problem = reply::<Problem>(
-        "400 malformed, 401 forged, 402 unpaid, 403 denied, 409 not_final, 410 expired, 413 malformed (too long), \
-        422 wrong_claim, 429 rate_limited, 503 too_few_key_nodes or unavailable.",
+        "400 malformed, 401 forged, 403 denied, 409 not_final, 410 expired, 413 malformed (too long), 422 wrong_claim, \
+        429 rate_limited, 503 too_few_key_nodes or unavailable.",
     );
     OperationBuilder::new().operation_id(Some(id)).summary(Some(summary)).response("default", problem)
 }

@@ -52,7 +52,7 @@ impl RequestPool {
         let (batch, unpaid) = self.relayer.poll(now_ms);
         for serial in unpaid {
             let reason = "this gateway's account holds too little for requests without a quota";
-            self.refuse(serial, Problem::new(ProblemKind::Unpaid, reason));
+            self.refuse(serial, Problem::new(ProblemKind::Unavailable, reason));
         }
         self.actions.extend(batch.map(Action::Submit));
     }

@@ -216,7 +216,7 @@ fn a_stranger_who_has_spent_the_tenth_and_stays_only_delays_a_reader_without_a_q
     world.pool.on_funds(1_000_000, 1);
     let (_, too_costly) = world.open(revocable(NO_QUOTA));
     world.pass(2_000);
-    assert_eq!(world.refusal(too_costly), Some(ProblemKind::Unpaid));
+    assert_eq!(world.refusal(too_costly), Some(ProblemKind::Unavailable));
 }
 
 /// A stranger's requests for a firm's public value are on the ledger, and it fills the gateway with them.
