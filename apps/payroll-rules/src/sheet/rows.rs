@@ -23,9 +23,9 @@ use crate::{AMOUNT_LIMBS, Cents};
 
 const MAX_PROBLEMS: usize = 10_000;
 /// Words cost far more to judge than numbers, so this bounds the time that a file takes.
-const MAX_PROSE_BYTES: usize = 8 << 20;
+const MAX_PROSE_BYTES: usize = 6 << 20;
 /// A shorter cell costs as much.
-const LEAST_PROSE_BYTES: usize = 8;
+const LEAST_PROSE_BYTES: usize = 6;
 
 /// A field whose cell is empty is left out.
 pub(super) type Amounts = BTreeMap<Field, Cents>;

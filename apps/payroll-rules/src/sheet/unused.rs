@@ -153,6 +153,18 @@ impl Watch {
         if is_kept {
             self.column.numbers.push((line, clipped(text, 60).into()));
         }
+        // A date or a code in digits has no word to judge, and a file may have millions.
+        if self.question.is_none()
+            && self.role == Role::Unknown
+            && !self.names_time
+            && has_digit(text)
+            && !has_letter(text)
+        {
+            if !is_kept {
+                self.peers.compare(line, text);
+            }
+            return None;
+        }
         let time = self.time_in(text, on);
         let answer = self.answer(text, on, time);
         let has_words = matches!(self.role, Role::Unknown | Role::Quantity) && !is_kept;

@@ -61,7 +61,8 @@ pub(super) struct Word<'a> {
 
 impl Word<'_> {
     pub fn is_known(&self) -> bool {
-        self.sense.is_some() || is_month(self.text) || Time::in_title(self.text).is_some()
+        self.sense.is_some()
+            || (self.text.len() > 2 && (is_month(self.text) || Time::in_title(self.text).is_some()))
     }
 
     pub fn is(&self, sense: Sense) -> bool {
@@ -84,12 +85,19 @@ pub(super) fn parse(text: &str) -> Vec<Word<'_>> {
         let (gap, after) = rest.split_at(rest.find(char::is_alphanumeric).unwrap_or(0));
         rest = &after[word.len()..];
         let before = all.last().map_or("", |it| it.text);
+        let sense = sense(word);
         // As in `No. 12`, `second half` and `bank holiday`.
-        let is_idiom = (is_among(word, "no") && (rest.starts_with('.') || has_digit(clipped(rest, 3))))
-            || (is_among(word, "half") && is_among(before, "first second 1st 2nd"))
-            || (is_among(word, "third bank paid")
-                && words(rest).next().is_some_and(|it| is_among(it, "quarter party holiday time leave")));
-        let sense = if is_idiom { Some(Sense::Neutral) } else { sense(word) };
+        let is_idiom = || {
+            (is_among(word, "no") && (rest.starts_with('.') || has_digit(clipped(rest, 3))))
+                || (is_among(word, "half") && is_among(before, "first second 1st 2nd"))
+                || (is_among(word, "third bank paid")
+                    && words(rest).next().is_some_and(|it| is_among(it, "quarter party holiday time leave")))
+        };
+        let sense = if matches!(sense, Some(Sense::Hedge | Sense::Against)) && is_idiom() {
+            Some(Sense::Neutral)
+        } else {
+            sense
+        };
         let is_name = word.starts_with(char::is_uppercase) && is_among(before, "by initials signed");
         all.push(Word { text: word, sense, gap, is_name });
     }
