@@ -420,10 +420,7 @@ async fn the_old_firm_stops_no_payslip_or_repeat_and_grants_nothing_to_a_later_h
         _ => Handling::Forward,
     });
     let file = std::fs::read_to_string(desk.net.network_file()).unwrap();
-    desk.write(
-        "forgetful.toml",
-        file.replace(&desk.net.network().ledger, &forgetful.await.url().to_string()),
-    );
+    desk.write("forgetful.toml", file.replace(&desk.net.network().ledger, forgetful.await.url().as_ref()));
     let line = desk
         .line("ann", "payslip --json")
         .replace(desk.net.network_file().to_str().unwrap(), "forgetful.toml");
