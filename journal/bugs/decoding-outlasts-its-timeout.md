@@ -1,6 +1,6 @@
 # decoding-outlasts-its-timeout: `timeoutMs` did not end a decoding
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by.** A reading of the source and the manual.
 
@@ -8,10 +8,10 @@
 
 **Cause.** All limbs of a request were searched in one call of WebAssembly.
 
-**Fix.** Limbs whose bounds add up to more than 2^38 are decoded in parts, and the time-out is heard between two.
+**Fix.** Limbs whose bounds add up to more than 2^35 are searched in parts of 65,536 steps, and the time-out is heard between two. A table is built in such parts too. A part is given where to begin, so any thread can take the next. The search still goes on past its value.
 
-The search for one limb still runs to its end, so a wait can be late by that. Ending it needs a search in the cipher that can be resumed.
+Stopping between whole limbs was not enough: one limb of the largest bound takes 6.7 million steps with its table. Capping the table, and not building it in parts, would have made that 34 million.
 
-**Cost.** None for a read of one part, as a payslip is.
+**Cost.** None for a read of one part, as a payslip is. A larger one takes a message to its thread for each limb and part.
 
 **Test.** `sdk/test/decoding.test.ts`.

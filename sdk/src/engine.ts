@@ -1,7 +1,7 @@
 /** Where the heavy cryptography runs: on the caller's thread, or on Web Workers. */
 
 import { openAnswers } from './cipher/answer.ts'
-import { decodeLimbs } from './cipher/decode.ts'
+import { decodeLimbs, searchPart } from './cipher/decode.ts'
 import { encryptInput, verifyInput } from './cipher/input.ts'
 import { checkShares, openShares } from './cipher/share.ts'
 import { warmUp } from './cipher/warm-up.ts'
@@ -16,6 +16,7 @@ const JOBS = {
   checkShares,
   openShares,
   decodeLimbs,
+  searchPart,
   warmUp,
 }
 

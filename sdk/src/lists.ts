@@ -10,3 +10,5 @@ export function at<T>(items: ArrayLike<T>, index: number): T {
   if (item === undefined) throw new RangeError(`no item at ${index}`)
   return item
 }
+
+export const sum = (values: bigint[]) => values.reduce((total, value) => total + value, 0n)

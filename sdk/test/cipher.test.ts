@@ -1,6 +1,5 @@
 /** The cipher as WebAssembly, through the SDK's wrappers. */
 
-import { ristretto255 } from '@noble/curves/ed25519.js'
 import { type Hex, hexToBytes } from 'viem'
 import { beforeAll, expect, test } from 'vitest'
 import { decodeLimbs } from '../src/cipher/decode.ts'
@@ -9,6 +8,7 @@ import type { SealingKey } from '../src/cipher/seal.ts'
 import { checkShares, openShares } from '../src/cipher/share.ts'
 import { loadCipher, wasm } from '../src/cipher/wasm.ts'
 import { read, testCipher } from './support/cipher-vectors.ts'
+import { limbOf } from './support/limbs.ts'
 
 beforeAll(loadCipher)
 
@@ -40,11 +40,8 @@ test('given randomness decides an input, and must be whole', () => {
   expect(() => encrypt(1, 31)).toThrow()
 })
 
-/** A limb `m` travels as `(12! m + 1) G`. */
 function decode(value: bigint, bound: bigint, expected?: bigint) {
-  const { BASE, Fn } = ristretto255.Point
-  const point = BASE.multiplyUnsafe(Fn.create(479_001_600n * value + 1n)).toBytes()
-  return decodeLimbs([[{ point, bound, expected }]])[0]?.[0]
+  return decodeLimbs([[{ point: limbOf(value), bound, expected }]])[0]?.[0]
 }
 
 test('values of either sign are found, at the edges of tables and strides', () => {

@@ -15,7 +15,9 @@ export type HiddenLimb = {
   expected?: bigint
 }
 
-function firstReach({ bound, expected = bound }: HiddenLimb): bigint {
+export const beyondBound = () => new Error("a limb is beyond its handle's bound")
+
+export function firstReach({ bound, expected = bound }: HiddenLimb): bigint {
   const magnitude = expected < 0n ? -expected : expected
   return magnitude < bound ? magnitude : bound
 }
@@ -28,7 +30,15 @@ export function decodeLimbs(plaintexts: HiddenLimb[][]): bigint[][] {
     BigUint64Array.from(limbs, firstReach),
     BigUint64Array.from(limbs, ({ bound }) => bound),
   )
-  if (!values) throw new Error("a limb is beyond its handle's bound")
+  if (!values) throw beyondBound()
   let position = 0
   return plaintexts.map((own) => own.map(() => at(values, position++)))
+}
+
+type Part = { point: Uint8Array; from: bigint; reach: bigint; bounds: bigint }
+
+/** A short stretch of the search for one limb. See `Plaintext::search_part`. */
+export function searchPart({ point, from, reach, bounds }: Part): { next: bigint; value?: bigint } {
+  const result = wasm.searchPart(point, from, reach, bounds)
+  return { next: at(result, 0), value: result[1] }
 }

@@ -9,6 +9,7 @@ import { untilHeadIsFinal } from '../../finality.ts'
 import { refuseStaleLedger } from '../../freshness.ts'
 import type { Wait, WaitOptions } from '../../gateway/wait.ts'
 import type { Handle } from '../../handle.ts'
+import { sum } from '../../lists.ts'
 import { isRevert } from '../../verdict.ts'
 import { readPending } from '../credits.ts'
 import { decrypt } from '../decrypt.ts'
@@ -85,5 +86,3 @@ export async function open(context: Context, handles: readonly Handle[], wait: W
   if (handles.length === 0) return []
   return decrypt(context, { handles, grants: handles.map((handle) => [handle]) }, wait)
 }
-
-export const sum = (values: bigint[]) => values.reduce((total, value) => total + value, 0n)
