@@ -73,6 +73,11 @@ export function decode(limbs: Uint8Array | number[], expected: BigUint64Array | 
 export function prepare(bounds: bigint): void;
 
 /**
+ * Where the next part of a search begins, and then the limb's number if this part had it.
+ */
+export function searchPart(limb: Uint8Array | number[], from: bigint, reach: bigint, bounds: bigint): BigInt64Array;
+
+/**
  * A key node's share, unless its answer does not open.
  */
 export function unseal(secret_key: Uint8Array | number[], request_id: Uint8Array | number[], key_node: number, sealed: Uint8Array | number[]): Uint8Array | undefined;
@@ -98,6 +103,7 @@ export interface InitOutput {
     readonly reading_open: (a: number) => [number, number, number];
     readonly reading_share: (a: number, b: number, c: number, d: number) => void;
     readonly reading_subject: (a: number, b: number, c: number, d: number, e: number, f: number) => [number, number];
+    readonly searchPart: (a: number, b: number, c: bigint, d: bigint, e: bigint) => [number, number, number, number];
     readonly unseal: (a: number, b: number, c: number, d: number, e: number, f: number, g: number) => [number, number, number, number];
     readonly __wbindgen_externrefs: WebAssembly.Table;
     readonly __wbindgen_malloc: (a: number, b: number) => number;

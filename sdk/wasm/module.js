@@ -308,6 +308,29 @@ export function prepare(bounds) {
 }
 
 /**
+ * Where the next part of a search begins, and then the limb's number if this part had it.
+ * @param {Uint8Array | number[]} limb
+ * @param {bigint} from
+ * @param {bigint} reach
+ * @param {bigint} bounds
+ * @returns {BigInt64Array}
+ */
+export function searchPart(limb, from, reach, bounds) {
+    const val2 = BigInt.asIntN(64, from);
+    const val3 = BigInt.asIntN(64, reach);
+    const val4 = BigInt.asIntN(64, bounds);
+    const ptr0 = passArray8ToWasm0(limb, wasm.__wbindgen_malloc);
+    const len0 = WASM_VECTOR_LEN;
+    const ret = wasm.searchPart(ptr0, len0, val2, val3, val4);
+    if (ret[3]) {
+        throw takeFromExternrefTable0(ret[2]);
+    }
+    var v5 = getArrayI64FromWasm0(ret[0], ret[1]).slice();
+    wasm.__wbindgen_free(ret[0], ret[1] * 8, 8);
+    return v5;
+}
+
+/**
  * A key node's share, unless its answer does not open.
  * @param {Uint8Array | number[]} secret_key
  * @param {Uint8Array | number[]} request_id

@@ -52,7 +52,7 @@ export function max_bytes(): number;
 export function outline(file: Uint8Array | number[], layout: string): string;
 
 /**
- * Makes a job of a file, with its review. A file with bad lines gives those as `Err`.
+ * Makes a job of a file, with its review.
  */
 export function plan(page: any, firm: string, purpose: string, file: Uint8Array | number[], layout: string): Promise<string>;
 

@@ -221,7 +221,7 @@ export function outline(file, layout) {
 }
 
 /**
- * Makes a job of a file, with its review. A file with bad lines gives those as `Err`.
+ * Makes a job of a file, with its review.
  * @param {any} page
  * @param {string} firm
  * @param {string} purpose
