@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use serde_json::{Value, json};
 use veilpay_payroll_client::abi::Contract;
 
 use super::{Desk, figures::overtaken};
@@ -10,6 +11,21 @@ use crate::{
     proxy::Handling,
     repeats::{calls, route, run_on},
 };
+
+/// The call with which anyone who watched the employer's refused command could send its step.
+pub(super) async fn refused_step(office: &Office, line: &str, reason: &str) -> Value {
+    let seen = Arc::new(OnceLock::new());
+    let spy = seen.clone();
+    route(office, "spy.toml", move |method, params| {
+        if method == "eth_estimateGas" && calls::<Contract::executeCall>(params) {
+            spy.get_or_init(|| params[0].clone());
+        }
+        Handling::Forward
+    })
+    .await;
+    run_on(office, "spy.toml", "boss", line).await.failed(4, reason);
+    json!([seen.get().unwrap(), "latest"])
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_hold_holds_and_nobody_can_send_a_refused_change_once_it_would_pass() {
@@ -25,19 +41,19 @@ async fn a_late_hold_holds_and_nobody_can_send_a_refused_change_once_it_would_pa
     }
     desk.boss("pay bob.csv --period 2027-01 --yes").await.failed(3, "other payments for");
 
-    let (rpc, office, seen) = (desk.net.rpc().clone(), Office::from(desk), Arc::new(OnceLock::new()));
-    let spy = seen.clone();
-    route(&office, "spy.toml", move |method, params| {
-        if method == "eth_estimateGas" && calls::<Contract::executeCall>(params) {
-            spy.get_or_init(|| params[0].clone());
-        }
-        Handling::Forward
-    })
-    .await;
-    run_on(&office, "spy.toml", "boss", "payroll year 2028").await.failed(4, "released first");
+    let office = Office::from(desk);
+    let replay = refused_step(&office, "payroll year 2028", "released first").await;
     office.run("boss", &format!("payroll reverse {ann}")).await.succeeded();
-    let replay = serde_json::json!([seen.get().unwrap(), "latest"]);
-    assert!(rpc.request::<String>("eth_call", replay).await.unwrap_err().to_string().contains("revert"));
+    assert!(
+        office
+            .net
+            .rpc()
+            .request::<String>("eth_call", replay)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("revert")
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,15 +1,7 @@
 //! Proposals that stand at the same time, and those that were refused or replaced.
 
-use std::sync::{Arc, OnceLock};
-
-use veilpay_payroll_client::abi::Contract;
-
-use super::{Desk, assert_shows};
-use crate::{
-    employer::Office,
-    proxy::Handling,
-    repeats::{calls, route, run_on},
-};
+use super::{Desk, assert_shows, second_thoughts::refused_step};
+use crate::employer::Office;
 
 /// Gives the employer's line that sends it.
 async fn approve(office: &Office, job: &str, file: &str) -> String {
@@ -53,7 +45,7 @@ async fn a_refused_proposal_is_void_and_a_cancel_holds_what_an_earlier_one_paid_
     desk.appoint_cfo().await;
     desk.write("half.csv", format!("address,bonus\n{ann},150000\n"));
     desk.write("whole.csv", format!("address,bonus\n{ann},150000\n{bob},0\n"));
-    let (rpc, office, seen) = (desk.net.rpc().clone(), Office::from(desk), Arc::new(OnceLock::new()));
+    let office = Office::from(desk);
     // As if the whole file had been interrupted.
     let half = approve(&office, "pay half.csv --period 2027-01", "pay.json").await;
     office.run("boss", &half).await.failed(4, "lacks");
@@ -62,19 +54,10 @@ async fn a_refused_proposal_is_void_and_a_cancel_holds_what_an_earlier_one_paid_
     office.run("boss", &approve(&office, "fund 900000", "fund.json").await).await.succeeded();
     office.run("boss", &half.replace("pay.json", "new.json")).await.failed(4, "Only a release");
 
-    let spy = seen.clone();
-    route(&office, "spy.toml", move |method, params| {
-        if method == "eth_estimateGas" && calls::<Contract::executeCall>(params) {
-            spy.get_or_init(|| params[0].clone());
-        }
-        Handling::Forward
-    })
-    .await;
     let year = approve(&office, "year 2028", "year.json").await;
-    run_on(&office, "spy.toml", "boss", &year).await.failed(4, "released first");
+    let replay = refused_step(&office, &year, "released first").await;
     office.run("boss", "payroll release").await.succeeded();
-    let replay = serde_json::json!([seen.get().unwrap(), "latest"]);
-    let outcome = rpc.request::<String>("eth_call", replay).await;
+    let outcome = office.net.rpc().request::<String>("eth_call", replay).await;
     assert!(outcome.is_err_and(|it| it.to_string().contains("revert")), "the refused step can be sent");
     office.run("boss", &year).await.failed(4, "takes a new file");
 }
