@@ -63,7 +63,14 @@ We compared the two on the 102 workbooks in calamine's own tests. That found thr
 
 ## Bounds
 
-Of the 25 files in `payroll-rules/examples/bounds.rs`, the slowest took 7.6 s and the largest 848 MB (one run, in a release build, on one core of an overloaded machine). Judging words by their shape took one file to 13.4 s, so only 8 MiB of them are read, and more is a Check. The page was not measured, and reads a file twice.
+`payroll-rules/examples/bounds.rs` has 27 files, of which the largest takes 854 MB. Words cost far more than numbers, so only 6 MiB of them are read, and more is a Check.
+
+| Code | Machine | Slowest |
+|---|---|---|
+| `3b09bb44`, which read 8 MiB | Idle, three runs | Five million dates took 16.1 to 16.3 s, and two workbooks of words 8.6 to 10.9 s |
+| `a499618f`, which also judges no words in a date | Nearly four times more work than cores, one run | Seven files took over 10 s, and one 17.7 s |
+
+So the bound of 10 s is yet to be confirmed for the second on an idle machine. The page was not measured, and reads a file twice.
 
 Half a million runs of the fuzzer, on text and on a workbook's parts, found no panic. Of 204 generated variants of a file of hires, of bonuses and of itemised pay, none was misread. One showed that a first line `sep=;` had come to be taken for September. An exponent is refused by name.
 
