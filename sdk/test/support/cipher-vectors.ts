@@ -11,7 +11,7 @@ import type { Opened, OpenJob, Subject } from '../../src/cipher/share.ts'
 import { shapeOf } from '../../src/handle.ts'
 import { at } from '../../src/lists.ts'
 
-type Cipher = typeof decode &
+type Cipher = Pick<typeof decode, 'decodeLimbs'> &
   typeof input & {
     checkShares(job: OpenJob): number[]
     openShares(job: OpenJob): Opened

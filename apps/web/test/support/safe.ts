@@ -98,7 +98,7 @@ export function providerOf(address: Address, signers: [Somebody, Somebody]) {
     },
     eth: {
       getTransactionReceipt: (params: [Hash]) =>
-        client.request({ method: 'eth_getTransactionReceipt', params }),
+        client.transport.request({ method: 'eth_getTransactionReceipt', params }),
     },
   }
   const provider = new SafeAppProvider({ safeAddress: address, chainId } as never, app as never)
