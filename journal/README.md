@@ -132,7 +132,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`dismissal-shows-advances`](bugs/dismissal-shows-advances.md) | An employer could read a worker's advances for a ten-thousandth of their sum. |  | Partly fixed |
 | [`done-in-a-dropped-block`](bugs/done-in-a-dropped-block.md) | A command said "that was done" of a block that a reorganization had dropped. |  | Fixed |
 | [`down-after-done`](bugs/down-after-done.md) | `abandon`, `dismiss`, `revoke` and `create` could exit 4 or 6 after taking effect. |  | Fixed |
-| [`ends-with-code-1`](bugs/ends-with-code-1.md) | A node could end by itself with code 1, where D1 allows only 3 and 7. |  | Partly fixed |
+| [`ends-with-code-1`](bugs/ends-with-code-1.md) | A node could end by itself with code 1, where D1 allows only 3 and 7. |  | Fixed |
 | [`excused-unresolved`](bugs/excused-unresolved.md) | Too few key nodes or gateways excused handles that were never accepted. |  | Fixed |
 | [`few-peers-read-all`](bugs/few-peers-read-all.md) | An operator that few peers answered read the whole ledger before it voted. |  | Fixed |
 | [`foreign-file-paid-again`](bugs/foreign-file-paid-again.md) | A file that a wallet with random signatures had paid was paid again unasked. |  | Fixed |
@@ -179,7 +179,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`rest-of-another-run`](bugs/rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
 | [`restart-in-a-rush`](bugs/restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
 | [`running-copy`](bugs/running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |
-| [`same-address-flood`](bugs/same-address-flood.md) | A flood of calls slows the payslips of readers at its own address. |  | Open |
+| [`same-address-flood`](bugs/same-address-flood.md) | A flood of calls slows the payslips of readers at its own address. |  | Partly fixed |
 | [`same-address-lockout`](bugs/same-address-lockout.md) | An attacker who fills a node shuts out the callers at its own address. |  | Partly fixed |
 | [`search-outlives-timeout`](bugs/search-outlives-timeout.md) | A read that searched for its lists did not end at its time-out. |  | Fixed |
 | [`shared-buffer-credit`](bugs/shared-buffer-credit.md) | A stranger with two addresses could push a node's account past its ceiling. |  | Fixed |
@@ -369,7 +369,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`other-threshold-says-done`](bugs/other-threshold-says-done.md) | `add` with another `--threshold` said that all was as asked. | C2 | Fixed |
 | [`oversized-create-accepted`](bugs/oversized-create-accepted.md) | a creation with too much code was accepted and dropped, every time. |  | Fixed |
 | [`partial-totals-look-complete`](bugs/partial-totals-look-complete.md) | a part of a run looked like all of it. | Y10 | Fixed |
-| [`payee-learns-gross`](bugs/payee-learns-gross.md) | a payee learned the pay of a worker who was paid alone. | T9, B16 | Partly fixed |
+| [`payee-learns-gross`](bugs/payee-learns-gross.md) | a payee learned the pay of a worker who was paid alone. | T9, B16 | Fixed |
 | [`payee-wallet-deployed-later`](bugs/payee-wallet-deployed-later.md) | a payee whose address became a contract wallet was credited, and blocked a handover. | N29, N18 | Fixed |
 | [`payslip-redirects-an-advance`](bugs/payslip-redirects-an-advance.md) | opening a payslip could redirect another signer's advance. | C4 | Fixed |
 | [`pending-over-the-gas-cap`](bugs/pending-over-the-gas-cap.md) | a stranger's credits put a worker's pay beyond the relayer's gas. | T5, N22, N47 | Fixed |
@@ -474,7 +474,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`move-forgets-references`](bugs/move-forgets-references.md) | a deposit that was repeated after a move counted again. | Y7, C1 | Fixed |
 | [`move-forgives-a-deficit`](bugs/move-forgives-a-deficit.md) | a move turned a treasury below zero into zero. |  | Fixed |
 | [`move-hides-a-tax-read`](bugs/move-hides-a-tax-read.md) | a worker's page left out reads of its pay from before a move. | N70 | Fixed |
-| [`move-loses-statement-lines`](bugs/move-loses-statement-lines.md) | statements of a moved firm had only the gross and the taxes. |  | Partly fixed |
+| [`move-loses-statement-lines`](bugs/move-loses-statement-lines.md) | statements of a moved firm had only the gross and the taxes. |  | Fixed |
 | [`move-pays-half-month-twice`](bugs/move-pays-half-month-twice.md) | a move ignored periods named like 2027-02-a. | Y29 | Fixed |
 | [`move-races-a-clerk`](bugs/move-races-a-clerk.md) | a dismissal and a salary cut during a move were lost. | C2, Y16, N21 | Fixed |
 | [`move-revives-an-ended-limit`](bugs/move-revives-an-ended-limit.md) | a limit that was ended while a move waited came back. |  | Fixed |
@@ -483,7 +483,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`moved-firm-handed-over`](bugs/moved-firm-handed-over.md) | after a move and a handover nobody got statements. | Y22 | Fixed |
 | [`moved-firm-still-pays`](bugs/moved-firm-still-pays.md) | the old address went on hiring and paying. | Y29 | Fixed |
 | [`operator-deletes-a-folder`](bugs/operator-deletes-a-folder.md) | an operator deleted any `values/` in its data folder. |  | Fixed |
-| [`pad-unchecked-after-restarts`](bugs/pad-unchecked-after-restarts.md) | a report said that the pad was paid in full, and had measured none. |  | Partly fixed |
+| [`pad-unchecked-after-restarts`](bugs/pad-unchecked-after-restarts.md) | a report said that the pad was paid in full, and had measured none. |  | Fixed |
 | [`page-denies-recovered-taxes`](bugs/page-denies-recovered-taxes.md) | The page denies a tax authority a recovered worker's taxes. | C5, Y20, N19 | Fixed |
 | [`page-firm-loses-its-sponsor`](bugs/page-firm-loses-its-sponsor.md) | A reorganization leaves a firm that was created on the page without its sponsor. | B13, N22 | Fixed |
 | [`page-ignores-own-gas`](bugs/page-ignores-own-gas.md) | A worker with some gas cannot collect while the relayer is down. | T8 | Fixed |
@@ -583,8 +583,8 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`approval-outlives-its-command`](bugs/approval-outlives-its-command.md) | a change that was refused could still be sent. |  | Partly fixed |
 | [`approver-is-not-shown-a-hold`](bugs/approver-is-not-shown-a-hold.md) | a request did not say whether its pay was held. |  | Fixed |
 | [`approvers-deposit-ends-its-release`](bugs/approvers-deposit-ends-its-release.md) | an approver who deposited could no longer release. |  | Fixed |
-| [`approvers-firm-cannot-pay-before-the-release`](bugs/approvers-firm-cannot-pay-before-the-release.md) | a dry run promised a pay that the old code cannot take. | N27 | Partly fixed |
-| [`backed-cannot-see-a-mint`](bugs/backed-cannot-see-a-mint.md) | the check of a token's backing summed only the model's claims. |  | Partly fixed |
+| [`approvers-firm-cannot-pay-before-the-release`](bugs/approvers-firm-cannot-pay-before-the-release.md) | a dry run promised a pay that the old code cannot take. | N27 | Fixed |
+| [`backed-cannot-see-a-mint`](bugs/backed-cannot-see-a-mint.md) | the check of a token's backing summed only the model's claims. |  | Fixed |
 | [`batch-over-the-block-limit`](bugs/batch-over-the-block-limit.md) | no full batch could be sent on a chain with small blocks. | D11 | Fixed |
 | [`bought-producer`](bugs/bought-producer.md) | many accounts with the highest tips keep pay runs out of the bundled ledger. |  | Open |
 | [`buried-credits`](bugs/buried-credits.md) | very wide credits could bury smaller ones. |  | Fixed |
@@ -597,18 +597,18 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`change-fails-a-command`](bugs/change-fails-a-command.md) | a change of members failed a proof that was on its way. |  | Fixed |
 | [`check-quota-false-yes`](bugs/check-quota-false-yes.md) | the quota was said to cover a run that it did not. | Q8 | Fixed |
 | [`checkpoints-lag`](bugs/checkpoints-lag.md) | in a long rush, checkpoints lag by minutes. |  | Open |
-| [`copy-from-before-a-restore-runs`](bugs/copy-from-before-a-restore-runs.md) | after a restore of a backup, no node can halt the lone ledger's earlier folder. | B1, B14 | Open |
+| [`copy-from-before-a-restore-runs`](bugs/copy-from-before-a-restore-runs.md) | after a restore of a backup, no node can halt the lone ledger's earlier folder. | B1, B14 | Fixed |
 | [`corrected-typo-is-paid-twice`](bugs/corrected-typo-is-paid-twice.md) | correcting a mistyped address paid its worker twice. |  | Fixed |
 | [`cosigner-takes-a-signers-savings`](bugs/cosigner-takes-a-signers-savings.md) | a wallet's next signer took what a former one had saved since. | T2 | Fixed |
 | [`credential-lasts-for-ever`](bugs/credential-lasts-for-ever.md) | a credential's expiry had no upper bound. |  | Fixed |
 | [`damaged-fork-stops-mending`](bugs/damaged-fork-stops-mending.md) | damage to a replaced block kept a replica from mending anything. | N57 | Fixed |
 | [`debtor-blocks-the-firm`](bugs/debtor-blocks-the-firm.md) | a worker who always drew first kept a firm from its token. |  | Fixed |
 | [`debtor-dismissed-during-a-move-owes-nothing`](bugs/debtor-dismissed-during-a-move-owes-nothing.md) | the new address denied a debt, and called it closed. | N21 | Fixed |
-| [`decoding-outlasts-its-timeout`](bugs/decoding-outlasts-its-timeout.md) | `timeoutMs` did not end a decoding. |  | Partly fixed |
+| [`decoding-outlasts-its-timeout`](bugs/decoding-outlasts-its-timeout.md) | `timeoutMs` did not end a decoding. |  | Fixed |
 | [`earlier-deposit-is-taken-again`](bugs/earlier-deposit-is-taken-again.md) | a deposit of 0.2.0 was taken again from the firm's next key. | Y7 | Fixed |
 | [`far-key-node-throttles-reads`](bugs/far-key-node-throttles-reads.md) | a key node that was idle but far away was taken for full. |  | Fixed |
 | [`fault-models-are-outdated`](bugs/fault-models-are-outdated.md) | payroll under faults expected bugs that had been fixed. |  | Partly fixed |
-| [`firm-share-flood`](bugs/firm-share-flood.md) | one worker, or a gateway that replayed, delayed its firm's statements and old values. |  | Open |
+| [`firm-share-flood`](bugs/firm-share-flood.md) | one worker, or a gateway that replayed, delayed its firm's statements and old values. |  | Fixed |
 | [`fixes-without-a-test`](bugs/fixes-without-a-test.md) | two fixes had no test. |  | Partly fixed |
 | [`flaky-unexplained`](bugs/flaky-unexplained.md) | an upgrade on anvil exited 6, and a spend of the SDK ended unknown. |  | Partly fixed |
 | [`former-keys-read-new-notes`](bugs/former-keys-read-new-notes.md) | a lost key read notes from after the recovery. |  | Fixed |
@@ -623,14 +623,14 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`heir-repeats-a-deposit-from-before-the-move`](bugs/heir-repeats-a-deposit-from-before-the-move.md) | a new employer's plain deposit counted twice. |  | Fixed |
 | [`helper-drops-a-later-keys-references`](bugs/helper-drops-a-later-keys-references.md) | past a helper, a worker could pay a reference again. | N36 | Fixed |
 | [`hung-state-dir-stops-the-ledger`](bugs/hung-state-dir-stops-the-ledger.md) | a lone ledger neither stopped nor started while its `--state-dir` hung. | D1 | Fixed |
-| [`identity-key-is-a-share`](bugs/identity-key-is-a-share.md) | a stolen identity key gives a key node's past shares. |  | Open |
+| [`identity-key-is-a-share`](bugs/identity-key-is-a-share.md) | a stolen identity key gives a key node's past shares. |  | Partly fixed |
 | [`idle-chain-expires-a-change`](bugs/idle-chain-expires-a-change.md) | the first change on an idle chain was refused as expired. | D11, C5 | Fixed |
 | [`instalments-go-to-a-keyless-wallet`](bugs/instalments-go-to-a-keyless-wallet.md) | a dismissal returned instalments to an address that could not spend them. | N24, N20, N29 | Fixed |
 | [`internal-error-is-taken-for-a-revert`](bugs/internal-error-is-taken-for-a-revert.md) | the SDK took an endpoint's internal error for a revert. |  | Fixed |
 | [`junk-checkpoints-go-first`](bugs/junk-checkpoints-go-first.md) | checkpoints of best-effort work were submitted ahead of a payment's. |  | Fixed |
-| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | Open |
+| [`key-node-never-ready`](bugs/key-node-never-ready.md) | a key node on anvil was not ready five minutes after its start. |  | Fixed |
 | [`late-hold-holds-nothing`](bugs/late-hold-holds-nothing.md) | `pay --hold` of payments that were due held nothing. |  | Fixed |
-| [`lost-employer-key`](bugs/lost-employer-key.md) | an officer who loses a plain key strands the firm's treasury. |  | Open |
+| [`lost-employer-key`](bugs/lost-employer-key.md) | an officer who loses a plain key strands the firm's treasury. |  | Fixed |
 | [`lost-proof-is-not-fetched`](bugs/lost-proof-is-not-fetched.md) | a running key node did not notice that its proof of a ceremony was gone. |  | Fixed |
 | [`mirror-hides-an-old-copy`](bugs/mirror-hides-an-old-copy.md) | nodes behind a restarted mirror never stopped an old copy. | B1, B14 | Fixed |
 | [`move-and-a-new-key`](bugs/move-and-a-new-key.md) | a new key lost a moved firm's earlier years and references. |  | Fixed |
@@ -649,18 +649,18 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`no-record-of-sends`](bugs/no-record-of-sends.md) | after a reload, nothing said what had been sent. |  | Fixed |
 | [`note-refuses-the-newest-folder`](bugs/note-refuses-the-newest-folder.md) | an old copy's note kept the true folder from starting. |  | Fixed |
 | [`off-cycle-run-opens-the-pool`](bugs/off-cycle-run-opens-the-pool.md) | a payee could take a lone worker's share at once. | T9 | Fixed |
-| [`old-contract-stays-open`](bugs/old-contract-stays-open.md) | a moved firm's old contract still obeys its employer. |  | Partly fixed |
+| [`old-contract-stays-open`](bugs/old-contract-stays-open.md) | a moved firm's old contract still obeys its employer. |  | Fixed |
 | [`old-copy-halts-the-true-ledger`](bugs/old-copy-halts-the-true-ledger.md) | a certificate of an old copy halted the true ledger for good. |  | Fixed |
 | [`old-periods-over-the-gas-cap`](bugs/old-periods-over-the-gas-cap.md) | the register of an old period could pass a chain's cap on calls. |  | Fixed |
 | [`old-program-erases-a-renewed-firms-names`](bugs/old-program-erases-a-renewed-firms-names.md) | a program of 0.2.0 could undo a renewal. | B15, N31, N18 | Fixed |
 | [`old-withdrawal-has-no-amount`](bugs/old-withdrawal-has-no-amount.md) | a withdrawal that had waited since 0.2.0 was shown without its amount. |  | Fixed |
 | [`one-refusal-ends-a-command`](bugs/one-refusal-ends-a-command.md) | one refused read ended a command that the SDK outlasts. |  | Fixed |
 | [`operator-keeps-lost-blocks`](bugs/operator-keeps-lost-blocks.md) | an operator whose checkpoints lagged did not notice that final blocks were lost. |  | Fixed |
-| [`operator-stops-reading`](bugs/operator-stops-reading.md) | with 8 million operations undone, an operator reads no further block. |  | Open |
-| [`overload-sheds-payslips`](bugs/overload-sheds-payslips.md) | a flood of old values kept payslips out of a gateway. |  | Partly fixed |
+| [`operator-stops-reading`](bugs/operator-stops-reading.md) | with 8 million operations undone, an operator reads no further block. |  | Partly fixed |
+| [`overload-sheds-payslips`](bugs/overload-sheds-payslips.md) | a flood of old values kept payslips out of a gateway. |  | Fixed |
 | [`page-call-off-ends-the-approvers-release`](bugs/page-call-off-ends-the-approvers-release.md) | after a call-off on the page, the approver could not release. | N16 | Fixed |
 | [`page-deposit-counts-twice`](bugs/page-deposit-counts-twice.md) | a deposit on the page was taken again from another officer. |  | Fixed |
-| [`page-deposits-a-used-reference`](bugs/page-deposits-a-used-reference.md) | the page took another amount under a colleague's reference. | Y7 | Partly fixed |
+| [`page-deposits-a-used-reference`](bugs/page-deposits-a-used-reference.md) | the page took another amount under a colleague's reference. | Y7 | Fixed |
 | [`page-hides-a-fee`](bugs/page-hides-a-fee.md) | the page called a withdrawal whole although the ERC-20 took a fee. | T4, C15 | Fixed |
 | [`page-never-raises-its-fee`](bugs/page-never-raises-its-fee.md) | the page's job stalled once fees had risen. |  | Fixed |
 | [`page-wallet-firm-cannot-pay-by-command`](bugs/page-wallet-firm-cannot-pay-by-command.md) | a wallet's firm from the page could pay nothing out on the command line. | N20, C15, C5 | Fixed |
@@ -675,11 +675,11 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`recovery-before-the-release-is-not-renewed`](bugs/recovery-before-the-release-is-not-renewed.md) | a recovery under the old code went unseen after a renewal. | N15 | Fixed |
 | [`recovery-leaves-a-wallets-tokens`](bugs/recovery-leaves-a-wallets-tokens.md) | a contract wallet's recovery brought back none of its tokens. | B15, N19, N20 | Fixed |
 | [`recovery-locks-the-page`](bugs/recovery-locks-the-page.md) | a spare could move no tokens on the page. | N19 | Fixed |
-| [`registrar-cannot-be-replaced`](bugs/registrar-cannot-be-replaced.md) | a stolen or lost registrar key stays the registrar. |  | Open |
+| [`registrar-cannot-be-replaced`](bugs/registrar-cannot-be-replaced.md) | a stolen or lost registrar key stays the registrar. |  | Fixed |
 | [`rejected-input-shown-as-good`](bugs/rejected-input-shown-as-good.md) | with few operators up, a look-up called a rejected input not rejected. |  | Fixed |
 | [`relayed-call-is-never-posted-again`](bugs/relayed-call-is-never-posted-again.md) | a relayed call that was dropped was waited for until the time-out. | N42, C22 | Fixed |
 | [`relayed-copies-untested`](bugs/relayed-copies-untested.md) | no test counted what copies of one call cost. |  | Fixed |
-| [`renewal-voids-other-proposals`](bugs/renewal-voids-other-proposals.md) | sending one proposal voided another. | N17 | Partly fixed |
+| [`renewal-voids-other-proposals`](bugs/renewal-voids-other-proposals.md) | sending one proposal voided another. | N17 | Fixed |
 | [`renewals-lock-the-firm`](bugs/renewals-lock-the-firm.md) | the 24th change of officers locked the treasury. | T7, N18 | Fixed |
 | [`reopened-payslip-lacks-a-signature`](bugs/reopened-payslip-lacks-a-signature.md) | the second of two old payslips was refused. | C5, Y18 | Fixed |
 | [`repeated-limit-locks-money`](bugs/repeated-limit-locks-money.md) | a repeated `limit` set the limit aside twice. | C1 | Fixed |
@@ -702,7 +702,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`stale-backends-show-the-past`](bugs/stale-backends-show-the-past.md) | an endpoint that had stopped passed for the present. |  | Partly fixed |
 | [`status-calls-earlier-code-its-own`](bugs/status-calls-earlier-code-its-own.md) | `status` called the contracts of 0.2.0 "this release's code". |  | Fixed |
 | [`strangers-firm`](bugs/strangers-firm.md) | a stranger's firm can pose as a worker's employer. |  | Partly fixed |
-| [`text-without-a-limit`](bugs/text-without-a-limit.md) | an employer could store a note or a profile of any size. |  | Partly fixed |
+| [`text-without-a-limit`](bugs/text-without-a-limit.md) | an employer could store a note or a profile of any size. |  | Fixed |
 | [`timeout-is-not-kept`](bugs/timeout-is-not-kept.md) | a frozen ledger or registrar held a command past its time-out. |  | Fixed |
 | [`token-quota-is-anyones`](bugs/token-quota-is-anyones.md) | a stranger could make every spend of a token best effort. |  | Fixed |
 | [`treasury-after-a-run-hides-a-reversal`](bugs/treasury-after-a-run-hides-a-reversal.md) | a run's treasury did not say that an earlier run had changed. |  | Fixed |
@@ -721,6 +721,41 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`wallet-spare-is-refused-halfway`](bugs/wallet-spare-is-refused-halfway.md) | a recovery to a contract wallet took over, and then said that it was refused. | C5, C1, N19, N20 | Fixed |
 | [`withdraw-0-needs-a-reference`](bugs/withdraw-0-needs-a-reference.md) | the advice to run `withdraw 0` did not work. |  | Fixed |
 | [`words-beside-amounts`](bugs/words-beside-amounts.md) | files said in words that they meant something else, and raised no question. |  | Fixed |
+| [`anonymous-event-ends-a-test`](bugs/anonymous-event-ends-a-test.md) | `VeilTest` panicked on an event without topics. |  | Fixed |
+| [`call-off-misses-the-replacement`](bugs/call-off-misses-the-replacement.md) | `withdraw 0` said "called off" while another withdrawal waited. |  | Fixed |
+| [`cancel-misses-a-replaced-proposal`](bugs/cancel-misses-a-replaced-proposal.md) | a cancel did not hold what an earlier proposal had paid of its file. |  | Fixed |
+| [`cosigner-empties-the-hired-key`](bugs/cosigner-empties-the-hired-key.md) | another signer's spare took the tokens of the key that was hired. |  | Fixed |
+| [`deposit-leaves-a-key-idle`](bugs/deposit-leaves-a-key-idle.md) | a former key that deposited or collected still counted as lost. |  | Fixed |
+| [`dismissal-hides-a-refusal`](bugs/dismissal-hides-a-refusal.md) | a repeated dismissal exited 0, and an older rehire could still be sent. |  | Fixed |
+| [`dropped-own-request-is-not-resent`](bugs/dropped-own-request-is-not-resent.md) | the SDK did not submit its own request again after a reorganization. |  | Fixed |
+| [`dry-run-passes-a-short-repeat`](bugs/dry-run-passes-a-short-repeat.md) | a dry run passed due payments that the treasury could not cover. |  | Fixed |
+| [`dry-run-passes-a-stopped-run`](bugs/dry-run-passes-a-stopped-run.md) | a dry run passed a file that `pay` refused. |  | Fixed |
+| [`dry-run-passes-a-void-withdrawal`](bugs/dry-run-passes-a-void-withdrawal.md) | a pay sent its payments although a void withdrawal kept them from being paid. |  | Fixed |
+| [`gas-floor-stops-gasless-workers`](bugs/gas-floor-stops-gasless-workers.md) | a worker without gas could not withdraw once gateways were at their floor. |  | Fixed |
+| [`hold-stops-nothing-before-the-release`](bugs/hold-stops-nothing-before-the-release.md) | a late `--hold` exited 0 and held nothing, under the code of 0.2.0. |  | Fixed |
+| [`late-cosigner-takes-savings`](bugs/late-cosigner-takes-savings.md) | a wallet's next signer took a former one's own savings. |  | Fixed |
+| [`old-backup-pays-a-cancelled-withdrawal`](bugs/old-backup-pays-a-cancelled-withdrawal.md) | after a restore of 0.2.0's code, a pay sent a withdrawal that had been called off. |  | Fixed |
+| [`old-firm-hinders-the-new`](bugs/old-firm-hinders-the-new.md) | a moved firm's payslips, repeats and grants went wrong through its old contract. |  | Fixed |
+| [`paid-withdrawal-is-called-expired`](bugs/paid-withdrawal-is-called-expired.md) | the page called a request foreign or expired after it had sent it. |  | Fixed |
+| [`pay-voids-another-pay`](bugs/pay-voids-another-pay.md) | of two approved pays for the same workers, the second needed a new approval. |  | Fixed |
+| [`read-only-key-folder-keeps-no-proof`](bugs/read-only-key-folder-keeps-no-proof.md) | key nodes kept no proof of a ceremony, and only their logs said so. |  | Fixed |
+| [`refused-release-lifts-holds`](bugs/refused-release-lifts-holds.md) | a release that paid nothing left the runs unheld. |  | Fixed |
+| [`register-lacks-a-former-salary`](bugs/register-lacks-a-former-salary.md) | a register could not be opened after a handover. |  | Fixed |
+| [`rehire-hides-a-missed-worker`](bugs/rehire-hides-a-missed-worker.md) | a worker whom a run had missed counted as hired since. |  | Fixed |
+| [`removed-spare-keeps-a-signers-tokens`](bugs/removed-spare-keeps-a-signers-tokens.md) | a signer's consent outlived its spare. |  | Fixed |
+| [`restart-lowers-the-gas-floor`](bugs/restart-lowers-the-gas-floor.md) | each restart halved a gateway's floor. |  | Fixed |
+| [`restore-forgets-a-cancel`](bugs/restore-forgets-a-cancel.md) | a repeated pay could release a run whose cancellation a restore had lost. |  | Fixed |
+| [`review-lists-pay-that-is-skipped`](bugs/review-lists-pay-that-is-skipped.md) | the page's review listed a worker who would get nothing. |  | Fixed |
+| [`safe-waits-for-ever`](bugs/safe-waits-for-ever.md) | no transaction of a Safe was ever seen to land. |  | Fixed |
+| [`sdk-submits-one-of-several-reads`](bugs/sdk-submits-one-of-several-reads.md) | the SDK submitted only one of its reads at a time, and gave up on the others. |  | Fixed |
+| [`second-hold-stops-nothing`](bugs/second-hold-stops-nothing.md) | a second `--hold` said "due", and a running `pay` then paid for good. |  | Fixed |
+| [`snapshot-restores-a-dropped-block`](bugs/snapshot-restores-a-dropped-block.md) | a restore of a node's folder called a block final that was not. |  | Partly fixed |
+| [`stale-balance-raises-the-gas-floor`](bugs/stale-balance-raises-the-gas-floor.md) | a stale endpoint raised a gateway's floor to its whole balance. |  | Fixed |
+| [`twin-withdrawal-is-refused`](bugs/twin-withdrawal-is-refused.md) | a withdrawal was refused, and paid. |  | Fixed |
+| [`upgrade-opens-a-key-in-use`](bugs/upgrade-opens-a-key-in-use.md) | a repeated recovery took what a key had saved under 0.2.0. |  | Fixed |
+| [`wallet-approvers-dry-run-sends`](bugs/wallet-approvers-dry-run-sends.md) | a dry run sent a transaction. |  | Fixed |
+| [`withdrawal-cannot-be-stopped-before-the-release`](bugs/withdrawal-cannot-be-stopped-before-the-release.md) | two officers could not call a withdrawal off under the code of 0.2.0. |  | Fixed |
+| [`words-go-unread`](bugs/words-go-unread.md) | "Pay half only" and "Canadian Dollars" raised no question, and "Daily Grind Coffee" raised one. |  | Fixed |
 
 ## Reads
 

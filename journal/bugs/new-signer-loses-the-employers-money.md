@@ -1,6 +1,6 @@
 # new-signer-loses-the-employers-money: a wallet employer's tokens stayed with a removed signer
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** An independent test of the pages.
 
@@ -13,6 +13,7 @@
 **Cost.** One transaction with no prompt, once for each reader.
 
 **The command line** made the signer's own key the reader, whose tokens are not all the wallet's. It now derives the same reader as the page, and its `token` commands spend from that with `--wallet`. Taking back only what the firm had credited a signer was weighed: it would miss whatever a spend had merged, and take back a signer's own pay.
-A firm whose reader is a signer's own key changes over with `consent` and `officers`. That signer keeps what it has, as 0.2.0 promised.
+
+**Still open.** A firm of 0.2.0 whose reader is a signer's own key changes over only with `consent` and `officers`. That signer keeps what it has, as 0.2.0 promised: nothing tells it from its own tokens.
 
 **Test.** `Purses.t.sol`, `e2e/clerks/lost_signers.rs` and `apps/web/test/where-money-goes.test.ts`.
