@@ -898,3 +898,4 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [Key nodes without a lock](key-nodes-without-a-lock.md) | 2027-01-08 | |
 | [Checks of `4cd33282`, and of the first fixes to it](checks-of-the-first-fixes.md) | 2027-01-09 | |
 | [Checks of `3e2017c4`, and of the later fixes](checks-of-the-later-fixes.md) | 2027-01-09 | |
+| [Checks of `eb69e842`, and of the fixes to the hardest bugs](checks-of-the-hard-fixes.md) | 2027-01-09 | |

@@ -170,7 +170,7 @@ contract Token is Upgradeable {
     function deposit(bytes32 key, address to, uint64 amount) external {
         require(!isDeposited[to][key][amount] && depositorOf[to][key] == address(0), KeyUsed());
         isDeposited[to][key][amount] = true;
-        if (_isFirm(to) && IDepositors(to).isDepositor(msg.sender)) {
+        if (to.code.length != 0 && _isFirm(to) && IDepositors(to).isDepositor(msg.sender)) {
             depositorOf[to][key] = msg.sender;
         }
         wrap(key, to, amount);

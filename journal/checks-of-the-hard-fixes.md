@@ -1,0 +1,39 @@
+# Checks of `eb69e842`, and of the fixes to the hardest bugs
+
+2027-01-09. All ran on a few cores each of one overloaded machine. Each bug that they found has an entry in [`bugs`](bugs), or a script in [`testing/open-bugs`](../testing/open-bugs).
+
+## Independent tests of `eb69e842`
+
+| Part | New bugs | What held | Not tried |
+|---|---|---|---|
+| The core | 0 | Standbys, TLS, 98 forged inputs, six false spends, 40 bad direct calls | Recoveries, moves, approvers, full disks |
+| Clients | 2, and three faults that were only partly fixed | The other faults of the pages, once each | Both SDKs, other chains, old programs. Over half of its time was lost. |
+| Operators' tools | 4 | 116 restores under 1,828 reorganizations, changes of members across restores | `up`, `down`, quotas, bad disks, a long chain |
+
+Two records have 453 commands and 372 random programs, under 175 faults, 65 reorganizations and five changes of members. No value was wrong, and no block lost. They show 118 [promises](../docs/promises.md) kept, many only in part, and none broken, and do not speak to 128.
+Two whole audits starved on three cores, and were stopped. A short one, seed 91231, **failed**: three of its 15 checks met no case, and it caught only 39 of 48 spoiled records.
+
+`make mutants` on `19e9c535` caught all 34 planted bugs on an idle machine, and its storm without one was clean.
+
+## Independent tests of the fixes
+
+Each had about half an hour.
+
+| Fixes | New bugs | Not tried |
+|---|---|---|
+| Recoveries, holds, twins and dry runs | 7 | The pages, the relayer, faults |
+| Gateways | 5, all in the floor of gas, which was undone | Operators' paging, replays, proxies |
+| The words of a file | 6 | The page, files of Excel itself |
+MORE
+
+Nobody has tried to break the fixes of these finds, the generated types, the support for a Safe, or the resumable search.
+
+## Suspicions that nobody has followed
+
+- `hire` with a name, for an employee who has none, says done and sets none. `terms` refuses a list that has leavers.
+- 25 of 320 model-labelled bad wordings raise no Check, nor does a past `Termination date`. Seven of 503 ordinary ones raise one.
+- `--keys-are-lost` says nothing if it may fetch nothing. `payslip --wallet` changes which key gets collected pay.
+- A sponsor gets 1,000 relayed calls a day, and 500 workers' spends can take 1,500.
+- After every operator was wiped, a checkpoint waited 250 s. With 128 connections to a gateway, a read waited 120 s for a flood of 50.
+- A backup of 0.2.0 may pay what a lost block reversed.
+- In the SDK, `proveHandle` waits for a silent gateway, and `findGrants` is slow on small ranges. `LedgerNotFinalizing` would always fire on Ethereum.
