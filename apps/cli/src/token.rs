@@ -109,7 +109,7 @@ pub struct AtToken {
     /// A firm that pays in it. If you work there, your pay is collected before you spend, and you need no gas
     #[arg(long, env = "VEILPAY_PAYROLL", value_name = "ADDRESS")]
     payroll: Option<Address>,
-    /// The contract wallet that employs or works at that firm, if your key signs for it
+    /// A contract wallet that your key signs for
     #[arg(long, value_name = "ADDRESS")]
     wallet: Option<Address>,
     /// The address that was hired, if you have recovered it and work at that firm yourself
@@ -201,7 +201,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             if owner.address() != host.reader()
                 && token.has_credited(host.reader()).await.map_err(of_token)?
             {
-                output.warn("this leaves out any tokens of a contract wallet that you sign for. Give --wallet and --payroll for those");
+                output.warn("this leaves out any tokens of a contract wallet that you sign for. Give --wallet for those");
             }
             let held = async || token.balance(&owner).await.map_err(of_token);
             let (balance, uncollected) = match &worker {

@@ -71,6 +71,7 @@ abstract contract WorkerKeys is Backing {
         // In a pay file an address stands for one worker. One that was hired meanwhile keeps its meaning.
         if (_accountOf(sender) == address(0)) _recovered[sender] = account;
         (worker.owner, worker.recovery) = (sender, address(0));
+        delete _heirs[account][sender];
         _voidRequests(worker);
         _setReader(account, reader, consent);
         address heir = _recipientOf(account);

@@ -270,8 +270,13 @@ contract FirmRecoveryTest is BackedOffice {
         firm.recover(ANN, ANN, "");
         bytes memory consent = _consentToRead(9, ANN, wallet);
         vm.prank(wallet);
-        firm.setKeys(ANN, vm.addr(9), address(0), consent);
+        firm.setKeys(ANN, vm.addr(9), ANN, consent);
         vm.assertTrue(_tokens(ANN) == 5 && !firm.canRecoverTokens(ANN, ANN));
+
+        vm.prank(ANN);
+        firm.recover(ANN, ANN, "");
+        _recover(ANN, ANN, SPARE);
+        vm.assertEq(_tokens(SPARE), 5);
     }
 
     function test_aChoiceThatARelayerHeldUpDoesNotReplaceALaterOne() public {

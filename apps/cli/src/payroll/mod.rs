@@ -171,7 +171,13 @@ async fn change_at(office: &Office<'_>, change: &Change) -> Result<()> {
 
 impl Command {
     fn may_credit_employer(&self) -> bool {
-        matches!(self, Self::Pay { .. } | Self::New(NewCommand::Withdraw { .. } | NewCommand::Release { .. }))
+        matches!(
+            self,
+            Self::Pay { .. }
+                | Self::New(
+                    NewCommand::Withdraw { .. } | NewCommand::Release { .. } | NewCommand::Officers { .. }
+                )
+        )
     }
 
     fn only_checks(&self) -> bool {

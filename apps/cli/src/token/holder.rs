@@ -58,17 +58,20 @@ impl AtToken {
             Some(Err(error)) => return Err(error.into()),
         };
         // A wallet's money goes to the key that reads for it.
-        let key = match (self.wallet, &worker, firm) {
-            (None, ..) => actor,
-            (_, Some(worker), _) => worker.record().await?.reader,
-            (_, None, Some(firm)) if firm.summary().await?.officers.employer == actor => {
-                firm.employers_purse().await?
+        let purse = match firm {
+            Some(firm) if self.wallet == Some(firm.summary().await?.officers.employer) => {
+                Some(firm.employers_purse().await?)
             }
-            _ => {
-                return Err(Exit::BadInput
-                    .because("--wallet needs --payroll, with a firm that pays it in this token"));
-            }
+            _ => None,
         };
+        let paid_to = match (self.wallet, &worker) {
+            (None, _) => Some(actor),
+            (_, Some(worker)) => Some(worker.record().await?.reader),
+            _ => None,
+        };
+        // The derived key comes first, since the signer's own can be reached without a wallet.
+        let key = purse.filter(|it| *it == host.reader()).or(paid_to).or(purse).unwrap_or(host.reader());
+        let worker = worker.filter(|_| paid_to == Some(key));
         let owner = [signer.clone(), host.reader_key()].into_iter().find(|it| it.address() == key);
         let owner = owner.ok_or_else(|| {
             let step =

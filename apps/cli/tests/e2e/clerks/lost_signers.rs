@@ -5,6 +5,7 @@ use std::{fs, sync::Arc};
 use alloy_sol_types::{SolCall, sol};
 use veilpay_chain::{Sender, Tx};
 use veilpay_node::identity_file;
+use veilpay_payroll_client::abi::Contract::pursesCall;
 use veilpay_protocol::Address;
 use veilpay_token::abi::Token::depositCall;
 
@@ -50,7 +51,7 @@ impl Desk {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_firm_and_its_money_go_on_when_the_wallets_of_both_officers_lose_their_only_signers() {
-    let (desk, _) = Desk::backed().await;
+    let (desk, address) = Desk::backed().await;
     for party in ["owner", "cfo", "next-owner", "next-cfo"].map(|name| desk.party(name)) {
         let fund = format!("fund {party} --dollars 20000 --key funder.key --network network.toml");
         veilpay(desk.net.plan().dir(), &fund).await.succeeded();
@@ -70,6 +71,10 @@ async fn a_firm_and_its_money_go_on_when_the_wallets_of_both_officers_lose_their
     let new @ [employer, approver] =
         [desk.lose(old[0], "next-owner").await, desk.lose(old[1], "next-cfo").await];
     desk.by_both(new, &desk.appointment_of(new).await).await;
+    assert!(desk.client().await.firm().view(pursesCall {}).await.unwrap().isDedicated);
+    let line = desk.line(employer.0, &format!("token balance --wallet {}", employer.1));
+    let without_firm = line.replace(&format!("--payroll {}", desk.payroll), &format!("--token {address}"));
+    assert_ne!(veilpay(desk.dir(), &without_firm).await.json()["balance"], "0.00");
     let out = token(employer, "withdraw 25 --reference out").await.json();
     assert_eq!(out["to"].as_str().unwrap().parse(), Ok(employer.1));
     assert_eq!(token(employer, "balance").await.json()["balance"], withheld);
