@@ -72,7 +72,7 @@ async function pollForReceipt(ledger: Client, { hash, wallet }: Sent, wait: Wait
     const receipt = await receiptOf(hash)
     if (
       address &&
-      receipt?.logs.some(
+      receipt?.logs?.some(
         (it) => it.topics[0] === CALL_FAILED && isAddressEqual(it.address, address),
       )
     )
