@@ -24,9 +24,24 @@ Each had about half an hour.
 | Recoveries, holds, twins and dry runs | 7 | The pages, the relayer, faults |
 | Gateways | 5, all in the floor of gas, which was undone | Operators' paging, replays, proxies |
 | The words of a file | 6 | The page, files of Excel itself |
-MORE
+| Old folders, the registrar and slow ledgers | 10 | Replicas, full disks, exit codes |
+| Wallets' tokens, moved firms and, lightly, proposals | 5, all in wallets' tokens | Refused proposals, restores, the pages |
 
 Nobody has tried to break the fixes of these finds, the generated types, the support for a Safe, or the resumable search.
+
+## The tests that the fixes changed
+
+An independent review read the changes up to `1b916293`, but for four files. What is not in this table was as strict as before.
+
+| Weaker | Verdict |
+|---|---|
+| The fleet's key node drops cancelled wants, which alone made one expected failure pass | It matches the real node |
+| The checker ignores quorums of operators who never sat together | Those accept nothing |
+| Payroll under faults excuses a `pay` that a hold has stopped | A little wider than its check, and not run since |
+| The test of decoding no longer holds that work stops soon, or that a payslip is one part | Unchanged |
+| A moved firm's statement lost its assertion of the gross | Put back |
+
+It also showed four bugs to be only partly fixed.
 
 ## Suspicions that nobody has followed
 
@@ -35,5 +50,6 @@ Nobody has tried to break the fixes of these finds, the generated types, the sup
 - `--keys-are-lost` says nothing if it may fetch nothing. `payslip --wallet` changes which key gets collected pay.
 - A sponsor gets 1,000 relayed calls a day, and 500 workers' spends can take 1,500.
 - After every operator was wiped, a checkpoint waited 250 s. With 128 connections to a gateway, a read waited 120 s for a flood of 50.
+- Key nodes' testimonies could be replayed. A replaced registrar stays ready. A reversal voids proposals, which the manual does not say.
 - A backup of 0.2.0 may pay what a lost block reversed.
 - In the SDK, `proveHandle` waits for a silent gateway, and `findGrants` is slow on small ranges. `LedgerNotFinalizing` would always fire on Ethereum.

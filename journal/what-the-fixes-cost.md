@@ -35,3 +35,17 @@ The wait for a payslip is the same, and a payment takes 2 to 4% more gas.
 | Waiting for cores, in s | 51, 29, 56 | 276, 221, 271 | 3, 336, 104 | 184, 114, 31 | |
 
 A payment takes 0.6% more gas. All three misses came in runs that waited over 200 s for cores, and one of them is the earlier commit's. That points to the host, and does not prove it. `75c94b68` also has `5aea5bea`, which cures one way in which a stall made gateways ask more key nodes.
+
+## From `eb69e842` to `a02a16ad`
+
+`payday-small`, seed 98317, three runs each in turn on 32 cores. No answer was wrong. Bold figures missed their limit.
+
+| | Before | After |
+|---|---|---|
+| Payslip p99, s | 7.31, 7.03, **7.83** | **7.58**, 7.05, 7.03 |
+| Slowest of eight cold payslips, s | 7.43, 7.32, 7.55 | 7.58, 7.52, 7.64 |
+| A firm's total, p99, s | **27.1, 21.0, 30.1** | **22.9, 21.0**, 18.3 |
+| Gas for a payment, median | 551,484 | 551,877 |
+| Waiting for the host's cores, s | 148, 19, 286 | 40, 9, 2 |
+
+The totals follow the wait for cores, so they show no gain. Cold payslips were slower in each pair, which so few runs neither prove nor rule out.

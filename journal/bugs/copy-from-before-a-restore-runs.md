@@ -14,3 +14,5 @@
 **Cost.** A key node signs one more call a second.
 
 **Test.** `key_nodes_stop_a_machine_that_comes_back_after_its_ledger_was_restored_elsewhere`, and `only_more_key_nodes_than_may_be_bad_can_say_that_a_ledger_was_given_up`.
+
+Where the ledger did not fund the network's deployer first, no key node can halt such a folder. That belongs to [old-folder-starts-silently](old-folder-starts-silently.md).

@@ -1,5 +1,5 @@
 # ends-with-code-1: a node could end by itself with code 1, where D1 allows only 3 and 7
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** Not recorded.
 
@@ -57,3 +57,5 @@ It now restarts from the program that it is running, and lists of processes then
 Another independent tester ran that case again on 9cce68b, and the operator stayed, three times of three. One whose file was deleted restarted twice more, served a payslip once its store was mended, and ended with 0 on SIGTERM.
 
 **Commits.** 70b265a, 990bd17, 4f3c861, 95ae11e, b0a7749.
+
+**Still open,** by an independent review. A node ends with 1 if a stop meets an error of its disk, if it cannot start itself again, or on a bug of its own.

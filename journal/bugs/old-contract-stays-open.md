@@ -1,6 +1,6 @@
 # old-contract-stays-open: a moved firm's old contract still obeys its employer
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** The author of the first fixes to the move, who listed it.
 
@@ -17,3 +17,5 @@ A run with no name, or one such as `sprint-four`, has no days to compare. But th
 **The old contract itself cannot be closed.** We looked for a state from which the old contract can never pay. An unfinished run can be abandoned, the highest run number leaves the lower ones, an exhausted treasury can be restarted, and rates can be set again. So whoever has that key can always pay there, as it could in a firm that it creates anew. That contract keeps only books, and moves no money.
 
 **Test.** `earlier_pay_is_found_after_a_recovery_and_a_handover_and_is_granted_only_with_the_approver` and `no_day_is_paid_again_unasked_that_another_program_has_paid_in_the_old_firm_since_the_move` in `e2e/clerks/moved.rs`.
+
+**Still open,** by an independent review. Any later payment in the new firm clears the Check, even one that was reviewed before the old firm paid.

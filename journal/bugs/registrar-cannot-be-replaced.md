@@ -1,5 +1,5 @@
 # registrar-cannot-be-replaced: a stolen or lost registrar key stays the registrar
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** The threat model.
 
@@ -15,3 +15,5 @@ It is no proxy and no change of the committees: those wait two days, and would c
 **Cost.** One more contract, and one more call in each grant. Only this release's program can act as such a registrar.
 
 **Test.** `Registrar.t.sol`, and `parties_that_share_only_public_halves_run_a_payday_over_tls`.
+
+**Still open,** by an independent review. Networks that exist, and those of `veilpay up`, keep theirs.

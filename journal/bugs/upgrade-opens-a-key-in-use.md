@@ -1,6 +1,6 @@
 # upgrade-opens-a-key-in-use: a repeated recovery took what a key had saved under 0.2.0
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by.** An independent attack on the fixes. No release had it.
 
@@ -14,3 +14,5 @@ Ending the right at the takeover would have stranded what is sent to a lost key,
 **Cost.** That option, also after a takeover that was killed with more than 12 credits to move. A spare that lies can still empty a key that has done nothing since the release: a stolen spare is a stolen key.
 
 **Test.** `spends_take_turns…` in `e2e/clerks/gasless.rs`, `test_aTakeoverMovesNothing…` in `Recovery.t.sol`, and `where-money-goes.test.ts`.
+
+**Still open,** by an independent review. A helper that is only mistaken can give that option too. Left to try: the client searches the token's logs for what the key did since.

@@ -10,4 +10,4 @@
 
 **Fix.** It declares any reader that has not done so, also one that was named under 0.2.0.
 
-**Test.** "a worker whose wallet is a contract…" in `new-firm-keys.test.ts`.
+**Test.** "a wallet's first visit that ends…" in `where-money-goes.test.ts`.

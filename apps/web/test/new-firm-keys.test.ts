@@ -1,12 +1,13 @@
 /** Who can act for a new firm and for its workers, and with which wallets. The tests tell one story. */
 
-import type { Page, Request } from 'playwright-core'
-import { type Address, getAddress, toFunctionSelector } from 'viem'
+import type { Page } from 'playwright-core'
+import type { Address } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
 import { formatMicros, microsOf } from '../src/format.ts'
 import { card, press, see, upload } from './support/browser.ts'
+import { deployWallet } from './support/contract-wallet.ts'
 import { installMetaMask } from './support/metamask.ts'
 import {
   act,
@@ -17,7 +18,6 @@ import {
   deposit,
   enter,
   expectOffice,
-  firmAbi,
   giveGas,
   openOffice,
   outcomeOf,
@@ -41,16 +41,6 @@ let bobsWallet: Address
 
 const file = (bonus: string) => ['address,bonus', `${ann.address},${bonus}`, `${bobsWallet},`]
 const visit = async (who: Somebody, path?: string) => enter((await pageOf(who)).page, firm, path)
-
-async function deployWallet(owner: Somebody) {
-  const client = net.walletOf(owner.key)
-  const hash = await client.deployContract({ ...artifact('Wallet'), args: [owner.address] })
-  const address = getAddress(
-    `${(await client.waitForTransactionReceipt({ hash })).contractAddress}`,
-  )
-  await giveGas({ address })
-  return address
-}
 
 async function codeFrom(page: Page, button: string) {
   await press(page, button)
@@ -101,24 +91,10 @@ test('a worker whose wallet is a contract opens its payslip', async () => {
   const { page } = await pageOf(bob, { contract: bobsWallet })
   await enter(page, firm, 'worker')
   await see(page, 'Your wallet is a contract')
-  // Its first visit ends between the two transactions.
-  const selector = toFunctionSelector('declareKey(address,uint8)').slice(2)
-  const declares = (request: Request) => !!request.postData()?.includes(selector)
-  await page.route('**/*', (route) => (declares(route.request()) ? undefined : route.fallback()))
-  await Promise.all([page.waitForRequest(declares), press(card(page, 'Open your pay'), 'Sign')])
-  await page.close()
-  const declared = async () => {
-    const call = { address: firm, abi: firmAbi, functionName: 'keysOf', args: [bobsWallet] }
-    const [reader, keys] = (await net.walletOf(bob.key).readContract(call)) as [Address, Address[]]
-    return [reader !== bobsWallet, keys.includes(reader)]
-  }
-  expect(await declared()).toEqual([true, false])
-  const again = await enter((await pageOf(bob, { contract: bobsWallet })).page, firm, 'worker')
-  await press(card(again, 'Open your pay'), 'Sign')
-  await press(again, 'Open payslip')
-  expect(await declared()).toEqual([true, true])
-  await see(again, '$1,884.00')
-  await see(again, 'Crumb & Co · Bob')
+  await press(card(page, 'Open your pay'), 'Sign')
+  await press(page, 'Open payslip')
+  await see(page, '$1,884.00')
+  await see(page, 'Crumb & Co · Bob')
 })
 
 test('a worker who has lost her key moves to the address that she named, with her payslips and her debt', async () => {

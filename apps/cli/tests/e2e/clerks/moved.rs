@@ -379,6 +379,7 @@ async fn a_statement_has_the_savings_of_a_year_in_which_only_their_rate_changed(
         [0, 1].map(|it| lines[it]["retirement"].as_str().unwrap_or("empty").to_owned())
     };
     assert_eq!(savings("--year 2027").await, ["561.00", "330.00"]);
+    assert_eq!(desk.boss("statements --year 2027").await.json()[0]["gross"], "10200.00");
     assert_eq!(savings("").await, ["empty"; 2]);
     desk.write("other.csv", format!("address,bonus\n{ann},50\n{bob},50\n"));
     desk.boss("statements --old-file other.csv").await.failed(3, "no run of the old firm");
