@@ -132,7 +132,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`dismissal-shows-advances`](bugs/dismissal-shows-advances.md) | An employer could read a worker's advances for a ten-thousandth of their sum. |  | Partly fixed |
 | [`done-in-a-dropped-block`](bugs/done-in-a-dropped-block.md) | A command said "that was done" of a block that a reorganization had dropped. |  | Fixed |
 | [`down-after-done`](bugs/down-after-done.md) | `abandon`, `dismiss`, `revoke` and `create` could exit 4 or 6 after taking effect. |  | Fixed |
-| [`ends-with-code-1`](bugs/ends-with-code-1.md) | A node could end by itself with code 1, where D1 allows only 3 and 7. |  | Fixed |
+| [`ends-with-code-1`](bugs/ends-with-code-1.md) | A node could end by itself with code 1, where D1 allows only 3 and 7. |  | Partly fixed |
 | [`excused-unresolved`](bugs/excused-unresolved.md) | Too few key nodes or gateways excused handles that were never accepted. |  | Fixed |
 | [`few-peers-read-all`](bugs/few-peers-read-all.md) | An operator that few peers answered read the whole ledger before it voted. |  | Fixed |
 | [`foreign-file-paid-again`](bugs/foreign-file-paid-again.md) | A file that a wallet with random signatures had paid was paid again unasked. |  | Fixed |
@@ -649,7 +649,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`no-record-of-sends`](bugs/no-record-of-sends.md) | after a reload, nothing said what had been sent. |  | Fixed |
 | [`note-refuses-the-newest-folder`](bugs/note-refuses-the-newest-folder.md) | an old copy's note kept the true folder from starting. |  | Fixed |
 | [`off-cycle-run-opens-the-pool`](bugs/off-cycle-run-opens-the-pool.md) | a payee could take a lone worker's share at once. | T9 | Fixed |
-| [`old-contract-stays-open`](bugs/old-contract-stays-open.md) | a moved firm's old contract still obeys its employer. |  | Fixed |
+| [`old-contract-stays-open`](bugs/old-contract-stays-open.md) | a moved firm's old contract still obeys its employer. |  | Partly fixed |
 | [`old-copy-halts-the-true-ledger`](bugs/old-copy-halts-the-true-ledger.md) | a certificate of an old copy halted the true ledger for good. |  | Fixed |
 | [`old-periods-over-the-gas-cap`](bugs/old-periods-over-the-gas-cap.md) | the register of an old period could pass a chain's cap on calls. |  | Fixed |
 | [`old-program-erases-a-renewed-firms-names`](bugs/old-program-erases-a-renewed-firms-names.md) | a program of 0.2.0 could undo a renewal. | B15, N31, N18 | Fixed |
@@ -675,7 +675,7 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`recovery-before-the-release-is-not-renewed`](bugs/recovery-before-the-release-is-not-renewed.md) | a recovery under the old code went unseen after a renewal. | N15 | Fixed |
 | [`recovery-leaves-a-wallets-tokens`](bugs/recovery-leaves-a-wallets-tokens.md) | a contract wallet's recovery brought back none of its tokens. | B15, N19, N20 | Fixed |
 | [`recovery-locks-the-page`](bugs/recovery-locks-the-page.md) | a spare could move no tokens on the page. | N19 | Fixed |
-| [`registrar-cannot-be-replaced`](bugs/registrar-cannot-be-replaced.md) | a stolen or lost registrar key stays the registrar. |  | Fixed |
+| [`registrar-cannot-be-replaced`](bugs/registrar-cannot-be-replaced.md) | a stolen or lost registrar key stays the registrar. |  | Partly fixed |
 | [`rejected-input-shown-as-good`](bugs/rejected-input-shown-as-good.md) | with few operators up, a look-up called a rejected input not rejected. |  | Fixed |
 | [`relayed-call-is-never-posted-again`](bugs/relayed-call-is-never-posted-again.md) | a relayed call that was dropped was waited for until the time-out. | N42, C22 | Fixed |
 | [`relayed-copies-untested`](bugs/relayed-copies-untested.md) | no test counted what copies of one call cost. |  | Fixed |
@@ -752,10 +752,20 @@ Independent reviews of b897c52 found the first 84, and later tests the rest. The
 | [`snapshot-restores-a-dropped-block`](bugs/snapshot-restores-a-dropped-block.md) | a restore of a node's folder called a block final that was not. |  | Partly fixed |
 | [`stale-balance-raises-the-gas-floor`](bugs/stale-balance-raises-the-gas-floor.md) | a stale endpoint raised a gateway's floor to its whole balance. |  | Fixed |
 | [`twin-withdrawal-is-refused`](bugs/twin-withdrawal-is-refused.md) | a withdrawal was refused, and paid. |  | Fixed |
-| [`upgrade-opens-a-key-in-use`](bugs/upgrade-opens-a-key-in-use.md) | a repeated recovery took what a key had saved under 0.2.0. |  | Fixed |
+| [`upgrade-opens-a-key-in-use`](bugs/upgrade-opens-a-key-in-use.md) | a repeated recovery took what a key had saved under 0.2.0. |  | Partly fixed |
 | [`wallet-approvers-dry-run-sends`](bugs/wallet-approvers-dry-run-sends.md) | a dry run sent a transaction. |  | Fixed |
 | [`withdrawal-cannot-be-stopped-before-the-release`](bugs/withdrawal-cannot-be-stopped-before-the-release.md) | two officers could not call a withdrawal off under the code of 0.2.0. |  | Fixed |
 | [`words-go-unread`](bugs/words-go-unread.md) | "Pay half only" and "Canadian Dollars" raised no question, and "Daily Grind Coffee" raised one. |  | Fixed |
+| [`handover-strands-a-wallets-tokens`](bugs/handover-strands-a-wallets-tokens.md) | no command reached a former employer's tokens. |  | Fixed |
+| [`harmless-word-clears-a-line`](bugs/harmless-word-clears-a-line.md) | a status with one harmless word passed. |  | Fixed |
+| [`header-silences-its-column`](bugs/header-silences-its-column.md) | one word of a header hid its cells. |  | Fixed |
+| [`hired-wallet-employer-loses-its-tokens`](bugs/hired-wallet-employer-loses-its-tokens.md) | an employer's wallet that was also hired saw $0.00. |  | Fixed |
+| [`ordinary-words-raise-a-check`](bugs/ordinary-words-raise-a-check.md) | ordinary titles raised a Check. |  | Fixed |
+| [`reason-under-hold-is-paid`](bugs/reason-under-hold-is-paid.md) | a line with a reason under `Hold` was paid. |  | Fixed |
+| [`returned-key-leaves-its-spare-nothing`](bugs/returned-key-leaves-its-spare-nothing.md) | a former signer's spare got no tokens. |  | Fixed |
+| [`second-new-signer-loses-the-tokens`](bugs/second-new-signer-loses-the-tokens.md) | a wallet's tokens followed only one change of signer. |  | Fixed |
+| [`unknown-word-hides-a-title`](bugs/unknown-word-hides-a-title.md) | one unknown word silenced a title. |  | Fixed |
+| [`words-beside-the-table-go-unread`](bugs/words-beside-the-table-go-unread.md) | words beside a table raised no Check. |  | Fixed |
 
 ## Reads
 

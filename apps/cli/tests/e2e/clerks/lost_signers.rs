@@ -72,7 +72,7 @@ async fn a_firm_and_its_money_go_on_when_the_wallets_of_both_officers_lose_their
         [desk.lose(old[0], "next-owner").await, desk.lose(old[1], "next-cfo").await];
     desk.by_both(new, &desk.appointment_of(new).await).await;
     assert!(desk.client().await.firm().view(pursesCall {}).await.unwrap().isDedicated);
-    let line = desk.line(employer.0, &format!("token balance --wallet {}", employer.1));
+    let line = desk.line(employer.0, &format!("token balance --json --wallet {}", employer.1));
     let without_firm = line.replace(&format!("--payroll {}", desk.payroll), &format!("--token {address}"));
     assert_ne!(veilpay(desk.dir(), &without_firm).await.json()["balance"], "0.00");
     let out = token(employer, "withdraw 25 --reference out").await.json();
