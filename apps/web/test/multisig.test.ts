@@ -19,7 +19,11 @@ import {
 import { deploySafe, installSafe, providerOf } from './support/safe.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
-const [one, two, three, ann] = [somebody(), somebody(), somebody(), somebody()]
+// In this order, each pair's signature begins with another owner's.
+const [one, two, three] = [somebody(), somebody(), somebody()].sort((a, b) =>
+  BigInt(a.address) < BigInt(b.address) ? -1 : 1,
+) as [Somebody, Somebody, Somebody]
+const ann = somebody()
 let safe: Address
 let token: Address
 let firm: Address
