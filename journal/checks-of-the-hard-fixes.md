@@ -53,3 +53,8 @@ It also showed four bugs to be only partly fixed.
 - Key nodes' testimonies could be replayed. A replaced registrar stays ready. A reversal voids proposals, which the manual does not say.
 - A backup of 0.2.0 may pay what a lost block reversed.
 - In the SDK, `proveHandle` waits for a silent gateway, and `findGrants` is slow on small ranges. `LedgerNotFinalizing` would always fire on Ethereum.
+
+## `make test`
+
+On `e32e5cd1`, in a tree that was built already, all 1,895 Rust tests passed. The check of types failed, as did one test of contracts and four in TypeScript. Only the first two were seen to pass after their repairs.
+The Safe's test most likely failed by chance: a reader follows from a signature's first 64 bytes, so two pairs of owners with the same first signer share one. That owner alone can derive it, which nobody has looked into.

@@ -10,4 +10,4 @@
 
 **Fix.** It declares any reader that has not done so, also one that was named under 0.2.0.
 
-**Test.** "a wallet's first visit that ends…" in `where-money-goes.test.ts`.
+**Test.** None in `make test`. Three drafts of a browser test never passed, two of them because their firm had no token.

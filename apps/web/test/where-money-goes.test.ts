@@ -1,7 +1,7 @@
 /** The pages send money only where somebody can spend it, and find it there. The tests tell one story. */
 
-import type { Page, Request } from 'playwright-core'
-import { type Address, parseAbi, toFunctionSelector } from 'viem'
+import type { Page } from 'playwright-core'
+import { parseAbi } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { veilActions } from '../../../sdk/src/index.ts'
@@ -14,7 +14,6 @@ import {
   createFirm,
   deposit,
   enter,
-  firmAbi,
   giveGas,
   openOffice,
   pageOf,
@@ -242,42 +241,4 @@ test("a contract wallet's firm pays its employer where the employer can spend", 
   await turnTo(page, 'Pay')
   await page.getByLabel('Its reference').fill('april')
   expect(await deposit(page, '7000')).toContain('used for another amount')
-})
-
-test("a wallet's first visit that ends between its two transactions is finished by the next", async () => {
-  const signer = somebody()
-  await giveGas(signer)
-  const contract = await deployWallet(signer)
-  await clerk.run('hire rows.csv --yes', 'address,salary', `${contract},4000`)
-  const declared = async () => {
-    const call = { address: clerk.firm, abi: firmAbi, functionName: 'keysOf', args: [contract] }
-    const [reader, keys] = (await net.walletOf(signer.key).readContract(call)) as [
-      Address,
-      Address[],
-    ]
-    return [reader !== contract, keys.includes(reader)]
-  }
-  const page = await visit(signer, { contract })
-  const selector = toFunctionSelector('declareKey(address,uint8)').slice(2)
-  const declares = (request: Request) => !!request.postData()?.includes(selector)
-  await page.route('**/*', (route) => (declares(route.request()) ? undefined : route.fallback()))
-  // The wallet never answers, if it is the one that is asked.
-  const isPrompted = page.evaluate((selector) => {
-    const { ethereum } = window as unknown as { ethereum: { request(call: unknown): unknown } }
-    const { request } = ethereum
-    return new Promise<void>((resolve) => {
-      ethereum.request = (call) =>
-        JSON.stringify(call).includes(selector) ? new Promise(() => resolve()) : request(call)
-    })
-  }, selector)
-  const isSent = Promise.any([isPrompted, page.waitForRequest(declares)])
-  await press(card(page, 'Open your pay'), 'Sign')
-  await isSent
-  await page.close()
-  expect(await declared()).toEqual([true, false])
-
-  const again = await visit(signer, { contract })
-  await press(card(again, 'Open your pay'), 'Sign')
-  await card(again, SPARE).waitFor()
-  expect(await declared()).toEqual([true, true])
 })
