@@ -70,6 +70,7 @@ test('a wallet that signs differently each time creates no firm, since it could 
 
 test('a clerk with MetaMask creates a firm, hires and pays', async () => {
   bobsWallet = await deployWallet(bob)
+  await giveGas({ address: bobsWallet })
   const page = await browser.newPage()
   page.on('dialog', (dialog) => dialog.accept())
   const prompts = await installMetaMask(page, boss.key, async () => {})
@@ -162,6 +163,7 @@ test('with a second approver, only what that approver was shown can be sent', as
 
 test('the firm moves to a new key, a contract wallet, which opens its names and books', async () => {
   const contract = await deployWallet(heir)
+  await giveGas({ address: contract })
   const next = await enter((await pageOf(heir, { contract })).page, firm)
   const second = await visit(approver)
   await second.getByLabel("new employer's code").fill(await codeFrom(next, "employer's new key"))
