@@ -2,24 +2,25 @@
 pragma solidity ^0.8.28;
 
 import {Rosters} from "./committees/Rosters.sol";
+import {Restores} from "./lib/Restores.sol";
 
 /// @title The executor's registrar, whose key the key nodes can replace
 /// @notice The executor names its registrar for good, so it names this. There is no delay, since a
 /// registrar decides only priority, and a thief of its key does harm for as long as it counts.
+/// @dev It can never change, so every release of `Committees` must keep `roleOf` and `sitting`.
 contract Registrar {
     Rosters public immutable committees;
     address public registrarKey;
-    /// @notice How often the key has been replaced.
-    uint32 public replacements;
-    mapping(uint32 replacements => mapping(address keyNode => address)) public nomineeOf;
+    uint64 private _replacements;
+    mapping(uint64 round => mapping(address keyNode => address)) public nomineeOf;
 
     event Nominated(address indexed keyNode, address indexed key);
     event Replaced(address indexed key);
 
     error NotRegistrar(address account);
     error NotKeyNode(address account);
-    error StaleNomination(uint32 replacements);
-    error NoNominee();
+    error StaleNomination(uint64 round);
+    error InvalidNominee(address key);
 
     constructor(Rosters committees_, address key) {
         (committees, registrarKey) = (committees_, key);
@@ -35,16 +36,16 @@ contract Registrar {
     }
 
     /// @notice Replaces the caller's earlier nomination. `key` takes over once a threshold of the
-    /// sitting key nodes name it.
-    /// @param seen The `replacements` so far, so that a nomination that was held up cannot count later.
-    function nominate(address key, uint32 seen) external {
+    /// sitting key nodes name it. Naming the present key only takes the earlier one back.
+    /// @param seen The `round`, so that a nomination that was held up cannot count later.
+    function nominate(address key, uint64 seen) external {
         require(committees.roleOf(msg.sender) == Rosters.Role.KeyNode, NotKeyNode(msg.sender));
-        require(key != address(0), NoNominee());
         if (key == registrarKey) {
-            delete nomineeOf[seen][msg.sender];
+            delete nomineeOf[round()][msg.sender];
             return;
         }
-        require(seen == replacements, StaleNomination(replacements));
+        require(key != address(0) && key != address(this), InvalidNominee(key));
+        require(seen == round(), StaleNomination(round()));
         nomineeOf[seen][msg.sender] = key;
         emit Nominated(msg.sender, key);
 
@@ -54,7 +55,14 @@ contract Registrar {
             if (nomineeOf[seen][keyNodes.roster.members[i]] == key) ++count;
         }
         if (count < keyNodes.roster.threshold) return;
-        (registrarKey, replacements) = (key, seen + 1);
+        registrarKey = key;
+        ++_replacements;
         emit Replaced(key);
+    }
+
+    /// @notice Nominations count only in their own round. A replacement begins the next. So does a
+    /// restore of the ledger, since a lost block may have taken any of them back.
+    function round() public view returns (uint64) {
+        return _replacements + Restores.mark();
     }
 }

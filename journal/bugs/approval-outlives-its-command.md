@@ -14,6 +14,6 @@
 
 **Still open, with no fix possible.** What a killed command has signed can land until it expires, or until `payroll abandon` voids its steps. Take two commands that have sent the same signed step, of which one is then killed and the other waits. The ledger gets the same bytes from both, and must take the second's. So it takes the first's. No such command has said that nothing happened.
 
-**Test.** `e2e/clerks/second_thoughts.rs` and `e2e/clerks/side_by_side.rs`.
+**Test.** `e2e/clerks/second_thoughts.rs` and `e2e/clerks/side_by_side.rs`. What stays is `test_expectedToFail_aStrangerCannotSend…` in `KnownIssues.t.sol`.
 
-An independent review agrees that no fix is whole. Shorter approvals that are renewed would narrow the hour.
+An independent review agrees that no fix is whole. Shorter approvals that are renewed would narrow the hour, for one more prompt at each renewal and a new way for a large run to stop half way. Binding an approval to its sender would not help, since whoever holds the signed transaction up can send that.

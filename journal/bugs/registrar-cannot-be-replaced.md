@@ -16,4 +16,4 @@ It is no proxy and no change of the committees: those wait two days, and would c
 
 **Test.** `Registrar.t.sol`, and `parties_that_share_only_public_halves_run_a_payday_over_tls`.
 
-**Still open,** by an independent review. Networks that exist, and those of `veilpay up`, keep theirs.
+**Still open.** A network of 0.1.0 or 0.2.0 keeps its registrar, and so does one of `veilpay up`. The executor compares the caller with an immutable address, and a new executor would be a new network, since every handle names it. Quotas that nodes kept beside the executor's would be a second system of priority, and would not stop a thief from moving payments into the best-effort checkpoint. `test_expectedToFail_anExecutorThatNamesTheKeyItself…` in `Registrar.t.sol` shows it.

@@ -10,8 +10,8 @@
 
 **Fix.** `payslip`, `advance` and `collect` give `employer`, in both kinds of firm.
 
-The rest cannot be fixed. A stranger's firm differs from the true one only in its employer's address, which nobody can take without that key. Only the worker knows which address is right, and a consent to being hired would be signed on the same link.
+**Still open, with no fix possible.** A stranger can still hire anyone into a firm of its own. That firm can take and read nothing of the worker's. A stranger's firm differs from the true one only in its employer's address, which nobody can take without that key. Only the worker knows which address is right, and a consent to being hired would be signed on the same link.
 
 **Cost.** None.
 
-**Test.** `a_poor_endpoint_gives_the_present_figures_or_none_and_holds_no_command_past_its_time_out`, in `apps/cli/tests/e2e/clerks/mishaps.rs`.
+**Test.** `a_poor_endpoint_gives_the_present_figures_or_none_and_holds_no_command_past_its_time_out`, in `apps/cli/tests/e2e/clerks/mishaps.rs`. What stays is `test_expectedToFail_aFirmCannotHire…` in `KnownIssues.t.sol`.

@@ -9,7 +9,7 @@ use veilpay_chain::{Rpc, Sender, Tag, Tx, verify_network};
 use veilpay_client::{Bucket, Prices, Quota, Quotas, RequestQuotaError};
 use veilpay_node::identity_file;
 use veilpay_payroll::Error;
-use veilpay_protocol::abi::Registrar::{nominateCall, replacementsCall};
+use veilpay_protocol::abi::Registrar::{nominateCall, registrarKeyCall, roundCall};
 use veilpay_protocol::{Address, Network};
 
 use crate::{exit::Exit, network_arg::NetworkArg, output::Output, parties};
@@ -66,7 +66,7 @@ pub enum Command {
     },
     /// As a key node: name the registrar's next key. It takes over once a threshold of key nodes have
     Registrar {
-        /// The next key's address. Name the present one to take your word back
+        /// The next key's address. Name the present key to take your word back
         address: Address,
         #[command(flatten)]
         signer: Signer,
@@ -178,24 +178,26 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 async fn nominate(nominee: Address, signer: &Signer, output: Output) -> Result<Nomination> {
     ensure!(!nominee.is_zero(), Exit::BadInput.because("the zero address cannot be the registrar"));
     let (network, sender, quotas) = signer.connect().await?;
-    let key_at = async |tag| {
-        let (_, key) = quotas.clone().as_registrar(tag).await?;
-        Ok::<_, Error>(key.unwrap_or_default())
-    };
-    let (rpc, contract) = (sender.rpc(), network.registrar.unwrap_or_default());
+    let (quotas, present) = quotas.as_registrar(Tag::Head).await.map_err(Error::from)?;
+    let fixed =
+        || Exit::Refused.because("this network was deployed with a registrar that cannot be replaced");
+    let (contract, present) = quotas.registrar_contract().zip(present).ok_or_else(fixed)?;
     ensure!(
-        key_at(Tag::Head).await? != contract,
-        Exit::Refused.because("this network was deployed with a registrar that cannot be replaced")
+        nominee != contract,
+        Exit::BadInput
+            .because(format!("{contract} is the registrar's contract. Its present key is {present}"))
     );
+    let rpc = sender.rpc();
     let (sitting, _) = rpc.sitting(&network, Tag::Head).await.map_err(Error::from)?;
     ensure!(
         sitting.key_node_index(sender.address()).is_some(),
         Exit::Refused.because(format!("{} is not a key node", sender.address()))
     );
-    let seen = rpc.call(contract, &replacementsCall {}, Tag::Head).await.map_err(Error::from)?;
+    let seen = rpc.call(contract, &roundCall {}, Tag::Head).await.map_err(Error::from)?;
     let tx = Tx::call(contract, &nominateCall { key: nominee, seen }).spare_gas(REPLACEMENT_GAS);
     signer.send(&sender, tx, output).await?;
-    Ok(Nomination { registrar: key_at(Tag::Finalized).await.map_err(Error::after_change)?, nominee })
+    let registrar = rpc.call(contract, &registrarKeyCall {}, Tag::Finalized).await;
+    Ok(Nomination { registrar: registrar.map_err(|error| Error::from(error).after_change())?, nominee })
 }
 
 async fn connect(network: &Network, timeout_s: u64) -> Result<Quotas> {

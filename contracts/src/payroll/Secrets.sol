@@ -42,4 +42,10 @@ abstract contract Secrets is State {
             page[i] = _keyChanges[accounts[i]];
         }
     }
+
+    /// @notice The block in which a key last stopped getting a worker's money. The code of 0.2.0
+    /// left it zero.
+    function leftAt(address account, address key) external view returns (uint256) {
+        return _leftAt[account][key];
+    }
 }

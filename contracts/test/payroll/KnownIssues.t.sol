@@ -4,12 +4,11 @@ pragma solidity ^0.8.28;
 import {Wallet} from "../../lab/Wallet.sol";
 import {Purses} from "../../src/payroll/Purses.sol";
 import {Officers} from "../../src/payroll/Types.sol";
+import {KnownIssues} from "../support/KnownIssues.sol";
 import {vm} from "../support/Test.sol";
 import {BackedOffice} from "./BackedOffice.sol";
 
-contract FirmKnownIssuesTest is BackedOffice {
-    error StillOpen();
-
+contract FirmKnownIssuesTest is BackedOffice, KnownIssues {
     // Known issue: approval-outlives-its-command
     function test_expectedToFail_aStrangerCannotSendTheStepOfACommandThatWasKilled() public {
         bytes memory step = _approved(_dismissal(ANN));
@@ -33,12 +32,18 @@ contract FirmKnownIssuesTest is BackedOffice {
         _expectToFail(_tokens(OUTSIDER) == 700 * CENT);
     }
 
-    function assertFixed(bool isFixed) external pure {
-        require(isFixed, StillOpen());
+    // Known issue: strangers-firm
+    function test_expectedToFail_aFirmCannotHireSomebodyWhoHasNeverHeardOfIt() public {
+        _expectToFail(!_try(_approved(_hiring(OUTSIDER, SALARY, 0))));
     }
 
-    function _expectToFail(bool isFixed) private {
-        vm.expectPartialRevert(StillOpen.selector);
-        this.assertFixed(isFixed);
+    // Known issue: payroll-bug-is-a-token-bug. No such flaw is known, so the test calls as the firm.
+    function test_expectedToFail_aFirmsCodeCannotMoveTheTokensOfSomebodyWhoNeverDealtWithIt()
+        public
+    {
+        token.wrap("savings", OUTSIDER, 700e6);
+        vm.prank(address(firm));
+        try token.handOver(OUTSIDER, BOSS, 1) {} catch {}
+        _expectToFail(_tokens(BOSS) == 0);
     }
 }

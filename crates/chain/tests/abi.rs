@@ -57,7 +57,7 @@ fn every_call_takes_and_returns_what_its_contract_does() {
     check!(check_call, Executor::ExecutorCalls: allowCall allowReadCall revokeCall canReadCall canUseCall
         appThatGrantedCall deployedAtCall
         setQuotaCall offerQuotaCall setPricesCall setSponsorshipCall sponsorOfCall quotaOfCall pricesCall);
-    check!(check_call, Registrar::RegistrarCalls: registrarKeyCall replacementsCall forwardCall nominateCall);
+    check!(check_call, Registrar::RegistrarCalls: registrarKeyCall roundCall forwardCall nominateCall);
     check!(check_call, Create2Factory::Create2FactoryCalls: createCall);
     check!(check_call, AppRegistry::AppRegistryCalls: createCall originOfCall);
     check!(check_call, Decryption::DecryptionCalls: submitCall mayReadCall requestedAtCall);

@@ -139,6 +139,11 @@ impl Quotas {
         })
     }
 
+    /// The contract through which the key acts, if [`Self::as_registrar`] has found one. Only such a key can be replaced.
+    pub fn registrar_contract(&self) -> Option<Address> {
+        self.replaceable
+    }
+
     /// The quota that pays for `account`: its sponsor's if it is a contract that has one, and else its own.
     /// `None` on a network without a registrar, where all work is covered.
     pub async fn paying_for(&self, account: Address) -> Result<Option<Quota>, RpcError> {

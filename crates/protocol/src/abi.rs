@@ -62,9 +62,9 @@ sol! {
 
     interface Registrar {
         function registrarKey() external view returns (address);
-        function replacements() external view returns (uint32);
+        function round() external view returns (uint64);
         function forward(address executor, bytes data) external;
-        function nominate(address key, uint32 seen) external;
+        function nominate(address key, uint64 seen) external;
     }
 
     interface Create2Factory {

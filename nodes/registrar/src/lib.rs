@@ -7,7 +7,7 @@ mod budget;
 mod relayer;
 mod turns;
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow};
 use axum::{
@@ -16,13 +16,14 @@ use axum::{
     http::{Method, StatusCode, header::CONTENT_TYPE},
     routing::post,
 };
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::sleep};
 use tower_http::cors::{Any, CorsLayer};
 use veilpay_chain::{Rpc, Sender, Tag, Watcher, wait_until_verified};
 use veilpay_client::{Bucket, QUOTAS_PATH, Quotas};
-use veilpay_node::{BadConfig, Context, whole_file};
-use veilpay_protocol::{Address, B256, Platform};
+use veilpay_node::{BadConfig, Context};
+use veilpay_protocol::{Address, B256, abi::Registrar::registrarKeyCall};
 
 use crate::relayer::{Call, Refusal, Relayer};
 
@@ -47,6 +48,7 @@ impl Default for Settings {
 }
 
 struct Registrar {
+    ctx: Context,
     bucket: Bucket,
     relayer: Option<Relayer>,
     /// These two are set once the ledger is known to hold the network's contracts.
@@ -59,11 +61,8 @@ pub async fn run(ctx: Context) -> Result<()> {
     let Settings { capacity_ms, refill_ms_per_s, relayed_calls_per_day } = ctx.settings()?;
     let account = ctx.identity.address();
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
-    let not_the_registrar = || anyhow!("{account} is not this network's registrar").context(BadConfig);
-    if capacity_ms > 0 && !may_be_the_registrar(&ctx, &rpc).await {
-        return Err(not_the_registrar().context("the ledger does not say that the key nodes have named it"));
-    }
     let registrar = Arc::new(Registrar {
+        ctx: ctx.clone(),
         quotas: OnceCell::new(),
         bucket: Bucket { capacity_ms, refill_ms_per_s },
         relayer: (relayed_calls_per_day > 0)
@@ -78,16 +77,22 @@ pub async fn run(ctx: Context) -> Result<()> {
                 Ok(connected) => break connected,
                 Err(error) => tracing::warn!(%error, "waiting for the ledger"),
             }
-            tokio::time::sleep(LEDGER_RETRY).await;
+            sleep(LEDGER_RETRY).await;
         };
-        if capacity_ms > 0 && key != Some(account) {
-            return Err(not_the_registrar());
+        let contract = quotas.registrar_contract().filter(|_| capacity_ms > 0);
+        if contract.is_some() {
+            note_key(&ctx, key);
+        } else if capacity_ms > 0 && key != Some(account) {
+            return Err(anyhow!("{account} is not this network's registrar").context(BadConfig));
         }
         registrar.quotas.get_or_init(async || quotas).await;
         let sender = Sender::new(&watcher, ctx.identity.clone());
         registrar.sender.get_or_init(async || sender).await;
         ctx.set_serving(true);
-        Err(ctx.halt(watcher.halted().await).into())
+        tokio::select! {
+            reason = watcher.halted() => Err(ctx.halt(reason).into()),
+            Some(never) = OptionFuture::from(contract.map(|it| follow_key(&ctx, &rpc, it))) => match never {},
+        }
     };
     let router = Router::new()
         .route(&format!("{QUOTAS_PATH}/{{sponsor}}"), post(answer))
@@ -100,20 +105,18 @@ pub async fn run(ctx: Context) -> Result<()> {
     }
 }
 
-/// Only a successor's first start needs the ledger, behind whose silence a wrong key must not hide.
-async fn may_be_the_registrar(ctx: &Context, rpc: &Rpc) -> bool {
-    let (network, account) = (&ctx.network, ctx.identity.address());
-    let of_the_first = Platform::replaceable_registrar(&network.contracts, account);
-    let was_named = ctx.data_dir.join(format!("named-{account}"));
-    if [Some(account), Some(of_the_first.address)].contains(&network.registrar) || was_named.exists() {
-        return true;
+/// A key that is not named is no mistake in the configuration: the key nodes may name it next, or again after a restore.
+async fn follow_key(ctx: &Context, rpc: &Rpc, contract: Address) -> Infallible {
+    loop {
+        sleep(LEDGER_RETRY).await;
+        if let Ok(key) = rpc.call(contract, &registrarKeyCall {}, Tag::Head).await {
+            note_key(ctx, Some(key));
+        }
     }
-    let found = Quotas::new(rpc.clone(), network).as_registrar(Tag::Head).await;
-    let is_named = found.is_ok_and(|(_, key)| key == Some(account));
-    if is_named {
-        _ = whole_file::create(&was_named, whole_file::PUBLIC, &[]);
-    }
-    is_named
+}
+
+fn note_key(ctx: &Context, key: Option<Address>) {
+    ctx.set_stalled_by((key != Some(ctx.identity.address())).then_some("the key nodes to name its key"));
 }
 
 async fn answer(State(registrar): State<Arc<Registrar>>, Path(sponsor): Path<Address>) -> StatusCode {
@@ -157,6 +160,7 @@ impl Registrar {
             anyhow::bail!("the ledger is not verified yet")
         };
         if quotas.of(sponsor).await?.bucket.capacity_ms == 0 {
+            anyhow::ensure!(self.ctx.stalled_by().is_none(), "its key is not the registrar's");
             sender.send(quotas.offer_quota(sponsor, self.bucket)).await?.included().await?;
             tracing::info!(%sponsor, "gave a quota");
         }

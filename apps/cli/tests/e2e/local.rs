@@ -414,7 +414,9 @@ async fn a_mistake_in_a_nodes_configuration_ends_it_with_code_3() {
             ("tls = { certificate = 'absent.pem', key = 'absent.pem' }".into(), "absent.pem"),
         ];
         mistakes.extend((role == "operator").then(|| ("operator.slots = 0".into(), "slots must be")));
-        mistakes.extend((role != "gateway").then(|| ("identity = '../funder.key'".into(), " is not ")));
+        // Only the ledger knows the registrar's key.
+        let has_seat = ["operator", "keynode"].contains(&role);
+        mistakes.extend(has_seat.then(|| ("identity = '../funder.key'".into(), " is not ")));
         for (mistake, reason) in mistakes {
             let mut config = right.clone();
             config.extend(mistake.parse::<toml::Table>().unwrap());

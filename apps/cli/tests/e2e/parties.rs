@@ -151,12 +151,55 @@ async fn parties_that_share_only_public_halves_run_a_payday_over_tls() {
         assert!(plain.is_err(), "{} answers without TLS", party.dir.display());
     }
 
+    replace_the_registrar(root, &group, &mut ports).await;
     pay_one_worker(root).await;
 
     for (node, party) in nodes.into_iter().zip(&parties) {
         let status = node.terminate(PATIENCE).await;
         assert!(status.is_some_and(|status| status.success()), "{}: {status:?}", party.dir.display());
     }
+}
+
+/// The deployer's key takes over. Each key's process is ready while that key is the registrar's.
+async fn replace_the_registrar(root: &Path, group: &ProcessGroup, ports: &mut Ports) {
+    let run = async |line: &str| veilpay(root, &format!("{line} --network network.toml --json")).await;
+    let no_ledger = format!("ledger = 'http://{}'", ports.take().unwrap());
+    let mut start = |key: &str, more: &str| {
+        let listen = ports.take().unwrap();
+        let name = format!("registrar-{}", listen.port());
+        let config = format!(
+            "network = 'network.toml'\nidentity = '{key}'\ndata = '{name}'\nlisten = '{listen}'\n{more}"
+        );
+        fs::write(root.join(format!("{name}.toml")), config).unwrap();
+        let mut process = command(root, &format!("registrar --config {name}.toml"));
+        (group.spawn(&mut process, &root.join(format!("{name}.log"))).unwrap(), listen)
+    };
+    let says = async |(_, listen): &(Process, SocketAddr), words: &str| {
+        eventually(&format!("a registrar says: {words}"), async || {
+            let answer = http::client().get(format!("http://{listen}/readyz")).send().await.ok()?;
+            (answer.text().await.ok()?.trim_end() == words).then_some(())
+        })
+        .await
+    };
+    let (first, next) = (start("registrar.key", ""), start("deployer.key", ""));
+    let unnamed = "not ready: it is waiting for the key nodes to name its key";
+    says(&start("keynode-0/identity.key", &no_ledger), "not ready").await;
+    tokio::join!(says(&first, "ready"), says(&next, unnamed));
+
+    let contract = network_file::read(&root.join("network.toml")).unwrap().registrar.unwrap();
+    let key = identity_file::read(&root.join("deployer.key")).unwrap().address();
+    let nominate =
+        async |key, node| run(&format!("quota registrar {key} --key keynode-{node}/identity.key")).await;
+    let is_named =
+        async |node| nominate(key, node).await.json()["registrar"].as_str().unwrap().parse() == Ok(key);
+    nominate(contract, 0).await.failed(3, "the registrar's contract");
+    let by_the_first = format!("quota set {key} --capacity 9 --refill 0 --key registrar.key");
+    let (set, by_one, by_two) = tokio::join!(run(&by_the_first), is_named(0), is_named(1));
+    set.succeeded();
+    assert!(!by_one && !by_two);
+    assert_eq!(tokio::join!(is_named(2), is_named(3)), (true, true));
+    run(&by_the_first).await.failed(4, "the registrar is");
+    tokio::join!(says(&first, unnamed), says(&next, "ready"));
 }
 
 /// The deployer is the employer too. The worker has a key, and no gas.
@@ -174,16 +217,7 @@ async fn pay_one_worker(root: &Path) {
     veilpay(root, &format!("quota request {payroll} --network network.toml"))
         .await
         .failed(4, "not grant on request");
-    let set_quota = format!("quota set {employer} --capacity 1 --refill 0");
-    let nominate =
-        async |node| run(&format!("quota registrar {employer} --key keynode-{node}/identity.key")).await;
-    let by_the_first = format!("quota set {employer} --capacity 9 --refill 0 --key registrar.key");
-    let (_, too_few, _) = tokio::join!(run(&by_the_first), nominate(0), nominate(1));
-    assert_ne!(too_few["registrar"], employer);
-    let (third, fourth) = tokio::join!(nominate(2), nominate(3));
-    assert_eq!([&third["registrar"], &fourth["registrar"]], [employer; 2]);
-    veilpay(root, &format!("{by_the_first} --network network.toml")).await.failed(4, "the registrar is");
-    run(&format!("{set_quota} --key deployer.key")).await;
+    run(&format!("quota set {employer} --capacity 1 --refill 0 --key deployer.key")).await;
     let at_firm = format!("--payroll {payroll}");
     run(&format!("payroll hire staff.csv --yes {at_firm} --key deployer.key")).await;
     run(&format!("payroll pay staff.csv --run 1 --period 2030-01 --yes {at_firm} --key deployer.key")).await;

@@ -68,6 +68,15 @@ async fn a_requested_quota_is_final_when_the_command_ends() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_can_never_be_the_registrars_ends_it_with_code_3() {
+    let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
+    let config = "network = 'network.toml'\nidentity = 'funder.key'\ndata = 'wrong'\nlisten = '127.0.0.1:0'";
+    fs::write(net.plan().dir().join("wrong.toml"), config).unwrap();
+    let ended = tokio::time::timeout(PATIENCE, veilpay(net.plan().dir(), "registrar --config wrong.toml"));
+    ended.await.unwrap().failed(3, "is not this network's registrar");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
     let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
     let dir = net.plan().dir();
