@@ -73,10 +73,10 @@ pub enum Error {
     )]
     NewKeyNeedsReference,
     #[error(
-        "this may be among the {0} that you have drawn already, whose references were lost with your former key. It \
-         can be drawn once a pay has repaid that"
+        "a former key or signer of yours may have drawn this already, and only that could tell. If you mean a new advance, \
+         show your headroom on the page again, or give it the reference {0}"
     )]
-    MayBeDrawn(Micros),
+    MayBeDrawn(String),
     #[error("a run is held, since an officer cancelled or held it after it was sent. Only a release pays it")]
     RunStopped,
     #[error(

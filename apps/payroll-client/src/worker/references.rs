@@ -34,11 +34,10 @@ impl<H: Host> Worker<H> {
         if firm.view(Contract::doneAtCall { account, idempotencyKey: key(derived) }).await? != 0 {
             return Ok(key(derived));
         }
-        if self.may_owe_under_lost_secret(worker) {
-            let (owed, asked) = (self.owed().await?.unwrap_or_default(), cents.into());
-            if owed == asked || worker.advances > 1 && owed > asked {
-                return Err(Error::MayBeDrawn(owed));
-            }
+        if self.may_have_lost_secret(worker).await? {
+            // Every draw and every recovery raises that version, so no former key has used this one. Pages give the same.
+            let unused = format!("page-{}", worker.creditVersion);
+            return if reference == unused { Ok(key(derived)) } else { Err(Error::MayBeDrawn(unused)) };
         }
         fits?;
         self.keep_secret(worker, derived).await?;
@@ -50,9 +49,18 @@ impl<H: Host> Worker<H> {
         }
     }
 
-    /// For a worker with no kept secret, whose debt is therefore from 0.2.0. Keeping a new one would hide that.
-    fn may_owe_under_lost_secret(&self, worker: &abi::Worker) -> bool {
-        worker.owner != self.account && worker.advances != 0
+    /// For a worker with no kept secret: whether another key, or another signer of its wallet, may have drawn under 0.2.0.
+    /// It never keeps a new one, which would hide that.
+    async fn may_have_lost_secret(&self, worker: &abi::Worker) -> Result<bool, Error> {
+        let account = self.account;
+        if worker.drawnUnder.is_zero() {
+            return Ok(false);
+        }
+        let changes = match self.firm.view(Contract::keyChangesOfCall { accounts: vec![account] }).await {
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => Vec::new(),
+            changes => changes?,
+        };
+        Ok([worker.owner, worker.reader] != [account; 2] || changes.iter().any(|&it| it != 0))
     }
 
     pub(super) async fn kept_secret(&self) -> Result<Option<[B256; 2]>, Error> {
@@ -73,7 +81,7 @@ impl<H: Host> Worker<H> {
     /// Has the firm keep it, unless it has one already, or its code cannot yet.
     pub(super) async fn keep_secret(&self, worker: &abi::Worker, secret: Secret) -> Result<(), Error> {
         let (firm, account) = (&self.firm, self.account);
-        if self.may_owe_under_lost_secret(worker) || firm.dues().await?.is_none() {
+        if self.may_have_lost_secret(worker).await? || firm.dues().await?.is_none() {
             return Ok(());
         }
         let mut inputs = firm.encrypt(bindings::worker(account), secret.halves()).await?;

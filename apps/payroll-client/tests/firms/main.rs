@@ -4,6 +4,7 @@ mod figures;
 mod holds;
 mod interruptions;
 mod pruned;
+mod references;
 mod renewals;
 mod restores;
 mod rig;

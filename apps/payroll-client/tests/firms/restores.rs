@@ -31,12 +31,14 @@ fn a_withdrawal_from_before_is_refused_by_the_first_check_until_it_is_called_off
 #[test]
 fn only_a_release_pays_a_run_from_before() {
     block_on(async {
-        for code in [Code::Released, Code::Present] {
+        let (old, new) = (Code::Released, Code::Present);
+        for (code, later) in [(old, None), (old, Some(new)), (new, None)] {
             let desk = Desk::open(Setup { code, ..Setup::default() }).await;
             let (employer, pay) =
                 (desk.employer().await, Job::Pay(payday(month(2027, 1), &desk.staff(), false)));
             desk.submit(&desk.party("boss"), &pay).await.unwrap();
             desk.world.mark_restore();
+            later.inspect(|&it| desk.world.release(it));
             assert!(matches!(desk.carry_out(&desk.party("boss"), &pay).await, Err(Error::RunStopped)));
             employer.release(&employer.firm().due().await.unwrap()).await.unwrap();
             desk.must(Job::Pay(payday(month(2027, 2), &desk.staff(), false))).await;

@@ -10,9 +10,7 @@ use veilpay_payroll_client::abi::Contract::setKeysCall;
 use super::Thawed;
 use crate::support::command::veilpay;
 
-// Known issue: recovery-draws-a-reference-twice. Only the last assertion is expected to fail.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it was drawn again once it was repaid")]
 async fn a_spare_does_not_draw_again_what_a_key_of_that_release_drew() {
     let thawed = Thawed::<Value>::of_release("4cd33282", "founded");
     let (client, firm) = (thawed.up("").await, thawed.expected["firms"]["boss"].as_str().unwrap());
@@ -28,13 +26,15 @@ async fn a_spare_does_not_draw_again_what_a_key_of_that_release_drew() {
     let run =
         async |line: &str| veilpay(thawed.dir(), &format!("{line} --payroll {firm} --key spare.key")).await;
     run(&format!("recovery use {account}")).await.succeeded();
-    run("advance 120 --reference bike").await.failed(4, "among the $120.00");
-    run("advance 5 --reference bell").await.succeeded();
-    run("advance 120 --reference bike").await.failed(4, "among the $125.00");
+    let refused = run("advance 120 --reference bike").await;
+    let unused = refused.stderr.split_whitespace().find(|it| it.starts_with("page-")).unwrap().to_owned();
+    refused.failed(4, "may have drawn this already");
+    for when in ["now", "before"] {
+        assert_eq!(run(&format!("advance 5 --reference {unused} --json")).await.json()["when"], when);
+    }
 
     for line in ["release", "pay boss-2025-03.csv --period 2025-03 --yes"] {
         veilpay(thawed.dir(), &format!("payroll {line} --payroll {firm} --key boss.key")).await.succeeded();
     }
-    let repeat = run("advance 120 --reference bike --json").await;
-    assert!(repeat.code != 0 || repeat.json()["when"] != "now", "it was drawn again once it was repaid");
+    run("advance 120 --reference bike").await.failed(4, "may have drawn this already");
 }
