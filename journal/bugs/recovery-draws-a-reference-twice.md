@@ -16,6 +16,4 @@ Refusing only the amounts that the open debt could include was tried first. Once
 
 **Cost.** One transaction, once. For good, such a worker cannot choose its references on the command line. The page works as before.
 
-**Limit.** If a worker went to a spare and back to its hired key under 0.2.0, the firm's state shows no change of keys, and the hired key does not know the spare's references.
-
 **Test.** `firms/references.rs` of the payroll client, `e2e/clerks/advances.rs` and `e2e/frozen/lost_references.rs`.

@@ -43,6 +43,11 @@ abstract contract Secrets is State {
         }
     }
 
+    /// @notice Whether a worker was ever taken over, even if its hired key has it back by now.
+    function wasRecovered(address account) external view returns (bool) {
+        return _workers[account].owner != address(0);
+    }
+
     /// @notice The block in which a key last stopped getting a worker's money. The code of 0.2.0
     /// left it zero.
     function leftAt(address account, address key) external view returns (uint256) {

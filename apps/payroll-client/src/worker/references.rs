@@ -56,11 +56,12 @@ impl<H: Host> Worker<H> {
         if worker.drawnUnder.is_zero() {
             return Ok(false);
         }
-        let changes = match self.firm.view(Contract::keyChangesOfCall { accounts: vec![account] }).await {
-            Err(Error::Refused(Refusal::UnknownFunction(_))) => Vec::new(),
-            changes => changes?,
-        };
-        Ok([worker.owner, worker.reader] != [account; 2] || changes.iter().any(|&it| it != 0))
+        match self.firm.view(Contract::wasRecoveredCall { account }).await {
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => {
+                Ok([worker.owner, worker.reader] != [account; 2])
+            }
+            was_recovered => Ok(was_recovered? || worker.reader != account),
+        }
     }
 
     pub(super) async fn kept_secret(&self) -> Result<Option<[B256; 2]>, Error> {

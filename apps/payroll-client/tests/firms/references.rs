@@ -6,7 +6,18 @@ use veilpay_payroll_client::{Error, Host, Job, Worker};
 
 use crate::rig::{Code, Desk, Party, Setup, dollars, month, payday};
 
-sol!(function setKeys(address account, address reader, address recovery););
+sol! {
+    function setKeys(address account, address reader, address recovery);
+    function recover(address account, address reader);
+}
+
+async fn hand_over_as_released(desk: &Desk, from: &str, to: &str) {
+    let [account, reader, recovery] = ["ann", from, to].map(|it| desk.address_of(it));
+    let naming = setKeysCall { account, reader, recovery }.abi_encode();
+    for (key, call) in [(from, naming), (to, recoverCall { account, reader: recovery }.abi_encode())] {
+        desk.party(key).send(desk.address, call.into(), None).await.unwrap();
+    }
+}
 
 async fn as_ann(desk: &Desk, key: &str) -> Worker<Party> {
     Worker::open(desk.firm(&desk.party(key)).await, desk.address_of("ann")).await.unwrap()
@@ -23,13 +34,10 @@ async fn hand_over(desk: &Desk, from: &str, to: &str) -> Worker<Party> {
 fn no_later_key_draws_one_again_and_each_can_draw_anew() {
     block_on(async {
         let desk = Desk::open(Setup { code: Code::Released, ..Setup::default() }).await;
-        let (ann, spare) = (as_ann(&desk, "ann").await, desk.address_of("spare"));
-        assert!(ann.advance(dollars(120), "bike").await.unwrap());
-        let naming = setKeysCall { account: ann.account(), reader: ann.account(), recovery: spare };
-        desk.party("ann").send(desk.address, naming.abi_encode().into(), None).await.unwrap();
+        assert!(as_ann(&desk, "ann").await.advance(dollars(120), "bike").await.unwrap());
+        hand_over_as_released(&desk, "ann", "spare").await;
         desk.world.release(Code::Present);
         let mut worker = as_ann(&desk, "spare").await;
-        worker.recover(spare, spare, false).await.unwrap();
 
         let mut used = "bike".to_owned();
         for (number, key, next) in [(1, "spare", "ann"), (2, "ann", "third"), (3, "third", "fourth")] {
@@ -56,5 +64,18 @@ fn the_key_that_drew_them_goes_on_with_any_reference_and_so_does_the_spare_that_
         let spare = hand_over(&desk, "ann", "spare").await;
         assert!(!spare.advance(dollars(120), "bike").await.unwrap());
         assert!(spare.advance(dollars(120), "lamp").await.unwrap());
+    })
+}
+
+#[test]
+fn a_hired_key_that_has_its_worker_back_does_not_draw_again_what_its_spare_drew() {
+    block_on(async {
+        let desk = Desk::open(Setup { code: Code::Released, ..Setup::default() }).await;
+        hand_over_as_released(&desk, "ann", "spare").await;
+        assert!(as_ann(&desk, "spare").await.advance(dollars(120), "bike").await.unwrap());
+        hand_over_as_released(&desk, "spare", "ann").await;
+        desk.world.release(Code::Present);
+        let repeat = as_ann(&desk, "ann").await.advance(dollars(120), "bike").await;
+        assert!(matches!(repeat, Err(Error::MayBeDrawn(_))), "{repeat:?}");
     })
 }
