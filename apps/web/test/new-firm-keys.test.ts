@@ -1,7 +1,7 @@
 /** Who can act for a new firm and for its workers, and with which wallets. The tests tell one story. */
 
 import type { Page } from 'playwright-core'
-import type { Address } from 'viem'
+import { type Address, toFunctionSelector } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
@@ -37,6 +37,7 @@ const [boss, heir, approver] = [somebody(), somebody(), somebody()]
 const [ann, annsSpare, bob] = [somebody(), somebody(), somebody()]
 const SECOND = 'Second approval'
 let firm: Address
+const AGREE = toFunctionSelector('setSponsorship(address,bool)')
 let bobsWallet: Address
 
 const file = (bonus: string) => ['address,bonus', `${ann.address},${bonus}`, `${bobsWallet},`]
@@ -66,6 +67,28 @@ test('a wallet that signs differently each time creates no firm, since it could 
   await askToCreate(page)
   await see(page, 'signs differently each time')
   expect(prompts).not.toContain('eth_sendTransaction')
+})
+
+test('a second try to create a firm does not ask again for the agreement that the first gave', async () => {
+  const { page } = await pageOf(annsSpare)
+  await page.goto('/#/employer')
+  await page.evaluate(`{
+    const ask = window.askWallet
+    window.agreements = 0
+    window.askWallet = async (call) => {
+      const result = await ask(call)
+      const agrees = call.method === 'eth_sendTransaction' && call.params[0].data?.startsWith('${AGREE}')
+      if (agrees && ++window.agreements === 1) throw { code: -32603, message: 'no answer' }
+      return result
+    }
+  }`)
+  await askToCreate(page)
+  await page.getByRole('alert').waitFor()
+  // Once this later transaction is in a block, so is the agreement.
+  await giveGas(somebody())
+  await press(page, /^Create with/)
+  await card(page, 'Pay run').waitFor()
+  expect(await page.evaluate('window.agreements')).toBe(1)
 })
 
 test('a clerk with MetaMask creates a firm, hires and pays', async () => {

@@ -26,7 +26,8 @@ impl<H: Host> Employer<H> {
         host.send(network.app_registry, creation, None).await?;
         let of_firm = [network::sponsorOfCall { app: self.firm.address() }];
         let sponsor = self.firm.view_at(network.executor, &of_firm).await?[0];
-        if sponsor == host.actor() {
+        let agreement = [network::hasAgreedToSponsorCall { sponsor, app: keeper.address }];
+        if sponsor == host.actor() && !self.firm.view_at(network.executor, &agreement).await?[0] {
             let call = network::setSponsorshipCall { app: keeper.address, isAgreed: true };
             host.send_as_actor(network.executor, call.abi_encode().into()).await?;
         }

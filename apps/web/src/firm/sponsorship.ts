@@ -5,24 +5,27 @@ import type { Address } from 'viem'
 import { pausesWhileMoving, sent } from '../payroll/contract.ts'
 import type { Visitor } from '../session.ts'
 
-/** Returns once the agreement is in a block, which a reorganization may still drop. */
-export const sponsor = (employer: Visitor, address: Address): Promise<void> =>
-  sent(employer, () => employer.wallet.sponsorApp({ address }))
-
-/** Agrees again, whenever the ledger has lost the agreement. */
-export async function untilSponsored(employer: Visitor, firm: Address) {
-  const { ledger, network } = employer
+function hasAgreed({ address, ledger, network }: Visitor, firm: Address, tag: NewestTag) {
   const call = {
     address: network.contracts.executor,
     abi: executorAbi,
     functionName: 'hasAgreedToSponsor',
-    args: [employer.address, firm],
+    args: [address, firm],
   } as const
-  const hasAgreed = (tag: NewestTag) =>
-    readNewest(ledger, tag, (at) => ledger.readContract({ ...call, ...at }))
-  const pause = pausesWhileMoving(ledger)
-  while (!(await hasAgreed('finalized'))) {
-    if (!(await hasAgreed('latest'))) await sponsor(employer, firm)
+  return readNewest(ledger, tag, (at) => ledger.readContract({ ...call, ...at }))
+}
+
+/** Returns once the agreement is in a block, which a reorganization may still drop. */
+export async function sponsor(employer: Visitor, address: Address) {
+  if (await hasAgreed(employer, address, 'latest')) return
+  await sent(employer, () => employer.wallet.sponsorApp({ address }))
+}
+
+/** Agrees again, whenever the ledger has lost the agreement. */
+export async function untilSponsored(employer: Visitor, firm: Address) {
+  const pause = pausesWhileMoving(employer.ledger)
+  while (!(await hasAgreed(employer, firm, 'finalized'))) {
+    await sponsor(employer, firm)
     await pause()
   }
 }
