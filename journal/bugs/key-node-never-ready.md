@@ -9,9 +9,9 @@
 **Cause.** A node began to serve only at a moment when it was within one block of the head. If reading a block takes longer than sealing two, that moment never comes, and nothing is logged. Operators and gateways had the same rule.
 That run's log is gone, so this is the one cause that was found to give such a silence, and not one that was seen there. The first guess, a wait in the registration, was wrong: readiness does not depend on that.
 
-**Fix.** A node runs laps, each to where the ledger stood when the last one ended. It has also caught up once a lap brings it no nearer, and it is within the 32 blocks in which a serving node may be.
-The whole of a key node's sending now has the time-out that only its last step had, and a node that cannot read the block to start from says so.
+**Fix.** The node now logs why it cannot reach the head, and gets ready once its endpoint is quick enough. The whole of a key node's sending has the time-out that only its last step had, and a node that cannot read the block to start from says so.
 
-**Cost.** Behind a slow ledger a node may begin to serve some blocks from the head. It has all that there were at its start.
+**Tried and undone.** In 261f0dba a node also counted as ready once it came no nearer, within 32 blocks. That broke D6 and R14, by which a ready node has reached the head.
+No node can have both: if each block arrives two blocks late, it never holds the head. So such an endpoint costs time, as it did in 0.2.0. A node that was ready before its endpoint became slow stays ready.
 
-**Test.** `a_key_node_gets_ready_although_the_head_moves_on_while_it_reads_any_block`. Without the fix the node was not ready after three minutes.
+**Test.** `a_key_node_that_trails_the_head_of_a_slow_ledger_is_ready_only_once_it_has_reached_it`. No test reads the warning.

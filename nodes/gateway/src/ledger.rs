@@ -135,7 +135,7 @@ async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sende
             head.send_replace(block.number);
         }
         gateway.ctx.note_update(updates.is_progressing());
-        gateway.is_behind.store(!updates.is_at_head(), Relaxed);
+        gateway.is_behind.store(!updates.caught_up(), Relaxed);
         if updates.caught_up() {
             gateway.ctx.set_serving(true);
         }

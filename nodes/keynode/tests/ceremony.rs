@@ -6,15 +6,16 @@ mod proxy;
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use alloy_primitives::{Bytes, hex};
 use alloy_sol_types::{SolCall, SolValue};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tokio::task::JoinHandle;
+use tokio::runtime::Handle;
+use tokio::task::{JoinHandle, block_in_place};
 use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
 use veilpay_ledger::{Args, Fate, Ledger};
 use veilpay_localnet::changes::{KEY_NODE, approve};
@@ -213,19 +214,38 @@ async fn a_key_node_gets_to_the_dealings_although_each_call_takes_five_blocks() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_key_node_gets_ready_although_the_head_moves_on_while_it_reads_any_block() {
+async fn a_key_node_that_trails_the_head_of_a_slow_ledger_is_ready_only_once_it_has_reached_it() {
     let mut site = Site::new().await;
     let nodes: Vec<Running> = (1..KEY_NODES).map(|index| site.start(index)).collect();
     all_ready(&nodes).await;
 
-    let slow = proxy::start(site.watcher.rpc().clone(), |method, _| {
-        if method == "eth_getBlockByHash" {
-            tokio::task::block_in_place(|| std::thread::sleep(5 * BLOCK));
+    // However this test is held up, the node gets no block until it has been told of a head that is three further.
+    let (reads, mut read) = tokio::sync::mpsc::unbounded_channel();
+    let (rpc, named) = (site.watcher.rpc().clone(), Mutex::new(Vec::new()));
+    let slow = proxy::start(rpc.clone(), move |method, params| {
+        let height = |tag| block_in_place(|| Handle::current().block_on(rpc.header(tag))).unwrap().number;
+        if method == "eth_getBlockByNumber" && params[0] == "latest" {
+            let head = height(Tag::Latest);
+            named.lock().unwrap().push(head);
+        } else if method == "eth_getBlockByHash" && reads.send(()).is_ok() {
+            let asked = height(Tag::Hash(serde_json::from_value(params[0].clone()).unwrap()));
+            // The last answers may still be on their way.
+            let has_heard =
+                || named.lock().unwrap().iter().nth_back(2).is_some_and(|head| *head >= asked + 3);
+            while !has_heard() && !reads.is_closed() {
+                block_in_place(|| std::thread::sleep(BLOCK / 4));
+            }
         }
         proxy::Handling::Forward
     });
     site.network.ledger = slow.await.url().to_string();
-    all_ready(&[site.start(0)]).await;
+    let node = site.start(0);
+    for _ in 0..60 {
+        read.recv().await.unwrap();
+        assert!(!node.ctx.is_serving(), "it serves too soon");
+    }
+    drop(read);
+    all_ready(&[node]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

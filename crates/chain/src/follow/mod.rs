@@ -1,7 +1,6 @@
 //! The ledger as one stream of updates.
 
 mod blocks;
-mod chase;
 mod follower;
 mod shell;
 mod tips;
@@ -12,7 +11,6 @@ use tokio::sync::{mpsc, watch};
 use veilpay_protocol::{Block, BlockId, ChainUpdate, Network};
 
 pub use blocks::{GasLimiter, LogBlock, Scope, TxLog};
-use chase::Chase;
 pub use follower::{FollowError, Follower, Linked, Tips, Want};
 pub(crate) use shell::follow_with;
 pub use shell::warn_of_a_shorter_chain;
@@ -21,6 +19,8 @@ use crate::{RawLog, Rpc};
 
 /// A follower that is further behind the ledger's head does not [keep up](Updates::keeps_up).
 const MAX_LAG_BLOCKS: u64 = 32;
+/// One that takes so many updates near the head, and never reaches it, says so.
+const UPDATES_TO_THE_HEAD: u64 = 8 * MAX_LAG_BLOCKS;
 
 /// Where following begins.
 #[derive(Clone, Copy, Debug)]
@@ -77,8 +77,8 @@ pub struct Updates<B = Block> {
     position: Option<Position>,
     /// The height of the head by which another block should have become final.
     finality_due: u64,
-    /// `None` while it does not keep up.
-    chase: Option<Chase>,
+    /// How many updates it has taken near the head. `None` once it has been there.
+    trailed_for: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -127,16 +127,10 @@ impl<B> Updates<B> {
 
     /// Whether the updates taken so far reach the ledger's head and its finalized block, give or take the one
     /// block that may be on its way. Ask after each update.
-    pub fn is_at_head(&self) -> bool {
+    pub fn caught_up(&self) -> bool {
         self.position.zip(self.ledger_tips()).is_some_and(|(ours, ledger)| {
             ours.head + 1 >= ledger.head.number && ours.finalized.abs_diff(ledger.finalized.number) <= 1
         })
-    }
-
-    /// Whether the consumer [is at the head](Self::is_at_head), or as near as a slow ledger lets it come. It then has
-    /// every block that there was when it began, and [keeps up](Self::keeps_up).
-    pub fn caught_up(&self) -> bool {
-        self.is_at_head() || (self.keeps_up() && self.chase.as_ref().is_some_and(|chase| chase.is_level))
     }
 
     /// Whether the last update left the consumer on the ledger's very head, with no reorganization half done.
@@ -151,9 +145,13 @@ impl<B> Updates<B> {
         {
             self.finality_due = head.number + head.number.saturating_sub(finalized.number) + MAX_LAG_BLOCKS;
         }
-        match self.ledger_tips().filter(|_| self.keeps_up()) {
-            Some(ledger) => self.chase.get_or_insert(Chase::of(ledger)).observe(delivery.position, ledger),
-            None => self.chase = None,
+        let is_near = self.keeps_up();
+        self.trailed_for = self.trailed_for.filter(|_| !self.caught_up()).map(|it| it + u64::from(is_near));
+        if is_near && self.trailed_for == Some(UPDATES_TO_THE_HEAD) {
+            tracing::warn!(
+                "it cannot reach the head, since reading a block takes longer than sealing two. It needs a quicker \
+                 ledger endpoint, or more cores"
+            );
         }
         delivery.update
     }

@@ -24,7 +24,7 @@ async fn following_goes_on_after_a_silent_cut_and_misses_nothing() {
 
     let block = eventually(pending.finalized()).await.unwrap().block;
     assert_eq!(notes.final_through(block.number).await, [7]);
-    while !notes.updates.is_at_head() {
+    while !notes.updates.caught_up() {
         eventually(notes.updates.recv()).await.unwrap().unwrap();
     }
 }
