@@ -52,13 +52,17 @@ Its `Committees` has no `reseat`, and code may change only with a threshold's ap
 | Note the log's salt and length outside the folder | Built first. A start on an empty folder erased the note, and a restored folder could be shorter than it. |
 | **Note the chain's mark and newest block outside the folder** | Chosen. It does not help on another machine. |
 | Refuse a folder of which the machine has no note | It refuses every move, and every restart of a container. People would learn to override it. |
-| **Wait on such a folder until a certificate or a person vouches for it** | Chosen later. A move needs no step if any node runs, and the override counts for one start. |
+| Wait on such a folder until a certificate or a person vouches for it | Built, and taken out. A node that is as old as the copy vouches for it, and a person's word inside the folder was copied with it. |
+| A threshold of key nodes vouches | They can all be as old as the copy, or cut off since then. Only a finality that waits for them would rule that out, and the ledger would then stop with five of them. |
+| **Refuse such a folder until a person vouches for it, by a file outside it** | Chosen. The file's name is good for one folder in one place, so it is no override that can be left on. A container must keep its `--state-dir`. |
 | Wait at every start, and keep no note | One mechanism for every case. But a ledger could not come back from a power cut by itself. |
 | Other nodes tell the ledger what was final | The ledger knows no members, and a stranger's word would stop it. |
 | **Other nodes show the ledger its own certificate** | Chosen too. It does not replace the note, which also works when the other nodes were taken back with the ledger, or are down. |
 | A backup gets its source's salt | Anyone can make a backup, and could then halt the source. |
 | An unsigned claim of a restore only makes a start wait | A stranger could make every restart need a person. |
 | **Key nodes sign which restore they have gone on with** | Chosen for a folder from before a restore, which can check no later certificate. Anyone can found a network, so it heeds only its owner's. That cannot replace certificates, which any one node can show, with or without a network. |
+| Of two restores, the higher mark is the later | Built, and wrong twice: a trial has a higher mark than the live chain, and a restore of a restore has one from the future. |
+| **A chain was given up if key nodes joined another while it stood still** | Chosen. A trial during a standstill looks the same, so a person can take that verdict back. |
 
 A certificate is a keyed hash. Its key is the log's salt, which every copy of a folder has and no client sees, or the replicas' secret. So existing folders need no new file.
 An old copy gives certificates too until it is stopped, and a stranger could have kept one to stop the true chain. So of two blocks at one height, only the earlier stops the later.

@@ -7,7 +7,7 @@
 
 **Cause.** A backup has a salt of its own, so the earlier folder cannot check the restored chain's certificates.
 
-**Fix.** On another machine the folder now [waits to be vouched for](old-folder-starts-silently.md), and no node of the restored chain can do that. On any machine, key nodes sign which restore they have gone on with, and more of them than may be bad halt it for good ([the decision](../restores.md#an-old-folder)).
+**Fix.** On another machine the folder now [needs its operator's word](old-folder-starts-silently.md). On any machine, key nodes sign which restore they have gone on with, and more of them than may be bad halt it ([the decision](../restores.md#an-old-folder)).
 
 **Limits.** It heeds only a network that the first account of `--fund` deployed, and only key nodes that sit in its own chain. On its own machine it runs until they call, which is what is left of `old-folder-starts-silently`.
 

@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
+use futures::future::OptionFuture;
 use veilpay_chain::Rpc;
 use veilpay_ledger::Certificates;
 use veilpay_localnet::Role;
@@ -13,7 +14,7 @@ use crate::{
     exit::Exit,
     restarts::{is_of_the_machine, keep_running},
     seat,
-    testimony::keep_testifying,
+    testimony::Witness,
 };
 
 /// Many nodes may share a machine, and each role has threads of its own for heavy work.
@@ -76,13 +77,17 @@ fn run_member(
         let mut certificates = Certificates::open(&context.data_dir, |method, params| async move {
             rpc.request(method, params).await.ok()
         });
+        let mut witness = Witness::open(&context, rpc);
         let ended = tokio::select! {
             ended = seat::follow(context.clone(), role, run) => ended,
             never = certificates.keep_exchanging() => match never {},
-            never = keep_testifying(&context, rpc), if role == Role::Key => match never {},
+            never = witness.keep_testifying(), if role == Role::Key => match never {},
         };
         if context.alarm().is_some() {
-            certificates.show().await;
+            tokio::join!(
+                certificates.show(),
+                OptionFuture::from((role == Role::Key).then(|| witness.testify()))
+            );
         }
         ended
     })

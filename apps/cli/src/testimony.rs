@@ -6,53 +6,86 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use serde_json::json;
 use tokio::{task::spawn_blocking, time::sleep};
 use veilpay_chain::{Rpc, RpcError, Tag};
-use veilpay_ledger::{RESTORE_MARK_SLOT, Testimony};
+use veilpay_ledger::{Acknowledgement, RESTORE_MARK_SLOT, Testimony};
 use veilpay_node::{Context, whole_file};
 
-/// In the data folder.
+/// In the data folder. It has the mark of the chain on which the node last served, and since when.
 const MARK_FILE: &str = "restore-mark";
 const EVERY: Duration = Duration::from_secs(1);
-const TO_ANOTHER_KIND_OF_LEDGER_EVERY: Duration = Duration::from_secs(600);
 
-pub async fn keep_testifying(ctx: &Context, rpc: &Rpc) -> Infallible {
-    let (file, contracts) = (ctx.data_dir.join(MARK_FILE), ctx.network.contracts);
-    let mut testimony = Testimony {
-        committees: contracts.committees,
-        deployed_at: contracts.founding.map_or(ctx.network.deployed_at, |founding| founding.since),
-        restore_mark: fs::read_to_string(&file).ok().and_then(|mark| mark.parse().ok()).unwrap_or(0),
-        unix_time_s: 0,
-    };
-    let mut has_served = false;
-    loop {
-        // Only a node that has begun to serve has accepted the chain. One that it meets later may yet make it halt.
-        if !has_served
-            && ctx.is_serving()
-            && let Ok(mark) = restore_mark(rpc).await
-        {
-            has_served = true;
-            if mark > testimony.restore_mark {
-                testimony.restore_mark = mark;
-                let file = file.clone();
-                // Others report a disk that fails.
-                spawn_blocking(move || {
-                    whole_file::replace(&file, whole_file::PUBLIC, mark.to_string().as_bytes())
-                });
+/// A key node, as its ledger hears it.
+pub struct Witness<'a> {
+    ctx: &'a Context,
+    rpc: &'a Rpc,
+    testimony: Testimony,
+}
+
+impl<'a> Witness<'a> {
+    pub fn open(ctx: &'a Context, rpc: &'a Rpc) -> Self {
+        let (kept, contracts) = (fs::read(ctx.data_dir.join(MARK_FILE)), ctx.network.contracts);
+        let (restore_mark, serving_since_ms) =
+            serde_json::from_slice(&kept.unwrap_or_default()).unwrap_or_default();
+        let testimony = Testimony {
+            committees: contracts.committees,
+            deployed_at: contracts.founding.map_or(ctx.network.deployed_at, |founding| founding.since),
+            restore_mark,
+            serving_since_ms,
+            now_ms: 0,
+            challenge: B256::ZERO,
+        };
+        Self { ctx, rpc, testimony }
+    }
+
+    /// Also to a ledger that does not know the method, since it may be upgraded at any moment.
+    pub async fn keep_testifying(&mut self) -> Infallible {
+        let mut has_served = false;
+        loop {
+            // Only a node that has begun to serve has accepted the chain. One that it meets later may yet make it halt.
+            if !has_served
+                && self.ctx.is_serving()
+                && let Ok(mark) = restore_mark(self.rpc).await
+            {
+                has_served = true;
+                self.note(mark);
+            }
+            self.testify().await;
+            sleep(EVERY).await;
+        }
+    }
+
+    /// Call it before halting too: a node may see that the ledger is old before the ledger does.
+    pub async fn testify(&mut self) {
+        // The first call to a ledger that has just started only fetches a challenge.
+        for _ in 0..2 {
+            self.testimony.now_ms = now_ms();
+            let signed = json!([self.testimony, self.ctx.identity.sign(self.testimony.hash())]);
+            let answer = self.rpc.request(Testimony::METHOD, signed).await;
+            let Ok(Acknowledgement { counted, challenge }) = answer else { return };
+            self.testimony.challenge = challenge;
+            if counted {
+                return;
             }
         }
-        testimony.unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let signed = json!([testimony, ctx.identity.sign(testimony.hash())]);
-        sleep(match rpc.request::<bool>(Testimony::METHOD, signed).await {
-            Err(RpcError::Rejected(refusal)) if refusal.is_unknown_method() => {
-                TO_ANOTHER_KIND_OF_LEDGER_EVERY
-            }
-            _ => EVERY,
-        })
-        .await;
     }
+
+    fn note(&mut self, mark: u64) {
+        let Testimony { restore_mark, serving_since_ms, .. } = &mut self.testimony;
+        if mark != *restore_mark || *serving_since_ms == 0 {
+            (*restore_mark, *serving_since_ms) = (mark, now_ms());
+            let (file, note) =
+                (self.ctx.data_dir.join(MARK_FILE), json!([mark, serving_since_ms]).to_string());
+            // Others report a disk that fails.
+            spawn_blocking(move || whole_file::replace(&file, whole_file::PUBLIC, note.as_bytes()));
+        }
+    }
+}
+
+fn now_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 async fn restore_mark(rpc: &Rpc) -> Result<u64, RpcError> {

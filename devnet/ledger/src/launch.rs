@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,8 +93,8 @@ fn check_options(args: &Args) -> anyhow::Result<(Block, Option<(u64, B256)>)> {
     Ok((genesis::block(args)?, replica::check_options(args)?))
 }
 
-/// Starts a node in this process. A lone node is ready when this returns, which on a folder that has moved takes
-/// another node's word. A replica or a mirror always depends on others, so wait for [`Ledger::ready`].
+/// Starts a node in this process. A lone node is ready when this returns. A replica or a mirror depends on others, so
+/// wait for [`Ledger::ready`].
 pub async fn start(mut args: Args) -> anyhow::Result<Ledger> {
     let (mut genesis, membership) = check_options(&args).context(BadConfig)?;
     let mirror = Mirror::of(&args).context(BadConfig)?;
@@ -120,12 +120,13 @@ pub(crate) async fn start_on(
             store::recover(&args, genesis, &stop)
         }
     };
-    let (view, disk, index, has_moved) =
+    let (view, disk, index) =
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
     let lineage = Arc::new(Lineage::in_folder(&args.data));
     let secret = membership.map_or(view.log().salt().into(), |(_, secret)| secret);
-    let certifier = Certifier::new(secret, lineage.clone(), &view, has_moved);
-    let testimonies = args.fund.first().filter(|_| alone).copied().map(Testimonies::for_networks_of);
+    let certifier = Certifier::new(secret, lineage.clone(), &view);
+    let interval = Duration::from_millis(args.block_ms);
+    let testimonies = args.fund.first().filter(|_| alone).map(|&owner| Testimonies::new(owner, interval));
     let chain = Chain::new(view);
     let parts = Arc::new(Parts::new(chain.clone(), args.execution_thread_count()));
     let (read_index, restore_mark) = Default::default();
@@ -164,11 +165,10 @@ pub(crate) async fn start_on(
     if let Some(control) = control {
         tasks.spawn(serve(control, rpc::control_routes(), node.clone()));
     }
-    let interval = Duration::from_millis(args.block_ms);
     match (node.replica.clone(), node.mirror.clone()) {
         (Some(replica), _) => tasks.spawn(replica.run(node.parts.clone(), interval)),
         (_, Some(mirror)) => tasks.spawn(mirror.follow(node.parts.clone(), args.data.clone())),
-        _ => tasks.spawn(run_alone(node.clone(), args.data.clone(), interval)),
+        _ => tasks.spawn(run_alone(node.clone(), interval)),
     };
 
     let supervisor = tokio::spawn(supervise(node.clone(), tasks));
@@ -245,9 +245,8 @@ impl Ledger {
 }
 
 /// A lone node seals one block, and only then answers clients (see `finality`).
-async fn run_alone(node: Arc<Node>, folder: PathBuf, interval: Duration) -> anyhow::Result<()> {
+async fn run_alone(node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
     let restart_height = node.chain.view().head().number();
-    node.certifier.until_vouched_for(&folder, restart_height).await?;
     if restart_height > 0 && node.testimonies.is_some() {
         timeout(KEY_NODES_CALL_WITHIN, node.inbox.until_a_gap_is_confirmed()).await.ok();
     }

@@ -53,4 +53,4 @@ pub use restore::lost_code::CommitteesCode;
 pub use restore::nonce_floor::SLOT as RESTORE_MARK_SLOT;
 pub use restore::{RestoreArgs, Restored, restore};
 pub use store::is_out_of_room;
-pub use testimony::Testimony;
+pub use testimony::{Acknowledgement, Testimony};

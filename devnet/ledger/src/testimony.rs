@@ -5,7 +5,7 @@
 //! be bad has any effect.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use alloy_primitives::{Address, B256, keccak256};
 use alloy_rpc_types_eth::Filter;
@@ -17,17 +17,21 @@ use veilpay_protocol::Signature;
 use veilpay_protocol::abi::Committees::{Roster, sittingCall};
 use veilpay_protocol::abi::Create2Factory::createCall;
 
+use crate::certificates::lineage::Landmark;
 use crate::evm::{self, Mode};
 use crate::limits::{MAX_RUN_TIME, MAX_TRANSACTION_GAS};
 use crate::node::Node;
 use crate::rpc::{RpcError, locate, logs};
 use crate::state::State;
+use crate::store::StoreError;
 use crate::transaction::Transaction;
 use crate::view::View;
 
 const SEATED_EVENT: &str = "Seated(uint8,uint32,uint8,address[])";
 /// No deployment is spread over more.
 const DEPLOYMENT_BLOCKS: u64 = 1_000;
+/// A busy ledger may miss its turns for less than this.
+const SHORTEST_STANDSTILL: Duration = Duration::from_secs(30);
 
 /// What a key node signs, once a second.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,63 +41,128 @@ pub struct Testimony {
     pub committees: Address,
     /// Any block of that contract's deployment.
     pub deployed_at: u64,
-    /// Of the chain on which it last began to serve.
+    /// Of the chain on which it last served.
     pub restore_mark: u64,
-    /// By its own clock.
-    pub unix_time_s: u64,
+    /// When it first served on that chain, or else zero.
+    pub serving_since_ms: u64,
+    /// Both are Unix times by its own clock.
+    pub now_ms: u64,
+    /// From the last [`Acknowledgement`], so that nobody can send this again.
+    pub challenge: B256,
 }
 
 impl Testimony {
-    /// Takes a testimony, and the signature of its hash.
+    /// Takes a testimony and the signature of its hash. Gives an [`Acknowledgement`], or null to a signer that is not
+    /// heeded.
     pub const METHOD: &str = "ledger_testify";
 
     pub fn hash(&self) -> B256 {
-        let Self { committees, deployed_at, restore_mark, unix_time_s } = *self;
-        keccak256((keccak256(Self::METHOD), committees, deployed_at, restore_mark, unix_time_s).abi_encode())
+        let Self { committees, deployed_at, restore_mark, serving_since_ms, now_ms, challenge } = *self;
+        let said = (committees, deployed_at, restore_mark, serving_since_ms, now_ms, challenge);
+        keccak256((keccak256(Self::METHOD), said).abi_encode())
     }
 }
 
-/// The latest of each sitting key node, and when it came.
-type Heard = HashMap<Address, (Testimony, Instant)>;
+/// The ledger's answer to a sitting key node.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    /// False if the testimony had the wrong challenge.
+    pub counted: bool,
+    /// For the next one.
+    pub challenge: B256,
+}
+
+/// The latest that a key node has said.
+struct Heard {
+    time: Duration,
+    at: Instant,
+    has_given_this_chain_up: bool,
+    next_challenge: B256,
+}
 
 pub struct Testimonies {
     owner: Address,
-    /// By the committees' contract. It has only the owner's networks.
-    heard: Mutex<HashMap<Address, Heard>>,
+    shortest_standstill: Duration,
+    first_challenge: B256,
+    /// By the committees' contract and the key node. It has only the owner's networks.
+    heard: Mutex<HashMap<Address, HashMap<Address, Heard>>>,
 }
 
 impl Testimonies {
-    pub fn for_networks_of(owner: Address) -> Self {
-        Self { owner, heard: Mutex::default() }
+    pub fn new(owner: Address, block_interval: Duration) -> Self {
+        let shortest_standstill = SHORTEST_STANDSTILL.saturating_add(block_interval);
+        Self {
+            owner,
+            shortest_standstill,
+            first_challenge: B256::new(rand::random()),
+            heard: Mutex::default(),
+        }
     }
 
-    /// Says whether it counts.
-    pub fn hear(&self, node: &Node, testimony: Testimony, signature: Signature) -> Result<bool, RpcError> {
-        let Some(signer) = signature.signer(testimony.hash()) else { return Ok(false) };
+    pub fn hear(
+        &self,
+        node: &Node,
+        testimony: Testimony,
+        signature: Signature,
+    ) -> Result<Option<Acknowledgement>, RpcError> {
+        let Some(signer) = signature.signer(testimony.hash()) else { return Ok(None) };
         let is_known = self.heard.lock().contains_key(&testimony.committees);
         if !is_known && deployer(node, &testimony)? != Some(self.owner) {
-            return Ok(false);
+            return Ok(None);
         }
         let Roster { members, threshold, .. } = key_nodes(&node.chain.view(), testimony.committees)?;
-        let (threshold, own_mark) = (usize::from(threshold), node.restore_mark()?);
+        if !members.contains(&signer) {
+            return Ok(None);
+        }
+        let (threshold, at) = (usize::from(threshold), Instant::now());
+        let has_given_this_chain_up = self.has_given_this_chain_up(node, &testimony)?;
 
         let mut all = self.heard.lock();
         let heard = all.entry(testimony.committees).or_default();
-        heard.insert(signer, (testimony, Instant::now()));
-        heard.retain(|signer, _| members.contains(signer));
-        if heard.values().filter(|(it, _)| it.restore_mark > own_mark).count() + threshold > members.len() {
-            node.certifier.halt("the key nodes have gone on with a ledger that was restored since");
+        let challenge = heard.get(&signer).map_or(self.first_challenge, |it| it.next_challenge);
+        if testimony.challenge != challenge {
+            return Ok(Some(Acknowledgement { counted: false, challenge }));
         }
-        let time_by = |(it, at): &(Testimony, Instant)| {
-            Duration::from_secs(it.unix_time_s).saturating_add(at.elapsed())
-        };
-        let mut times = Vec::from_iter(heard.values().map(time_by));
+        let (time, next_challenge) = (Duration::from_millis(testimony.now_ms), B256::new(rand::random()));
+        heard.insert(signer, Heard { time, at, has_given_this_chain_up, next_challenge });
+
+        let sitting = || members.iter().filter_map(|member| heard.get(member));
+        if sitting().filter(|it| it.has_given_this_chain_up).count() + threshold > members.len() {
+            node.certifier.halt_for_a_restore("key nodes");
+        }
+        let mut times = Vec::from_iter(sitting().map(|it| it.time.saturating_add(it.at.elapsed())));
         times.sort_unstable();
         if let Some(&latest) = times.get(threshold.saturating_sub(1)) {
             node.inbox.limit_time(latest);
         }
-        Ok(heard.contains_key(&signer))
+        Ok(Some(Acknowledgement { counted: true, challenge: next_challenge }))
     }
+
+    /// Whether the key node went over to another chain while this one stood still. Marks cannot tell: one that it
+    /// joined while this chain ran was only a trial, and one from before this chain's restore has itself been given up.
+    fn has_given_this_chain_up(&self, node: &Node, testimony: &Testimony) -> Result<bool, StoreError> {
+        if testimony.serving_since_ms == 0 || testimony.restore_mark == node.restore_mark()? {
+            return Ok(false);
+        }
+        // Only the span is taken from its clock, which may differ from this machine's.
+        let ago = Duration::from_millis(testimony.now_ms.saturating_sub(testimony.serving_since_ms));
+        let (view, now) = (node.chain.view(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let since = now.saturating_sub(ago);
+        Ok(since > Duration::from_millis(State::latest(&view).restored_at_ms()?)
+            && (node.certifier.was_idle_at(since.as_secs())
+                || pause_at(&view, since.as_secs(), now.as_secs())? > self.shortest_standstill))
+    }
+}
+
+/// The time from the last block before `time_s` to the next one, or else to `now_s`.
+fn pause_at(view: &View, time_s: u64, now_s: u64) -> Result<Duration, StoreError> {
+    let (mut before, mut after) = ((0, time_s), (view.head().number() + 1, now_s));
+    while before.0 + 1 < after.0 {
+        let middle = before.0.midpoint(after.0);
+        let sealed_at = Landmark::at(view, middle)?.map_or(time_s, |block| block.timestamp);
+        *(if sealed_at <= time_s { &mut before } else { &mut after }) = (middle, sealed_at);
+    }
+    Ok(Duration::from_secs(after.1.saturating_sub(before.1)))
 }
 
 fn deployer(node: &Node, testimony: &Testimony) -> Result<Option<Address>, RpcError> {

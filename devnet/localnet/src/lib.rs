@@ -25,7 +25,6 @@ mod processes;
 pub mod release;
 mod roles;
 pub mod upgrade;
-mod vouching;
 
 pub use launch::rewrite_pad;
 pub use localnet::Localnet;

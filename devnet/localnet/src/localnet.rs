@@ -19,7 +19,6 @@ use crate::{
     nodes::{Nodes, PATIENCE, POLL},
     plan::{CHANGE_DELAY_S, on_another_ledger},
     release, upgrade,
-    vouching::vouch_for_the_ledger,
 };
 
 /// 10,000 ether, the gas of a whole payday at a gwei.
@@ -50,10 +49,7 @@ impl Localnet {
     async fn launch(plan: Plan) -> Result<Self> {
         let nodes = Nodes::new(plan)?;
         let plan = &nodes.plan;
-        tokio::select! {
-            started = start_all(&nodes, plan.nodes_of(Role::Ledger)) => started?,
-            Err(error) = vouch_for_the_ledger(plan) => return Err(error),
-        }
+        start_all(&nodes, plan.nodes_of(Role::Ledger)).await?;
 
         // Not the advertised URL: set-up must work whatever a test puts in front of the ledger.
         let rpc = Rpc::new(plan.direct_ledger_url())?;

@@ -1,13 +1,25 @@
 //! A ledger that was taken back with its whole machine is stopped by the other nodes.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+};
 
+use serde_json::Value;
 use veilpay_chain::Tag;
-use veilpay_localnet::{NodeId, Options, Plan};
+use veilpay_localnet::{NodeId, Options, Plan, Role};
 
-use crate::support::{
-    command::veilpay,
-    network::{TestNet, eventually},
+use crate::{
+    proxy::Handling,
+    status::put_behind_a_proxy,
+    support::{
+        command::veilpay,
+        network::{TestNet, eventually},
+    },
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -77,21 +89,34 @@ async fn key_nodes_stop_a_machine_that_comes_back_after_its_ledger_was_restored_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_network_that_has_moved_starts_only_if_its_nodes_or_its_owner_vouch_for_the_ledger() {
+async fn a_network_that_has_moved_starts_only_if_its_owner_vouches_for_the_ledger() {
     let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
     let data = net.plan().node(NodeId::LEDGER).data_dir();
     let held = || net.plan().nodes().map(|node| node.data_dir().join("certificates"));
     eventually("a node has a certificate", async || held().find(|file| file.exists())).await;
     net.stop().await;
-    let move_and_start = async || {
-        fs::write(data.join("blocks.place"), "1").unwrap();
-        Plan::new(net.plan().dir(), net.plan().options().clone()).unwrap().start().await
-    };
-    move_and_start().await.unwrap().stop().await;
+    fs::write(data.join("blocks.place"), "1").unwrap();
+    let start = async || Plan::new(net.plan().dir(), net.plan().options().clone()).unwrap().start().await;
+    let refusal = format!("{:#}", start().await.err().expect("the network started"));
+    assert!(refusal.contains("it may be an old copy"), "{refusal}");
+    fs::write(refusal.split('\'').nth_back(1).unwrap(), "").unwrap();
+    start().await.unwrap();
+}
 
-    held().for_each(|file| _ = fs::remove_file(file));
-    let refusal = move_and_start().await.err().expect("the network started");
-    assert!(format!("{refusal:#}").contains("blocks.newest"), "{refusal:#}");
-    fs::write(data.join("blocks.newest"), "").unwrap();
-    move_and_start().await.unwrap();
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_keep_calling_a_ledger_that_has_yet_to_be_upgraded() {
+    let calls =
+        Arc::new(["ledger_testify", "ledger_exchangeCertificates"].map(|it| (it, AtomicUsize::new(0))));
+    let counted = calls.clone();
+    let as_released = move |method: &str, _: &Value| {
+        let Some((_, count)) = counted.iter().find(|it| it.0 == method) else { return Handling::Forward };
+        count.fetch_add(1, SeqCst);
+        Handling::Fail(-32601, "unknown method")
+    };
+    let options = Options { gateways: 1, ..Options::small() };
+    let net =
+        TestNet::start_with(options, |plan| _ = put_behind_a_proxy(plan, &[Role::Key], as_released)).await;
+    // Pauses that double allow fewer within the test's patience.
+    let enough = 10 * net.plan().nodes_of(Role::Key).count();
+    eventually("they go on", async || calls.iter().all(|it| it.1.load(SeqCst) >= enough).then_some(())).await;
 }

@@ -102,8 +102,7 @@ pub struct Rejection {
 }
 
 impl Rejection {
-    /// By the standard code. Some endpoints use another.
-    pub fn is_unknown_method(&self) -> bool {
+    pub(crate) fn is_unknown_method(&self) -> bool {
         self.code == -32601
     }
 

@@ -15,8 +15,6 @@ use super::METHOD;
 
 /// Well within the six blocks after which an old copy calls its first own block final.
 const EVERY: Duration = Duration::from_secs(1);
-/// For another kind of ledger, which has never given one.
-const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// What a node holds with which to stop a ledger that runs on an old copy of its folder.
 pub struct Certificates<Ask> {
@@ -33,19 +31,15 @@ impl<Ask: Fn(&'static str, Value) -> F, F: Future<Output = Option<Bytes>>> Certi
     }
 
     pub async fn keep_exchanging(&mut self) -> Infallible {
-        let mut pause = EVERY;
         loop {
-            let answer = self.show().await;
-            pause =
-                if answer.is_none() && self.kept.is_empty() { LONGEST_PAUSE.min(2 * pause) } else { EVERY };
-            if let Some(newer) = answer.filter(|newer| *newer != self.kept) {
+            if let Some(newer) = self.show().await.filter(|newer| *newer != self.kept) {
                 self.kept = newer.clone();
                 // In place and not synced, since an older one is still true. Others report a disk that fails.
                 let file = self.file.clone();
                 let open = move || fs::File::options().write(true).create(true).truncate(false).open(file);
                 _ = spawn_blocking(move || open()?.write_all_at(&newer, 0)).await;
             }
-            sleep(pause).await;
+            sleep(EVERY).await;
         }
     }
 

@@ -185,9 +185,10 @@ pub fn void_the_past(
     mut append: impl FnMut(&mut View, Block) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (depth, state) = (view.rules().depth, State::latest(view));
-    let floor = nonce_floor::after(state.nonce_floor()?, UNIX_EPOCH.elapsed().unwrap_or_default())?;
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+    let floor = nonce_floor::after(state.nonce_floor()?, now)?;
     let mut marked = empty_child(view.head(), depth);
-    marked.state = nonce_floor::set(state.account(nonce_floor::SLOT.0)?, floor, marked.number());
+    marked.state = nonce_floor::set(state.account(nonce_floor::SLOT.0)?, floor, marked.number(), now);
     append(view, marked)?;
 
     let grants = grants::in_force(view).context("looking for the grants that are in force")?;

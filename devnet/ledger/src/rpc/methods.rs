@@ -138,7 +138,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
         return found.finish();
     }
     if call.method == Testimony::METHOD {
-        let Some(testimonies) = &node.testimonies else { return answer(false) };
+        let Some(testimonies) = &node.testimonies else { return answer(()) };
         return answer(testimonies.hear(node, call.param(0)?, call.param(1)?)?);
     }
     let view = &*node.chain.view();

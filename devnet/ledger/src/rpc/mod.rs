@@ -168,8 +168,6 @@ async fn readiness(State(node): State<Arc<Node>>, uri: Uri) -> (StatusCode, &'st
     let view = node.chain.view();
     let trouble = if node.replica.as_ref().is_some_and(|replica| !replica.has_joined()) {
         "waiting to hear from every replica\n"
-    } else if node.certifier.is_in_doubt() {
-        "waiting for a node, or its operator, to say that its folder is the newest\n"
     } else if !node.is_ready() {
         "catching up\n"
     } else if view.log().is_damaged() && uri.query() != Some("alone") {

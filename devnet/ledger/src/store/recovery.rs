@@ -40,13 +40,8 @@ const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files
                               and let empty blocks take their place, delete blocks.end and index/, and write the \
                               highest block that the chain can have reached into blocks.lost";
 
-/// Opens the node's folder, and replays the blocks that the log has and the index lacks. Also says whether it
-/// last ran somewhere else.
-pub fn recover(
-    args: &Args,
-    genesis: Block,
-    stop: &CancellationToken,
-) -> anyhow::Result<(View, Disk, Index, bool)> {
+/// Opens the node's folder, and replays the blocks that the log has and the index lacks.
+pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
     let (folder, is_alone) = (&args.data, args.is_alone());
     let lock = lock(folder)?;
     crate::certificates::check_folder(folder)?;
@@ -64,7 +59,9 @@ pub fn recover(
     args.segment_mb.inspect(|mb| log.limit_segments(u64::from(mb.get()) << 20));
     let (view, index) =
         replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| answer_to(it, args))?;
-    let has_moved = !is_restored && witness::check(args, &view)?;
+    if !is_restored {
+        witness::check(args, &view)?;
+    }
     let min_free_bytes = args.min_free_bytes();
     Ok((
         view,
@@ -77,7 +74,6 @@ pub fn recover(
             _lock: lock,
         },
         index,
-        has_moved,
     ))
 }
 

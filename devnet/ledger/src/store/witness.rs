@@ -4,6 +4,7 @@
 //! would seal other blocks at heights that were final, and void nothing.
 //!
 //! The note knows only of runs in one place, which is a machine and a path. So the folder names the place of its last.
+//! Anywhere else only its operator can vouch for it. No node can, since one that missed the newer blocks is as old.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -12,7 +13,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use alloy_primitives::keccak256;
+use alloy_primitives::{B256, hex, keccak256};
 use alloy_sol_types::SolValue;
 use anyhow::{anyhow, ensure};
 use tokio::sync::oneshot;
@@ -30,8 +31,7 @@ const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// Holds a random name. An empty file of that name lies beside the note of that place.
 const PLACE_FILE: &str = "blocks.place";
 
-/// A chain that has been restored is later than all that it gave up.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy)]
 struct Note {
     restore_mark: u64,
     sequence: u64,
@@ -87,6 +87,7 @@ fn name_this_place(note: &Path, folder: &Path) -> io::Result<()> {
     if last_ran_beside(note, folder) == Some(true) {
         return Ok(());
     }
+    File::open(note)?.sync_all()?;
     let place = rand::random::<u128>().to_string();
     whole_file::replace(&note.with_extension(&place), whole_file::PUBLIC, &[])?;
     for made in std::path::absolute(note)?.ancestors().skip(1) {
@@ -95,32 +96,56 @@ fn name_this_place(note: &Path, folder: &Path) -> io::Result<()> {
     whole_file::replace(&folder.join(PLACE_FILE), whole_file::PUBLIC, place.as_bytes())
 }
 
-/// Fails for a folder that falls short of the note. Says whether it has moved, so that the note shows nothing.
-pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<bool> {
-    let Some(path) = path(args, view)? else { return Ok(false) };
+/// The file whose existence is the operator's word for this very folder, here. It lies outside the folder, so that no
+/// copy takes it along, and it is void once a block is sealed or noted.
+fn word(note: &Path, noted: Option<Note>, head: B256) -> PathBuf {
+    let of = keccak256([&head[..], &noted.map(Note::encode).unwrap_or_default()].concat());
+    note.with_extension(format!("newest-{}", hex::encode(&of[..4])))
+}
+
+/// Fails for a folder that falls short of the note, or of which the note shows nothing.
+pub(super) fn check(args: &Args, view: &View) -> anyhow::Result<()> {
+    let Some(path) = path(args, view)? else { return Ok(()) };
     let ((sender, read), file, folder) = (mpsc::channel(), path.clone(), args.data.clone());
-    thread::Builder::new()
-        .spawn(move || sender.send((Note::read(&file), last_ran_beside(&file, &folder))))?;
-    let Ok((noted, last_ran_here)) = read.recv_timeout(DISK_PATIENCE) else {
+    let (head, height) = (view.head().hash, view.head().number());
+    thread::Builder::new().spawn(move || {
+        _ = fs::create_dir_all(file.with_file_name(""));
+        let noted = Note::read(&file);
+        let word = word(&file, noted.as_ref().map(|it| it.0), head);
+        sender.send((noted, last_ran_beside(&file, &folder), (!word.exists()).then_some(word)))
+    })?;
+    let Ok((noted, last_ran_here, missing_word)) = read.recv_timeout(DISK_PATIENCE) else {
         tracing::warn!(
             "the disk of {} does not answer, so only other nodes can show that this folder is old",
             path.display()
         );
-        return Ok(false);
+        return Ok(());
     };
-    let has_moved = last_ran_here == Some(false);
-    let (Some((noted, starts)), own) = (noted, Note::of(view)?) else { return Ok(has_moved) };
-    ensure!(
-        noted <= own
-            || (noted.restore_mark == own.restore_mark && kinship(view, &[], &starts)? == Kinship::Copy),
-        anyhow!(
-            "it is an old copy: it ends at block {}, and {} shows that the chain has gone on. {IF_IT_IS_OLD}",
-            view.head().number(),
-            path.display(),
-        )
-        .context(BadConfig)
-    );
-    Ok(has_moved)
+    let mut doubt = (last_ran_here == Some(false))
+        .then_some("it last ran on another machine, at another path or with another --state-dir");
+    if let (Some((noted, starts)), own) = (noted, Note::of(view)?) {
+        if noted.restore_mark == own.restore_mark {
+            ensure!(
+                noted.sequence <= own.sequence || kinship(view, &[], &starts)? == Kinship::Copy,
+                anyhow!(
+                    "it is an old copy: it ends at block {height}, and {} shows that the chain has gone on. \
+                     {IF_IT_IS_OLD}",
+                    path.display(),
+                )
+                .context(BadConfig)
+            );
+        } else if last_ran_here.is_some() || own.restore_mark < noted.restore_mark {
+            // Any other is a restored folder whose first start was cut short.
+            doubt = Some("another restore of its chain has run here");
+        }
+    }
+    let Some((doubt, word)) = doubt.zip(missing_word) else { return Ok(()) };
+    Err(anyhow!(
+        "it may be an old copy, since {doubt}. It ends at block {height}. If you know that no newer folder exists, \
+         start again after: touch '{}'",
+        std::path::absolute(word)?.display()
+    )
+    .context(BadConfig))
 }
 
 /// No block waits for this, so a disk that fails or hangs here stops nothing else.

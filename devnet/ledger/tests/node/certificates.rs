@@ -4,10 +4,11 @@ use alloy_primitives::Bytes;
 use serde_json::json;
 use veilpay_ledger::{Args, Ledger};
 
-use crate::backups::{back_up, restore};
+use crate::backups::restore;
 use crate::harness::*;
 use crate::mirrors::{mirror_of, start_ready};
 use crate::network::*;
+use crate::restores::vouch_for;
 
 /// `None` if no certificate comes back, as from a node that halts.
 async fn show(client: &Client, kept: &Bytes) -> Option<Bytes> {
@@ -100,7 +101,7 @@ async fn a_certificate_stops_replicas_that_were_all_taken_back_and_not_one_that_
 }
 
 /// Timestamps are in seconds.
-async fn let_time_pass() {
+pub async fn let_time_pass() {
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
 }
 
@@ -109,9 +110,7 @@ async fn neither_the_note_nor_a_certificate_of_a_copy_that_got_further_stops_the
     let site = Site::new();
     let on = |machine| Args { state_dir: Some(site.path(machine)), ..site.args("ledger", 20) };
     let rename = |from, to| std::fs::rename(site.path(from), site.path(to)).unwrap();
-    let vouch = || _ = std::fs::write(site.path("ledger/blocks.newest"), "");
     let run_past = async |machine, height| {
-        vouch();
         let (ledger, client) = start(on(machine)).await;
         client.reach("finalized", height + 20).await;
         let reached = (certify(&client, Wallet(0), &Bytes::new()).await, client.height("latest").await);
@@ -123,12 +122,13 @@ async fn neither_the_note_nor_a_certificate_of_a_copy_that_got_further_stops_the
     let_time_pass().await;
     rename("ledger", "newest");
     rename("old", "ledger");
+    vouch_for(&on("another")).await;
     let (_, height) = run_past("another", height).await;
     let (of_the_copy, _) = run_past("another", height + 100).await;
 
     rename("ledger", "old");
     rename("newest", "ledger");
-    vouch();
+    vouch_for(&on("another")).await;
     let (_ledger, client) = start(on("another")).await;
     show(&client, &of_the_copy).await;
     certify(&client, Wallet(0), &of_the_copy).await;
@@ -147,6 +147,27 @@ async fn a_restore_that_was_only_tried_stops_neither_its_source_nor_a_later_rest
         certify(&source, Wallet(0), &kept).await;
         ledger.stop().await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_stops_a_given_up_restore_of_a_restore_until_its_operator_objects() {
+    let site = Site::new();
+    let (ledger, client) = site.start(20).await;
+    let mut kept = certify(&client, Wallet(0), &Bytes::new()).await;
+    ledger.stop().await.unwrap();
+    for (from, name) in [("ledger", "first"), ("first", "second"), ("ledger", "third")] {
+        restore(&site, from, name).unwrap();
+        let (ledger, client) = start(site.args(name, 20)).await;
+        kept = certify(&client, Wallet(0), &Bytes::new()).await;
+        ledger.stop().await.unwrap();
+    }
+    assert_halts(start(site.args("second", 20)).await, &kept).await;
+
+    let refusal = veilpay_ledger::start(site.args("second", 20)).await.err().expect("it started again");
+    assert!(format!("{refusal:#}").contains("delete blocks.outdated"), "{refusal:#}");
+    std::fs::remove_file(site.path("second/blocks.outdated")).unwrap();
+    let (_ledger, client) = start(site.args("second", 20)).await;
+    certify(&client, Wallet(0), &Bytes::new()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -187,58 +208,4 @@ async fn a_certificate_stops_an_old_copy_whose_clock_is_behind() {
     old.1.reach("finalized", height).await;
     certify(&old.1, Wallet(1), &Bytes::new()).await;
     assert_halts(old, &kept).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_folder_that_last_ran_elsewhere_seals_nothing_until_a_node_or_its_operator_vouches_for_it() {
-    let (site, listen) = (Site::new(), free_addr());
-    let client = Client::new(listen);
-    let run = |machine, name| {
-        let state_dir = ["--state-dir".into(), site.path(machine).display().to_string()];
-        site.spawn_with(limitable(), name, listen, &state_dir)
-    };
-    let run_in_doubt = async |machine, name| {
-        let process = run(machine, name);
-        let head = eventually("it listens", async || client.metric("head").await).await;
-        let_time_pass().await;
-        assert_eq!(client.metric("head").await, Some(head), "it started");
-        assert!(client.try_call::<serde_json::Value>("eth_blockNumber", json!([])).await.is_err());
-        process
-    };
-    let place = |name: &str| std::fs::read(site.path(name).join("blocks.place")).ok();
-    let until_it_has_settled = async |name, before, kept| {
-        eventually("it names its place", async || (place(name) != before).then_some(())).await;
-        client.ready().await;
-        certify(&client, Wallet(0), &kept).await
-    };
-
-    let process = run("one", "ledger");
-    let kept = until_it_has_settled("ledger", None, Bytes::new()).await;
-    back_up(&site, &client, "backup").await.unwrap();
-    drop(process);
-    copy_folder(&site.path("ledger"), &site.path("old"));
-
-    let process = run_in_doubt("another", "ledger").await;
-    show(&client, &kept).await;
-    let kept = until_it_has_settled("ledger", place("old"), kept).await;
-    drop(process);
-
-    // A start that nobody vouched for leaves it as doubtful as before.
-    drop(run_in_doubt("third", "old").await);
-    let mut process = run_in_doubt("third", "old").await;
-    show(&client, &kept).await;
-    assert_eq!(eventually("it halts", async || process.0.try_wait().unwrap()).await.code(), Some(7));
-
-    restore(&site, "backup", "restored").unwrap();
-    let process = run("third", "restored");
-    let of_the_restored = until_it_has_settled("restored", None, Bytes::new()).await;
-    drop(process);
-
-    // Its first machine still has a note, which knows nothing of the later run.
-    let _process = run_in_doubt("one", "ledger").await;
-    assert_eq!(show(&client, &of_the_restored).await, Some(of_the_restored));
-    assert!(client.get("/readyz").await.unwrap().text().await.unwrap().contains("its folder is the newest"));
-    std::fs::write(site.path("ledger/blocks.newest"), "").unwrap();
-    client.ready().await;
-    assert!(!site.path("ledger/blocks.newest").exists());
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::PathBuf;
 
 use alloy_primitives::{Address, U256};
 use rustix::process::{Pid, Signal, kill_process};
@@ -15,6 +16,25 @@ use crate::network::*;
 async fn mark(client: &Client) -> u64 {
     let call = json!({"to": Address::new(*b"veilpay: nonce floor")});
     client.call::<U256>("eth_call", json!([call, "finalized"])).await.to()
+}
+
+/// The file for which a node asks that cannot tell whether its folder is the newest.
+async fn word_asked_for(args: &Args) -> PathBuf {
+    let refusal = format!("{:#}", veilpay_ledger::start(args.clone()).await.err().expect("it started"));
+    assert!(refusal.contains("it may be an old copy"), "{refusal}");
+    refusal.split('\'').nth_back(1).unwrap().into()
+}
+
+pub async fn vouch_for(args: &Args) {
+    fs::write(word_asked_for(args).await, "").unwrap();
+}
+
+/// Returns once its machine knows the folder.
+async fn run_in_a_new_place(args: &Args) {
+    let place = || fs::read(args.data.join("blocks.place")).ok();
+    let (before, (ledger, _)) = (place(), start(args.clone()).await);
+    eventually("it names its place", async || (place() != before).then_some(())).await;
+    ledger.stop().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -50,14 +70,14 @@ async fn a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored() 
     fs::remove_dir_all(site.path("ledger")).unwrap();
     // As a service manager would, on a new disk.
     run().await;
-    let assert_refuses_the_copy = async || {
+    let assert_refuses_the_copy = async |why| {
         fs::remove_dir_all(site.path("ledger")).unwrap();
         copy_folder(&site.path("copy"), &site.path("ledger"));
         let refusal = veilpay_ledger::start(args.clone()).await.err().expect("it started");
-        assert!(format!("{refusal:#}").contains("it is an old copy"), "{refusal:#}");
+        assert!(format!("{refusal:#}").contains(why), "{refusal:#}");
         fs::remove_dir_all(site.path("ledger")).unwrap();
     };
-    assert_refuses_the_copy().await;
+    assert_refuses_the_copy("it is an old copy").await;
 
     // It has fewer blocks than were given up.
     let reached = Some(restore(&site, "copy", "probe").unwrap().through + DEPTH);
@@ -70,12 +90,57 @@ async fn a_lone_node_refuses_an_old_copy_of_its_folder_until_that_is_restored() 
     .unwrap();
     start(Args { data: site.path("new"), ..args.clone() }).await.0.stop().await.unwrap();
     fs::rename(site.path("new"), site.path("ledger")).unwrap();
-    fs::write(site.path("ledger/blocks.newest"), "").unwrap();
+    vouch_for(&args).await;
     run().await;
-    assert_refuses_the_copy().await;
+    assert_refuses_the_copy("another restore of its chain has run here").await;
     restore(&site, "copy", "ledger").unwrap();
     let (_ledger, client) = start(args).await;
     assert_eq!(mark(&client).await, client.nonce(Wallet(0), "latest").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_last_ran_elsewhere_starts_only_on_its_operators_word_for_that_folder_and_place() {
+    let site = Site::new();
+    let on = |machine, name| Args { state_dir: Some(site.path(machine)), ..site.args(name, 20) };
+    run_in_a_new_place(&on("one", "ledger")).await;
+    copy_folder(&site.path("ledger"), &site.path("elsewhere"));
+    word_asked_for(&on("one", "elsewhere")).await;
+
+    let word = word_asked_for(&on("another", "ledger")).await;
+    assert_eq!(word_asked_for(&on("another", "ledger")).await, word);
+    fs::write(&word, "").unwrap();
+    word_asked_for(&on("third", "ledger")).await;
+    run_in_a_new_place(&on("another", "ledger")).await;
+    start(on("another", "ledger")).await.0.stop().await.unwrap();
+
+    // Its first machine still has a note, which knows nothing of the later runs.
+    vouch_for(&on("one", "ledger")).await;
+    run_in_a_new_place(&on("one", "ledger")).await;
+    assert!(word.exists());
+    word_asked_for(&on("another", "ledger")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_in_whose_place_another_restore_has_run_needs_its_operators_word() {
+    let site = Site::new();
+    let args = Args { state_dir: Some(site.path("state")), ..site.args("ledger", 20) };
+    let rename = |from, to| fs::rename(site.path(from), site.path(to)).unwrap();
+    run_in_a_new_place(&args).await;
+    // The second restore's mark is the highest.
+    for (aside, from) in [("original", "original"), ("first", "first"), ("second", "original")] {
+        rename("ledger", aside);
+        restore(&site, from, "ledger").unwrap();
+        run_in_a_new_place(&args).await;
+    }
+    rename("ledger", "third");
+    rename("second", "ledger");
+    word_asked_for(&args).await;
+
+    // They were all only trials.
+    rename("ledger", "second");
+    rename("original", "ledger");
+    vouch_for(&args).await;
+    start(args).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

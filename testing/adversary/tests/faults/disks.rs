@@ -13,6 +13,7 @@ use veilpay_scenario::FaultKind::{Cut, Kill, Pause, Rewind, Wipe};
 
 use crate::scene::{A_WHILE, Scene, Sum, each, eventually, full};
 
+const REFUSED: i32 = 3;
 const HALTED: i32 = 7;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -133,8 +134,8 @@ async fn an_old_disk_on_another_machine_costs_a_lone_ledger_only_time() {
     scene.inflict(&[fault]).await;
     fs::write(data.join("blocks.place"), "1").unwrap();
     scene.heal(&[fault, kill]).await;
-    eventually("the ledger halts", async || net.exit_status(NodeId::LEDGER).is_some()).await;
-    assert_eq!(net.exit_status(NodeId::LEDGER).unwrap().code(), Some(HALTED));
+    eventually("the ledger ends", async || net.exit_status(NodeId::LEDGER).is_some()).await;
+    assert_eq!(net.exit_status(NodeId::LEDGER).unwrap().code(), Some(REFUSED));
 
     fs::remove_dir_all(&data).and_then(|()| fs::rename(newest, &data)).unwrap();
     net.start(NodeId::LEDGER).unwrap();
