@@ -14,6 +14,6 @@
 
 **The command line** made the signer's own key the reader, whose tokens are not all the wallet's. It now derives the same reader as the page, and its `token` commands spend from that with `--wallet`. Taking back only what the firm had credited a signer was weighed: it would miss whatever a spend had merged, and take back a signer's own pay.
 
-**Still open.** A firm of 0.2.0 whose reader is a signer's own key changes over only with `consent` and `officers`. That signer keeps what it has, as 0.2.0 promised: nothing tells it from its own tokens.
+**Still open.** A firm of 0.2.0 whose reader is a signer's own key changes over only with `consent` and `officers`. That signer keeps what it has, as 0.2.0 promised: nothing tells it from its own tokens, and `officers` warns of that. Nor do tokens follow from a page's reader whose signer was lost before it could agree. No contract can move either: a firm names its reader without that key's consent, so the same rule would let any firm empty any key. While the key exists, it can send the tokens on.
 
-**Test.** `Purses.t.sol`, `e2e/clerks/lost_signers.rs` and `apps/web/test/where-money-goes.test.ts`.
+**Test.** `Purses.t.sol`, `e2e/clerks/lost_signers.rs` and `apps/web/test/where-money-goes.test.ts`. What stays is `test_expectedToFail_whatASignersOwnKeyGot…` in `KnownIssues.t.sol`.
