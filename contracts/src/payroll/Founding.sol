@@ -138,11 +138,13 @@ abstract contract Founding is Backing, Upgradeable {
         _setFirstDay(firstDay);
     }
 
-    /// @notice Whether the predecessor has hired or changed terms since the move. Only then can it
-    /// have paid anybody since.
-    function hasPredecessorReopened() external view returns (bool) {
-        return _move.predecessor != address(0) && !_isMoving
-            && IFirstPayroll(_move.predecessor).termsVersion() != _move.termsVersion;
+    /// @notice What the predecessor pays from this block on may be for days that this firm pays too.
+    /// Only `correctFirstDay` accounts for such pay.
+    function predecessorUnaccountedFrom() external view returns (uint64) {
+        if (_firstDayGivenAt != 0) return _firstDayGivenAt;
+        // It can have paid since the move only if it has hired since.
+        bool isClosed = IFirstPayroll(_move.predecessor).termsVersion() == _move.termsVersion;
+        return isClosed ? type(uint64).max : 1;
     }
 
     /// @dev The creator is the employer. A predecessor only restricts this firm, so it is for clients,
@@ -199,6 +201,7 @@ abstract contract Founding is Backing, Upgradeable {
         uint256 latest = PaidDays.newYear(uint256(IFirstPayroll(_move.predecessor).year()) + 1) + 31;
         require(firstDay <= latest, FirstDayTooLate(uint16(latest)));
         ++_termsVersion;
+        _firstDayGivenAt = uint64(block.number);
         emit Moved(_move.predecessor, _firstDay = firstDay);
     }
 

@@ -208,6 +208,8 @@ abstract contract State {
     address[] internal _purses;
     /// @dev Some profile has got a second secret.
     bool internal _hasRenewed;
+    /// @dev The block in which `_firstDay` was last given. Zero in a firm that 0.2.0 moved.
+    uint64 internal _firstDayGivenAt;
 
     /// @dev For whom the firm is calling itself. Its own address stands for all its officers.
     address internal transient _actor;

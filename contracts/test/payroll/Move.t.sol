@@ -67,13 +67,15 @@ contract FirmMoveTest is Office {
         vm.assertEq(_netOf(31), 500_000 * NET_RATE);
     }
 
-    function test_aPredecessorThatHiresAgainStaysReopenedAfterTheDismissal() public {
+    function test_onlyANewFirstDayAccountsForThePredecessorsLaterPay() public {
         _dismissInOld(ANN);
+        vm.roll(100);
         _do(abi.encodeCall(Founding.finishMove, (NEW_YEAR + 31)));
-        vm.assertFalse(firm.hasPredecessorReopened());
-        _hireInOld(uint160(BOB), 1);
-        _dismissInOld(BOB);
-        vm.assertTrue(firm.hasPredecessorReopened());
+        vm.roll(200);
+        _netOf(31);
+        vm.assertEq(firm.predecessorUnaccountedFrom(), 100);
+        _do(abi.encodeCall(Founding.correctFirstDay, (NEW_YEAR + 31)));
+        vm.assertEq(firm.predecessorUnaccountedFrom(), 200);
     }
 
     function test_aDeficitIsCarriedOverOnce() public {

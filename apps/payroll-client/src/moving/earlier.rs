@@ -184,27 +184,23 @@ impl<H: Host> Firm<H> {
         Ok(are_paid)
     }
 
-    /// Those of these whom the predecessor may have paid since the move, for days that cannot be told. A payment here
-    /// settles that, since it needed a yes.
+    /// Those of these whom the predecessor may have paid since this firm's first day was given. No payment here settles
+    /// that: its yes was about its own days, and may be older than the pay there.
     pub(crate) async fn maybe_paid_by_predecessor(
         &self,
         accounts: &[Address],
     ) -> Result<BTreeSet<Address>, Error> {
-        let Some(old) = self.predecessor().await? else { return Ok(BTreeSet::new()) };
-        let has_reopened = match self.view(Contract::hasPredecessorReopenedCall {}).await {
+        let Some(old) = self.old_firm().await? else { return Ok(BTreeSet::new()) };
+        let from = match self.view(Contract::predecessorUnaccountedFromCall {}).await {
             // The code of 0.2.0 cannot tell, but whoever is hired there again shows it.
-            Err(Error::Refused(Refusal::UnknownFunction(_))) => OldFirm::at(old.host.clone(), old.address)
-                .members()
-                .await?
-                .iter()
-                .any(|it| !it.salary.is_zero()),
+            Err(Error::Refused(Refusal::UnknownFunction(_))) => {
+                if old.members().await?.iter().all(|it| it.salary.is_zero()) { u64::MAX } else { 1 }
+            }
             answer => answer?,
         };
-        let accounts = if has_reopened { accounts } else { &[] };
         let calls = Vec::from_iter(accounts.iter().map(|&account| Payroll::workerOfCall { account }));
-        let records = old.view_each(calls.into_iter()).await?.into_iter().zip(self.workers(accounts).await?);
-        let later = records.zip(accounts).filter(|((there, here), _)| there.paidAt > here.worker.paidAt.to());
-        Ok(later.map(|(_, &it)| it).collect())
+        let records = old.0.view_each(calls.into_iter()).await?.into_iter().zip(accounts);
+        Ok(records.filter(|(there, _)| there.paidAt >= from).map(|(_, &it)| it).collect())
     }
 
     /// Whether the predecessor ever hired each of these.

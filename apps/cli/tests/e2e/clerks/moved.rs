@@ -390,17 +390,22 @@ async fn a_statement_has_the_savings_of_a_year_in_which_only_their_rate_changed(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_day_is_paid_again_unasked_that_another_program_has_paid_in_the_old_firm_since_the_move() {
-    let (mut desk, [ann, _]) = Desk::of_first_release(20_000).await;
+    let (mut desk, [ann, bob]) = Desk::of_first_release(30_000).await;
+    desk.pay_old(1, "2027-01").await;
     let old = desk.move_on("2027-01-31").await;
     let terms = old::sheet::Terms { salary: old::Cents(500_000), limit: None };
     let row = old::sheet::Row { line: 2, worker: ann, value: terms };
     desk.old_employer(&old).await.1.rehire(&[row], |_| ()).await.unwrap();
-    desk.pay_as_before(&old, 1, "sprint-four", &[(ann, 0)]).await;
+    desk.pay_as_before(&old, 2, "sprint-four", &[(ann, 0)]).await;
     desk.boss_at(&old, &format!("dismiss {ann}")).await.succeeded();
     let asked = desk.boss("pay pay.csv --period 2027-02").await;
     assert_eq!(asked.code, 3, "both firms paid those days");
-    assert!(format!("{asked:?}").contains(&format!("{ann} was last paid by the old firm")), "{asked:?}");
+    assert!(format!("{asked:?}").contains(&format!("{ann} was paid by the old firm")), "{asked:?}");
     desk.boss("pay pay.csv --period 2027-02 --yes").await.succeeded();
+    let asked = desk.boss("pay pay.csv --period 2027-03 --dry-run").await;
+    assert_eq!(asked.code, 3, "the yes for February says nothing of March");
+    assert!(!format!("{asked:?}").contains(&format!("{bob} was paid by")), "{asked:?}");
+    desk.boss("correct-move --paid-until 2027-01-31 --yes").await.succeeded();
     desk.boss("pay pay.csv --period 2027-03 --dry-run").await.succeeded();
 }
 
