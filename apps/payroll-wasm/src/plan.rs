@@ -79,7 +79,7 @@ async fn hire(employer: &Employer<Page>, takes_back: bool, layout: &Layout, file
 }
 
 async fn terms(employer: &Employer<Page>, layout: &Layout, file: &[u8]) -> Planned {
-    let sheet = layout.new_terms(file)?;
+    let sheet = employer.without_leavers(layout.new_terms(file)?).await?;
     let review = employer.review_terms(&sheet).await?;
     planned(employer, Job::SetTerms(sheet.rows), review).await
 }

@@ -48,7 +48,7 @@ impl Office<'_> {
     }
 
     pub async fn set_terms(&self, file: &FileArgs, review: &ReviewArgs) -> Result<()> {
-        let sheet = file.read(Layout::new_terms)?;
+        let sheet = self.employer.without_leavers(file.read(Layout::new_terms)?).await?;
         let job = Job::SetTerms(sheet.rows.clone());
         if !self.is_approver() {
             self.begin_review().await?;

@@ -49,6 +49,30 @@ impl<H: Host> Employer<H> {
         Ok(review)
     }
 
+    /// A file of new terms without the former staff to whom it gives no amount, as a list of the staff does. It needs
+    /// only what is public, so an approver gets the same.
+    pub async fn without_leavers(&self, sheet: Sheet<NewTerms>) -> Result<Sheet<NewTerms>, Error> {
+        let has_amount = |row: &Row<NewTerms>| row.value.salary.or(row.value.limit).is_some();
+        if sheet.rows.iter().all(has_amount) {
+            return Ok(sheet);
+        }
+        self.refuse_crowd(&sheet.rows).await?;
+        let records = self.firm.workers(&self.accounts(&sheet.rows).await?).await?;
+        let kept = sheet.rows.iter().zip(records);
+        let kept = Vec::from_iter(
+            kept.map(|(row, it)| has_amount(row) || it.worker.isEmployed || it.worker.salaries == 0),
+        );
+        // A file of nothing but leavers is refused for them.
+        let sheet = if kept.contains(&true) { sheet.keeping(kept) } else { sheet };
+        refuse(
+            sheet
+                .rows
+                .iter()
+                .map(|row| (row, row.value.is_empty().then(|| "has no salary, limit or name".into()))),
+        )?;
+        Ok(sheet)
+    }
+
     /// What changing terms from a file would do, and what may be wrong with that.
     pub async fn review_terms(&self, sheet: &Sheet<NewTerms>) -> Result<Review, Error> {
         self.refuse_crowd(&sheet.rows).await?;

@@ -1,6 +1,6 @@
 //! Holding the dates in a pay file against the period that is to be paid.
 
-use jiff::ToSpan;
+use jiff::{ToSpan, civil::Date};
 
 use super::{Finding, about};
 use crate::{
@@ -26,6 +26,39 @@ pub(super) fn contradictions<T>(lines: &[&Row<About>], sheet: &Sheet<T>, period:
         .find(|it| !it.is_empty());
     let of_titles = others.map(|lines| Finding::OtherPeriodInTitle { lines });
     of_lines.into_iter().chain(of_titles).collect()
+}
+
+/// The lines whose workers seem to have left. Only a salary is too much for somebody who leaves during the period.
+pub(super) fn leavers<T>(
+    lines: &[&Row<About>],
+    sheet: &Sheet<T>,
+    period: Period,
+    pays_salary: bool,
+) -> Vec<Problem> {
+    let until = if pays_salary { period.last } else { period.first };
+    let is_past = |text: &str, until: Date, since: Date| {
+        let readings = dates::of_cells([text].into_iter(), period.first);
+        !readings.is_empty() && readings.iter().all(|it| (since..until).contains(&it.last))
+    };
+    let named = lines.iter().filter_map(|row| {
+        let has_start = row.value.dates.iter().any(|(it, _)| *it == Dated::Start);
+        let (_, text) = row.value.dates.iter().find(|(dated, text)| match dated {
+            Dated::Left => is_past(text, until, Date::MIN),
+            // It may be that of the days worked. With a start, `of_line` judges it.
+            Dated::End => !has_start && is_past(text, period.first, Date::MIN),
+            _ => false,
+        })?;
+        Some((row.line, format!("the last day is given as {}", quoted(text))))
+    });
+    // An older one is more likely a birthday.
+    let since = period.first.saturating_sub(1.year());
+    let odd = sheet.timing.odd_dates.iter().filter(|it| {
+        lines.binary_search_by_key(&it.line, |row| row.line).is_ok() && is_past(&it.text, period.first, since)
+    });
+    let odd = odd
+        .map(|it| (it.line, format!("{} under {} may be a last day", quoted(&it.text), quoted(&it.header))));
+    let problem = |(line, what)| Problem { line, reason: format!("{what}, but the line counts in full") };
+    named.chain(odd).map(problem).collect()
 }
 
 fn of_line(About { dates, .. }: &About, period: Period, paydays: &[Dated]) -> Option<String> {

@@ -52,7 +52,7 @@ pub enum Finding {
     PayInUnusedColumns { lines: Vec<Line> },
     /// Workers whom the period that began with `run` paid, for days that its name does not give.
     MaybePaidForTheseDays { run: u32, name: Option<PeriodName>, lines: Vec<Line> },
-    /// Workers who were last paid by the firm that this one moved from, which has been in use since.
+    /// Workers who were paid by the firm that this one moved from, which has been in use since.
     MaybePaidByOldFirm { lines: Vec<Line> },
     /// The period lies outside the tax year that it would be booked in, as late pay does.
     OtherTaxYear { period: Period, year: u16 },
@@ -272,8 +272,9 @@ impl fmt::Display for Finding {
             ),
             Self::MaybePaidByOldFirm { .. } => write!(
                 f,
-                "Another program has used the old firm since the move, and these workers had their latest pay there. If \
-                 that was for the same days, this pays them twice."
+                "Another program has used the old firm since the move. If it paid these workers for the same days, this \
+                 pays them twice. Every run asks, until `veilpay payroll correct-move --paid-until DATE` gives the last \
+                 day that was paid there."
             ),
             Self::OtherTaxYear { period, year } => {
                 write!(f, "Pay for {period} will be booked in tax year {year}, for good.")
@@ -367,7 +368,7 @@ impl fmt::Display for Finding {
             Self::UnreadText { .. } => write!(f, "The file also says this, which changes nothing."),
             Self::SkippedLines { numbers } => {
                 let numbers: Vec<_> = numbers.iter().map(u64::to_string).collect();
-                write!(f, "Passed over as a title or a total: line {}.", numbers.join(", line "))
+                write!(f, "Passed over as a title, a total or a leaver: line {}.", numbers.join(", line "))
             }
             Self::UnusedColumns { columns } => {
                 let names: Vec<_> = columns.iter().map(|name| format!("{name:?}")).collect();

@@ -82,6 +82,6 @@ pub fn review_hire(sheet: &Sheet<Terms>, facts: &HireFacts) -> Review {
     findings.extend(about(&new, made_up, |lines| Finding::MadeUpAddress { lines }));
     findings.extend(about(&new, large, |lines| Finding::UnusualAmount { lines }));
     findings.extend(about(&new, zero, |lines| Finding::ZeroSalary { lines }));
-    findings.extend(passed_over(sheet));
+    findings.extend(passed_over(sheet, Vec::new()));
     Review::new(summary, findings)
 }

@@ -22,7 +22,7 @@ pub use self::{
 };
 use crate::{
     Cents, ChosenPeriod, Micros,
-    sheet::{Column, Row, Sheet},
+    sheet::{Column, Problem, Row, Sheet},
 };
 
 /// Where people send what nobody is to have.
@@ -96,7 +96,7 @@ impl Review {
 
     /// Adds a doubt about rows whose workers may have been paid by the firm that this one moved from.
     pub fn doubt_old_firm<T>(&mut self, rows: &[&Row<T>]) {
-        let remark = |_: &Row<T>| Some("was last paid by the old firm".into());
+        let remark = |_: &Row<T>| Some("was paid by the old firm".into());
         self.add(about(rows, remark, |lines| Finding::MaybePaidByOldFirm { lines }));
     }
 
@@ -166,9 +166,12 @@ fn unused<'a>(columns: impl Iterator<Item = &'a Column>) -> Vec<Finding> {
     findings
 }
 
-/// What the reader made nothing of, beside whole columns.
-fn passed_over<T>(Sheet { skipped, doubts, unread, timing, .. }: &Sheet<T>) -> impl Iterator<Item = Finding> {
-    let mut lines = Vec::from_iter(doubts.iter().cloned().chain(timing.doubts()));
+/// What the reader made nothing of, beside whole columns. `lines` are the doubts that only a review could raise.
+fn passed_over<T>(
+    Sheet { skipped, doubts, unread, timing, .. }: &Sheet<T>,
+    mut lines: Vec<Problem>,
+) -> impl Iterator<Item = Finding> {
+    lines.extend(doubts.iter().cloned().chain(timing.doubts()));
     lines.sort_by_key(|it| it.line);
     let doubts = (!lines.is_empty()).then_some(Finding::MaybeMisread { lines });
     doubts

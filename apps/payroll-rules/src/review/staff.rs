@@ -63,7 +63,7 @@ pub fn review_terms(sheet: &Sheet<(Terms, NewTerms)>, names: &Names, salaries: &
     findings.extend(about(&rows, name, |lines| Finding::NewName { lines }));
     findings.extend(about(&rows, large, |lines| Finding::UnusualAmount { lines }));
     findings.extend(about(&rows, small, |lines| Finding::UnusualCut { lines }));
-    findings.extend(passed_over(sheet));
+    findings.extend(passed_over(sheet, Vec::new()));
     let [before, after] = [before, after].map(|all| all.into_iter().sum());
     Review::new(Summary::Raises { workers: rows.len(), before, after }, findings)
 }
@@ -83,7 +83,7 @@ pub fn review_dismissals(sheet: &Sheet<()>, names: &Names, employed: &BTreeSet<A
     let mut findings = Vec::from_iter(about(&rows, stranger, |lines| Finding::NeverHired { lines }));
     findings.extend(of_lines(misnamed, |lines| Finding::WrongName { lines }));
     findings.extend(about(&rows, leaver, |lines| Finding::Leavers { lines }));
-    findings.extend(passed_over(sheet));
+    findings.extend(passed_over(sheet, Vec::new()));
     let workers = rows.iter().filter(|row| employed.contains(&row.worker)).count();
     Review::new(Summary::Dismiss { workers, staff: employed.len() }, findings)
 }

@@ -56,6 +56,13 @@ pub struct NewTerms {
     pub name: Option<String>,
 }
 
+impl NewTerms {
+    /// Whether it changes nothing.
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self { salary: None, limit: None, name: None })
+    }
+}
+
 /// One worker's line of a pay file.
 #[derive(Clone, Debug, Serialize, Deserialize, TS)]
 pub struct Pay {
@@ -127,17 +134,19 @@ impl Layout {
 
     /// Reads new salaries, limits and names. An empty cell changes nothing.
     pub fn new_terms(&self, file: &[u8]) -> Result<Sheet<NewTerms>, SheetError> {
-        self.read(
+        let sheet = self.read(
             &self.open(file)?,
             Form { required: None, amounts: &[Salary, Limit], texts: NAMES },
             |cells| {
                 let [salary, limit] = [Salary, Limit].map(|field| cells.amounts.get(&field).copied());
-                match (salary.or(limit), Some(name(cells)).filter(|name| !name.is_empty())) {
-                    (None, None) => Err("it has no salary, limit or name".into()),
-                    (_, name) => Ok(NewTerms { salary, limit, name }),
-                }
+                Ok(NewTerms { salary, limit, name: Some(name(cells)).filter(|name| !name.is_empty()) })
             },
-        )
+        )?;
+        // A single such line may be a leaver's, which only the firm can tell.
+        if sheet.rows.iter().all(|row| row.value.is_empty()) {
+            SheetError::of_all(&sheet.rows, |_| "it has no salary, limit or name".into())?;
+        }
+        Ok(sheet)
     }
 
     /// Reads the address and the bonus. An empty bonus is zero.

@@ -88,6 +88,7 @@ pub(crate) struct Timing {
     pub tab: Option<String>,
     /// The texts that every line has in one column, each with its first line.
     pub refrains: Vec<(u64, String)>,
+    pub odd_dates: Vec<OddDate>,
     /// Each line that says what time salaries are for, with where it does.
     pub claims: Vec<(u64, String, Time)>,
     /// The firm's last period, if it has had one.
@@ -106,6 +107,14 @@ impl Timing {
             }
         })
     }
+}
+
+/// A date that sets its line apart from others, which have none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct OddDate {
+    pub line: u64,
+    pub header: String,
+    pub text: String,
 }
 
 /// What a line says of whom and of which days it is for.
@@ -137,6 +146,14 @@ impl<T> Sheet<T> {
             unread: self.unread.clone(),
             timing: self.timing.clone(),
         }
+    }
+
+    /// The same file, in which the rows that are not `kept` count as skipped lines.
+    pub fn keeping(mut self, kept: impl IntoIterator<Item = bool>) -> Self {
+        let mut kept = kept.into_iter();
+        self.skipped.extend(self.rows.extract_if(.., |_| kept.next() == Some(false)).map(|row| row.line));
+        self.skipped.sort_unstable();
+        self
     }
 
     /// The same file, for a firm whose last period this was. A review holds a `Weekly` in it against that.

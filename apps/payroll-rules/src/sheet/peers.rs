@@ -11,6 +11,8 @@ use super::{
 /// So many different texts of a column are shown.
 const LABELS_SHOWN: usize = 8;
 const REMARKS_SHOWN: usize = 200;
+/// A column of nothing but one such pair gives each amount its sign.
+const SIGNS: [(&str, &str); 2] = [("+", "-"), ("cr", "dr")];
 
 /// What one cell is, beside its peers.
 #[derive(Clone, Copy)]
@@ -74,6 +76,10 @@ impl Peers {
         self.filled += 1;
     }
 
+    pub fn samples(&self) -> impl Iterator<Item = &(u64, String)> {
+        self.samples.iter()
+    }
+
     pub fn is_sparse(&self, lines: usize) -> bool {
         self.filled < lines
     }
@@ -93,6 +99,15 @@ impl Peers {
 
     pub fn doubt(&self, header: &str) -> Option<Problem> {
         let header = quoted(header);
+        let with = |sign: &str| self.samples.iter().find(|(_, it)| it.eq_ignore_ascii_case(sign));
+        if let Some((_, (line, minus))) = SIGNS
+            .iter()
+            .find_map(|(plus, minus)| with(plus).zip(with(minus)))
+            .filter(|_| self.samples.len() == 2)
+        {
+            let reason = format!("{} under {header} changes nothing: every amount is paid", quoted(minus));
+            return Some(Problem { line: *line, reason });
+        }
         let is_among_words = self.has_initials || (self.unknown.is_some() && !self.has_sure_unit);
         if let (Some((line, unit)), false) = (&self.unit, is_among_words && self.agreeing.is_none()) {
             let reason = format!("{unit} under {header} changes nothing: the amounts count as dollars");

@@ -102,8 +102,11 @@ impl Reader<'_> {
         }
         let unread =
             || Objection::Doubt(format!("{} is not understood, so it changes nothing", quoted(&text)));
+        // A footnote is about some of the lines, so it is judged like their notes.
+        let is_footnote_against =
+            record.line > self.header.line && text.starts_with("* ") && !is_harmless_remark(&text);
         self.judge_words(&joined(record, " | "), quoted(&text))
-            .or_else(|| is_foreign_title(&text).then(unread))
+            .or_else(|| (is_footnote_against || is_foreign_title(&text)).then(unread))
     }
 
     /// What the words of a title say against the amounts. `place` names it in a message.

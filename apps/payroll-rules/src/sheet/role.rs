@@ -23,6 +23,10 @@ const QUANTITIES: [&str; 9] =
 /// Dates under these are not those of the pay.
 pub(super) const OTHER_TIMES: &str =
     "birth hire hired joined joining probation notice review anniversary vesting leave";
+/// Dates under any other unknown header are doubted too, but only if some lines have none.
+const LEAVING: &str = "termination terminated term termed separation separated leaving leaver left exit resignation \
+    resigned dismissal dismissed austritt austrittsdatum sortie baja";
+const LAST_DAY: &str = "last final day of work working worked employment employed";
 const REMARKS: &str = "reason description note notes comment comments remark remarks memo instruction instructions message bemerkung \
     bemerkungen anmerkung kommentar hinweis notiz remarque remarques commentaire nota notas comentario comentarios \
     observaciones observações opmerking";
@@ -41,6 +45,8 @@ pub(crate) enum Dated {
     /// A month, which may be given by its number.
     Month,
     Year,
+    /// The worker's last day.
+    Left,
 }
 
 /// What a header announces.
@@ -161,6 +167,16 @@ pub(super) fn names_others(header: &str) -> bool {
             header,
             "manager supervisor approver reviewer lead mentor buddy referrer referred contact spouse",
         )
+}
+
+/// Whether its dates are those on which people were let go, or resigned.
+pub(super) fn names_leaving(header: &str) -> bool {
+    has_any(header, LEAVING) || (has_any(header, "last final") && has_only(header, LAST_DAY))
+}
+
+/// Whether its dates end contracts, which a newcomer may well have.
+pub(super) fn names_expiry(header: &str) -> bool {
+    has_any(header, "end ends ended") && has_any(header, "contract employment")
 }
 
 /// `Skip this month?` asks what `Skip` does, and announces no date.

@@ -170,6 +170,7 @@ pub(super) fn read<'a>(
     let doubted = BTreeSet::from_iter(doubts.iter().map(|it| it.line));
     doubts.extend(apart.into_iter().filter(|it| !doubted.contains(&it.line)));
     let refrains = watches.iter().flatten().filter_map(|it| it.refrain(lines.len())).collect();
+    let odd_dates = watches.iter().flatten().flat_map(|it| it.odd_dates(lines.len())).collect();
     let mut unread = Vec::from_iter(watches.iter().flatten().filter_map(Watch::unread));
     let watches = watches.into_iter().flatten().filter(|it| it.has_header || !it.column.numbers.is_empty());
     let mut remarks: Vec<_> = above.iter().chain(below).map(|it| (it.line, sentence(it))).collect();
@@ -188,7 +189,7 @@ pub(super) fn read<'a>(
     );
     unread.sort_by_key(|it| it.line);
     doubts.sort_by_key(|it| it.line);
-    let timing = Timing { tab: tab.map(String::from), refrains, claims, period: None };
+    let timing = Timing { tab: tab.map(String::from), refrains, odd_dates, claims, period: None };
     Ok(Sheet {
         rows,
         unused: watches.map(|it| it.column).collect(),
@@ -317,7 +318,8 @@ impl<'a> Reader<'a> {
         let context = Line {
             number: line,
             address: record.text(self.columns[&Field::Address]),
-            has_amounts: self.form.has_amounts(),
+            // A line of new terms may have none, as a leaver's in a list of staff.
+            has_amounts: self.form.required.is_some() || !amounts.is_empty(),
             has_salary: amounts.get(&Field::Salary).is_some_and(|it| it.0 != 0),
             amounts,
             notation: self.notation,

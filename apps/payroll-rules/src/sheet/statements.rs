@@ -24,7 +24,18 @@ pub(super) fn is_harmless_remark(text: &str) -> bool {
             is_among(clause[0].text, "thanks thank") && !clause.iter().any(|it| it.is(Sense::Subject));
         !is_thanks && clause.iter().any(|it| matches!(it.sense, Some(Sense::Hedge | Sense::Against)))
     };
-    !(is_order || is_state || text.contains(['?', '？']) || clauses(&all).any(asks) || is_foreign(&all))
+    // One unknown word may be any reason. A sentence in English has a small word that is known.
+    let is_opaque =
+        all.len() > 1 && all.iter().all(|it| !(it.is_known() || it.is_name || has_digit(it.text)));
+    let is_leaving =
+        all.windows(2).any(|it| is_among(it[0].text, "last final") && is_among(it[1].text, "day"));
+    !(is_opaque
+        || is_leaving
+        || is_order
+        || is_state
+        || text.contains(['?', '？'])
+        || clauses(&all).any(asks)
+        || is_foreign(&all))
 }
 
 /// Such as `Active` or `Full-time`.

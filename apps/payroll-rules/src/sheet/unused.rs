@@ -1,13 +1,13 @@
 //! The columns of a file that nothing is paid from. Each of their cells is harmless, or the review is told of it.
 
 use super::{
-    Problem, Time,
+    OddDate, Problem, Time,
     amount::Notation,
     answers::{Question, is_no, is_yes, says_to_wait},
     header::simplified,
     peers::{Answer, Peers},
     prose::{has_stray_number, is_numbered},
-    role::{Dated, OTHER_TIMES, Role, Speech, names_others, without_occasion},
+    role::{Dated, OTHER_TIMES, Role, Speech, names_expiry, names_leaving, names_others, without_occasion},
     rows::Amounts,
     statements::{is_harmless_remark, is_harmless_status, is_label_against},
     table::{Cell, Flaw, Record, begins_as_address, clipped, quoted},
@@ -84,6 +84,8 @@ pub(super) struct Watch {
     speech: Speech,
     /// No word of its header is known, or looks English.
     is_foreign: bool,
+    names_leaving: bool,
+    names_expiry: bool,
     /// Such as `ISO code`, under which a currency is no label.
     names_code: bool,
     /// Under an unknown header, the first cell that is no harmless remark, and the first `No`.
@@ -126,6 +128,8 @@ impl Watch {
                 is_foreign: role == Role::Unknown
                     && words(text).all(|it| sense(it).is_none() && !it.ends_with("ed"))
                     && !has_any(text, OTHER_TIMES),
+                names_leaving: role == Role::Unknown && names_leaving(text),
+                names_expiry: role == Role::Unknown && names_expiry(text),
                 names_code: role == Role::Label && has_any(text, "code") && speech == Speech::Unknown,
                 odd: None,
                 no: None,
@@ -152,6 +156,10 @@ impl Watch {
         let is_kept = self.may_be_money(cell, on);
         if is_kept {
             self.column.numbers.push((line, clipped(text, 60).into()));
+        }
+        if self.names_leaving && on.has_salary && on.wants_doubts && is_date(text) {
+            let (text, header) = (quoted(text), quoted(&self.column.name));
+            return Some(Objection::Doubt(format!("{text} under {header} {COUNTS_ANYWAY}")));
         }
         // A date or a code in digits has no word to judge, and a file may have millions.
         if self.question.is_none()
@@ -263,6 +271,16 @@ impl Watch {
         Some(Problem { line: *line, reason })
     }
 
+    /// Dates that only some of the `lines` have, under a header that is not known. They may be leavers' last days.
+    pub fn odd_dates(&self, lines: usize) -> impl Iterator<Item = OddDate> {
+        let is_odd = self.role == Role::Unknown
+            && self.speech == Speech::Unknown
+            && !(self.is_of_other_times || self.names_leaving)
+            && self.peers.is_sparse(lines);
+        let dates = self.peers.samples().filter(move |(_, text)| is_odd && is_date(text));
+        dates.cloned().map(|(line, text)| OddDate { line, header: self.column.name.clone(), text })
+    }
+
     /// What all of several `lines` say is said of the file.
     pub fn refrain(&self, lines: usize) -> Option<(u64, String)> {
         self.peers.title(lines).filter(|_| self.role == Role::Unknown && !self.is_of_other_times)
@@ -277,7 +295,10 @@ impl Watch {
     pub fn dated(&self, text: &str) -> Option<Dated> {
         match self.role {
             Role::Date(dated) => Some(dated),
-            _ => (self.is_foreign && is_date(text)).then_some(Dated::Unnamed),
+            _ if self.names_leaving || self.names_expiry => Some(Dated::Left),
+            _ if !self.is_foreign => None,
+            _ if is_date(text) => Some(Dated::Unnamed),
+            _ => is_month_and_year(text).then_some(Dated::Period),
         }
     }
 
@@ -356,6 +377,11 @@ impl Watch {
             _ => is_number(text),
         }
     }
+}
+
+/// Such as `Januar 2027`.
+fn is_month_and_year(text: &str) -> bool {
+    text.split_once(' ').is_some_and(|(month, year)| is_year(year) && crate::dates::is_month(month))
 }
 
 /// Such as `Ann Oak (do not pay)`.

@@ -32,7 +32,7 @@ fn a_note_that_is_more_than_a_reason_needs_a_yes() {
 
 #[test]
 fn any_other_text_is_shown() {
-    for note in ["Snow removal", "Thanks for not giving up", "5 year anniversary", "maksa vain puolet"] {
+    for note in ["Snow removal", "Thanks for not giving up", "5 year anniversary", "Kiitos"] {
         column("Notes", ["", note, ""]).is(Clean, &format!("line 3: \"Notes\" has {note:?}"));
     }
     column("Osasto", ["myynti", "osto", "myynti"]).is(Clean, "has \"myynti\", \"osto\"");

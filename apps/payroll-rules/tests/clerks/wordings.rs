@@ -68,3 +68,49 @@ fn harmless_words_raise_no_question() {
         hire(&format!("address,salary,{header}\nDEE,4200.00,{cell}")).is(Clean, "$4,200.00");
     }
 }
+
+#[test]
+fn a_leavers_last_day_needs_a_yes() {
+    let file = |header, anns, bobs| format!("address,bonus,{header}\nANN,5.00,{anns}\nBOB,6.00,{bobs}");
+    for header in ["Termination date", "Term Date", "Last day worked", "Contract end", "Austrittsdatum"] {
+        for last_day in ["2027-01-15", "01/15/2025", "15 Feb 2027"] {
+            pay(&file(header, "2027-12-31", last_day)).is(NeedsYes, "line 3: the last day is given as");
+        }
+        pay(&file(header, "", "2027-02-28")).is(Clean, "$11.00");
+    }
+    pay(&file("End date", "", "2027-01-15")).is(NeedsYes, "line 3: the last day is given as");
+    for unknown in ["Offboarded", "DOT", "Lopetus"] {
+        pay(&file(unknown, "", "2027-01-15")).is(NeedsYes, "may be a last day");
+    }
+    for (header, date) in [("DOB", "1980-01-15"), ("Hire date", "2027-01-15"), ("Last raise", "2027-01-15")] {
+        pay(&file(header, "", date)).is(Clean, "$11.00");
+    }
+    // A leaver's final pay is usual, if the file works it out.
+    pay("address,net,Termination date\nANN,5.00,2027-02-15").is(Clean, "$5.00");
+    hire("address,salary,Termination date\nDEE,4200.00,2026-06-30").is(NeedsYes, "Termination date");
+    hire("address,salary,Contract end\nDEE,4200.00,2027-06-30").is(Clean, "$4,200.00");
+}
+
+#[test]
+fn a_sign_a_month_or_a_sentence_counts_in_any_language() {
+    for (header, usual, odd) in [
+        ("Sign", "+", "-"),
+        ("Dr/Cr", "CR", "DR"),
+        ("Zeitraum", "Februar 2027", "Januar 2027"),
+        ("Huomautus", "", "maksa vain puolet"),
+        ("Notes", "", "Last day Feb 10"),
+    ] {
+        let file = |bobs| format!("address,bonus,{header}\nANN,5.00,{usual}\nBOB,6.00,{bobs}");
+        pay(&file(usual)).is(Clean, "$11.00");
+        pay(&file(odd)).is(NeedsYes, "line 3");
+    }
+    pay(&format!("{PLAIN}\n* to be paid next month")).is(NeedsYes, "line 4");
+    pay(&format!("{PLAIN}\n* for the referral")).is(Clean, "$5.00");
+}
+
+#[test]
+#[should_panic(expected = "not NeedsYes")]
+fn a_wish_in_the_form_of_a_reason_needs_a_yes() {
+    // Known issue: bare-wishes-are-only-quoted.
+    pay("address,bonus,Notes\nANN,5.00,Give to charity").is(NeedsYes, "line 2");
+}

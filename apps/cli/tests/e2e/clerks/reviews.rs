@@ -31,11 +31,14 @@ async fn each_kind_of_file_is_held_against_the_staff_and_a_dry_run_agrees() {
     std::fs::write(desk.dir().join("it.csv"), file).unwrap();
     desk.boss("hire it.csv").await.failed(3, "which encoding");
     desk.boss("hire it.csv --encoding windows-1252").await.succeeded();
+    desk.boss(&format!("dismiss {ann}")).await.succeeded();
     let exported = desk.text("boss", "payroll staff").await;
     assert!(exported.contains("\"Inés;'=6*7\""), "{exported}");
     desk.write("it.csv", exported.clone());
     desk.boss("terms it.csv").await.succeeded();
     assert_eq!(desk.text("boss", "payroll staff").await, exported);
+    desk.write("it.csv", exported.replace("dismissed,", "dismissed,5000"));
+    desk.boss("terms it.csv --yes").await.failed(3, "does not work for this firm");
 }
 
 #[tokio::test(flavor = "multi_thread")]
