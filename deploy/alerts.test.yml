@@ -63,6 +63,24 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerNotFinalizing"}', value: 1 }
 
+  - name: Ethereum's pace raises nothing until it stops
+    interval: 1m
+    input_series:
+      - *operators
+      - *slots
+      - *key_nodes
+      - *streams
+      - *gateway
+      - { series: 'veilpay_operator_finalized{instance="o"}', values: 0x5 32x6 64x5 96x6 128x30 }
+    promql_expr_test:
+      - expr: group by (alertname) (count_over_time(ALERTS[40m]))
+        eval_time: 40m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 42m
+        exp_samples:
+          - { labels: '{alertname="LedgerNotFinalizing"}', value: 1 }
+
   - name: too few nodes are ready
     interval: 1m
     input_series:

@@ -63,11 +63,17 @@ groups:
   - name: veilpay-lag
     rules:
       - alert: LedgerNotFinalizing
-        # A range needs two samples, and Prometheus scrapes once a minute unless it is told otherwise.
-        expr: max(delta(veilpay_operator_finalized[1m]) or delta(veilpay_operator_finalized[3m])) == 0
+        # A range needs two samples, and Prometheus scrapes once a minute unless it is told otherwise. Ethereum finalizes
+        # every 6.4 minutes, so a minute counts only on a ledger that has lately finalized twice within three.
+        expr: >-
+          max(delta(veilpay_operator_finalized[1m]) or delta(veilpay_operator_finalized[3m])) == 0
+          and (
+            quantile(0.5, max_over_time(changes(veilpay_operator_finalized[3m])[1h:1m])) >= 2
+            or max(veilpay_operator_finalized) <= max(veilpay_operator_finalized offset 15m)
+          )
         labels: { severity: page }
         annotations:
-          summary: No operator has seen a block become final for a minute.
+          summary: No operator has seen a block become final for a minute, or for 15 on a ledger that finalizes seldom.
       - alert: LedgerReplicaOutOfTouch
         expr: ledger_out_of_touch_seconds > 60
         labels: { severity: page }
