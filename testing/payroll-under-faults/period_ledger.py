@@ -72,7 +72,8 @@ def final_events(url: str, firm: str, last: int, timeout: int = 120) -> list[Eve
         elif kind == "Funded":
             event["kind"] = "Released"
         elif kind == "RunsHeld":
-            event["part"] = int(words[-1], 16)
+            event["parts"] = [int(word, 16) for word in words[2:]]
+            event["part"] = event["parts"][-1]
         elif kind in ("Paid", "Reversed"):
             event["index"] = int(words[0], 16)
         elif kind == "OfficersChanged":

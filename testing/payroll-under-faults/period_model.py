@@ -48,7 +48,7 @@ class Part:
 class PeriodBooks(Books):
     parts: dict[int, Part] = field(default_factory=dict)
     released: int = 0
-    stopped: int = 0  # The last part that a repeated `--hold` found due. Only `release` pays it.
+    stopped: set[int] = field(default_factory=set)  # The due parts that a repeated `--hold` found. Only `release` pays them.
     payments: dict[tuple[int, str], Payment] = field(default_factory=dict)  # By run and worker.
     reversed: set[tuple[int, str]] = field(default_factory=set)
     without_credit: set[str] = field(default_factory=set)
@@ -106,7 +106,8 @@ class PeriodBooks(Books):
     def may_refuse(self, errand: Json) -> bool:
         """Only the client keeps a pay from ending another run's hold."""
         is_release = errand["verb"] == "release" or (errand["verb"] == "pay" and not errand["args"].get("hold"))
-        ends_a_hold = errand["verb"] == "pay" and bool(self.stopped > self.released or self.due_runs() - {errand["args"]["run"]})
+        has_more = errand["verb"] == "pay" and not self.shows_done(errand)
+        ends_a_hold = has_more and bool(self.stopped or self.due_runs() - {errand["args"]["run"]})
         return bool(self.forbids(errand)) or (is_release and (self.free() < 0 or ends_a_hold))
 
     def shows_done(self, errand: Json) -> bool:
@@ -135,11 +136,11 @@ class PeriodBooks(Books):
             case "Reversed":
                 self.reverse(event)
             case "RunsHeld":
-                self.stopped = event["part"]
+                self.stopped.update(it for it in event["parts"] if self.parts[it].paid)
             case "Released":
-                if errand["verb"] == "pay" and self.stopped > self.released and self.parts[self.stopped].paid:
+                if errand["verb"] == "pay" and self.stopped:
                     yield "the run was held after it was sent"
-                self.released = len(self.parts)
+                self.released, self.stopped = len(self.parts), set()
                 if self.free() < 0:
                     yield "the treasury does not cover what was due"
             case "AuditorGranted":
@@ -182,6 +183,8 @@ class PeriodBooks(Books):
         if payment.share:
             worker.drawn, worker.owed_share = payment.drawn, worker.owed_share + payment.share
         self.book(event, payment.amounts, -1)
+        if not self.parts[event["part"]].paid:
+            self.stopped.discard(event["part"])
 
     def book(self, event: Json, amounts: list[int], sign: int) -> None:
         worker, signed = self.workers[event["worker"]], [sign * it for it in amounts]
