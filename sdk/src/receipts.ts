@@ -1,6 +1,7 @@
 /** Waiting for a transaction to get into a block. */
 
 import {
+  type Address,
   type Client,
   type Hash,
   isAddressEqual,
@@ -23,7 +24,7 @@ import { sleep, Wait } from './gateway/wait.ts'
 const DEFAULT_TIMEOUT_MS = 180_000
 /** More than are sealed in that time, at one a second. */
 const LOOK_BACK_BLOCKS = 256n
-/** A Safe's transaction succeeds although its call has failed. */
+const CALL_SUCCEEDED = toEventSelector('ExecutionSuccess(bytes32,uint256)')
 const CALL_FAILED = toEventSelector('ExecutionFailure(bytes32,uint256)')
 
 /** A multisig gives a hash of its own, which only it can trace to the ledger's. */
@@ -51,7 +52,8 @@ export async function waitForReceipt(
   )
 }
 
-async function pollForReceipt(ledger: Client, { hash, wallet }: Sent, wait: Wait) {
+async function pollForReceipt(ledger: Client, { hash: given, wallet }: Sent, wait: Wait) {
+  let hash = given
   // A call that fails is as good as one that finds nothing.
   const orNothing = <T>(call: Promise<T>) => wait.until(call.catch(() => undefined))
   const receiptOf = async (hash: Hash) => {
@@ -70,14 +72,10 @@ async function pollForReceipt(ledger: Client, { hash, wallet }: Sent, wait: Wait
   let sent: Transaction | undefined
   for (; ; await sleep(ledger.pollingInterval, wait.signal)) {
     const receipt = await receiptOf(hash)
-    if (
-      address &&
-      receipt?.logs?.some(
-        (it) => it.topics[0] === CALL_FAILED && isAddressEqual(it.address, address),
-      )
-    )
-      return { ...receipt, status: 'reverted' as const }
-    if (receipt) return receipt
+    if (receipt)
+      return address && hasSafeFailed(receipt, address, given)
+        ? { ...receipt, status: 'reverted' as const }
+        : receipt
     sent ??= await orNothing(getTransaction(ledger, { hash }))
     if (!sent) hash = (await orNothing(askMultisig())) ?? hash
     const taken = sent && (await orNothing(replacementOf(ledger, sent)))
@@ -88,6 +86,16 @@ async function pollForReceipt(ledger: Client, { hash, wallet }: Sent, wait: Wait
       if (repriced) return repriced
     }
   }
+}
+
+/** A Safe's transaction succeeds although its call has failed. It may make several calls, each with its own hash. */
+function hasSafeFailed({ logs }: TransactionReceipt, safe: Address, hash: Hash) {
+  const hashesIn = (event: Hash) =>
+    (logs ?? [])
+      .filter(({ address, topics }) => topics[0] === event && isAddressEqual(address, safe))
+      // Before version 1.4, the hash is not indexed.
+      .map(({ topics, data }) => topics[1] ?? data.slice(0, hash.length))
+  return hashesIn(CALL_FAILED).length > 0 && !hashesIn(CALL_SUCCEEDED).includes(hash.toLowerCase())
 }
 
 /**

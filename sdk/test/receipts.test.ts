@@ -1,6 +1,16 @@
 /** What becomes of a transaction that its wallet replaces, on a real ledger. */
 
-import { type Address, createClient, custom, type Hash, parseAbi, toHex } from 'viem'
+import {
+  type Address,
+  concat,
+  createClient,
+  custom,
+  type Hash,
+  parseAbi,
+  toEventSelector,
+  toHex,
+  zeroHash,
+} from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
 import { TransactionUnknownError, veilActions, waitForReceipt } from '../src/index.ts'
@@ -193,3 +203,32 @@ test('a transaction that the ledger does not know has an unknown outcome', async
   const waiting = waitForReceipt(net.walletOf(net.sample.employer.key), `0x${'22'.repeat(32)}`, 500)
   await expect(waiting).rejects.toThrow(TransactionUnknownError)
 })
+
+test.for([true, false])(
+  "of the calls that a Safe executes at once, each has its own outcome, if its events' hashes are indexed: %s",
+  async (isIndexed) => {
+    const address = `0x${'5a'.repeat(20)}` as const
+    const [good, bad, transactionHash] = [1, 2, 3].map((it) => toHex(it, { size: 32 })) as [
+      Hash,
+      Hash,
+      Hash,
+    ]
+    const logOf = (event: string, hash: Hash) => ({
+      address,
+      transactionHash,
+      topics: [toEventSelector(`${event}(bytes32,uint256)`), ...(isIndexed ? [hash] : [])],
+      data: isIndexed ? zeroHash : concat([hash, zeroHash]),
+    })
+    const logs = [logOf('ExecutionSuccess', good), logOf('ExecutionFailure', bad)]
+    const receipt = { status: '0x1', transactionHash, logs }
+    const wallet = createClient({
+      account: address,
+      transport: custom({ request: async () => receipt }),
+    })
+    const request = async ({ method, params }: Json) =>
+      method === 'eth_getCode' ? '0x60' : params[0] === transactionHash ? receipt : null
+    const ledger = createClient({ transport: custom({ request }), pollingInterval: 10 })
+    expect((await waitForReceipt(ledger, { hash: good, wallet })).status).toBe('success')
+    expect((await waitForReceipt(ledger, { hash: bad, wallet })).status).toBe('reverted')
+  },
+)
