@@ -14,4 +14,4 @@ Stopping between whole limbs was not enough: one limb of the largest bound takes
 
 **Cost.** None for a read of one part, as a payslip is. A larger one takes a message to its thread for each limb and part.
 
-**Test.** `sdk/test/decoding.test.ts`.
+**Test.** `sdk/test/decoding.test.ts`. An independent review found that it no longer held that work stops after the part that it is at, or that a payslip is one part. It holds both now, with the real engine.

@@ -114,6 +114,22 @@ export async function findGrants(
     return new Set(answers.map((status) => status?.block ?? -1).filter(Number.isSafeInteger))
   }
 
+  // Without the margin for forks it rules nothing out, but it takes few calls where ranges must be small.
+  const skim = async (last: bigint) => {
+    for (
+      let span = MAX_FORK_BLOCKS;
+      missing.size > 0 && span > 0n && last >= network.deployedAt;
+    ) {
+      const fromBlock = max(last + 1n - span, network.deployedAt)
+      try {
+        await search({ fromBlock, toBlock: last })
+        last = fromBlock - 1n
+      } catch {
+        span /= 2n
+      }
+    }
+  }
+
   // These are shortcuts, and the search below repeats them.
   const recent = { fromBlock: max(head.number - RECENT_BLOCKS, 0n), toBlock: head.number }
   await search(recent).catch(() => {})
@@ -128,6 +144,7 @@ export async function findGrants(
   // A fork that is as high as the head answers for every height, with other blocks where ours are not final.
   const settled = min(max(finalized.number, head.number - MAX_FORK_BLOCKS), head.number)
   if (missing.size > 0) await searchByHash(settled + 1n, head.number)
+  let skimmed: Promise<void> | undefined
   for (let [last, span] = [settled, BLOCKS_PER_SEARCH]; missing.size > 0; ) {
     if (last < network.deployedAt) {
       if (failure) throw failure
@@ -144,7 +161,9 @@ export async function findGrants(
         span = (last - first + 1n) / 2n
         continue
       }
-      await searchByHash(first, last)
+      skimmed ??= skim(last)
+      await skimmed
+      if (missing.size > 0) await searchByHash(first, last)
     }
     last = first - 1n
   }

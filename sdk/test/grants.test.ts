@@ -1,7 +1,20 @@
-import { numberToHex } from 'viem'
+import {
+  createClient,
+  custom,
+  encodeAbiParameters,
+  encodeEventTopics,
+  getAbiItem,
+  numberToHex,
+  pad,
+  zeroAddress,
+} from 'viem'
 import { expect, test } from 'vitest'
-import { neededGrants } from '../src/grants.ts'
+import { executorAbi } from '../src/abi.ts'
+import type { Context } from '../src/context.ts'
+import type { SignedRequest } from '../src/gateway/api.ts'
+import { findGrants, neededGrants } from '../src/grants.ts'
 import type { Handle } from '../src/handle.ts'
+import type { Json } from './support/fronts.ts'
 
 const list = (...numbers: number[]) => numbers.map((n) => numberToHex(n, { size: 32 }) as Handle)
 
@@ -18,4 +31,37 @@ test("too many lists for one handle leave room for another handle's", () => {
   const many = Array.from({ length: 40 }, (_, i) => list(1, 10 + i))
   const kept = [...many.slice(0, 31), list(2, 3)]
   expect(neededGrants(list(1, 2), [...many, list(2, 3)])).toEqual(kept)
+})
+
+test('an old list is found in few calls on a ledger that searches 100 blocks at once', async () => {
+  const [head, grantedIn, granted] = [10_000, 7, list(1, 2)]
+  const event = getAbiItem({ abi: executorAbi, name: 'GrantedForever' })
+  const grantor = { account: zeroAddress, hasQuota: false }
+  const log = {
+    topics: encodeEventTopics({ abi: [event], args: { reader: zeroAddress } }),
+    data: encodeAbiParameters(event.inputs.slice(1), [zeroAddress, grantor, granted] as never),
+  }
+  const hashOf = (number: number) => numberToHex(number, { size: 32 })
+  let calls = 0
+  const request = async ({ method, params: [asked] }: Json) => {
+    calls++
+    if (method === 'ledger_getFinalizedHash') return pad(asked)
+    // A list of no answers, so that every handle counts as denied.
+    if (method === 'eth_call') return encodeAbiParameters([{ type: 'bool[]' }], [[]])
+    if (method !== 'eth_getLogs') {
+      const number = Number(asked.startsWith('0x') ? asked : head)
+      return { number: numberToHex(number), hash: hashOf(number), parentHash: hashOf(number - 1) }
+    }
+    const { blockHash, fromBlock = blockHash, toBlock = blockHash } = asked
+    if (toBlock - fromBlock >= 100) throw { code: -32602, message: 'the range is too large' }
+    return fromBlock <= grantedIn && grantedIn <= toBlock ? [log] : []
+  }
+  const context = {
+    ledger: createClient({ transport: custom({ request }) }),
+    network: { gateways: [], deployedAt: 1n, contracts: { executor: zeroAddress } },
+  } as unknown as Context
+  const read = { reader: zeroAddress, handles: list(1), grants: [] }
+  const signed = { request: read } as unknown as SignedRequest
+  expect(await findGrants(context, signed, new AbortController().signal)).toEqual([granted])
+  expect(calls).toBeLessThan(500)
 })

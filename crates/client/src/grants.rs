@@ -70,6 +70,7 @@ impl Client {
         // A fork that is as high as the head answers for every height, with other blocks where ours are not final.
         let mut searched_from = finalized.clamp(head.number.saturating_sub(MAX_FORK_BLOCKS), head.number) + 1;
         self.search_by_hash(&mut search, reader, &head, searched_from..head.number + 1).await?;
+        let mut has_skimmed = false;
         while !search.missing.is_empty() {
             if searched_from <= deployed_at {
                 return search.failure.map_or(Ok(None), Err);
@@ -85,7 +86,12 @@ impl Client {
                     span = (searched_from - first) / 2;
                     continue;
                 }
-                Err(_) => self.search_by_hash(&mut search, reader, &head, first..searched_from).await?,
+                Err(_) => {
+                    if !std::mem::replace(&mut has_skimmed, true) {
+                        self.skim(&mut search, reader, deployed_at..searched_from).await;
+                    }
+                    self.search_by_hash(&mut search, reader, &head, first..searched_from).await?;
+                }
             }
             searched_from = first;
         }
@@ -94,6 +100,21 @@ impl Client {
             handles,
             search.found.into_iter().chain(signed.request.grants.iter().cloned()),
         )))
+    }
+
+    /// Without the margin for forks it rules nothing out, but it takes few calls where ranges must be small.
+    async fn skim(&self, search: &mut Search, reader: Address, mut heights: Range<u64>) {
+        let mut span = MAX_FORK_BLOCKS;
+        while !search.missing.is_empty() && span > 0 && !heights.is_empty() {
+            let first = heights.end.saturating_sub(span).max(heights.start);
+            match self.granted_in(reader, range(first, heights.end - 1)).await {
+                Ok(lists) => {
+                    search.add(lists);
+                    heights.end = first;
+                }
+                Err(_) => span /= 2,
+            }
+        }
     }
 
     /// Reads these ancestors of `head` one at a time, from the newest.

@@ -17,6 +17,9 @@ import type { Stage } from '../progress.ts'
 /** A gateway does not hold a call about a handle. At this pace three of them take turns evenly. */
 const POLL_MS = 3 * HEAD_START_MS
 
+/** So long are the other gateways waited for, once most have said that they have no proof. */
+const STRAGGLERS_MS = 2000
+
 export type HandleParameters = WaitOptions & { handle: Handle }
 
 export type HandleProof = {
@@ -74,11 +77,19 @@ export async function waitForHandle(context: Context, { handle }: HandleParamete
 export async function proveHandle(context: Context, { handle }: HandleParameters, wait: Wait) {
   shapeOf(handle)
   // One gateway's "not yet" may be a lie, so all are asked.
-  const attempts = context.network.gateways.map(async ({ url }) => {
-    const status = await new Gateway(url, wait.signal).handle(handle)
+  const [{ gateways }, patience] = [context.network, new AbortController()]
+  let withoutProof = 0
+  const attempts = gateways.map(async ({ url }) => {
+    const asked = new Gateway(url, AbortSignal.any([wait.signal, patience.signal]))
+    const status = await asked.handle(handle)
     const proof = await wait.forLedger(() => verify(context, handle, status))
-    if (!proof) throw new GatewayError('it has no proof yet')
-    return proof
+    if (proof) return proof
+    if (++withoutProof > gateways.length / 2)
+      sleep(STRAGGLERS_MS, wait.signal).then(
+        () => patience.abort(new GatewayError('it stalled')),
+        () => {},
+      )
+    throw new GatewayError('it has no proof yet')
   })
   const first = Promise.any(attempts).catch(({ errors }: AggregateError) => {
     throw errors.find((error) => !(error instanceof GatewayError)) ?? new NotRecordedError(handle)

@@ -251,6 +251,13 @@ async fn a_list_that_no_gateway_points_to_is_found_on_the_ledger_and_a_search_th
 }
 
 #[tokio::test]
+async fn a_list_is_found_in_small_ranges_without_reading_each_block() {
+    let world = World::new();
+    let ledger = Ledger { search_limit: Some(100), searches_singly_from: FINALIZED, ..Ledger::default() };
+    read(&granted_in(HEAD / 2, &world, ledger).await, &world).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_backend_on_an_abandoned_fork_hides_no_list() {
     let world = World::new();
     for block in (1..HEAD).step_by(199) {

@@ -60,6 +60,8 @@ pub struct Ledger {
     pub stuffed: Option<u64>,
     /// The most blocks that it searches at once.
     pub search_limit: Option<u64>,
+    /// It refuses to search a lower block alone, so a client that reads them one by one finds nothing.
+    pub searches_singly_from: u64,
     pub requested_at: u64,
     pub timestamp: u64,
     pub root: B256,
@@ -208,6 +210,7 @@ impl World {
 impl Ledger {
     fn refuses(&self, blocks: &Range<u64>) -> bool {
         self.search_limit.is_some_and(|limit| blocks.end - blocks.start > limit)
+            || (blocks.end - blocks.start == 1 && blocks.start < self.searches_singly_from)
             || self.stuffed.is_some_and(|block| blocks.contains(&block))
     }
 
